@@ -1,0 +1,3 @@
+//! The `zoweave` command.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Client of a Zoweave node's local API.

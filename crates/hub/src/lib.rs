@@ -1,0 +1,1 @@
+//! The Zoweave hub: witness, cosigner, relay and broadcast.

@@ -1,0 +1,1 @@
+//! The Zoweave node: agents' keys, outbox, inbox, tasks and the local API.

@@ -1,0 +1,1 @@
+//! Zoweave's wire types, sealing, notices and federation file.

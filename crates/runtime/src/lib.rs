@@ -1,0 +1,1 @@
+//! TLS links, the group-commit store and the state machine driver.
