@@ -1,1 +1,27 @@
-//! Zoweave's wire types, sealing, notices and federation file.
+//! Zoweave's wire types, key logs, sealing, notices and federation file. This crate does no I/O.
+
+pub mod alert;
+mod byte_array;
+pub mod codec;
+pub mod collections;
+pub mod crypto;
+pub mod envelope;
+pub mod federation;
+pub mod ids;
+pub mod limits;
+pub mod mutation;
+pub mod parallel;
+pub mod sealing;
+pub mod settings;
+pub mod time;
+pub mod wire;
+
+pub use alert::{Alert, AlertKind};
+pub use byte_array::ParseError;
+pub use crypto::{DecryptionKey, Domain, EncryptionKey, PublicKey, Signature, SigningKey};
+pub use envelope::{Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind};
+pub use federation::{Federation, Group, HubDescriptor, HubEntry};
+pub use ids::{AgentId, Digest, Epoch, HubId, MessageId, ProcessId, StateVersion, TaskId, Tip};
+pub use settings::Settings;
+pub use time::{Instant, Now, Timestamp};
+pub use wire::Frame;

@@ -1,0 +1,47 @@
+//! Conditions that an operator or an application must hear about.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AgentId, Timestamp};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alert {
+    pub kind: AlertKind,
+    /// Absent if the alert concerns the whole process.
+    pub agent: Option<AgentId>,
+    pub detail: String,
+    pub raised_at: Timestamp,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AlertKind {
+    /// An identifier has two conflicting logs.
+    Duplicity,
+    /// Two processes hold the keys of one agent.
+    Clone,
+    /// A valid notice names an earlier tip than a notice that was issued well before it.
+    Rollback,
+    /// A node came back with an older state than its hub had seen.
+    Restored,
+    /// A node and its hub stopped together, so a restore of the node cannot be ruled out.
+    Unconfirmed,
+    /// A hub could not confirm key state within `recovery_timeout`.
+    Unverifiable,
+    /// One more cosigner failure would stop the hub's rounds.
+    NoSpareCosigner,
+}
+
+impl AlertKind {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Duplicity => "duplicity",
+            Self::Clone => "clone",
+            Self::Rollback => "rollback",
+            Self::Restored => "restored",
+            Self::Unconfirmed => "unconfirmed",
+            Self::Unverifiable => "unverifiable",
+            Self::NoSpareCosigner => "no_spare_cosigner",
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Fixed-size values that are raw bytes on the wire and text in JSON, TOML and logs.
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde::de::{Error, Visitor};
+
+/// The text is not a value of the expected type.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("invalid {type_name}: expected {expected}")]
+pub struct ParseError {
+    type_name: &'static str,
+    expected: String,
+}
+
+/// The text form of a fixed-size value.
+#[derive(Clone, Copy)]
+pub(crate) enum TextFormat {
+    Hex,
+    /// A CESR primitive with this code.
+    Cesr(&'static str),
+}
+
+impl TextFormat {
+    pub(crate) fn encode(self, bytes: &[u8]) -> String {
+        match self {
+            Self::Hex => hex::encode(bytes),
+            Self::Cesr(code) => {
+                let mut text = URL_SAFE_NO_PAD.encode([&[0; 2][..code.len()], bytes].concat());
+                text.replace_range(..code.len(), code);
+                text
+            }
+        }
+    }
+
+    pub(crate) fn decode<const N: usize>(
+        self,
+        type_name: &'static str,
+        text: &str,
+    ) -> Result<[u8; N], ParseError> {
+        let bytes = match self {
+            Self::Hex => hex::decode(text).ok(),
+            Self::Cesr(code) => text.strip_prefix(code).and_then(|digits| {
+                let padded = URL_SAFE_NO_PAD.decode([&"AA"[..code.len()], digits].concat()).ok()?;
+                padded.strip_prefix(&[0; 2][..code.len()]).map(<[u8]>::to_vec)
+            }),
+        };
+        bytes.and_then(|bytes| bytes.try_into().ok()).ok_or_else(|| ParseError {
+            type_name,
+            expected: match self {
+                Self::Hex => format!("{} hexadecimal digits", N * 2),
+                Self::Cesr(code) => {
+                    format!("{} base64url characters that start with {code}", N.div_ceil(3) * 4)
+                }
+            },
+        })
+    }
+}
+
+pub(crate) struct ArrayVisitor<const N: usize>;
+
+impl<const N: usize> Visitor<'_> for ArrayVisitor<N> {
+    type Value = [u8; N];
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{N} bytes")
+    }
+
+    fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Self::Value, E> {
+        bytes.try_into().map_err(|_| E::invalid_length(bytes.len(), &self))
+    }
+}
+
+/// Defines a newtype over `[u8; $length]` with `Display`, `FromStr` and serde support.
+macro_rules! define_byte_array {
+    ($(#[$attribute:meta])* $name:ident, $length:literal, $format:expr, $description:literal) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $length]);
+
+        impl $name {
+            /// The lowest value, for range scans.
+            pub const MIN: Self = Self([0; $length]);
+            /// The highest value, for range scans.
+            pub const MAX: Self = Self([u8::MAX; $length]);
+        }
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                formatter.pad(&$format.encode(&self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                std::fmt::Display::fmt(self, formatter)
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = $crate::ParseError;
+
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                $format.decode($description, text).map(Self)
+            }
+        }
+
+        impl serde::Serialize for $name {
+            fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    serializer.serialize_bytes(&self.0)
+                }
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $name {
+            fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    <String as serde::Deserialize>::deserialize(deserializer)?
+                        .parse()
+                        .map_err(serde::de::Error::custom)
+                } else {
+                    deserializer.deserialize_bytes($crate::byte_array::ArrayVisitor).map(Self)
+                }
+            }
+        }
+    };
+}
+pub(crate) use define_byte_array;

@@ -1,0 +1,170 @@
+//! Ed25519 signatures with domain separation, and X25519 key pairs.
+
+use std::sync::{Arc, OnceLock};
+
+use aws_lc_rs::agreement;
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroize;
+
+use crate::byte_array::TextFormat::Cesr;
+use crate::byte_array::define_byte_array;
+use crate::codec;
+
+/// The purpose of a signature. A signature made for one purpose never verifies for another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Domain {
+    Card,
+    Cosignature,
+    Envelope,
+    Federation,
+    HubStart,
+    Invitation,
+    Login,
+    Notice,
+    Statement,
+}
+
+impl Domain {
+    fn label(self) -> &'static str {
+        match self {
+            Self::Card => "card",
+            Self::Cosignature => "cosignature",
+            Self::Envelope => "envelope",
+            Self::Federation => "federation",
+            Self::HubStart => "hub-start",
+            Self::Invitation => "invitation",
+            Self::Login => "login",
+            Self::Notice => "notice",
+            Self::Statement => "statement",
+        }
+    }
+
+    /// Returns `"zoweave/1/" label 0x00 encode(value)`. The first byte differs from that of a KERI
+    /// event (`{`) and of a TLS 1.3 handshake transcript (0x20), which a hub's key also signs.
+    fn build_signed_bytes(self, value: &(impl Serialize + ?Sized)) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(256);
+        bytes.extend_from_slice(b"zoweave/1/");
+        bytes.extend_from_slice(self.label().as_bytes());
+        bytes.push(0);
+        codec::encode_into(value, &mut bytes);
+        bytes
+    }
+}
+
+define_byte_array! {
+    /// An Ed25519 public key.
+    PublicKey, 32, Cesr("D"), "public key"
+}
+define_byte_array! {
+    /// An Ed25519 signature.
+    Signature, 64, Cesr("0B"), "signature"
+}
+define_byte_array! {
+    /// An X25519 public key.
+    EncryptionKey, 32, Cesr("C"), "encryption key"
+}
+
+impl PublicKey {
+    /// Checks a signature made by [`SigningKey::sign`].
+    #[must_use]
+    pub fn verify(
+        &self,
+        domain: Domain,
+        value: &(impl Serialize + ?Sized),
+        signature: &Signature,
+    ) -> bool {
+        self.verify_raw(&domain.build_signed_bytes(value), signature)
+    }
+
+    /// Checks a signature made by [`SigningKey::sign_raw`].
+    #[must_use]
+    pub fn verify_raw(&self, bytes: &[u8], signature: &Signature) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.0).verify(bytes, &signature.0).is_ok()
+    }
+}
+
+/// 32 secret bytes that are erased on drop and never printed.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Seed(pub [u8; 32]);
+
+impl Drop for Seed {
+    fn drop(&mut self) {
+        self.0.zeroize();
+    }
+}
+
+impl std::fmt::Debug for Seed {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("[redacted]")
+    }
+}
+
+/// An Ed25519 private key. It is expanded on first use, so that loading idle agents is cheap.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SigningKey {
+    seed: Seed,
+    #[serde(skip)]
+    key_pair: OnceLock<Arc<Ed25519KeyPair>>,
+}
+
+impl SigningKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self { seed: Seed(seed), key_pair: OnceLock::new() }
+    }
+
+    pub fn expose_seed(&self) -> &[u8; 32] {
+        &self.seed.0
+    }
+
+    pub fn public_key(&self) -> PublicKey {
+        let bytes = self.key_pair().public_key().as_ref();
+        PublicKey(bytes.try_into().expect("an Ed25519 public key has 32 bytes"))
+    }
+
+    /// Signs the encoding of `value` for one purpose.
+    pub fn sign(&self, domain: Domain, value: &(impl Serialize + ?Sized)) -> Signature {
+        self.sign_raw(&domain.build_signed_bytes(value))
+    }
+
+    /// Signs without a domain prefix. Only KERI events and TLS, whose formats are fixed, use it.
+    pub fn sign_raw(&self, bytes: &[u8]) -> Signature {
+        let signature = self.key_pair().sign(bytes);
+        Signature(signature.as_ref().try_into().expect("an Ed25519 signature has 64 bytes"))
+    }
+
+    fn key_pair(&self) -> &Ed25519KeyPair {
+        self.key_pair.get_or_init(|| {
+            let key_pair = Ed25519KeyPair::from_seed_unchecked(&self.seed.0);
+            Arc::new(key_pair.expect("any 32 bytes are an Ed25519 seed"))
+        })
+    }
+}
+
+impl std::fmt::Debug for SigningKey {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "SigningKey(public_key={})", self.public_key())
+    }
+}
+
+/// An X25519 private key.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DecryptionKey(Seed);
+
+impl DecryptionKey {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(Seed(seed))
+    }
+
+    pub fn expose_seed(&self) -> &[u8; 32] {
+        &self.0.0
+    }
+
+    pub fn compute_encryption_key(&self) -> EncryptionKey {
+        let public_key = agreement::PrivateKey::from_private_key(&agreement::X25519, &self.0.0)
+            .expect("any 32 bytes are an X25519 private key")
+            .compute_public_key()
+            .expect("an X25519 private key has a public key");
+        EncryptionKey(public_key.as_ref().try_into().expect("an X25519 public key has 32 bytes"))
+    }
+}

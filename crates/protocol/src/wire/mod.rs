@@ -1,0 +1,76 @@
+//! The frames that travel on links between hubs, nodes and strangers.
+//!
+//! A hub's first frame on every link is [`Hello`]. A hub sends requests and envelopes to another
+//! hub only on a link that it dialed, and replies on the link that carried the request.
+
+pub mod broadcast;
+pub mod group;
+pub mod lookup;
+pub mod relay;
+pub mod session;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::broadcast::BroadcastFrame;
+pub use self::group::GroupFrame;
+pub use self::lookup::LookupFrame;
+pub use self::relay::RelayFrame;
+pub use self::session::SessionFrame;
+use crate::{ProcessId, Timestamp};
+
+macro_rules! define_frame {
+    ($($(#[$attribute:meta])* $variant:ident($payload:ty),)*) => {
+        /// Variants are encoded by index, so new ones go last.
+        #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+        pub enum Frame {
+            $($(#[$attribute])* $variant($payload),)*
+        }
+
+        $(impl From<$payload> for Frame {
+            fn from(payload: $payload) -> Self {
+                Self::$variant(payload)
+            }
+        })*
+    };
+}
+
+define_frame! {
+    Hello(Hello),
+    Error(LinkError),
+    Group(GroupFrame),
+    Session(SessionFrame),
+    Lookup(LookupFrame),
+    Broadcast(BroadcastFrame),
+    Relay(RelayFrame),
+}
+
+/// Each lane of a link is FIFO. A control frame may overtake a bulk frame, never the reverse.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    Control,
+    Bulk,
+}
+
+impl Frame {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Relay(RelayFrame::Transfer(_)) => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// Differs from the last one seen if the sender has restarted, and so may have been restored.
+    pub process_id: ProcessId,
+    pub federation_version: u32,
+    /// The sender's wall clock, for diagnosing clock skew.
+    pub sent_at: Timestamp,
+}
+
+/// Says why the sender is about to close the link.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkError {
+    pub message: String,
+}

@@ -1,0 +1,76 @@
+//! Envelope transfer. The same frames serve each hop: node to hub, hub to hub, and hub to node.
+//!
+//! The receiver answers every [`Transfer`] with one [`TransferAck`], in any order. The sender keeps
+//! at most [`WINDOW_BYTES`] unanswered per link, plus one transfer.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Envelope, EnvelopeKey, HubId};
+
+/// Sustains 100 MB/s on a link with a round trip of 300 ms.
+pub const WINDOW_BYTES: usize = 32 << 20;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum RelayFrame {
+    Transfer(Vec<Transfer>),
+    Acknowledge(Vec<TransferAck>),
+    /// Hub to node: `hub` has restarted and may have lost its queues. The node resends its
+    /// unfinished messages to that hub's agents.
+    HubRestarted {
+        hub: HubId,
+    },
+    /// Hub to node: the next hub refused an envelope that this hub had acknowledged.
+    Bounced {
+        key: EnvelopeKey,
+        refusal: Refusal,
+    },
+    /// Node to hub: deliver again to this agent, after the node answered [`Refusal::InboxFull`].
+    ResumeDelivery {
+        recipient: crate::AgentId,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Chosen by the sender, and unique among its unanswered transfers on the link.
+    pub tag: u64,
+    /// Clear only if no other copy of the envelope can have reached the receiver before.
+    pub redelivered: bool,
+    pub envelope: Envelope,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransferAck {
+    pub tag: u64,
+    /// `Ok` once the receiver has stored the envelope durably, or has finished with it.
+    pub result: Result<(), Refusal>,
+}
+
+/// Why a hop did not take an envelope. A refusal is not authenticated end to end, so it is never a
+/// message's outcome: the sender's outbox tries again until the message expires.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the sender is not attached on this link, or sender_hub is not the link's hub")]
+    SenderNotAuthorized,
+    #[error("recipient_hub is not in the federation, or is not the hub that received the envelope")]
+    UnknownHub,
+    #[error("recipient_hub does not host the recipient")]
+    UnknownRecipient,
+    #[error("the envelope exceeds the maximum envelope size")]
+    TooLarge,
+    #[error("expires_at is in the past, or beyond the maximum message_ttl")]
+    InvalidExpiry,
+    #[error("the recipient's mailbox is at its quota")]
+    MailboxQuota,
+    #[error("the sender's queued envelopes are at their quota")]
+    SenderQuota,
+    #[error("the envelopes queued from or for the peer hub are at their quota")]
+    PeerQuota,
+    /// From a node. The hub keeps the envelope, and delivers no further messages to the agent until
+    /// [`RelayFrame::ResumeDelivery`] or the next attach. Receipts are still delivered.
+    #[error("the recipient's inbox is full")]
+    InboxFull,
+    /// From a node. The hub keeps the envelope and delivers it again after the agent's next attach.
+    #[error("the recipient is not attached")]
+    RecipientNotAttached,
+}
