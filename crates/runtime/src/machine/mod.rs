@@ -1,0 +1,176 @@
+//! The interface between protocol logic and whatever runs it. Nothing here does I/O, so the server
+//! and the simulator execute the same code.
+
+mod runner;
+
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+use zoweave_protocol::{Digest, Frame, Instant, Now, PublicKey};
+
+pub use self::runner::{Runner, Step};
+use crate::store::Store;
+
+/// A deterministic state machine: it takes time from `io.now` and randomness from `io.rng`.
+///
+/// A step is a batch of `handle_input` calls followed by one `flush`. All store writes of a step
+/// commit atomically.
+pub trait Machine {
+    type Config: Clone;
+    type Command;
+    type Reply;
+
+    /// Builds the machine from `io.store`, at each process start and after a long suspension.
+    fn start(config: Self::Config, io: &mut Io<Self::Reply>) -> Self;
+
+    fn handle_input(&mut self, io: &mut Io<Self::Reply>, input: Input<Self::Command>);
+
+    /// Runs due timers and batched work. It ends every step, including the one that calls `start`.
+    fn flush(&mut self, io: &mut Io<Self::Reply>);
+
+    /// Returns when the next step must run if no input arrives first.
+    fn next_timeout(&self) -> Option<Instant>;
+
+    /// Returns whether the graceful stop that [`Input::Stop`] requested is complete.
+    fn is_stopped(&self) -> bool;
+}
+
+/// One connection. A newer connection has a larger id, and a process never reuses one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+impl std::fmt::Display for LinkId {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Pairs a command with its single reply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+#[derive(Debug, Clone)]
+#[allow(clippy::large_enum_variant, reason = "frames are the most frequent variant")]
+pub enum Input<C> {
+    /// A dialed or accepted link completed its handshake.
+    LinkOpened {
+        link: LinkId,
+        /// The key that the peer proved. Nodes and strangers present none.
+        peer_key: Option<PublicKey>,
+        /// A TLS exporter value that is equal at both ends and unique to this connection.
+        binding: Digest,
+    },
+    /// The last input of every link, including a failed dial and a link passed to [`Io::close`].
+    LinkClosed {
+        link: LinkId,
+        reason: String,
+    },
+    Frame {
+        link: LinkId,
+        frame: Frame,
+    },
+    Command {
+        request: RequestId,
+        command: C,
+    },
+    /// The caller no longer waits for the reply. It can follow a reply that is still held.
+    CommandCancelled {
+        request: RequestId,
+    },
+    /// Requests a graceful stop.
+    Stop,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "frames are the most frequent variant")]
+pub enum Output<R> {
+    Dial { link: LinkId, address: String, server_key: PublicKey },
+    Send { link: LinkId, frame: Frame },
+    MarkAuthenticated { link: LinkId },
+    Close { link: LinkId },
+    Reply { request: RequestId, reply: R },
+}
+
+/// Everything that a machine can observe or affect.
+///
+/// Outputs that name a closed link or a finished request are ignored.
+pub struct Io<R> {
+    pub now: Now,
+    pub store: Store,
+    pub rng: ChaCha20Rng,
+    /// Set while the disk is almost out of space. The machine then refuses work that adds data.
+    pub is_disk_full: bool,
+    last_link: LinkId,
+    early_outputs: Vec<Output<R>>,
+    durable_outputs: Vec<Output<R>>,
+}
+
+impl<R> Io<R> {
+    pub fn new(now: Now, store: Store, rng_seed: [u8; 32]) -> Self {
+        Self {
+            now,
+            store,
+            rng: ChaCha20Rng::from_seed(rng_seed),
+            is_disk_full: false,
+            last_link: LinkId(0),
+            early_outputs: Vec::new(),
+            durable_outputs: Vec::new(),
+        }
+    }
+
+    /// Connects to the holder of `server_key`. Frames sent before [`Input::LinkOpened`] are queued.
+    pub fn dial(&mut self, address: &str, server_key: PublicKey) -> LinkId {
+        let link = self.allocate_link_id();
+        self.early_outputs.push(Output::Dial { link, address: address.to_owned(), server_key });
+        link
+    }
+
+    /// Raises the inbound frame size limit of an accepted link, which starts small so that
+    /// strangers cannot consume memory. Dialed links start with the full limit.
+    pub fn mark_authenticated(&mut self, link: LinkId) {
+        self.early_outputs.push(Output::MarkAuthenticated { link });
+    }
+
+    /// Closes `link` after delivering the frames sent before this call. From the next step on, its
+    /// only input is [`Input::LinkClosed`].
+    pub fn close(&mut self, link: LinkId) {
+        self.durable_outputs.push(Output::Close { link });
+    }
+
+    /// Sends `frame` once the writes of this step and all earlier steps are durable.
+    pub fn send(&mut self, link: LinkId, frame: impl Into<Frame>) {
+        self.durable_outputs.push(Output::Send { link, frame: frame.into() });
+    }
+
+    /// Replies once the writes of this step and all earlier steps are durable.
+    pub fn reply(&mut self, request: RequestId, reply: R) {
+        self.durable_outputs.push(Output::Reply { request, reply });
+    }
+
+    /// Sends `frame` at the end of this step. It can overtake frames passed to [`Io::send`].
+    pub fn send_early(&mut self, link: LinkId, frame: impl Into<Frame>) {
+        self.early_outputs.push(Output::Send { link, frame: frame.into() });
+    }
+
+    /// Replies at the end of this step, so `reply` can describe state that a crash will lose.
+    pub fn reply_early(&mut self, request: RequestId, reply: R) {
+        self.early_outputs.push(Output::Reply { request, reply });
+    }
+
+    /// Returns `N` bytes from `rng`, for identifiers and key seeds.
+    pub fn generate_bytes<const N: usize>(&mut self) -> [u8; N] {
+        let mut bytes = [0; N];
+        rand::Rng::fill_bytes(&mut self.rng, &mut bytes);
+        bytes
+    }
+
+    /// Returns the id for a new link. A driver calls it for each link that it accepts.
+    pub fn allocate_link_id(&mut self) -> LinkId {
+        self.last_link.0 += 1;
+        self.last_link
+    }
+
+    /// Returns all outputs as if every write were durable, for tests that run without a [`Runner`].
+    pub fn take_outputs(&mut self) -> Vec<Output<R>> {
+        self.early_outputs.drain(..).chain(self.durable_outputs.drain(..)).collect()
+    }
+}

@@ -1,0 +1,165 @@
+//! The step loop, and the rule that an effect becomes visible only after its cause is durable.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use zoweave_protocol::{Instant, Now};
+
+use super::{Input, Io, LinkId, Machine, Output};
+use crate::store::{Batch, CommitNumber, Store};
+
+/// Runs a machine step by step, and holds its outputs until the writes before them are durable.
+///
+/// The caller repeats these actions:
+///
+/// 1. Call [`Runner::step`] when inputs arrive or [`Runner::next_timeout`] passes.
+/// 2. Write `step.batch` to the disk, in order, and perform `step.outputs`.
+/// 3. While [`Runner::is_waiting_for_sync`], sync the disk and perform the outputs that
+///    [`Runner::mark_durable`] returns. Further steps may run during the sync.
+pub struct Runner<M: Machine> {
+    machine: M,
+    io: Io<M::Reply>,
+    /// Outputs in release order, each with the commit that it waits for.
+    held_outputs: VecDeque<(CommitNumber, Vec<Output<M::Reply>>)>,
+    durable_commit: CommitNumber,
+    /// Links whose `LinkClosed` input has not arrived.
+    live_links: BTreeSet<LinkId>,
+    /// The live links that the machine closed.
+    closing_links: BTreeSet<LinkId>,
+}
+
+/// The result of one step.
+#[derive(Debug)]
+#[must_use]
+pub struct Step<R> {
+    /// The step's writes, if it made any.
+    pub batch: Option<Batch>,
+    /// The outputs that may be performed immediately.
+    pub outputs: Vec<Output<R>>,
+}
+
+impl<M: Machine> Runner<M> {
+    /// Starts a machine on a newly opened store, and runs its first step.
+    pub fn start(
+        config: M::Config,
+        store: Store,
+        now: Now,
+        rng_seed: [u8; 32],
+    ) -> (Self, Step<M::Reply>) {
+        let mut io = Io::new(now, store, rng_seed);
+        let durable_commit = io.store.last_commit();
+        let machine = M::start(config, &mut io);
+        let (held_outputs, live_links, closing_links) = Default::default();
+        let mut runner =
+            Self { machine, io, held_outputs, durable_commit, live_links, closing_links };
+        let step = runner.finish_step();
+        (runner, step)
+    }
+
+    /// Replaces the machine with a new one on the same store, and discards held outputs.
+    /// The caller drops all links and pending commands without telling the new machine.
+    pub fn restart(&mut self, config: M::Config, now: Now, rng_seed: [u8; 32]) -> Step<M::Reply> {
+        self.held_outputs.clear();
+        self.live_links.clear();
+        self.closing_links.clear();
+        self.io.now = now;
+        self.io.rng = rand::SeedableRng::from_seed(rng_seed);
+        self.machine = M::start(config, &mut self.io);
+        self.finish_step()
+    }
+
+    /// Handles `inputs`, which are empty for a timeout, and flushes the machine.
+    pub fn step(
+        &mut self,
+        now: Now,
+        inputs: impl IntoIterator<Item = Input<M::Command>>,
+    ) -> Step<M::Reply> {
+        self.io.now = now;
+        for input in inputs {
+            match &input {
+                Input::LinkOpened { link, .. } | Input::Frame { link, .. }
+                    if self.closing_links.contains(link) =>
+                {
+                    continue;
+                }
+                Input::LinkOpened { link, .. } => {
+                    self.live_links.insert(*link);
+                }
+                Input::LinkClosed { link, .. } => {
+                    self.live_links.remove(link);
+                    self.closing_links.remove(link);
+                }
+                _ => {}
+            }
+            self.machine.handle_input(&mut self.io, input);
+        }
+        self.finish_step()
+    }
+
+    /// Records that all batches up to `commit` are durable, and returns the outputs this releases.
+    #[must_use]
+    pub fn mark_durable(&mut self, commit: CommitNumber) -> Vec<Output<M::Reply>> {
+        self.durable_commit = self.durable_commit.max(commit);
+        let count = self.held_outputs.partition_point(|(awaited, _)| *awaited <= commit);
+        self.held_outputs.drain(..count).flat_map(|(_, outputs)| outputs).collect()
+    }
+
+    /// Returns whether an output is held. Otherwise unsynced batches can wait for a later sync.
+    pub fn is_waiting_for_sync(&self) -> bool {
+        self.awaited_commit().is_some()
+    }
+
+    /// Returns the commit whose sync releases every held output.
+    pub fn awaited_commit(&self) -> Option<CommitNumber> {
+        self.held_outputs.back().map(|(commit, _)| *commit)
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.machine.next_timeout()
+    }
+
+    /// Returns whether the machine has stopped and all its outputs are released.
+    pub fn is_stopped(&self) -> bool {
+        self.machine.is_stopped() && self.held_outputs.is_empty()
+    }
+
+    pub fn machine(&self) -> &M {
+        &self.machine
+    }
+
+    pub fn io(&self) -> &Io<M::Reply> {
+        &self.io
+    }
+
+    pub fn io_mut(&mut self) -> &mut Io<M::Reply> {
+        &mut self.io
+    }
+
+    fn finish_step(&mut self) -> Step<M::Reply> {
+        self.machine.flush(&mut self.io);
+        let mut outputs = std::mem::take(&mut self.io.early_outputs);
+        let mut durable_outputs = std::mem::take(&mut self.io.durable_outputs);
+        if self.io.store.error().is_some() {
+            // The machine took a failed read for a missing row, so none of its decisions is valid.
+            return Step { batch: None, outputs: Vec::new() };
+        }
+        for output in outputs.iter().chain(&durable_outputs) {
+            match output {
+                Output::Dial { link, .. } => {
+                    self.live_links.insert(*link);
+                }
+                Output::Close { link } if self.live_links.contains(link) => {
+                    self.closing_links.insert(*link);
+                }
+                _ => {}
+            }
+        }
+        let batch = self.io.store.take_batch();
+        let last_commit = self.io.store.last_commit();
+        if last_commit <= self.durable_commit {
+            outputs.append(&mut durable_outputs);
+        } else if !durable_outputs.is_empty() {
+            self.held_outputs.push_back((last_commit, durable_outputs));
+        }
+        Step { batch, outputs }
+    }
+}

@@ -1,0 +1,242 @@
+//! An ordered key-value store with typed tables and read-your-writes.
+//!
+//! Calls are infallible. A failed read returns nothing and poisons the store; the runner then
+//! discards that step's writes and outputs, so no decision based on the failure takes effect.
+
+mod error;
+mod key;
+pub mod memory;
+
+use std::cell::OnceCell;
+use std::marker::PhantomData;
+use std::ops::{Bound, RangeBounds};
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zoweave_protocol::codec;
+
+pub use self::error::StoreError;
+pub use self::key::{Key, KeyPrefix};
+pub use self::memory::{MemoryDisk, Snapshot};
+
+/// Fits the table number and a typical key, so that encoding allocates once.
+const KEY_CAPACITY: usize = 96;
+
+/// A typed range of the key space. Its number and both encodings are part of the storage format.
+pub struct Table<K, V> {
+    number: u8,
+    name: &'static str,
+    types: PhantomData<fn() -> (K, V)>,
+}
+
+impl<K: Key, V> Table<K, V> {
+    pub const fn new(number: u8, name: &'static str) -> Self {
+        assert!(number != 0 && number != u8::MAX, "table numbers 0 and 255 are reserved");
+        Self { number, name, types: PhantomData }
+    }
+
+    fn encode_key(&self, key: &impl Key) -> Vec<u8> {
+        let mut buffer = Vec::with_capacity(KEY_CAPACITY);
+        buffer.push(self.number);
+        key.encode_key(&mut buffer);
+        buffer
+    }
+
+    fn encode_range(&self, range: impl RangeBounds<K>) -> KeyRange {
+        let encode_successor = |key| [self.encode_key(key).as_slice(), &[0]].concat();
+        let start = match range.start_bound() {
+            Bound::Included(key) => self.encode_key(key),
+            Bound::Excluded(key) => encode_successor(key),
+            Bound::Unbounded => vec![self.number],
+        };
+        let end = match range.end_bound() {
+            Bound::Included(key) => encode_successor(key),
+            Bound::Excluded(key) => self.encode_key(key),
+            Bound::Unbounded => vec![self.number + 1],
+        };
+        KeyRange { start, end }
+    }
+
+    fn encode_prefix_range(&self, prefix: &impl KeyPrefix<K>) -> KeyRange {
+        let start = self.encode_key(prefix);
+        let index = start.iter().rposition(|byte| *byte != u8::MAX).expect("number is below 255");
+        let mut end = start[..=index].to_vec();
+        end[index] += 1;
+        KeyRange { start, end }
+    }
+}
+
+/// Counts the batches since a store was opened, from 1.
+pub type CommitNumber = u64;
+
+/// The writes of one step, which commit atomically and in order.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Batch {
+    pub commit: CommitNumber,
+    pub writes: Vec<Write>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Write {
+    /// The table number followed by the encoded key.
+    pub key: Bytes,
+    /// `None` deletes the row.
+    pub value: Option<Bytes>,
+}
+
+/// Encoded keys from `start` up to but excluding `end`.
+#[derive(Debug, Clone)]
+pub(crate) struct KeyRange {
+    pub start: Vec<u8>,
+    pub end: Vec<u8>,
+}
+
+impl KeyRange {
+    pub fn as_bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
+        (Bound::Included(&self.start), Bound::Excluded(&self.end))
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Direction {
+    Ascending,
+    Descending,
+}
+
+/// An encoded key and its encoded value.
+pub(crate) type Row = (Bytes, Bytes);
+
+/// The rows as the machine sees them, including writes that are not yet durable.
+pub(crate) trait Backend: Send {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+
+    /// Returns the first `limit` rows of a non-empty `range` in the order of `direction`.
+    fn scan(
+        &self,
+        range: KeyRange,
+        direction: Direction,
+        limit: usize,
+    ) -> Result<Vec<Row>, StoreError>;
+
+    /// Makes `write`, which belongs to the batch `commit`, visible to reads.
+    fn apply(&mut self, commit: CommitNumber, write: Write);
+}
+
+pub struct Store {
+    backend: Box<dyn Backend>,
+    writes: Vec<Write>,
+    last_commit: CommitNumber,
+    error: OnceCell<StoreError>,
+}
+
+impl Store {
+    pub(crate) fn new(backend: impl Backend + 'static) -> Self {
+        Self {
+            backend: Box::new(backend),
+            writes: Vec::new(),
+            last_commit: 0,
+            error: OnceCell::new(),
+        }
+    }
+
+    /// Returns an empty store without a disk, for tests.
+    pub fn in_memory() -> Self {
+        Self::new(Snapshot::default())
+    }
+
+    pub fn get<K: Key, V: DeserializeOwned>(&self, table: &Table<K, V>, key: &K) -> Option<V> {
+        let bytes = self.check_read(self.backend.get(&table.encode_key(key)))??;
+        self.check_decoded(table, codec::decode(&bytes).ok())
+    }
+
+    pub fn contains<K: Key, V>(&self, table: &Table<K, V>, key: &K) -> bool {
+        self.check_read(self.backend.get(&table.encode_key(key))).flatten().is_some()
+    }
+
+    pub fn put<K: Key, V: Serialize>(&mut self, table: &Table<K, V>, key: &K, value: &V) {
+        self.write(&table.encode_key(key), Some(codec::encode(value).into()));
+    }
+
+    pub fn delete<K: Key, V>(&mut self, table: &Table<K, V>, key: &K) {
+        self.write(&table.encode_key(key), None);
+    }
+
+    /// Returns the first `limit` rows of `range` in ascending key order.
+    pub fn scan<K: Key, V: DeserializeOwned>(
+        &self,
+        table: &Table<K, V>,
+        range: impl RangeBounds<K>,
+        limit: usize,
+    ) -> Vec<(K, V)> {
+        self.scan_rows(table, table.encode_range(range), Direction::Ascending, limit)
+    }
+
+    /// Returns the last `limit` rows of `range` in descending key order.
+    pub fn scan_reverse<K: Key, V: DeserializeOwned>(
+        &self,
+        table: &Table<K, V>,
+        range: impl RangeBounds<K>,
+        limit: usize,
+    ) -> Vec<(K, V)> {
+        self.scan_rows(table, table.encode_range(range), Direction::Descending, limit)
+    }
+
+    /// Returns the first `limit` rows whose tuple key starts with `prefix`.
+    pub fn scan_prefix<K: Key, V: DeserializeOwned>(
+        &self,
+        table: &Table<K, V>,
+        prefix: &impl KeyPrefix<K>,
+        limit: usize,
+    ) -> Vec<(K, V)> {
+        self.scan_rows(table, table.encode_prefix_range(prefix), Direction::Ascending, limit)
+    }
+
+    /// Returns the read error that poisoned the store.
+    pub fn error(&self) -> Option<&StoreError> {
+        self.error.get()
+    }
+
+    pub(crate) fn last_commit(&self) -> CommitNumber {
+        self.last_commit
+    }
+
+    /// Returns the writes since the previous call. The runner calls it at the end of each step.
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        if self.writes.is_empty() {
+            return None;
+        }
+        self.last_commit += 1;
+        Some(Batch { commit: self.last_commit, writes: std::mem::take(&mut self.writes) })
+    }
+
+    fn write(&mut self, key: &[u8], value: Option<Bytes>) {
+        let write = Write { key: Bytes::copy_from_slice(key), value };
+        self.backend.apply(self.last_commit + 1, write.clone());
+        self.writes.push(write);
+    }
+
+    fn scan_rows<K: Key, V: DeserializeOwned>(
+        &self,
+        table: &Table<K, V>,
+        range: KeyRange,
+        direction: Direction,
+        limit: usize,
+    ) -> Vec<(K, V)> {
+        if range.start >= range.end {
+            return Vec::new();
+        }
+        let rows = self.check_read(self.backend.scan(range, direction, limit)).unwrap_or_default();
+        let decode_row =
+            |(key, value): Row| Some((K::decode_key(&mut &key[1..])?, codec::decode(&value).ok()?));
+        self.check_decoded(table, rows.into_iter().map(decode_row).collect()).unwrap_or_default()
+    }
+
+    fn check_decoded<K, V, T>(&self, table: &Table<K, V>, decoded: Option<T>) -> Option<T> {
+        self.check_read(decoded.ok_or(StoreError::UndecodableRow { table: table.name }))
+    }
+
+    fn check_read<T>(&self, result: Result<T, StoreError>) -> Option<T> {
+        result.map_err(|error| self.error.get_or_init(|| error)).ok()
+    }
+}
