@@ -8,6 +8,7 @@ pub mod crypto;
 pub mod envelope;
 pub mod federation;
 pub mod ids;
+pub mod invitation;
 pub mod limits;
 pub mod mutation;
 pub mod parallel;
@@ -22,6 +23,7 @@ pub use crypto::{DecryptionKey, Domain, EncryptionKey, PublicKey, Signature, Sig
 pub use envelope::{Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind};
 pub use federation::{Federation, Group, HubDescriptor, HubEntry};
 pub use ids::{AgentId, Digest, Epoch, HubId, MessageId, ProcessId, StateVersion, TaskId, Tip};
+pub use invitation::{Invitation, InvitationId};
 pub use settings::Settings;
 pub use time::{Instant, Now, Timestamp};
 pub use wire::Frame;
