@@ -9,6 +9,7 @@ pub mod envelope;
 pub mod federation;
 pub mod ids;
 pub mod invitation;
+pub mod key_log;
 pub mod limits;
 pub mod mutation;
 pub mod parallel;
@@ -24,6 +25,10 @@ pub use envelope::{Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind};
 pub use federation::{Federation, Group, HubDescriptor, HubEntry};
 pub use ids::{AgentId, Digest, Epoch, HubId, MessageId, ProcessId, StateVersion, TaskId, Tip};
 pub use invitation::{Invitation, InvitationId};
+pub use key_log::{
+    EncryptedName, Evidence, KeyEvent, KeyState, OwnerTag, RotationReason, RotationSecret,
+    Statement,
+};
 pub use settings::Settings;
 pub use time::{Instant, Now, Timestamp};
 pub use wire::Frame;

@@ -1,0 +1,129 @@
+//! CESR primitives in the text domain: a code, followed by the value in base64url.
+
+use std::fmt;
+
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+
+/// The padded size of the largest primitive, a signature.
+const MAX_PADDED_BYTES: usize = 66;
+const MAX_TEXT_BYTES: usize = MAX_PADDED_BYTES / 3 * 4;
+
+/// The text of one primitive, on the stack: an event's serialization has about ten of them.
+pub struct Text {
+    bytes: [u8; MAX_TEXT_BYTES],
+    length: usize,
+}
+
+impl Text {
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.bytes[..self.length]).expect("codes and base64url are ASCII")
+    }
+}
+
+/// Prepends one zero byte per character of `code`, encodes, and overwrites the start with `code`.
+///
+/// # Panics
+/// If `code` and `value` together are longer than a signature with its code.
+pub fn encode(code: &str, value: &[u8]) -> Text {
+    let mut padded = [0; MAX_PADDED_BYTES];
+    let padded = &mut padded[..code.len() + value.len()];
+    padded[code.len()..].copy_from_slice(value);
+    let mut bytes = [0; MAX_TEXT_BYTES];
+    let length = URL_SAFE_NO_PAD.encode_slice(padded, &mut bytes).expect("the buffer fits");
+    bytes[..code.len()].copy_from_slice(code.as_bytes());
+    Text { bytes, length }
+}
+
+/// Reverses [`encode`]. Returns `None` for another code, another length or nonzero pad bits.
+pub fn decode<const N: usize>(code: &str, text: &str) -> Option<[u8; N]> {
+    let digits = text.strip_prefix(code)?;
+    let padded = URL_SAFE_NO_PAD.decode("A".repeat(code.len()) + digits).ok()?;
+    let (padding, value) = padded.split_at_checked(code.len())?;
+    padding.iter().all(|byte| *byte == 0).then(|| value.try_into().ok())?
+}
+
+/// An Ed25519 signature.
+pub type Signature = [u8; 64];
+
+/// A BLAKE3-256 digest (code `E`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    pub fn hash_bytes(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+
+    pub fn from_text(text: &str) -> Option<Self> {
+        decode("E", text).map(Self)
+    }
+}
+
+/// An Ed25519 public key (code `D` if transferable, otherwise `B`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Key {
+    pub bytes: [u8; 32],
+    pub is_transferable: bool,
+}
+
+impl Key {
+    pub fn from_text(text: &str) -> Option<Self> {
+        let is_transferable = text.starts_with('D');
+        let bytes = decode(if is_transferable { "D" } else { "B" }, text)?;
+        Some(Self { bytes, is_transferable })
+    }
+
+    fn to_text(self) -> Text {
+        encode(if self.is_transferable { "D" } else { "B" }, &self.bytes)
+    }
+
+    /// Returns the entry of field `n` that commits to this key: the digest of its text.
+    pub fn compute_commitment(&self) -> Digest {
+        Digest::hash_bytes(self.to_text().as_str().as_bytes())
+    }
+
+    #[must_use]
+    pub fn verify_signature(&self, message: &[u8], signature: &Signature) -> bool {
+        UnparsedPublicKey::new(&ED25519, &self.bytes).verify(message, signature).is_ok()
+    }
+}
+
+/// The identifier of a log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Prefix {
+    /// The SAID of the inception event.
+    SelfAddressing(Digest),
+    /// The only key of the inception event.
+    Basic(Key),
+}
+
+impl Prefix {
+    pub fn from_text(text: &str) -> Option<Self> {
+        Digest::from_text(text)
+            .map(Self::SelfAddressing)
+            .or_else(|| Key::from_text(text).map(Self::Basic))
+    }
+}
+
+impl fmt::Display for Digest {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(encode("E", &self.0).as_str())
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_text().as_str())
+    }
+}
+
+impl fmt::Display for Prefix {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::SelfAddressing(digest) => digest.fmt(formatter),
+            Self::Basic(key) => key.fmt(formatter),
+        }
+    }
+}

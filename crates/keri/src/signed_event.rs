@@ -1,0 +1,121 @@
+//! An event with its exact bytes and its signatures.
+
+use std::fmt;
+
+use crate::state::count_distinct;
+use crate::{Event, Key, KeyState, Signature, Signer, ValidationError, primitive};
+
+pub(crate) const BASE64_DIGITS: &[u8; 64] =
+    b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+
+/// One message of a CESR stream. `Display` writes it in that form.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SignedEvent {
+    pub(crate) event: Event,
+    pub(crate) body: String,
+    pub controller_signatures: Vec<IndexedSignature>,
+    /// Their indexes refer to the witnesses in force after the event.
+    pub witness_signatures: Vec<IndexedSignature>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct IndexedSignature {
+    pub signer: Signer,
+    pub signature: Signature,
+}
+
+/// Whether an event needs the signatures of `bt` witnesses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum WitnessPolicy {
+    RequireThreshold,
+    /// The controller's signatures suffice, as they do to prove a revocation or duplicity.
+    Ignore,
+}
+
+impl IndexedSignature {
+    /// A signature whose key has the same `index` in the current keys and the prior next digests.
+    pub fn new(index: usize, signature: Signature) -> Self {
+        Self { signer: Signer { index, prior_next_index: Some(index) }, signature }
+    }
+}
+
+impl SignedEvent {
+    /// Serializes `event`. It has no signatures yet.
+    pub fn new(event: Event) -> Self {
+        let body = event.serialize();
+        Self { event, body, controller_signatures: Vec::new(), witness_signatures: Vec::new() }
+    }
+
+    pub fn event(&self) -> &Event {
+        &self.event
+    }
+
+    /// The JSON that the signatures cover.
+    pub fn body(&self) -> &str {
+        &self.body
+    }
+
+    /// Runs every check, and returns the state after the event.
+    pub fn validate(
+        &self,
+        prior: Option<&KeyState>,
+        witness_policy: WitnessPolicy,
+    ) -> Result<KeyState, ValidationError> {
+        self.event.verify_said(&self.body)?;
+        let state = KeyState::from_event(prior, &self.event, |keys| {
+            self.verify_signers(keys, &self.controller_signatures)
+        })?;
+        if witness_policy == WitnessPolicy::RequireThreshold {
+            let signers = self.verify_signers(&state.witnesses, &self.witness_signatures);
+            let witness_count = count_distinct(signers.iter().map(|signer| signer.index));
+            let threshold = state.establishment.witness_threshold;
+            if (witness_count as u64) < threshold {
+                return Err(ValidationError::TooFewWitnessSignatures { witness_count, threshold });
+            }
+        }
+        Ok(state)
+    }
+
+    fn verify_signers(&self, keys: &[Key], signatures: &[IndexedSignature]) -> Vec<Signer> {
+        let is_valid = |IndexedSignature { signer, signature }: &&IndexedSignature| {
+            keys.get(signer.index)
+                .is_some_and(|key| key.verify_signature(self.body.as_bytes(), signature))
+        };
+        signatures.iter().filter(is_valid).map(|signature| signature.signer).collect()
+    }
+}
+
+impl fmt::Display for SignedEvent {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.body)?;
+        for (code, signatures) in
+            [("-A", &self.controller_signatures), ("-B", &self.witness_signatures)]
+        {
+            if !signatures.is_empty() {
+                write!(formatter, "{code}{}", encode_number(signatures.len(), 2))?;
+                signatures.iter().try_for_each(|signature| signature.fmt(formatter))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for IndexedSignature {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Signer { index, prior_next_index } = self.signer;
+        let code = match prior_next_index {
+            Some(prior) if prior == index && index < 64 => format!("A{}", encode_number(index, 1)),
+            None if index < 64 => format!("B{}", encode_number(index, 1)),
+            Some(prior) => format!("2A{}{}", encode_number(index, 2), encode_number(prior, 2)),
+            None => format!("2B{}AA", encode_number(index, 2)),
+        };
+        // Only the last two characters of a code replace padding.
+        let (head, tail) = code.split_at(code.len() - 2);
+        write!(formatter, "{head}{}", primitive::encode(tail, &self.signature).as_str())
+    }
+}
+
+fn encode_number(number: usize, digit_count: usize) -> String {
+    let digits = (0..digit_count).rev().map(|index| BASE64_DIGITS[(number >> (6 * index)) % 64]);
+    digits.map(char::from).collect()
+}

@@ -1,0 +1,63 @@
+//! Why a rotation happened. This is signed apart from the event, so that a restored node repeats
+//! the event byte for byte even if its reason and its fence are different now.
+
+use serde::{Deserialize, Serialize};
+
+use super::KeyEvent;
+use crate::{Domain, Signature, SigningKey};
+
+/// Of two statements for one event the greater wins: by `fence` first, then by `reason`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Statement {
+    /// The node's fence. Peers count at most the event's sequence number, so that a stolen signing
+    /// key has no effect beyond its own rotation.
+    pub fence: u32,
+    pub reason: RotationReason,
+}
+
+/// In the order of precedence, lowest first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RotationReason {
+    Routine,
+    /// The hub could not rule out a restore of the node.
+    Unconfirmed,
+    /// The hub found the node's state stale.
+    Restored,
+    Emergency,
+}
+
+impl RotationReason {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Routine => "routine",
+            Self::Unconfirmed => "unconfirmed",
+            Self::Restored => "restored",
+            Self::Emergency => "emergency",
+        }
+    }
+}
+
+impl std::fmt::Display for RotationReason {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(self.as_str())
+    }
+}
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct SignedStatement {
+    pub statement: Statement,
+    signature: Signature,
+}
+
+impl SignedStatement {
+    pub fn sign(event: &KeyEvent, statement: Statement, signing_key: &SigningKey) -> Self {
+        let value = (event.agent(), event.tip(), statement);
+        Self { statement, signature: signing_key.sign(Domain::Statement, &value) }
+    }
+
+    pub fn verify(&self, event: &KeyEvent) -> bool {
+        let value = (event.agent(), event.tip(), self.statement);
+        event.signing_key().verify(Domain::Statement, &value, &self.signature)
+    }
+}
