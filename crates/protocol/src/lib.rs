@@ -12,7 +12,9 @@ pub mod invitation;
 pub mod key_log;
 pub mod limits;
 pub mod mutation;
+pub mod notice;
 pub mod parallel;
+pub mod record;
 pub mod sealing;
 pub mod settings;
 pub mod time;
@@ -29,6 +31,8 @@ pub use key_log::{
     EncryptedName, Evidence, KeyEvent, KeyState, OwnerTag, RotationReason, RotationSecret,
     Statement,
 };
+pub use notice::{ExpectedNotice, Notice, NoticeError, NoticeVerifier, VerifiedNotice};
+pub use record::{AgentRecord, Attachment, Registration};
 pub use settings::Settings;
 pub use time::{Instant, Now, Timestamp};
 pub use wire::Frame;
