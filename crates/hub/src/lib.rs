@@ -1,1 +1,14 @@
 //! The Zoweave hub: witness, cosigner, relay and broadcast.
+//!
+//! [`Hub`] is a state machine without I/O. The server and the simulator both drive it.
+
+pub mod command;
+mod context;
+mod event;
+pub mod links;
+mod machine;
+
+pub use command::{Command, Reply};
+pub use context::{Context, HubConfig};
+pub use event::Event;
+pub use machine::Hub;

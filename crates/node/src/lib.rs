@@ -1,1 +1,13 @@
 //! The Zoweave node: agents' keys, outbox, inbox, tasks and the local API.
+//!
+//! [`Node`] is a state machine without I/O. The server and the simulator both drive it.
+
+pub mod command;
+mod context;
+mod event;
+mod machine;
+
+pub use command::{Command, Reply};
+pub use context::{Context, NodeConfig};
+pub use event::Event;
+pub use machine::Node;

@@ -1,5 +1,6 @@
 //! TLS links, the group-commit store and the state machine driver.
 
+pub mod alerts;
 pub mod machine;
 pub mod store;
 pub mod timers;

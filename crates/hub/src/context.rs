@@ -1,0 +1,101 @@
+//! The state and services that all components of a hub share.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use zoweave_protocol::wire::LinkError;
+use zoweave_protocol::{
+    AgentId, AlertKind, Federation, Frame, HubId, ProcessId, Settings, SigningKey,
+};
+use zoweave_runtime::alerts::AlertLog;
+use zoweave_runtime::machine::{Io, LinkId};
+
+use crate::links::Links;
+use crate::{Event, Reply};
+
+/// What a hub's state machine is started with. None of it comes from the data directory.
+#[derive(Debug, Clone)]
+pub struct HubConfig {
+    pub key: SigningKey,
+    /// The version on disk at start. [`Context::federation`] is the version in force.
+    pub federation: Federation,
+    pub settings: Settings,
+    /// Addresses to dial instead of the federation file's, by hub name.
+    pub peer_addresses: BTreeMap<String, String>,
+}
+
+impl HubConfig {
+    /// Returns a configuration with default settings and limits.
+    pub fn new(key: SigningKey, federation: Federation) -> Self {
+        Self { key, federation, settings: Settings::default(), peer_addresses: BTreeMap::new() }
+    }
+}
+
+/// A component's view of the hub during one call.
+pub struct Context<'a> {
+    pub io: &'a mut Io<Reply>,
+    pub config: &'a HubConfig,
+    pub hub_id: HubId,
+    pub process_id: ProcessId,
+    pub federation: &'a mut Federation,
+    pub links: &'a mut Links,
+    pub(crate) alerts: &'a mut AlertLog,
+    pub(crate) events: &'a mut VecDeque<Event>,
+}
+
+/// Owns what a [`Context`] borrows.
+pub(crate) struct SharedState {
+    config: HubConfig,
+    hub_id: HubId,
+    process_id: ProcessId,
+    federation: Federation,
+    pub(crate) links: Links,
+    alerts: AlertLog,
+    events: VecDeque<Event>,
+}
+
+impl SharedState {
+    pub(crate) fn new(config: HubConfig, io: &mut Io<Reply>) -> Self {
+        Self {
+            hub_id: config.key.public_key().into(),
+            process_id: ProcessId(io.generate_bytes()),
+            federation: config.federation.clone(),
+            links: Links::default(),
+            alerts: AlertLog::load(&io.store),
+            events: VecDeque::new(),
+            config,
+        }
+    }
+
+    pub(crate) fn create_context<'a>(&'a mut self, io: &'a mut Io<Reply>) -> Context<'a> {
+        let Self { config, hub_id, process_id, federation, links, alerts, events } = self;
+        Context {
+            io,
+            config,
+            hub_id: *hub_id,
+            process_id: *process_id,
+            federation,
+            links,
+            alerts,
+            events,
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Queues `event` for every component, within this step.
+    pub fn emit(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    pub fn raise_alert(&mut self, kind: AlertKind, agent: Option<AgentId>, detail: String) {
+        self.alerts.raise(self.io, kind, agent, detail);
+    }
+
+    /// Tells a peer that broke the protocol what it did, and closes its link.
+    pub fn reject_link(&mut self, link: LinkId, message: impl Into<String>) {
+        let message = message.into();
+        tracing::debug!(?link, ?message, "closing link after a protocol error");
+        self.io.send_early(link, LinkError { message });
+        self.close_link(link);
+    }
+}

@@ -1,0 +1,156 @@
+//! The hub's state machine: routes inputs and events to its components.
+
+use zoweave_protocol::{Frame, Instant};
+use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
+
+use crate::context::SharedState;
+use crate::{Command, Context, Event, HubConfig, Reply};
+
+pub struct Hub {
+    shared: SharedState,
+    components: Components,
+}
+
+/// A component calls only those that precede it here.
+struct Components {
+    // witness
+
+    // broadcast
+
+    // lookup
+
+    // sessions
+
+    // relay
+}
+
+impl Machine for Hub {
+    type Config = HubConfig;
+    type Command = Command;
+    type Reply = Reply;
+
+    fn start(config: HubConfig, io: &mut Io<Reply>) -> Self {
+        let mut shared = SharedState::new(config, io);
+        let components = Components::start(&mut shared.create_context(io));
+        Self { shared, components }
+    }
+
+    fn handle_input(&mut self, io: &mut Io<Reply>, input: Input<Command>) {
+        let context = &mut self.shared.create_context(io);
+        self.components.handle_input(context, input);
+        self.components.dispatch_events(context);
+    }
+
+    fn flush(&mut self, io: &mut Io<Reply>) {
+        let context = &mut self.shared.create_context(io);
+        context.handle_link_timeouts();
+        self.components.dispatch_events(context);
+        loop {
+            self.components.flush(context);
+            if !self.components.dispatch_events(context) {
+                break;
+            }
+        }
+    }
+
+    fn next_timeout(&self) -> Option<Instant> {
+        let timeouts = [
+            self.shared.links.next_timeout(),
+            // witness
+
+            // broadcast
+
+            // lookup
+
+            // sessions
+
+            // relay
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    fn is_stopped(&self) -> bool {
+        true
+    }
+}
+
+impl Components {
+    fn start(context: &mut Context) -> Self {
+        // witness
+
+        // broadcast
+
+        // lookup
+
+        // sessions
+
+        // relay
+        Self {}
+    }
+
+    fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
+        match input {
+            Input::LinkOpened { link, peer_key, binding } => {
+                context.handle_link_opened(link, peer_key);
+            }
+            Input::LinkClosed { link, .. } => context.handle_link_closed(link),
+            Input::Frame { link, .. } if context.links.get_role(link).is_none() => {}
+            Input::Frame { link, frame } => self.handle_frame(context, link, frame),
+            Input::Command { request, command } => self.handle_command(context, request, command),
+            Input::CommandCancelled { .. } => {}
+            Input::Stop => context.emit(Event::StopRequested),
+        }
+    }
+
+    fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: Frame) {
+        match frame {
+            Frame::Hello(hello) => context.handle_hello(link, hello),
+            Frame::Error(error) => tracing::debug!(?link, ?error, "peer reported an error"),
+
+            Frame::Group(frame) => {}
+
+            Frame::Broadcast(frame) => {}
+            Frame::Lookup(frame) => {}
+
+            Frame::Session(frame) => {}
+
+            Frame::Relay(frame) => {}
+        }
+    }
+
+    fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
+        let reply = match command {
+            Command::ListAlerts => Reply::Alerts(context.alerts.list(&context.io.store)),
+        };
+        context.io.reply_early(request, reply);
+    }
+
+    /// Returns whether there was an event.
+    fn dispatch_events(&mut self, context: &mut Context) -> bool {
+        let has_events = !context.events.is_empty();
+        while let Some(event) = context.events.pop_front() {
+            // witness
+
+            // broadcast
+
+            // lookup
+
+            // sessions
+
+            // relay
+        }
+        has_events
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        // sessions
+
+        // lookup
+
+        // witness
+
+        // broadcast
+
+        // relay
+    }
+}

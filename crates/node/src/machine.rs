@@ -1,0 +1,135 @@
+//! The node's state machine: routes inputs and events to its components.
+
+use zoweave_protocol::{Frame, Instant};
+use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
+
+use crate::context::SharedState;
+use crate::{Command, Context, Event, NodeConfig, Reply};
+
+pub struct Node {
+    shared: SharedState,
+    components: Components,
+}
+
+/// A component calls only those that precede it here.
+struct Components {
+    // identity
+
+    // pins
+
+    // api
+
+    // messaging
+}
+
+impl Machine for Node {
+    type Config = NodeConfig;
+    type Command = Command;
+    type Reply = Reply;
+
+    fn start(config: NodeConfig, io: &mut Io<Reply>) -> Self {
+        let mut shared = SharedState::new(config, io);
+        let components = Components::start(&mut shared.create_context(io));
+        Self { shared, components }
+    }
+
+    fn handle_input(&mut self, io: &mut Io<Reply>, input: Input<Command>) {
+        let context = &mut self.shared.create_context(io);
+        self.components.handle_input(context, input);
+        self.components.dispatch_events(context);
+    }
+
+    fn flush(&mut self, io: &mut Io<Reply>) {
+        let context = &mut self.shared.create_context(io);
+        loop {
+            self.components.flush(context);
+            if !self.components.dispatch_events(context) {
+                break;
+            }
+        }
+    }
+
+    fn next_timeout(&self) -> Option<Instant> {
+        let timeouts = [
+            None,
+            // identity
+
+            // pins
+
+            // api
+
+            // messaging
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    fn is_stopped(&self) -> bool {
+        true
+    }
+}
+
+impl Components {
+    fn start(context: &mut Context) -> Self {
+        // identity
+
+        // pins
+
+        // api
+
+        // messaging
+        Self {}
+    }
+
+    fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
+        match input {
+            Input::LinkOpened { link, binding, .. } => {}
+            Input::LinkClosed { link, reason } => {}
+            Input::Frame { link, frame } => self.handle_frame(context, link, frame),
+            Input::Command { request, command } => self.handle_command(context, request, command),
+            Input::CommandCancelled { request } => {}
+            Input::Stop => context.emit(Event::StopRequested),
+        }
+    }
+
+    fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: Frame) {
+        match frame {
+            Frame::Hello(hello) => {}
+            Frame::Error(error) => {}
+            Frame::Session(frame) => {}
+
+            Frame::Broadcast(frame) => {}
+            Frame::Lookup(frame) => {}
+
+            Frame::Relay(frame) => {}
+
+            Frame::Group(_) => context.io.close(link),
+        }
+    }
+
+    fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {}
+
+    /// Returns whether there was an event.
+    fn dispatch_events(&mut self, context: &mut Context) -> bool {
+        let has_events = !context.events.is_empty();
+        while let Some(event) = context.events.pop_front() {
+            // identity
+
+            // pins
+
+            // api
+
+            // messaging
+        }
+        has_events
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        // pins
+
+        // messaging
+
+        // identity
+
+        // api
+    }
+}
