@@ -92,6 +92,11 @@ impl Links {
         }
     }
 
+    /// Returns whether `hub` has sent its hello on the open outbound link.
+    pub fn has_hello(&self, hub: HubId) -> bool {
+        self.peers.get(&hub).is_some_and(|peer| peer.connected_process.is_some())
+    }
+
     /// Lists the hubs that this process has dialed or heard from.
     pub fn list_peers(&self) -> impl Iterator<Item = PeerStatus> {
         self.peers.iter().map(|(&hub, peer)| PeerStatus {

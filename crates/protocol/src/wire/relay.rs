@@ -73,4 +73,7 @@ pub enum Refusal {
     /// From a node. The hub keeps the envelope and delivers it again after the agent's next attach.
     #[error("the recipient is not attached")]
     RecipientNotAttached,
+    /// A hub that gets this answer keeps the envelope and tries again after a delay.
+    #[error("the receiver's disk is full")]
+    DiskFull,
 }
