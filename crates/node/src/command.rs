@@ -1,7 +1,176 @@
-//! Requests from the local API to the node's state machine, and their replies.
+//! What the local API asks of the node's state machine, and the answers.
+//!
+//! Each command gets exactly one reply: the variant that its documentation names, or
+//! [`Reply::Error`]. The HTTP layer has already checked the token's scope and the limits of
+//! [`zoweave_client::types::limits`], the payload size and the lifetime.
 
-#[derive(Debug)]
-pub enum Command {}
+use std::time::Duration;
 
-#[derive(Debug)]
-pub enum Reply {}
+use zoweave_client::types::*;
+
+/// Defines an enum whose variants each wrap a distinct type, with conversions in both directions.
+macro_rules! define_union {
+    ($(#[$attribute:meta])* $name:ident { $($variant:ident($type:ty),)* }) => {
+        $(#[$attribute])*
+        #[derive(Debug, Clone)]
+        pub enum $name {
+            $($variant($type),)*
+        }
+
+        $(impl From<$type> for $name {
+            fn from(value: $type) -> Self {
+                Self::$variant(value)
+            }
+        }
+
+        impl TryFrom<$name> for $type {
+            type Error = $name;
+
+            fn try_from(value: $name) -> Result<Self, $name> {
+                match value {
+                    $name::$variant(value) => Ok(value),
+                    other => Err(other),
+                }
+            }
+        })*
+    };
+}
+
+define_union! {
+    /// A request to one component.
+    Command {
+        Identity(IdentityCommand),
+        Pins(PinsCommand),
+        Outbox(OutboxCommand),
+        Inbox(InboxCommand),
+        Tasks(TasksCommand),
+        Contacts(ContactsCommand),
+        Events(EventsCommand),
+    }
+}
+
+define_union! {
+    /// The answer to a [`Command`]. Build it with `into()`, from a value or a `Result`.
+    Reply {
+        Error(ApiError),
+        Status(NodeStatus),
+        Agent(AgentInfo),
+        Agents(BatchResults<AgentInfo>),
+        AgentPage(Page<AgentInfo>),
+        KeyLog(KeyLogExport),
+        Identity(Box<IdentityInfo>),
+        Evidence(EvidenceExport),
+        EvidencePage(Page<EvidenceInfo>),
+        Sent(BatchResults<Outcome>),
+        Outcomes(Vec<Outcome>),
+        Message(MessageInfo),
+        Polled(PollResponse),
+        Settled(Vec<SettleStatus>),
+        DeadLetterPage(Page<DeadLetter>),
+        DeadLettersChanged(BatchResults<DeliveryKey>),
+        TasksChanged(BatchResults<TaskChange>),
+        Task(TaskInfo),
+        TaskPage(Page<TaskInfo>),
+        Contact(Contact),
+        ContactPage(Page<Contact>),
+        AccessRule(AccessRule),
+        AccessRulePage(Page<AccessRule>),
+        Events(EventsResponse),
+    }
+}
+
+impl<T: Into<Reply>> From<Result<T, ApiError>> for Reply {
+    fn from(result: Result<T, ApiError>) -> Self {
+        result.map_or_else(Self::Error, Into::into)
+    }
+}
+
+#[derive(Debug, Clone)]
+pub enum IdentityCommand {
+    /// [`Reply::Status`].
+    GetStatus,
+    /// [`Reply::Agents`], once all are attached or after `wait`. An existing name is no error.
+    Create { names: Vec<Name>, wait: Duration },
+    /// [`Reply::AgentPage`], ordered by name.
+    List(ListQuery),
+    /// [`Reply::Agent`].
+    Get { agent: Name },
+    /// [`Reply::Agents`], once all new tips are witnessed or after `wait`. An agent whose event is
+    /// not yet signed by then has the error `timeout`.
+    Rotate { request: RotateAgentsRequest, wait: Duration },
+    /// Leaves `conflict`. [`Reply::Agents`], once all are attached or after `wait`.
+    Recover { agents: Vec<Name>, wait: Duration },
+    /// [`Reply::KeyLog`].
+    ExportLog { agent: Name },
+}
+
+#[derive(Debug, Clone)]
+pub enum PinsCommand {
+    /// Asks the agent's hub. [`Reply::Identity`], or the error `timeout` within 30 s.
+    Resolve { address: Address },
+    /// Resolves the agent first. [`Reply::KeyLog`].
+    ExportLog { address: Address },
+    /// [`Reply::EvidencePage`]. Evidence belongs to the whole node, so `agent` has no effect.
+    ListEvidence(ListQuery),
+    /// [`Reply::Evidence`].
+    ExportEvidence { address: Address },
+}
+
+#[derive(Debug, Clone)]
+pub enum OutboxCommand {
+    /// [`Reply::Sent`], once the messages are durable. After an item gets `backpressure`, so does
+    /// each later item with the same sender and recipient, so that a retry keeps their order.
+    Send(Vec<ForAgent<SendRequest>>),
+    /// [`Reply::Outcomes`]. An unknown agent or message gets [`Outcome::sender_restored`].
+    WaitForOutcomes(OutcomesRequest),
+    /// [`Reply::Message`], or the error `not_found`.
+    Get(MessageKey),
+}
+
+/// [`PollRequest`] and [`SettleStatus`] state the contract with consumers.
+#[derive(Debug, Clone)]
+pub enum InboxCommand {
+    /// [`Reply::Polled`], once the hub has confirmed a claim to offer, or after `wait_ms`.
+    Poll(PollRequest),
+    /// [`Reply::Settled`], once the hub has confirmed every settlement, or after a few seconds.
+    Settle { settlement: Settlement, request: SettleRequest },
+    /// [`Reply::DeadLetterPage`].
+    ListDeadLetters(ListQuery),
+    /// [`Reply::DeadLettersChanged`].
+    RetryDeadLetters(Vec<DeliveryKey>),
+    /// [`Reply::DeadLettersChanged`].
+    DeleteDeadLetters(Vec<DeliveryKey>),
+}
+
+#[derive(Debug, Clone)]
+pub enum TasksCommand {
+    /// [`Reply::TasksChanged`], once the changes are durable.
+    Open(Vec<ForAgent<OpenTaskRequest>>),
+    /// [`Reply::TasksChanged`], once the changes are durable. A repeated idempotency key succeeds
+    /// even if the task has ended since.
+    Update(Vec<TaskUpdate>),
+    /// [`Reply::Task`], once the task has ended or after `wait`.
+    Get { agent: Name, task: TaskId, wait: Duration },
+    /// [`Reply::TaskPage`].
+    List(ListQuery),
+}
+
+#[derive(Debug, Clone)]
+pub enum ContactsCommand {
+    /// [`Reply::Contact`].
+    Add(AddContactRequest),
+    /// [`Reply::Contact`], with the removed contact.
+    Remove { alias: Name },
+    /// [`Reply::ContactPage`]. Aliases belong to the whole node, so `agent` has no effect.
+    List(ListQuery),
+    /// [`Reply::AccessRule`].
+    SetAccessRule(AccessRule),
+    /// [`Reply::AccessRulePage`].
+    ListAccessRules(ListQuery),
+}
+
+#[derive(Debug, Clone)]
+pub enum EventsCommand {
+    /// [`Reply::Events`], once a matching event is durable or after `wait_ms`.
+    Poll(EventsRequest),
+}

@@ -74,7 +74,8 @@ impl<const N: usize> Visitor<'_> for ArrayVisitor<N> {
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:literal, $format:expr, $description:literal) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, utoipa::ToSchema)]
+        #[schema(value_type = String)]
         pub struct $name(pub [u8; $length]);
 
         impl $name {

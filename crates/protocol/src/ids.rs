@@ -43,6 +43,15 @@ impl From<PublicKey> for HubId {
     }
 }
 
+impl MessageId {
+    /// Returns the id of the message that an agent sends with `idempotency_key`. It depends on no
+    /// stored state, so a retry has the same id even after the sender's restore.
+    pub fn from_idempotency_key(idempotency_key: &str) -> Self {
+        let digest = blake3::derive_key("zoweave 1 message id", idempotency_key.as_bytes());
+        Self(std::array::from_fn(|index| digest[index]))
+    }
+}
+
 impl Digest {
     pub fn hash_bytes(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
@@ -50,7 +59,7 @@ impl Digest {
 }
 
 /// The last event of a key log. Two tips are equal only if their digests are equal too.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Tip {
     pub sequence_number: u32,
     pub digest: Digest,

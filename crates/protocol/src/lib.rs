@@ -12,8 +12,11 @@ pub mod invitation;
 pub mod key_log;
 pub mod limits;
 pub mod mutation;
+pub mod name;
 pub mod notice;
+pub mod outcome;
 pub mod parallel;
+pub mod payload;
 pub mod record;
 pub mod sealing;
 pub mod settings;
@@ -31,7 +34,10 @@ pub use key_log::{
     EncryptedName, Evidence, KeyEvent, KeyState, OwnerTag, RotationReason, RotationSecret,
     Statement,
 };
+pub use name::Name;
 pub use notice::{ExpectedNotice, Notice, NoticeError, NoticeVerifier, VerifiedNotice};
+pub use outcome::{Failure, FailureReason, TaskState};
+pub use payload::{Payload, PayloadFormat};
 pub use record::{AgentRecord, Attachment, Registration};
 pub use settings::Settings;
 pub use time::{Instant, Now, Timestamp};

@@ -1,0 +1,276 @@
+//! One method per HTTP call. Where a call has a batch form, the method uses it.
+
+use std::time::Duration;
+
+use hyper::Method;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::types::*;
+use crate::{Client, Result};
+
+/// The node and its agents.
+impl Client {
+    pub async fn get_status(&self) -> Result<NodeStatus> {
+        self.get("/v1/status").await
+    }
+
+    /// Creates the agent unless it exists, and waits up to `wait` until it is attached.
+    pub async fn create_agent(&self, name: &Name, wait: Duration) -> Result<AgentInfo> {
+        self.post_and_wait("/v1/agents", &CreateAgentRequest { name: name.clone() }, wait).await
+    }
+
+    pub async fn create_agents(
+        &self,
+        names: &[Name],
+        wait: Duration,
+    ) -> Result<BatchResults<AgentInfo>> {
+        let items = names.iter().map(|name| CreateAgentRequest { name: name.clone() }).collect();
+        self.post_and_wait("/v1/batch/agents", &Batch { items }, wait).await.map(unpack_results)
+    }
+
+    pub async fn list_agents(&self) -> Result<Vec<AgentInfo>> {
+        self.get_all_pages("/v1/agents", None).await
+    }
+
+    pub async fn get_agent(&self, name: &Name) -> Result<AgentInfo> {
+        self.get(&format!("/v1/agents/{name}")).await
+    }
+
+    /// Rotates the agent's keys, and waits up to `wait` until the new tip is witnessed.
+    pub async fn rotate_agent(
+        &self,
+        name: &Name,
+        request: &RotateRequest,
+        wait: Duration,
+    ) -> Result<AgentInfo> {
+        self.post_and_wait(&format!("/v1/agents/{name}/rotations"), request, wait).await
+    }
+
+    pub async fn rotate_agents(
+        &self,
+        request: &RotateAgentsRequest,
+        wait: Duration,
+    ) -> Result<BatchResults<AgentInfo>> {
+        self.post_and_wait("/v1/batch/rotations", request, wait).await.map(unpack_results)
+    }
+
+    /// Takes the agent out of `conflict`, and waits up to `wait` until it is attached.
+    pub async fn recover_agent(&self, name: &Name, wait: Duration) -> Result<AgentInfo> {
+        self.post_and_wait(&format!("/v1/agents/{name}/recoveries"), &serde_json::Map::new(), wait)
+            .await
+    }
+}
+
+/// Key state and evidence.
+impl Client {
+    pub async fn resolve_identity(&self, address: &Address) -> Result<IdentityInfo> {
+        self.get(&format!("/v1/identities/{address}")).await
+    }
+
+    pub async fn export_log(&self, address: &Address) -> Result<KeyLogExport> {
+        self.get(&format!("/v1/identities/{address}/log")).await
+    }
+
+    /// Exports the node's own copy of an agent's log, with no need for a hub.
+    pub async fn export_agent_log(&self, name: &Name) -> Result<KeyLogExport> {
+        self.get(&format!("/v1/agents/{name}/log")).await
+    }
+
+    pub async fn list_evidence(&self) -> Result<Vec<EvidenceInfo>> {
+        self.get_all_pages("/v1/evidence", None).await
+    }
+
+    pub async fn export_evidence(&self, address: &Address) -> Result<EvidenceExport> {
+        self.get(&format!("/v1/evidence/{address}")).await
+    }
+}
+
+/// Messages.
+impl Client {
+    /// Queues a message durably, and waits up to `wait` until its outcome is final.
+    pub async fn send_message(
+        &self,
+        agent: &Name,
+        request: &SendRequest,
+        wait: Duration,
+    ) -> Result<Outcome> {
+        self.post_and_wait(&format!("/v1/agents/{agent}/messages"), request, wait).await
+    }
+
+    /// Queues messages durably, in order.
+    pub async fn send_messages(
+        &self,
+        items: &[ForAgent<SendRequest>],
+    ) -> Result<BatchResults<Outcome>> {
+        self.post_batch("/v1/batch/messages", items).await
+    }
+
+    pub async fn wait_for_outcomes(&self, request: &OutcomesRequest) -> Result<Vec<Outcome>> {
+        let Batch { items } = self.post("/v1/batch/outcomes", request, request.wait_ms).await?;
+        Ok(items)
+    }
+
+    pub async fn get_message(&self, agent: &Name, id: MessageId) -> Result<MessageInfo> {
+        self.get(&format!("/v1/agents/{agent}/messages/{id}")).await
+    }
+
+    pub async fn poll_inbox(&self, request: &PollRequest) -> Result<PollResponse> {
+        self.post("/v1/inbox", request, request.wait_ms).await
+    }
+
+    /// Acknowledges, releases or rejects claimed messages.
+    pub async fn settle_messages(
+        &self,
+        settlement: Settlement,
+        request: &SettleRequest,
+    ) -> Result<Vec<SettleStatus>> {
+        let Batch { items } = self.post(&format!("/v1/inbox/{settlement}"), request, 0).await?;
+        Ok(items)
+    }
+
+    /// Returns one page, since dead letters include their payloads.
+    pub async fn list_dead_letters(&self, query: &ListQuery) -> Result<Page<DeadLetter>> {
+        self.get_page("/v1/inbox/dead-letters", query).await
+    }
+
+    /// Returns dead letters to their queues. The outcomes that their senders saw do not change.
+    pub async fn retry_dead_letters(
+        &self,
+        keys: &[DeliveryKey],
+    ) -> Result<BatchResults<DeliveryKey>> {
+        self.post_batch("/v1/inbox/dead-letters/retry", keys).await
+    }
+
+    pub async fn delete_dead_letters(
+        &self,
+        keys: &[DeliveryKey],
+    ) -> Result<BatchResults<DeliveryKey>> {
+        self.post_batch("/v1/inbox/dead-letters/delete", keys).await
+    }
+}
+
+/// Tasks.
+impl Client {
+    pub async fn open_task(&self, agent: &Name, request: &OpenTaskRequest) -> Result<TaskChange> {
+        self.post(&format!("/v1/agents/{agent}/tasks"), request, 0).await
+    }
+
+    pub async fn open_tasks(
+        &self,
+        items: &[ForAgent<OpenTaskRequest>],
+    ) -> Result<BatchResults<TaskChange>> {
+        self.post_batch("/v1/batch/tasks", items).await
+    }
+
+    /// Sends an update, a result or a cancellation, according to `request.state`.
+    pub async fn update_task(
+        &self,
+        agent: &Name,
+        id: TaskId,
+        request: &UpdateTaskRequest,
+    ) -> Result<TaskChange> {
+        self.post(&format!("/v1/agents/{agent}/tasks/{id}/updates"), request, 0).await
+    }
+
+    pub async fn update_tasks(&self, items: &[TaskUpdate]) -> Result<BatchResults<TaskChange>> {
+        self.post_batch("/v1/batch/task-updates", items).await
+    }
+
+    /// Returns the task once it has ended, or after `wait`.
+    pub async fn get_task(&self, agent: &Name, id: TaskId, wait: Duration) -> Result<TaskInfo> {
+        let wait_ms = to_milliseconds(wait);
+        let path = format!("/v1/agents/{agent}/tasks/{id}?wait_ms={wait_ms}");
+        self.send_request(Method::GET, &path, Vec::new(), wait_ms).await
+    }
+
+    pub async fn list_tasks(&self, agent: Option<&Name>) -> Result<Vec<TaskInfo>> {
+        self.get_all_pages("/v1/tasks", agent).await
+    }
+}
+
+/// Contacts and events.
+impl Client {
+    pub async fn add_contact(&self, request: &AddContactRequest) -> Result<Contact> {
+        self.post("/v1/contacts", request, 0).await
+    }
+
+    pub async fn remove_contact(&self, alias: &Name) -> Result<Contact> {
+        self.send_request(Method::DELETE, &format!("/v1/contacts/{alias}"), Vec::new(), 0).await
+    }
+
+    pub async fn list_contacts(&self) -> Result<Vec<Contact>> {
+        self.get_all_pages("/v1/contacts", None).await
+    }
+
+    pub async fn set_access_rule(&self, rule: &AccessRule) -> Result<AccessRule> {
+        self.post("/v1/access-rules", rule, 0).await
+    }
+
+    pub async fn list_access_rules(&self, agent: Option<&Name>) -> Result<Vec<AccessRule>> {
+        self.get_all_pages("/v1/access-rules", agent).await
+    }
+
+    /// Reads the events of `/v1/events` by long polling.
+    pub async fn poll_events(&self, request: &EventsRequest) -> Result<EventsResponse> {
+        self.post("/v1/events", request, request.wait_ms).await
+    }
+}
+
+impl Client {
+    async fn post_and_wait<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        wait: Duration,
+    ) -> Result<T> {
+        let wait_ms = to_milliseconds(wait);
+        self.post(&format!("{path}?wait_ms={wait_ms}"), body, wait_ms).await
+    }
+
+    async fn post_batch<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        items: &[impl Serialize],
+    ) -> Result<BatchResults<T>> {
+        #[derive(Serialize)]
+        struct BorrowedBatch<'a, T> {
+            items: &'a [T],
+        }
+        self.post(path, &BorrowedBatch { items }, 0).await.map(unpack_results)
+    }
+
+    async fn get_page<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        query: &ListQuery,
+    ) -> Result<Page<T>> {
+        let query = serde_urlencoded::to_string(query).expect("ListQuery has only scalar fields");
+        self.get(&format!("{path}?{query}")).await
+    }
+
+    async fn get_all_pages<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        agent: Option<&Name>,
+    ) -> Result<Vec<T>> {
+        let mut query = ListQuery { agent: agent.cloned(), ..ListQuery::default() };
+        let mut items = Vec::new();
+        loop {
+            let page = self.get_page(path, &query).await?;
+            items.extend::<Vec<T>>(page.items);
+            if page.next.is_none() {
+                return Ok(items);
+            }
+            query.after = page.next;
+        }
+    }
+}
+
+fn unpack_results<T>(batch: Batch<ItemResult<T>>) -> BatchResults<T> {
+    batch.items.into_iter().map(Into::into).collect()
+}
+
+pub(crate) fn to_milliseconds(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}

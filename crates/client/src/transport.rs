@@ -1,0 +1,125 @@
+//! JSON over pooled HTTP connections, with a timeout on every call.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::{Method, Request, StatusCode, Uri};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::types::ErrorResponse;
+use crate::{Error, Result};
+
+/// How long a call may take beyond its `wait_ms`. It exceeds each wait that the node sets itself.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Below the node's idle timeout, so that a request rarely meets a connection that is closing.
+const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A connection pool for one node. Clones share the pool.
+#[derive(Debug, Clone)]
+pub struct Client(Arc<Connection>);
+
+#[derive(Debug)]
+struct Connection {
+    pool: hyper_util::client::legacy::Client<HttpConnector, Full<Bytes>>,
+    url: String,
+    authorization: HeaderValue,
+}
+
+impl Client {
+    /// Creates a client for a `url` such as `http://127.0.0.1:7400`. It connects on first use.
+    pub fn new(url: &str, token: &str) -> Result<Self> {
+        let url = url.trim().trim_end_matches('/').to_owned();
+        if !url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http")) {
+            return Err(Error::Configuration(format!(
+                "url {url:?} is not of the form http://HOST:PORT"
+            )));
+        }
+        let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| Error::Configuration("token contains a control character".into()))?;
+        authorization.set_sensitive(true);
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
+            .build(connector);
+        Ok(Self(Arc::new(Connection { pool, url, authorization })))
+    }
+
+    /// Creates a client from the environment variables `ZOWEAVE_URL` and `ZOWEAVE_TOKEN`.
+    pub fn from_env() -> Result<Self> {
+        let read_variable = |name| {
+            std::env::var(name).map_err(|error| Error::Configuration(format!("{name}: {error}")))
+        };
+        Self::new(&read_variable("ZOWEAVE_URL")?, &read_variable("ZOWEAVE_TOKEN")?)
+    }
+
+    pub fn url(&self) -> &str {
+        &self.0.url
+    }
+
+    pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.send_request(Method::GET, path, Vec::new(), 0).await
+    }
+
+    /// `wait_ms` is how long the request allows the node to wait.
+    pub(crate) async fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        wait_ms: u64,
+    ) -> Result<T> {
+        let body = serde_json::to_vec(body).expect("request types are serializable");
+        self.send_request(Method::POST, path, body, wait_ms).await
+    }
+
+    pub(crate) async fn send_request<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+        wait_ms: u64,
+    ) -> Result<T> {
+        let request = Request::builder()
+            .method(method)
+            .uri(format!("{}{path}", self.0.url))
+            .header(AUTHORIZATION, &self.0.authorization)
+            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            .body(Full::from(body))
+            .map_err(|error| Error::Configuration(format!("path {path:?}: {error}")))?;
+        let timeout = RESPONSE_TIMEOUT + Duration::from_millis(wait_ms);
+        let response = tokio::time::timeout(timeout, self.fetch_response(request)).await;
+        let (status, body) = response.map_err(|_| Error::Timeout { timeout })??;
+        let result = if status.is_success() {
+            serde_json::from_slice(&body).map(Ok)
+        } else {
+            serde_json::from_slice(&body).map(|ErrorResponse { error }| Err(Error::Api(error)))
+        };
+        result.map_err(|error| Error::InvalidResponse {
+            status: status.as_u16(),
+            cause: error.to_string(),
+        })?
+    }
+
+    async fn fetch_response(&self, request: Request<Full<Bytes>>) -> Result<(StatusCode, Bytes)> {
+        let response = self.0.pool.request(request).await;
+        let response = response.map_err(|error| self.convert_error(&error, error.is_connect()))?;
+        let status = response.status();
+        let body = response.collect().await.map_err(|error| self.convert_error(&error, false))?;
+        Ok((status, body.to_bytes()))
+    }
+
+    fn convert_error(&self, mut error: &dyn std::error::Error, is_connect: bool) -> Error {
+        while let Some(source) = error.source() {
+            error = source;
+        }
+        let (url, cause) = (self.0.url.clone(), error.to_string());
+        if is_connect { Error::Connect { url, cause } } else { Error::Transport { url, cause } }
+    }
+}

@@ -1,0 +1,71 @@
+//! The wrappers that batch and list calls share.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{ApiError, Name};
+
+/// The body of a batch request or response. A response has one item per request item, in order.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Batch<T> {
+    pub items: Vec<T>,
+}
+
+/// A batch item: the agent that the single call has in its path, and the single call's body.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ForAgent<T> {
+    pub agent: Name,
+    pub request: T,
+}
+
+/// The result of one item of a batch: `{"ok": …}` or `{"error": …}`. Items fail independently.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ItemResult<T> {
+    Ok(T),
+    Error(ApiError),
+}
+
+/// The results of a batch, in the order of its items.
+pub type BatchResults<T> = Vec<Result<T, ApiError>>;
+
+impl<T> From<Result<T, ApiError>> for ItemResult<T> {
+    fn from(result: Result<T, ApiError>) -> Self {
+        result.map_or_else(Self::Error, Self::Ok)
+    }
+}
+
+impl<T> From<ItemResult<T>> for Result<T, ApiError> {
+    fn from(item: ItemResult<T>) -> Self {
+        match item {
+            ItemResult::Ok(value) => Ok(value),
+            ItemResult::Error(error) => Err(error),
+        }
+    }
+}
+
+/// Selects one page of a list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListQuery {
+    /// Only the items of this agent. By default, those of every agent that the token covers.
+    pub agent: Option<Name>,
+    /// The `next` value of the previous page.
+    pub after: Option<String>,
+    pub limit: usize,
+}
+
+impl Default for ListQuery {
+    fn default() -> Self {
+        Self { agent: None, after: None, limit: 1000 }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The opaque `after` value of the next page. Null on the last page.
+    pub next: Option<String>,
+}

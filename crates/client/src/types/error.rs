@@ -1,0 +1,93 @@
+//! The node's refusals.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// The body of every response whose status is not 2xx.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorResponse {
+    pub error: ApiError,
+}
+
+/// Why the node refused a request or one item of a batch.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message} ({code})")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    /// Names the parameter and its value. Programs should use `code`.
+    pub message: String,
+}
+
+/// Except for `unavailable`, `timeout` and `internal`, the refused request changed nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    /// The bearer token is missing, unknown or revoked.
+    Unauthorized,
+    /// The token does not cover this agent or this call.
+    Forbidden,
+    NotFound,
+    MethodNotAllowed,
+    AlreadyExists,
+    /// The idempotency key was already used for a different message.
+    IdempotencyConflict,
+    /// The state of the agent, task or message does not allow the call.
+    InvalidState,
+    /// The task has ended.
+    TaskEnded,
+    /// The call needs the rotation secret, which the node does not have.
+    NeedsSecret,
+    TooLarge,
+    /// A queue is full. Repeat the call after a delay.
+    Backpressure,
+    /// The node is starting, stopping or waiting for its hub. Repeat the call after a delay.
+    Unavailable,
+    /// The wait ended first. The operation may still complete.
+    Timeout,
+    #[serde(other)]
+    Internal,
+}
+
+zoweave_protocol::implement_display_from_serde!(ErrorCode);
+
+impl ErrorCode {
+    pub fn to_http_status(self) -> u16 {
+        match self {
+            Self::InvalidRequest => 400,
+            Self::Unauthorized => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::AlreadyExists
+            | Self::IdempotencyConflict
+            | Self::InvalidState
+            | Self::TaskEnded
+            | Self::NeedsSecret => 409,
+            Self::TooLarge => 413,
+            Self::Backpressure => 429,
+            Self::Internal => 500,
+            Self::Unavailable => 503,
+            Self::Timeout => 504,
+        }
+    }
+
+    /// Returns whether the same call can succeed later with no other action.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Self::Backpressure | Self::Unavailable | Self::Timeout)
+    }
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+
+    pub fn invalid_request(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::InvalidRequest, message)
+    }
+
+    pub fn unknown_agent(name: &str) -> Self {
+        Self::new(ErrorCode::NotFound, format!("this node has no agent named {name:?}"))
+    }
+}

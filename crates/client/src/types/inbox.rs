@@ -1,0 +1,195 @@
+//! Receiving messages exactly once.
+//!
+//! A **consumer** is one process's memory of which handlers it has started. It draws a new id
+//! whenever it loses that memory. The node offers a claimed message only under the claiming id.
+//!
+//! | Failure | Mechanism |
+//! |---|---|
+//! | A poll response is lost | The next poll's `cursor` is not the latest, so the node offers the consumer's claims again. |
+//! | The node crashes | Claims are durable. No cursor is the latest after a start, and leases restart. |
+//! | The node is restored | It offers nothing before its hub's verdict. Acknowledgements are answered only once the hub has confirmed them, so a restore past an answered one is detected. |
+//! | The consumer dies | Its lease expires, and its claims become dead letters with `outcome_unknown`. |
+//!
+//! The consumer's duty: skip a message whose [`DeliveryKey`] it remembers. It may forget a key once
+//! the acknowledgement is answered and each poll that was open at that moment has returned.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{
+    Address, AgentId, FailureReason, MessageId, Name, NoticeInfo, Payload, SendRequest,
+    TaskContext, Timestamp, Tip, is_default,
+};
+
+/// Long enough to type an acknowledgement by hand. Programs should choose a shorter lease.
+pub const DEFAULT_LEASE_MS: u64 = 60_000;
+
+/// Claims messages and waits for them. A consumer has one open poll: a newer poll ends the older
+/// one with no messages.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PollRequest {
+    /// Unique to one run of one consumer process.
+    pub consumer: Name,
+    /// By default, every agent that the token covers, including those created later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub agents: Option<Vec<Name>>,
+    /// The queue to read. By default, the unnamed queue.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue: Option<Name>,
+    /// The `cursor` of the last response that the consumer received. Unless it is the latest that
+    /// this node process issued to the consumer, all unsettled claims are offered again, in order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    /// The node claims a message only while the consumer has fewer unsettled claims than this.
+    /// With 0, the poll claims nothing new.
+    #[serde(default = "get_default_max_in_flight")]
+    pub max_in_flight: usize,
+    /// The same limit for each receiving agent. With 1, an agent's messages are handled in order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_in_flight_per_agent: Option<usize>,
+    /// How long to wait if there is no message to claim. Even with 0, the poll waits a bounded
+    /// time for the hub to confirm the claims that it made.
+    #[serde(default)]
+    pub wait_ms: u64,
+    /// The consumer counts as dead after this long with no open poll and no other inbox call.
+    /// Time during which the node is not running does not count.
+    #[serde(default = "get_default_lease_ms")]
+    pub lease_ms: u64,
+    /// For idempotent handlers: if the consumer dies, its claims return to the queue instead of
+    /// becoming dead letters.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub redeliver: bool,
+}
+
+impl PollRequest {
+    pub fn new(consumer: Name) -> Self {
+        Self {
+            consumer,
+            agents: None,
+            queue: None,
+            cursor: None,
+            max_in_flight: get_default_max_in_flight(),
+            max_in_flight_per_agent: None,
+            wait_ms: 0,
+            lease_ms: DEFAULT_LEASE_MS,
+            redeliver: false,
+        }
+    }
+}
+
+fn get_default_max_in_flight() -> usize {
+    1
+}
+
+fn get_default_lease_ms() -> u64 {
+    DEFAULT_LEASE_MS
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PollResponse {
+    /// Messages from one sender to one queue are in the order sent.
+    pub messages: Vec<ReceivedMessage>,
+    /// Opaque. It never repeats across node processes.
+    pub cursor: String,
+}
+
+/// A message, and what the node verified before it accepted it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReceivedMessage {
+    /// The recipient.
+    pub agent: Name,
+    pub sender: AgentId,
+    pub id: MessageId,
+    pub payload: Payload,
+    /// The name of the sender's home hub.
+    pub sender_hub: String,
+    /// The tip whose signing key signed the message.
+    pub sender_tip: Tip,
+    /// The notice for `sender_tip`.
+    pub notice: NoticeInfo,
+    /// When the node checked `sender_tip` and `notice`, on its own clock.
+    pub accepted_at: Timestamp,
+    pub expires_at: Timestamp,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reply_queue: Option<Name>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reply_to: Option<MessageId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<TaskContext>,
+    /// A handler may have run for this message: a consumer with `redeliver` died with it, or an
+    /// operator retried it from the dead letters.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub redelivered: bool,
+}
+
+impl ReceivedMessage {
+    pub fn key(&self) -> DeliveryKey {
+        DeliveryKey { agent: self.agent.clone(), sender: self.sender, id: self.id }
+    }
+
+    pub fn sender_address(&self) -> Address {
+        Address::new(self.sender, &self.sender_hub)
+    }
+
+    /// Returns the request with which `self.agent` answers this message.
+    pub fn build_reply(&self, payload: impl Into<Payload>) -> SendRequest {
+        SendRequest {
+            queue: self.reply_queue.clone(),
+            reply_to: Some(self.id),
+            ..SendRequest::new(self.sender_address(), payload)
+        }
+    }
+}
+
+/// Identifies a received message. Other fields are ignored, so a whole message is a valid key.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+pub struct DeliveryKey {
+    pub agent: Name,
+    pub sender: AgentId,
+    pub id: MessageId,
+}
+
+/// How a consumer ends a claim.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Settlement {
+    /// The message was processed. The sender learns `delivered`.
+    Acknowledge,
+    /// The consumer has not acted on the message. It returns to its position in the queue.
+    Release,
+    /// The handler failed. The message becomes a dead letter, and the sender learns
+    /// `failed: rejected` with `may_have_been_processed`.
+    Reject,
+}
+
+/// Ends claims. The call can be repeated. The response has one status per message.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SettleRequest {
+    pub consumer: Name,
+    pub messages: Vec<DeliveryKey>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SettleStatus {
+    /// The settlement is durable, and the hub has confirmed it.
+    Confirmed,
+    /// The agent is not attached, or the hub did not confirm within a few seconds. The consumer
+    /// must keep the key and repeat the call.
+    Unconfirmed,
+    /// The consumer holds no such claim: its lease expired, the node recovered, or the message is
+    /// unknown. The message is not offered again, except on request for redelivery.
+    NotClaimed,
+}
+
+zoweave_protocol::implement_display_from_serde!(Settlement, SettleStatus);
+
+/// A received message that no consumer acknowledged. Its sender was told `reason`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DeadLetter {
+    pub reason: FailureReason,
+    pub failed_at: Timestamp,
+    pub message: ReceivedMessage,
+}

@@ -1,0 +1,36 @@
+//! Every request, response, event and error of a node's local API.
+//!
+//! These types are for JSON only: they omit absent fields, which a positional encoding cannot
+//! decode. A [`Timestamp`] counts milliseconds since the Unix epoch. Requests reject unknown
+//! fields, so a misspelled option is an error. Responses accept them, so a node can add fields.
+
+mod address;
+mod agent;
+mod batch;
+mod contact;
+mod error;
+mod event;
+mod identity;
+mod inbox;
+pub mod limits;
+mod message;
+mod task;
+
+pub use address::*;
+pub use agent::*;
+pub use batch::*;
+pub use contact::*;
+pub use error::*;
+pub use event::*;
+pub use identity::*;
+pub use inbox::*;
+pub use message::*;
+pub use task::*;
+pub use zoweave_protocol::{
+    AgentId, Alert, AlertKind, Digest, Failure, FailureReason, HubId, MessageId, Name, Payload,
+    PayloadFormat, ProcessId, TaskId, TaskState, Timestamp, Tip,
+};
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

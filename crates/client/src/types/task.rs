@@ -1,0 +1,116 @@
+//! Tasks: ordered exchanges of messages between a requester and a worker.
+//!
+//! Each change of a task is a message, which the peer receives and acknowledges through its inbox.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{
+    Address, AgentId, FailureReason, Name, Outcome, Payload, TaskId, TaskState, Timestamp,
+    is_default,
+};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OpenTaskRequest {
+    /// The worker.
+    pub to: Address,
+    pub payload: Payload,
+    /// The time until the task's deadline. By default, the node's `message_ttl`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+    /// Determines the ids of the task and of its first message.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub idempotency_key: Option<String>,
+    /// Must be true if an earlier call with this `idempotency_key` may have reached the node.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub retry: bool,
+    /// The worker's queue for all of the requester's messages. By default, the unnamed queue.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue: Option<Name>,
+    /// The requester's queue for all of the worker's messages. By default, the unnamed queue.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reply_queue: Option<Name>,
+}
+
+impl OpenTaskRequest {
+    pub fn new(to: Address, payload: impl Into<Payload>) -> Self {
+        Self {
+            to,
+            payload: payload.into(),
+            timeout_ms: None,
+            idempotency_key: None,
+            retry: false,
+            queue: None,
+            reply_queue: None,
+        }
+    }
+}
+
+/// Sends the peer a message within a task.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct UpdateTaskRequest {
+    /// The task's new state; a terminal one finishes it. A worker may set any state except
+    /// `submitted`, and a requester only `canceled`. By default the state does not change.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub state: Option<TaskState>,
+    pub payload: Payload,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub idempotency_key: Option<String>,
+    /// Must be true if an earlier call with this `idempotency_key` may have reached the node.
+    #[serde(skip_serializing_if = "is_default")]
+    pub retry: bool,
+}
+
+/// An item of a batch of task updates.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TaskUpdate {
+    pub agent: Name,
+    pub task: TaskId,
+    pub request: UpdateTaskRequest,
+}
+
+/// A task after it was opened or updated, and the message that tells the peer.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TaskChange {
+    pub task: TaskInfo,
+    pub message: Outcome,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TaskInfo {
+    /// The agent on this node.
+    pub agent: Name,
+    pub id: TaskId,
+    /// The role of `agent`.
+    pub role: TaskRole,
+    pub peer: AgentId,
+    pub state: TaskState,
+    /// Present if a node ended the task as `failed`. No further message of the task is offered
+    /// then. Absent if an application set the state.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<FailureReason>,
+    pub deadline: Timestamp,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TaskRole {
+    Requester,
+    Worker,
+}
+
+zoweave_protocol::implement_display_from_serde!(TaskRole);
+
+/// How a received message relates to its task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TaskContext {
+    pub id: TaskId,
+    /// The role of the receiving agent.
+    pub role: TaskRole,
+    /// The state that the message sets, if any. Only the message that opens a task has `submitted`.
+    pub state: Option<TaskState>,
+    pub deadline: Timestamp,
+}

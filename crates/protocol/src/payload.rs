@@ -1,0 +1,287 @@
+//! An application's data, and its JSON form: `{"text": …}`, `{"json": …}` or `{"base64": …}`.
+//!
+//! The format is only the sender's claim. A payload whose bytes do not match it is shown as
+//! `base64`, so that a peer cannot break, or inject fields into, the response that carries it.
+
+use std::borrow::Cow;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::Bytes;
+use serde::de::{DeserializeOwned, DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+
+/// The limit of RFC 6838 for a type and a subtype.
+pub const MAX_CONTENT_TYPE_LENGTH: usize = 255;
+/// With the levels of the enclosing response, this stays below the 128 that serde_json accepts.
+pub const MAX_JSON_DEPTH: usize = 100;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Payload {
+    pub format: PayloadFormat,
+    /// A media type for the recipient's application. Nodes do not interpret it.
+    pub content_type: Option<String>,
+    pub bytes: Bytes,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PayloadFormat {
+    #[default]
+    Text,
+    Json,
+    Binary,
+}
+
+impl Payload {
+    pub fn from_text(text: impl Into<String>) -> Self {
+        Self { format: PayloadFormat::Text, content_type: None, bytes: text.into().into() }
+    }
+
+    pub fn from_bytes(bytes: impl Into<Bytes>) -> Self {
+        Self { format: PayloadFormat::Binary, content_type: None, bytes: bytes.into() }
+    }
+
+    pub fn from_json(value: &(impl Serialize + ?Sized)) -> serde_json::Result<Self> {
+        let text = serde_json::to_string(value)?;
+        validate_json(&text)?;
+        Ok(Self { format: PayloadFormat::Json, content_type: None, bytes: text.into() })
+    }
+
+    /// Returns the bytes if they are UTF-8, in any format.
+    pub fn as_text(&self) -> Option<&str> {
+        str::from_utf8(&self.bytes).ok()
+    }
+
+    pub fn parse_json<T: DeserializeOwned>(&self) -> serde_json::Result<T> {
+        serde_json::from_slice(&self.bytes)
+    }
+
+    fn to_json_form(&self) -> JsonForm<'_> {
+        let (text, json) = match self.format {
+            PayloadFormat::Text => (self.as_text(), None),
+            PayloadFormat::Json => {
+                let text = self.as_text().filter(|text| validate_json(text).is_ok());
+                (None, text.and_then(|text| serde_json::from_str::<&RawValue>(text).ok()))
+            }
+            PayloadFormat::Binary => (None, None),
+        };
+        JsonForm {
+            base64: (text.is_none() && json.is_none()).then(|| STANDARD.encode(&self.bytes)),
+            text: text.map(Cow::Borrowed),
+            json: json.map(Cow::Borrowed),
+            content_type: self.content_type.as_deref().map(Cow::Borrowed),
+        }
+    }
+}
+
+impl From<&str> for Payload {
+    fn from(text: &str) -> Self {
+        Self::from_text(text)
+    }
+}
+
+impl From<String> for Payload {
+    fn from(text: String) -> Self {
+        Self::from_text(text)
+    }
+}
+
+impl From<Vec<u8>> for Payload {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self::from_bytes(bytes)
+    }
+}
+
+/// Exactly one of `text`, `json` and `base64`.
+#[derive(Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(default, deny_unknown_fields, expecting = "an object with text, json or base64")]
+struct JsonForm<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    text: Option<Cow<'a, str>>,
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_including_null"
+    )]
+    #[schema(value_type = Option<Value>)]
+    json: Option<Cow<'a, RawValue>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    base64: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    content_type: Option<Cow<'a, str>>,
+}
+
+fn deserialize_including_null<'de, 'a, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Cow<'a, RawValue>>, D::Error> {
+    Cow::deserialize(deserializer).map(Some)
+}
+
+impl JsonForm<'_> {
+    fn into_payload(self) -> Result<Payload, String> {
+        let (format, bytes) = match (self.text, self.json, self.base64) {
+            (Some(text), None, None) => (PayloadFormat::Text, text.into_owned().into()),
+            (None, Some(json), None) => {
+                validate_json(json.get()).map_err(|error| format!("payload.json: {error}"))?;
+                (PayloadFormat::Json, Box::<str>::from(json.into_owned()).into_string().into())
+            }
+            (None, None, Some(digits)) => {
+                let bytes =
+                    STANDARD.decode(digits).map_err(|error| format!("payload.base64: {error}"))?;
+                (PayloadFormat::Binary, bytes.into())
+            }
+            _ => return Err("payload must have exactly one of text, json and base64".into()),
+        };
+        if self.content_type.as_ref().is_some_and(|text| text.len() > MAX_CONTENT_TYPE_LENGTH) {
+            return Err(format!("payload.content_type exceeds {MAX_CONTENT_TYPE_LENGTH} bytes"));
+        }
+        Ok(Payload { format, content_type: self.content_type.map(Cow::into_owned), bytes })
+    }
+}
+
+impl Serialize for Payload {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            self.to_json_form().serialize(serializer)
+        } else {
+            (self.format, &self.content_type, &self.bytes).serialize(serializer)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Payload {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            JsonForm::deserialize(deserializer)?.into_payload().map_err(Error::custom)
+        } else {
+            let (format, content_type, bytes) = Deserialize::deserialize(deserializer)?;
+            Ok(Self { format, content_type, bytes })
+        }
+    }
+}
+
+impl utoipa::PartialSchema for Payload {
+    fn schema() -> utoipa::openapi::RefOr<utoipa::openapi::Schema> {
+        JsonForm::schema()
+    }
+}
+
+impl utoipa::ToSchema for Payload {}
+
+/// Accepts only JSON that common parsers accept: bounded depth, finite numbers, paired surrogates.
+fn validate_json(text: &str) -> serde_json::Result<()> {
+    let mut deserializer = serde_json::Deserializer::from_str(text);
+    DepthLimit(MAX_JSON_DEPTH).deserialize(&mut deserializer)?;
+    deserializer.end()
+}
+
+/// Visits a JSON value without building it, and fails below this many levels of nesting.
+#[derive(Clone, Copy)]
+struct DepthLimit(usize);
+
+impl DepthLimit {
+    fn enter_level<E: Error>(self) -> Result<Self, E> {
+        let remaining_levels = self.0.checked_sub(1);
+        remaining_levels
+            .map(Self)
+            .ok_or_else(|| E::custom(format_args!("nesting exceeds {MAX_JSON_DEPTH} levels")))
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for DepthLimit {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+macro_rules! accept_scalars {
+    ($($method:ident($($value:ty)?)),*) => {
+        $(fn $method<E>(self $(, _: $value)?) -> Result<(), E> {
+            Ok(())
+        })*
+    };
+}
+
+impl<'de> Visitor<'de> for DepthLimit {
+    type Value = ();
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    accept_scalars!(
+        visit_unit(),
+        visit_bool(bool),
+        visit_i64(i64),
+        visit_u64(u64),
+        visit_f64(f64),
+        visit_str(&str)
+    );
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {
+        let limit = self.enter_level()?;
+        while elements.next_element_seed(limit)?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
+        let limit = self.enter_level()?;
+        while entries.next_entry_seed(limit, limit)?.is_some() {}
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    fn build_nested_array(depth: usize) -> String {
+        "[".repeat(depth) + &"]".repeat(depth)
+    }
+
+    #[test]
+    fn json_form_survives_the_binary_encoding() {
+        for expected in [
+            r#"{"text":"a\nb"}"#,
+            r#"{"json":null}"#,
+            r#"{"json":{"large":123456789012345678901234567890}}"#,
+            r#"{"base64":"AP8=","content_type":"image/png"}"#,
+            &format!(r#"{{"json":{}}}"#, build_nested_array(MAX_JSON_DEPTH)),
+        ] {
+            let payload: Payload = serde_json::from_str(expected).unwrap();
+            let decoded: Payload = codec::decode(&codec::encode(&payload)).unwrap();
+            assert_eq!(serde_json::to_string(&decoded).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn rejects_ambiguous_or_malformed_json_form() {
+        for text in [
+            "{}",
+            r#"{"text":"a","json":1}"#,
+            r#"{"base64":"*"}"#,
+            r#"{"txt":"a"}"#,
+            &format!(r#"{{"json":{}}}"#, build_nested_array(MAX_JSON_DEPTH + 1)),
+        ] {
+            assert!(serde_json::from_str::<Payload>(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn shows_mislabelled_bytes_as_base64() {
+        for (format, bytes) in [
+            (PayloadFormat::Text, b"\xff".to_vec()),
+            (PayloadFormat::Json, br#"1,"sender":"forged""#.to_vec()),
+            (PayloadFormat::Json, br#""\ud800""#.to_vec()),
+            (PayloadFormat::Json, "9".repeat(5000).into_bytes()),
+            (PayloadFormat::Json, build_nested_array(100_000).into_bytes()),
+        ] {
+            let payload = Payload { format, content_type: None, bytes: bytes.clone().into() };
+            let text = serde_json::to_string(&payload).unwrap();
+            assert_eq!(serde_json::from_str::<Payload>(&text).unwrap(), Payload::from_bytes(bytes));
+        }
+    }
+}
