@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use zoweave_client::types::EventData;
 use zoweave_protocol::{AgentId, AlertKind, Federation, ProcessId, Settings};
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::machine::Io;
 
+use crate::event_log::EventLog;
 use crate::{Event, Reply};
 
 /// What a node's state machine is started with. None of it comes from the data directory.
@@ -25,6 +27,7 @@ pub struct Context<'a> {
     pub process_id: ProcessId,
     pub federation: &'a mut Federation,
     pub(crate) alerts: &'a mut AlertLog,
+    pub(crate) event_log: &'a mut EventLog,
     pub(crate) events: &'a mut VecDeque<Event>,
 }
 
@@ -34,13 +37,16 @@ pub(crate) struct SharedState {
     process_id: ProcessId,
     federation: Federation,
     alerts: AlertLog,
+    pub(crate) event_log: EventLog,
     events: VecDeque<Event>,
 }
 
 impl SharedState {
     pub(crate) fn new(config: NodeConfig, io: &mut Io<Reply>) -> Self {
+        let process_id = ProcessId(io.generate_bytes());
         Self {
-            process_id: ProcessId(io.generate_bytes()),
+            process_id,
+            event_log: EventLog::new(process_id),
             federation: config.federation.clone(),
             alerts: AlertLog::load(&io.store),
             events: VecDeque::new(),
@@ -49,8 +55,8 @@ impl SharedState {
     }
 
     pub(crate) fn create_context<'a>(&'a mut self, io: &'a mut Io<Reply>) -> Context<'a> {
-        let Self { config, process_id, federation, alerts, events } = self;
-        Context { io, config, process_id: *process_id, federation, alerts, events }
+        let Self { config, process_id, federation, alerts, event_log, events } = self;
+        Context { io, config, process_id: *process_id, federation, alerts, event_log, events }
     }
 }
 
@@ -60,6 +66,12 @@ impl Context<'_> {
         self.events.push_back(event);
     }
 
+    /// Shows an event to applications, once this step is durable.
+    pub fn publish(&mut self, data: EventData) {
+        self.event_log.publish(self.io.now, data);
+    }
+
+    /// Logs and stores an alert, and shows it to applications.
     pub fn raise_alert(&mut self, kind: AlertKind, agent: Option<AgentId>, detail: String) {
         self.alerts.raise(self.io, kind, agent, detail);
     }

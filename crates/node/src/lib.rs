@@ -5,6 +5,7 @@
 pub mod command;
 mod context;
 mod event;
+mod event_log;
 mod machine;
 
 pub use command::{Command, Reply};

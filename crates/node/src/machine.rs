@@ -3,6 +3,7 @@
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
+use crate::command::EventsCommand;
 use crate::context::SharedState;
 use crate::{Command, Context, Event, NodeConfig, Reply};
 
@@ -56,7 +57,7 @@ impl Machine for Node {
 
             // pins
 
-            // api
+            self.shared.event_log.next_timeout(),
 
             // messaging
         ];
@@ -86,7 +87,9 @@ impl Components {
             Input::LinkClosed { link, reason } => {}
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
             Input::Command { request, command } => self.handle_command(context, request, command),
-            Input::CommandCancelled { request } => {}
+            Input::CommandCancelled { request } => {
+                context.event_log.cancel_poll(request);
+            }
             Input::Stop => context.emit(Event::StopRequested),
         }
     }
@@ -106,7 +109,20 @@ impl Components {
         }
     }
 
-    fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {}
+    fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
+        match command {
+            Command::Identity(command) => {}
+
+            Command::Pins(command) => {}
+
+            Command::Outbox(_) | Command::Inbox(_) | Command::Tasks(_) => {}
+
+            Command::Contacts(command) => {}
+            Command::Events(EventsCommand::Poll(poll)) => {
+                context.event_log.start_poll(context.io, context.alerts, request, poll);
+            }
+        }
+    }
 
     /// Returns whether there was an event.
     fn dispatch_events(&mut self, context: &mut Context) -> bool {
@@ -130,6 +146,6 @@ impl Components {
 
         // identity
 
-        // api
+        context.event_log.flush(context.io, context.alerts);
     }
 }

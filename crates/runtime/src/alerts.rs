@@ -61,6 +61,16 @@ impl AlertLog {
         Some(alert)
     }
 
+    /// The number that the next alert will have.
+    pub fn next_number(&self) -> u64 {
+        self.next_number
+    }
+
+    /// Returns up to `limit` stored alerts with their numbers, starting at `first_number`.
+    pub fn list_from(&self, store: &Store, first_number: u64, limit: usize) -> Vec<(u64, Alert)> {
+        store.scan(&ALERTS, first_number.., limit)
+    }
+
     /// Returns the stored alerts, oldest first.
     pub fn list(&self, store: &Store) -> Vec<Alert> {
         store

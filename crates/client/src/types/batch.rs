@@ -57,6 +57,24 @@ pub struct ListQuery {
     pub limit: usize,
 }
 
+impl ListQuery {
+    /// Parses `after` as the key type of the list.
+    pub fn parse_after<K: std::str::FromStr>(&self) -> Result<Option<K>, ApiError> {
+        self.after.as_deref().map(str::parse).transpose().map_err(|_| ApiError::invalid_after())
+    }
+
+    /// Returns the page of the first `limit` items. `format_key` gives an item's `after` value.
+    pub fn collect_page<T>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        format_key: impl FnOnce(&T) -> String,
+    ) -> Page<T> {
+        let items: Vec<T> = items.into_iter().take(self.limit).collect();
+        let next = items.last().filter(|_| items.len() == self.limit).map(format_key);
+        Page { items, next }
+    }
+}
+
 impl Default for ListQuery {
     fn default() -> Self {
         Self { agent: None, after: None, limit: 1000 }

@@ -87,6 +87,10 @@ impl ApiError {
         Self::new(ErrorCode::InvalidRequest, message)
     }
 
+    pub fn invalid_after() -> Self {
+        Self::invalid_request("after is not the next value of a page of this list")
+    }
+
     pub fn unknown_agent(name: &str) -> Self {
         Self::new(ErrorCode::NotFound, format!("this node has no agent named {name:?}"))
     }

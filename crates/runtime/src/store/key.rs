@@ -3,8 +3,8 @@
 //! No encoding is a prefix of another of the same type, so tuples are plain concatenations.
 
 use zoweave_protocol::{
-    AgentId, Digest, EnvelopeKey, EnvelopeKind, Epoch, HubId, MessageId, ProcessId, PublicKey,
-    StateVersion, TaskId, Timestamp,
+    AgentId, Digest, EnvelopeKey, EnvelopeKind, Epoch, HubId, MessageId, Name, ProcessId,
+    PublicKey, StateVersion, TaskId, Timestamp,
 };
 
 pub trait Key: Sized {
@@ -42,6 +42,20 @@ impl Key for String {
         let text = bytes[..length].iter().map(|byte| byte - 1).collect();
         *bytes = &bytes[length + 1..];
         Self::from_utf8(text).ok()
+    }
+}
+
+/// The ASCII bytes, then a zero.
+impl Key for Name {
+    fn encode_key(&self, buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(self.as_bytes());
+        buffer.push(0);
+    }
+
+    fn decode_key(bytes: &mut &[u8]) -> Option<Self> {
+        let text = std::ffi::CStr::from_bytes_until_nul(bytes).ok()?.to_str().ok()?;
+        *bytes = &bytes[text.len() + 1..];
+        text.parse().ok()
     }
 }
 

@@ -1,0 +1,136 @@
+//! The allow and block lists. The inbox consults them for each message, so all rules are in memory.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, ListQuery, Page};
+use zoweave_protocol::{AgentId, Name};
+use zoweave_runtime::{Store, Table};
+
+/// About 10 MiB of memory.
+const MAX_RULE_COUNT: usize = 100_000;
+const WILDCARD: &str = "*";
+
+/// A recipient and a sender. `None` matches any.
+type Selector = (Option<Name>, Option<AgentId>);
+
+const ACCESS_RULES: Table<String, (Selector, Access)> = Table::new(101, "access_rules");
+
+pub(crate) struct AccessRules(BTreeMap<Selector, Access>);
+
+impl AccessRules {
+    pub(crate) fn load(store: &Store) -> Self {
+        Self(store.scan(&ACCESS_RULES, .., usize::MAX).into_iter().map(|(_, rule)| rule).collect())
+    }
+
+    pub(super) fn is_allowed(&self, recipient: &Name, sender: AgentId) -> bool {
+        let selectors = [
+            (Some(recipient.clone()), Some(sender)),
+            (None, Some(sender)),
+            (Some(recipient.clone()), None),
+            (None, None),
+        ];
+        selectors.iter().find_map(|selector| self.0.get(selector)) != Some(&Access::Block)
+    }
+
+    /// Sets the rule for `selector`, or removes it if `access` is `None`.
+    pub(super) fn set_rule(
+        &mut self,
+        store: &mut Store,
+        selector: Selector,
+        access: Option<Access>,
+    ) -> Result<AccessRule, ApiError> {
+        let key = format_selector(&selector);
+        if let Some(access) = access {
+            if self.0.len() >= MAX_RULE_COUNT && !self.0.contains_key(&selector) {
+                let message = format!("the node already has {MAX_RULE_COUNT} access rules");
+                return Err(ApiError::new(ErrorCode::TooLarge, message));
+            }
+            store.put(&ACCESS_RULES, &key, &(selector.clone(), access));
+            self.0.insert(selector.clone(), access);
+        } else {
+            store.delete(&ACCESS_RULES, &key);
+            self.0.remove(&selector);
+        }
+        Ok(describe_rule(selector, access))
+    }
+
+    pub(super) fn list_rules(&self, query: &ListQuery) -> Result<Page<AccessRule>, ApiError> {
+        let start = match query.after.as_deref().map(parse_selector) {
+            None => Bound::Included((query.agent.clone(), None)),
+            Some(selector) => Bound::Excluded(selector.ok_or_else(ApiError::invalid_after)?),
+        };
+        let rules = self.0.range((start, Bound::Unbounded));
+        let rules =
+            rules.take_while(|((agent, _), _)| query.agent.is_none() || *agent == query.agent);
+        let Page { items, next } =
+            query.collect_page(rules, |(selector, _)| format_selector(selector));
+        let items = items
+            .into_iter()
+            .map(|(selector, access)| describe_rule(selector.clone(), Some(*access)));
+        Ok(Page { items: items.collect(), next })
+    }
+}
+
+fn describe_rule((agent, sender): Selector, access: Option<Access>) -> AccessRule {
+    AccessRule { agent, sender: sender.map(|id| Address::Identifier { id, hub: None }), access }
+}
+
+fn format_selector((agent, sender): &Selector) -> String {
+    let sender = sender.map(|id| id.to_string());
+    format!("{}/{}", agent.as_deref().unwrap_or(WILDCARD), sender.as_deref().unwrap_or(WILDCARD))
+}
+
+fn parse_selector(text: &str) -> Option<Selector> {
+    let (agent, sender) = text.split_once('/')?;
+    let selector = (agent.parse().ok(), sender.parse().ok());
+    (format_selector(&selector) == text).then_some(selector)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SENDER: AgentId = AgentId([1; 32]);
+
+    /// Returns the selectors that match a message from `SENDER` to `recipient`, weakest first.
+    fn list_selectors(recipient: &Name) -> [Selector; 4] {
+        let recipient = Some(recipient.clone());
+        [(None, None), (recipient.clone(), None), (None, Some(SENDER)), (recipient, Some(SENDER))]
+    }
+
+    #[test]
+    fn more_specific_rule_wins_and_survives_a_restart() {
+        let (mut store, recipient) = (Store::in_memory(), "bob".parse().unwrap());
+        assert!(AccessRules::load(&store).is_allowed(&recipient, SENDER));
+        for (selector, access) in list_selectors(&recipient)
+            .into_iter()
+            .zip([Access::Block, Access::Allow].into_iter().cycle())
+        {
+            AccessRules::load(&store).set_rule(&mut store, selector, Some(access)).unwrap();
+            let rules = AccessRules::load(&store);
+            assert_eq!(rules.is_allowed(&recipient, SENDER), access == Access::Allow);
+            assert!(!rules.is_allowed(&"carol".parse().unwrap(), AgentId([2; 32])));
+        }
+    }
+
+    #[test]
+    fn pages_cover_each_selected_rule_once() {
+        let (mut store, recipient) = (Store::in_memory(), "bob".parse().unwrap());
+        let mut rules = AccessRules::load(&store);
+        for selector in
+            list_selectors(&recipient).into_iter().chain(list_selectors(&"carol".parse().unwrap()))
+        {
+            rules.set_rule(&mut store, selector, Some(Access::Block)).unwrap();
+        }
+        for (agent, expected_count) in [(None, 6), (Some(recipient), 2)] {
+            let read_page = |after| {
+                rules.list_rules(&ListQuery { agent: agent.clone(), after, limit: 1 }).unwrap()
+            };
+            let pages = std::iter::successors(Some(read_page(None)), |page| {
+                page.next.clone().map(Some).map(read_page)
+            });
+            assert_eq!(pages.flat_map(|page| page.items).count(), expected_count);
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Aliases for peers' identifiers, and the allow and block lists.
+
+mod access;
+
+use std::ops::Bound;
+
+use zoweave_client::types::{
+    AccessRule, AddContactRequest, Address, ApiError, Contact, ErrorCode, ListQuery, Page,
+};
+use zoweave_protocol::{AgentId, HubId, Name};
+use zoweave_runtime::{RequestId, Table};
+
+pub(crate) use self::access::AccessRules;
+use crate::command::ContactsCommand;
+use crate::identity::Identity;
+use crate::{Context, Reply};
+
+/// An identifier, and the hub to ask first.
+type Destination = (AgentId, Option<HubId>);
+
+const ALIASES: Table<Name, Destination> = Table::new(100, "aliases");
+
+/// Returns the identifier that `address` names, and its routing hint.
+pub fn resolve_address(
+    context: &Context,
+    identity: &Identity,
+    address: &Address,
+) -> Result<Destination, ApiError> {
+    let get_own_hub = |id| identity.get_agent(id).map(|agent| agent.hub());
+    match address {
+        Address::Identifier { id, hub: None } => Ok((*id, get_own_hub(*id))),
+        Address::Identifier { id, hub: Some(name) } => match context.federation.find_hub(name) {
+            Some(hub) => Ok((*id, Some(hub.id))),
+            None => {
+                Err(ApiError::invalid_request(format!("the federation has no hub named {name:?}")))
+            }
+        },
+        Address::Name(name) => {
+            let destination = context.io.store.get(&ALIASES, name);
+            destination.or_else(|| identity.find_agent(name).map(|id| (id, get_own_hub(id)))).ok_or_else(|| {
+                let message = format!("{name:?} is neither an alias nor an agent of this node; use IDENTIFIER@hub or add a contact");
+                ApiError::new(ErrorCode::NotFound, message)
+            })
+        }
+    }
+}
+
+/// Returns whether the allow and block lists admit messages from `sender` to `recipient`.
+pub fn is_allowed(context: &Context, recipient: &Name, sender: AgentId) -> bool {
+    context.access_rules.is_allowed(recipient, sender)
+}
+
+pub(crate) fn handle_command(
+    context: &mut Context,
+    identity: &Identity,
+    request: RequestId,
+    command: ContactsCommand,
+) {
+    let reply: Reply = match command {
+        ContactsCommand::Add(request) => add_contact(context, identity, request).into(),
+        ContactsCommand::Remove { alias } => remove_contact(context, alias).into(),
+        ContactsCommand::List(query) => list_contacts(context, &query).into(),
+        ContactsCommand::SetAccessRule(rule) => set_access_rule(context, identity, rule).into(),
+        ContactsCommand::ListAccessRules(query) => context.access_rules.list_rules(&query).into(),
+    };
+    context.io.reply(request, reply);
+}
+
+fn add_contact(
+    context: &mut Context,
+    identity: &Identity,
+    request: AddContactRequest,
+) -> Result<Contact, ApiError> {
+    let AddContactRequest { alias, address, replace } = request;
+    let destination = resolve_address(context, identity, &address)?;
+    if let Ok((current_id, _)) = resolve_address(context, identity, &Address::Name(alias.clone()))
+        && current_id != destination.0
+        && !replace
+    {
+        let message = format!("{alias:?} already names {current_id}; set replace to change it");
+        return Err(ApiError::new(ErrorCode::AlreadyExists, message));
+    }
+    context.io.store.put(&ALIASES, &alias, &destination);
+    Ok(describe_contact(context, alias, destination))
+}
+
+fn remove_contact(context: &mut Context, alias: Name) -> Result<Contact, ApiError> {
+    let Some(destination) = context.io.store.get(&ALIASES, &alias) else {
+        return Err(ApiError::new(
+            ErrorCode::NotFound,
+            format!("this node has no alias {alias:?}"),
+        ));
+    };
+    context.io.store.delete(&ALIASES, &alias);
+    Ok(describe_contact(context, alias, destination))
+}
+
+fn list_contacts(context: &Context, query: &ListQuery) -> Result<Page<Contact>, ApiError> {
+    let start = query.parse_after()?.map_or(Bound::Unbounded, Bound::Excluded);
+    let rows = context.io.store.scan(&ALIASES, (start, Bound::<Name>::Unbounded), query.limit);
+    let contacts =
+        rows.into_iter().map(|(alias, destination)| describe_contact(context, alias, destination));
+    Ok(query.collect_page(contacts, |contact| contact.alias.to_string()))
+}
+
+fn describe_contact(context: &Context, alias: Name, (id, hub): Destination) -> Contact {
+    let hub = hub.and_then(|hub| context.federation.get_hub(hub)).map(|hub| hub.name.clone());
+    Contact { alias, id, address: Address::Identifier { id, hub } }
+}
+
+fn set_access_rule(
+    context: &mut Context,
+    identity: &Identity,
+    rule: AccessRule,
+) -> Result<AccessRule, ApiError> {
+    if let Some(name) = &rule.agent {
+        identity.find_agent(name).ok_or_else(|| ApiError::unknown_agent(name))?;
+    }
+    let sender =
+        rule.sender.map(|address| resolve_address(context, identity, &address)).transpose()?;
+    context.access_rules.set_rule(
+        &mut context.io.store,
+        (rule.agent, sender.map(|(id, _)| id)),
+        rule.access,
+    )
+}
