@@ -4,6 +4,7 @@ pub mod alert;
 mod byte_array;
 pub mod codec;
 pub mod collections;
+pub mod content;
 pub mod crypto;
 pub mod envelope;
 pub mod federation;

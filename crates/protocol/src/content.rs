@@ -1,0 +1,161 @@
+//! The plaintext of envelopes. The sender's signature covers it, and only the recipient reads it.
+//!
+//! [`crate::EnvelopeHeader::kind`] says whether it is a [`MessageContent`] or a [`ReceiptContent`].
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AgentId, Failure, MessageId, Name, Payload, TaskId, TaskState, Timestamp};
+
+/// A receipt expires this long after the message that it answers, so that it can report the expiry.
+pub const RECEIPT_EXPIRY_EXTENSION: Duration = Duration::from_secs(2);
+
+/// One transmission of a message. Copies of a message differ at most in `sender_fence` and
+/// `predecessor`, unless the sender was restored between them.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageContent {
+    pub sender_fence: u32,
+    /// The recipient's sequence number as the sender knew it before the first transmission, or 0 if
+    /// an earlier process may have transmitted the message without recording the number.
+    pub recipient_sequence_number: u32,
+    /// The sender's latest earlier unfinished message to the same recipient and queue.
+    pub predecessor: Option<MessageId>,
+    /// The recipient's queue. `None` is its unnamed queue.
+    pub queue: Option<Name>,
+    pub task: Option<TaskPart>,
+    pub body: MessageBody,
+}
+
+/// The part of a message that only applications interpret.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MessageBody {
+    pub reply_queue: Option<Name>,
+    pub reply_to: Option<MessageId>,
+    pub payload: Payload,
+}
+
+/// A message's effect on a task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TaskPart {
+    /// Opens the task [`TaskId::from_request`], with the recipient as its worker.
+    Request { deadline: Timestamp, requester_sequence_number: u32, worker_sequence_number: u32 },
+    /// Continues a task, and sets its state if `state` is present.
+    Update { task: TaskId, state: Option<TaskState> },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptContent {
+    /// The fence of the receipt's sender, which is the message's recipient.
+    pub sender_fence: u32,
+    pub disposition: Disposition,
+}
+
+/// What the recipient did with a copy of a message. Only `Finished` is the message's outcome.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Disposition {
+    /// `Ok` if the recipient's application acknowledged the message.
+    Finished(Result<(), Failure>),
+    /// The copy is a duplicate of a message that waits for a consumer or for its predecessor.
+    Queued,
+    /// The copy is a duplicate of a message that a consumer has claimed.
+    Claimed,
+    /// The message is recorded, but the recipient has no record of this predecessor.
+    UnknownPredecessor(MessageId),
+    /// A copy whose header names this tip of the sender was not accepted.
+    Rejected { sender_sequence_number: u32, rejection: Rejection },
+}
+
+/// Why the recipient did not accept a copy. The sender may seal the message again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    #[error("the recipient did not accept the sender's tip or notice")]
+    SenderNotVerified,
+    #[error("the recipient could not decrypt the envelope or verify its signature")]
+    Unreadable,
+    #[error("the recipient's inbox is at its limit")]
+    InboxLimit,
+}
+
+impl TaskId {
+    /// Returns the id of the task that `requester` opens with the message `request`. No other
+    /// agent can open a task with the same id.
+    pub fn from_request(requester: AgentId, request: MessageId) -> Self {
+        let mut id = Self::MIN;
+        let mut hasher = blake3::Hasher::new_derive_key("zoweave/1/task-id");
+        hasher.update(&requester.0).update(&request.0).finalize_xof().fill(&mut id.0);
+        id
+    }
+}
+
+impl TaskPart {
+    /// Returns the task of the message `message_id` from `sender`.
+    pub fn compute_task_id(&self, sender: AgentId, message_id: MessageId) -> TaskId {
+        match self {
+            Self::Request { .. } => TaskId::from_request(sender, message_id),
+            Self::Update { task, .. } => *task,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{FailureReason, codec};
+
+    #[test]
+    fn message_encoding_is_stable() {
+        let content = MessageContent {
+            sender_fence: 1,
+            recipient_sequence_number: 300,
+            predecessor: Some(MessageId([0xaa; 16])),
+            queue: Some("q".parse().unwrap()),
+            task: Some(TaskPart::Request {
+                deadline: Timestamp(5),
+                requester_sequence_number: 6,
+                worker_sequence_number: 7,
+            }),
+            body: MessageBody { payload: "hi".into(), ..MessageBody::default() },
+        };
+        let expected = format!("01ac020110{}010171010005060700000000026869", "aa".repeat(16));
+
+        assert_eq!(hex::encode(codec::encode(&content)), expected);
+        assert_eq!(codec::decode(&codec::encode(&content)), Ok(content));
+    }
+
+    #[test]
+    fn receipt_encoding_is_stable() {
+        let failure =
+            Failure { reason: FailureReason::OutcomeUnknown, may_have_been_processed: true };
+        let rejection = Rejection::Unreadable;
+        for (disposition, expected) in [
+            (Disposition::Finished(Ok(())), "020000"),
+            (Disposition::Finished(Err(failure)), "0200010101"),
+            (Disposition::Claimed, "0202"),
+            (Disposition::Rejected { sender_sequence_number: 9, rejection }, "02040901"),
+        ] {
+            let receipt = ReceiptContent { sender_fence: 2, disposition };
+            assert_eq!(hex::encode(codec::encode(&receipt)), expected);
+        }
+    }
+
+    #[test]
+    fn task_id_depends_on_the_requester() {
+        let request = MessageId([1; 16]);
+        assert_ne!(
+            TaskId::from_request(AgentId::MIN, request),
+            TaskId::from_request(AgentId::MAX, request)
+        );
+    }
+
+    proptest! {
+        #[test]
+        fn decodable_bytes_round_trip(bytes in prop::collection::vec(0u8..3, 8..16)) {
+            if let Ok(content) = codec::decode::<MessageContent>(&bytes) {
+                prop_assert_eq!(codec::decode(&codec::encode(&content)), Ok(content));
+            }
+        }
+    }
+}
