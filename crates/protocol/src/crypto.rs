@@ -14,11 +14,11 @@ use crate::codec;
 /// The purpose of a signature. A signature made for one purpose never verifies for another.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Domain {
+    Bulletin,
     Card,
     Cosignature,
     Envelope,
     Federation,
-    HubStart,
     Invitation,
     Login,
     Notice,
@@ -28,11 +28,11 @@ pub enum Domain {
 impl Domain {
     fn label(self) -> &'static str {
         match self {
+            Self::Bulletin => "bulletin",
             Self::Card => "card",
             Self::Cosignature => "cosignature",
             Self::Envelope => "envelope",
             Self::Federation => "federation",
-            Self::HubStart => "hub-start",
             Self::Invitation => "invitation",
             Self::Login => "login",
             Self::Notice => "notice",

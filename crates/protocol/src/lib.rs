@@ -1,10 +1,12 @@
 //! Zoweave's wire types, key logs, sealing, notices and federation file. This crate does no I/O.
 
 pub mod alert;
+pub mod bulletin;
 mod byte_array;
 pub mod codec;
 pub mod collections;
 pub mod content;
+pub mod credentials;
 pub mod crypto;
 pub mod envelope;
 pub mod federation;
@@ -26,6 +28,7 @@ pub mod wire;
 
 pub use alert::{Alert, AlertKind};
 pub use byte_array::ParseError;
+pub use credentials::Credentials;
 pub use crypto::{DecryptionKey, Domain, EncryptionKey, PublicKey, Signature, SigningKey};
 pub use envelope::{Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind};
 pub use federation::{Federation, Group, HubDescriptor, HubEntry};

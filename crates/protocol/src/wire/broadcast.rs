@@ -1,6 +1,65 @@
-//! Rotations, evidence and start announcements that reach every hub, and nodes' watch lists.
+//! Spreads rotations, evidence and hub starts to all hubs, and from each hub to its nodes.
+//! docs/protocol/broadcast.md specifies the frames.
 
 use serde::{Deserialize, Serialize};
 
+use crate::bulletin::{Bulletin, BulletinId};
+use crate::{AgentId, Evidence, KeyEvent, Timestamp, Tip};
+
+/// The most entries in one [`BroadcastFrame::Watch`]: about 70 KiB.
+pub const MAX_WATCH_ENTRY_COUNT: usize = 1024;
+
+/// A hub answers a watch entry with the events for at most this many sequence numbers. A node
+/// whose pin advances that far watches the agent again.
+pub const MAX_LATER_EVENT_SPAN: u32 = 16;
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum BroadcastFrame {}
+pub enum BroadcastFrame {
+    /// Hub to hub: store these, and pass each on in the spanning tree of its origin.
+    Publish(Vec<Bulletin>),
+    /// Hub to hub: offer the bulletins of each range that differs, and from now on each new one.
+    Compare(Vec<RangeFingerprint>),
+    /// The sender holds these bulletins.
+    Offer(Vec<BulletinId>),
+    /// Follows the offers that answer a `Compare`.
+    Compared {
+        /// Whether the sender has merged its own peers' bulletins since its start.
+        is_synchronized: bool,
+    },
+    /// Hub to hub: send these offered bulletins.
+    Fetch(Vec<BulletinId>),
+    /// Answers the first `answered_count` ids of a `Fetch` with those that the sender still holds.
+    Fetched {
+        answered_count: u32,
+        bulletins: Vec<Bulletin>,
+    },
+    /// Node to hub: send these agents' later events and evidence, now and while this link is open.
+    Watch {
+        entries: Vec<WatchEntry>,
+        /// If present, the hub sends `Watched` after the events, once it is synchronized.
+        tag: Option<u64>,
+    },
+    Watched {
+        tag: u64,
+    },
+    /// Hub to node: unverified events. They may include several for one sequence number.
+    LaterEvents(Vec<KeyEvent>),
+    /// Between a node and its hub, in either direction.
+    Evidence(Evidence),
+}
+
+/// Summarizes the bulletins issued from `start` up to the next range's `start`. The ranges of a
+/// frame ascend, and the last one has no end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RangeFingerprint {
+    pub start: Timestamp,
+    /// The first 16 bytes of the BLAKE3 hash of the digests of the range's ids, in id order.
+    pub fingerprint: [u8; 16],
+}
+
+/// One of a node's pins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchEntry {
+    pub agent: AgentId,
+    pub tip: Tip,
+}

@@ -1,0 +1,94 @@
+//! The unit of broadcast: a batch that one hub signs and all hubs store.
+//!
+//! Most hubs lack the log that would verify a rotation. The origin's signature lets them charge an
+//! unverified event to the hub that introduced it rather than to the honest hub that relayed it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, DecodeError};
+use crate::{
+    AgentId, Digest, Domain, Evidence, HubId, KeyEvent, ProcessId, Signature, SigningKey, Timestamp,
+};
+
+/// The most events in one bulletin. Its signature then costs under 1 µs per event, and a hub that
+/// needs one event reads at most 25 KiB.
+pub const MAX_BULLETIN_EVENT_COUNT: usize = 64;
+
+/// An unverified bulletin. It is cheap to clone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bulletin {
+    pub origin: HubId,
+    pub issued_at: Timestamp,
+    /// An encoded [`BulletinContent`].
+    pub content: Bytes,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BulletinContent {
+    Rotations(Vec<KeyEvent>),
+    Evidence(Evidence),
+    /// The origin has started, and so may have lost its queues.
+    HubStart(ProcessId),
+}
+
+/// Identifies a bulletin, and orders bulletins by age.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BulletinId {
+    pub issued_at: Timestamp,
+    pub digest: Digest,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BulletinError {
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    #[error("the bulletin has {event_count} events, expected 1 to {MAX_BULLETIN_EVENT_COUNT}")]
+    InvalidEventCount { event_count: usize },
+}
+
+impl Bulletin {
+    pub fn sign(content: &BulletinContent, issued_at: Timestamp, hub_key: &SigningKey) -> Self {
+        let (origin, content) = (hub_key.public_key().into(), codec::encode(content).into());
+        let unsigned = Self { origin, issued_at, content, signature: Signature::MIN };
+        Self { signature: hub_key.sign(Domain::Bulletin, &unsigned.compute_digest()), ..unsigned }
+    }
+
+    /// Whether `origin` signed the bulletin. The caller checks that `origin` is in the federation.
+    #[must_use]
+    pub fn verify_signature(&self) -> bool {
+        self.origin.public_key().verify(Domain::Bulletin, &self.compute_digest(), &self.signature)
+    }
+
+    /// Returns the id and the content, both unverified.
+    pub fn decode_content(&self) -> Result<(BulletinId, BulletinContent), BulletinError> {
+        let content = codec::decode(&self.content)?;
+        let id = match &content {
+            BulletinContent::Rotations(events)
+                if !(1..=MAX_BULLETIN_EVENT_COUNT).contains(&events.len()) =>
+            {
+                return Err(BulletinError::InvalidEventCount { event_count: events.len() });
+            }
+            BulletinContent::Evidence(evidence) => BulletinId::for_evidence(evidence.agent()),
+            _ => BulletinId { issued_at: self.issued_at, digest: self.compute_digest() },
+        };
+        Ok((id, content))
+    }
+
+    fn compute_digest(&self) -> Digest {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.origin.0).update(&self.issued_at.0.to_be_bytes()).update(&self.content);
+        Digest(hasher.finalize().into())
+    }
+}
+
+impl BulletinId {
+    /// The `issued_at` in the id of evidence, which never expires.
+    pub const EVIDENCE_TIME: Timestamp = Timestamp(u64::MAX);
+
+    /// All evidence against one agent has one id, since any of it freezes the identity.
+    pub fn for_evidence(agent: AgentId) -> Self {
+        Self { issued_at: Self::EVIDENCE_TIME, digest: Digest(agent.0) }
+    }
+}
