@@ -7,6 +7,7 @@ mod context;
 mod event;
 pub mod links;
 mod machine;
+pub mod sessions;
 
 pub use command::{Command, Reply};
 pub use context::{Context, HubConfig};

@@ -4,6 +4,7 @@ use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::context::SharedState;
+use crate::sessions::Sessions;
 use crate::{Command, Context, Event, HubConfig, Reply};
 
 pub struct Hub {
@@ -18,9 +19,7 @@ struct Components {
     // broadcast
 
     // lookup
-
-    // sessions
-
+    sessions: Sessions,
     // relay
 }
 
@@ -82,10 +81,10 @@ impl Components {
 
         // lookup
 
-        // sessions
+        let sessions = Sessions::default();
 
         // relay
-        Self {}
+        Self { sessions }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {

@@ -1,13 +1,17 @@
 //! The state and services that all components of a node share.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
 
 use zoweave_client::types::EventData;
-use zoweave_protocol::{AgentId, AlertKind, Federation, ProcessId, Settings};
+use zoweave_protocol::{AgentId, AlertKind, Federation, Invitation, ProcessId, Settings};
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::machine::Io;
 
 use crate::event_log::EventLog;
+
+use crate::keyring::KeyringStorage;
 use crate::{Event, Reply};
 
 /// What a node's state machine is started with. None of it comes from the data directory.
@@ -18,6 +22,28 @@ pub struct NodeConfig {
     pub settings: Settings,
     /// Addresses to dial instead of the federation file's, by hub name.
     pub peer_addresses: BTreeMap<String, String>,
+    /// From the hub at which the node creates its agents.
+    pub invitation: Invitation,
+    pub keyring: Arc<dyn KeyringStorage>,
+    pub agents_per_link: NonZeroUsize,
+}
+
+impl NodeConfig {
+    /// Returns a configuration with default settings and one link for all agents.
+    pub fn new(
+        federation: Federation,
+        invitation: Invitation,
+        keyring: Arc<dyn KeyringStorage>,
+    ) -> Self {
+        Self {
+            federation,
+            settings: Settings::default(),
+            peer_addresses: BTreeMap::new(),
+            invitation,
+            keyring,
+            agents_per_link: NonZeroUsize::MAX,
+        }
+    }
 }
 
 /// A component's view of the node during one call.

@@ -1,9 +1,55 @@
 //! What one component of the node tells the others. Every component sees each event within the
 //! step that emitted it, so their reactions commit together.
 
+use zoweave_protocol::{AgentId, HubId, StateVersion};
+use zoweave_runtime::LinkId;
+
+use crate::identity::RecoveryCause;
+
 #[derive(Debug, Clone)]
 pub enum Event {
     // From links and identity.
+    /// A home hub accepted the node's invitation on `link`.
+    LinkUp {
+        link: LinkId,
+        hub: HubId,
+        /// Set on the first link to each process of the hub.
+        is_hub_restarted: bool,
+    },
+    LinkDown {
+        link: LinkId,
+    },
+    PrimaryLinkChanged {
+        link: Option<LinkId>,
+    },
+    /// The agent's current state version is confirmed by now.
+    AgentAttached {
+        agent: AgentId,
+    },
+    AgentDetached {
+        agent: AgentId,
+    },
+    VersionConfirmed {
+        agent: AgentId,
+        version: StateVersion,
+    },
+    /// The agent has new keys. Its undelivered messages must be sealed again after the next attach.
+    AgentRotated {
+        agent: AgentId,
+    },
+    /// This step is the agent's recovery commit: its open tasks end, their unfinished messages
+    /// fail, and its unfinished inbox messages become dead letters.
+    AgentRecovered {
+        agent: AgentId,
+        cause: RecoveryCause,
+    },
+    /// The agent entered `needs_secret`, `conflict`, `duplicitous` or `retired`, and its tasks end.
+    AgentBlocked {
+        agent: AgentId,
+    },
+    NoticeRenewed {
+        agent: AgentId,
+    },
 
     // From pins.
 

@@ -6,6 +6,9 @@ pub mod command;
 mod context;
 mod event;
 mod event_log;
+pub mod identity;
+pub mod keyring;
+pub mod links;
 mod machine;
 
 pub use command::{Command, Reply};

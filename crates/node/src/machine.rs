@@ -5,6 +5,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::command::EventsCommand;
 use crate::context::SharedState;
+use crate::identity::Identity;
 use crate::{Command, Context, Event, NodeConfig, Reply};
 
 pub struct Node {
@@ -14,8 +15,7 @@ pub struct Node {
 
 /// A component calls only those that precede it here.
 struct Components {
-    // identity
-
+    identity: Identity,
     // pins
 
     // api
@@ -56,9 +56,7 @@ impl Machine for Node {
             // identity
 
             // pins
-
             self.shared.event_log.next_timeout(),
-
             // messaging
         ];
         timeouts.into_iter().flatten().min()
@@ -71,14 +69,14 @@ impl Machine for Node {
 
 impl Components {
     fn start(context: &mut Context) -> Self {
-        // identity
+        let identity = Identity::start(context);
 
         // pins
 
         // api
 
         // messaging
-        Self {}
+        Self { identity }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {

@@ -1,6 +1,197 @@
 //! Logins, attach verdicts and state versions between a node and its home hub.
+//!
+//! docs/protocol/sessions.md gives the rules.
 
 use serde::{Deserialize, Serialize};
 
+use crate::{
+    AgentId, Digest, Domain, Epoch, Evidence, Invitation, KeyEvent, Notice, ProcessId, PublicKey,
+    Registration, Signature, SigningKey, StateVersion, Tip,
+};
+
+/// The most entries in one frame. At about 1 KiB per notice or event, a frame then stays near the
+/// target batch size.
+pub const MAX_BATCH_LENGTH: usize = 256;
+
+/// The most key events in one login or verdict. A longer log takes several logins.
+pub const MAX_EVENT_COUNT: usize = 64;
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum SessionFrame {}
+pub enum SessionFrame {
+    /// A node's first frame on each link to a home hub.
+    Join {
+        invitation: Invitation,
+        process_id: ProcessId,
+    },
+    /// Hub to node: the invitation is accepted.
+    Joined,
+    /// Node to hub. A login replaces the agent's unanswered login on the same link.
+    Login(Vec<Login>),
+    LoginReplies(Vec<LoginReply>),
+    /// Node to hub: these versions are durable.
+    ReportVersions(Vec<(AgentId, StateVersion)>),
+    /// Hub to node: a copy of the node with a lower version can no longer attach.
+    ConfirmVersions(Vec<(AgentId, StateVersion)>),
+    /// Node to hub, for attached agents.
+    RefreshNotices(Vec<AgentId>),
+    Notices(Vec<Notice>),
+    /// Hub to node: the hub ended these epochs.
+    Detached(Vec<(AgentId, Epoch)>),
+    /// Hub to node: asks whether the process is running.
+    Probe {
+        number: u64,
+    },
+    /// Node to hub. It follows the logins of all rotations that the node has signed.
+    ProbeReply {
+        number: u64,
+    },
+    /// Hub to node: another running process logged in as these attached agents.
+    ClonesDetected(Vec<(AgentId, Epoch, CloneKey)>),
+    /// Hub to node: mail waits for these agents, which the process had attached before. The node
+    /// dials their links first.
+    MailWaiting(Vec<AgentId>),
+    /// Node to hub: detach every agent on this link.
+    Leave,
+    /// Hub to node: the group stores the final versions.
+    Left,
+    /// Node to hub: lists the agents that a rotation secret registered, in identifier order.
+    ListRegistrations {
+        owner_tag: Digest,
+        after: Option<AgentId>,
+        /// The agents that the node has under this tag. If the hub's are the same, it lists none.
+        known_agents: AgentSetDigest,
+    },
+    Registrations {
+        owner_tag: Digest,
+        agents: Vec<RegisteredAgent>,
+        next: Option<AgentId>,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Login {
+    /// Chosen by the node, and repeated in the reply.
+    pub number: u64,
+    pub agent: AgentId,
+    pub tip: Tip,
+    pub intent: Intent,
+    /// Consecutive events that the hub may lack.
+    pub events: Vec<KeyEvent>,
+    pub proof: KeyProof,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Intent {
+    Attach {
+        fence: u32,
+        version: StateVersion,
+        registration: Registration,
+    },
+    /// Asks, without attaching, whether the mailbox is in use and the node may sign the next event.
+    Inquire,
+    /// As `Inquire`, but for an operator's command, which does not yield to an attached process.
+    TakeOver,
+}
+
+/// Shows that the sender holds `signing_key`. It is valid on one link only.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyProof {
+    /// Lets a recovering hub verify the signature before it has the log.
+    pub signing_key: PublicKey,
+    signature: Signature,
+}
+
+impl KeyProof {
+    pub fn new(key: &SigningKey, link_binding: Digest, agent: AgentId, tip: Tip) -> Self {
+        let signature = key.sign(Domain::Login, &(link_binding, agent, tip));
+        Self { signing_key: key.public_key(), signature }
+    }
+
+    #[must_use]
+    pub fn verify(&self, link_binding: Digest, agent: AgentId, tip: Tip) -> bool {
+        self.signing_key.verify(Domain::Login, &(link_binding, agent, tip), &self.signature)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct LoginReply {
+    pub number: u64,
+    pub agent: AgentId,
+    pub verdict: Verdict,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The group stores the log and the epoch's record, and the presented version is confirmed.
+    Attached {
+        epoch: Epoch,
+        notice: Notice,
+    },
+    /// Takes the place of `Attached` if the tip moves the agent to another hub or retires it.
+    Released,
+    /// Answers an inquiry: the group stores the tip, and the hub knows no later event.
+    Available,
+    /// Another running process is attached with the same key.
+    InUse,
+    /// The hub has a longer log.
+    StaleLog {
+        /// The first events after the login's tip.
+        events: Vec<KeyEvent>,
+        hub_tip: Tip,
+        /// Whether another process has attached with a key later than the login's.
+        is_superseded: bool,
+    },
+    /// The node's fence or state version is lower than one that the hub has seen.
+    StaleState,
+    /// The last epoch has no final version, so a restore of the node cannot be ruled out.
+    Unconfirmed,
+    Duplicitous(Box<Evidence>),
+    /// The node repeats the login with its events from this sequence number on.
+    NeedEvents {
+        first_sequence_number: u32,
+    },
+    Refused(LoginRefusal),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum LoginRefusal {
+    #[error("the login is not signed for this link with the signing key of its tip")]
+    InvalidProof,
+    #[error("the login's key events do not verify")]
+    InvalidEvents,
+    #[error("the agent's log does not name this hub as its home hub")]
+    WrongHub,
+    #[error("the node's invitation is at the hub's rate limit for creating agents")]
+    CreationRateLimit,
+    #[error("the node's invitation is at the hub's rate limit for rotations")]
+    RotationRateLimit,
+    #[error("the hub's disk is full")]
+    DiskFull,
+}
+
+/// The key with which a second process logged in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CloneKey {
+    /// The attached node answers with an emergency rotation.
+    Current,
+    Revoked,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RegisteredAgent {
+    pub inception: KeyEvent,
+    pub registration: Registration,
+}
+
+/// The XOR of a set of identifiers. They are digests, so different sets differ except by design
+/// of their owner, who would only mislead itself.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgentSetDigest([u8; 32]);
+
+impl FromIterator<AgentId> for AgentSetDigest {
+    fn from_iter<I: IntoIterator<Item = AgentId>>(agents: I) -> Self {
+        agents.into_iter().fold(Self::default(), |digest, agent| {
+            Self(std::array::from_fn(|index| digest.0[index] ^ agent.0[index]))
+        })
+    }
+}

@@ -1,0 +1,173 @@
+//! The keyring as two append-only text files in the node's secrets directory.
+
+use std::fs::{File, OpenOptions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+
+use zeroize::Zeroizing;
+use zoweave_protocol::RotationSecret;
+
+use super::{JournalEntry, KeyringError, KeyringStorage};
+
+/// One secret per line, in hexadecimal, from oldest to newest.
+pub const SECRET_FILE_NAME: &str = "rotation.secret";
+/// One [`JournalEntry`] per line, in JSON.
+pub const JOURNAL_FILE_NAME: &str = "rotation.journal";
+
+#[derive(Debug)]
+pub struct FileKeyring {
+    directory: PathBuf,
+}
+
+/// Parses the text of a secret file. Blank lines and lines that start with `#` are ignored.
+pub fn parse_secrets(text: &str) -> Result<Vec<RotationSecret>, KeyringError> {
+    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
+    lines
+        .filter(|(_, line)| !line.is_empty() && !line.starts_with('#'))
+        .map(|(line_number, line)| {
+            let mut bytes = Zeroizing::new([0; 32]);
+            hex::decode_to_slice(line, bytes.as_mut_slice())
+                .map_err(|_| KeyringError::MalformedSecret { line_number })?;
+            Ok(RotationSecret::from_bytes(*bytes))
+        })
+        .collect()
+}
+
+/// Returns the text of a secret file.
+pub fn format_secrets(secrets: &[RotationSecret]) -> Zeroizing<String> {
+    let mut text = Zeroizing::new(String::with_capacity(65 * secrets.len()));
+    for secret in secrets {
+        text.push_str(&Zeroizing::new(hex::encode(secret.expose_bytes())));
+        text.push('\n');
+    }
+    text
+}
+
+impl FileKeyring {
+    pub fn new(secrets_directory: impl Into<PathBuf>) -> Self {
+        Self { directory: secrets_directory.into() }
+    }
+
+    /// A missing file reads as empty.
+    fn read_file(&self, file_name: &str) -> Result<Zeroizing<String>, KeyringError> {
+        let path = self.directory.join(file_name);
+        match std::fs::read_to_string(&path) {
+            Ok(text) => Ok(text.into()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Zeroizing::default()),
+            Err(source) => Err(KeyringError::Io { path, source }),
+        }
+    }
+
+    /// Keeps the first `offset` bytes of the file, appends `text` and syncs.
+    fn write_tail(&self, file_name: &str, offset: usize, text: &str) -> Result<(), KeyringError> {
+        let path = self.directory.join(file_name);
+        let write = || {
+            let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
+            file.set_len(offset as u64)?;
+            if let Err(error) = file.write_all(text.as_bytes()) {
+                file.set_len(offset as u64)?;
+                return Err(error);
+            }
+            file.sync_all()?;
+            File::open(&self.directory)?.sync_all()
+        };
+        write().map_err(|source| KeyringError::Io { path: path.clone(), source })
+    }
+}
+
+/// Omits a last line that a crash cut short. Its event was never signed.
+fn strip_partial_entry(journal: &str) -> &str {
+    let (complete, last_line) = journal.split_at(journal.rfind('\n').map_or(0, |index| index + 1));
+    if serde_json::from_str::<JournalEntry>(last_line).is_ok() { journal } else { complete }
+}
+
+/// Returns what must precede a line that is appended to `text`.
+fn select_separator(text: &str) -> &'static str {
+    if text.is_empty() || text.ends_with('\n') { "" } else { "\n" }
+}
+
+impl KeyringStorage for FileKeyring {
+    fn load_secrets(&self) -> Result<Vec<RotationSecret>, KeyringError> {
+        parse_secrets(&self.read_file(SECRET_FILE_NAME)?)
+    }
+
+    fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError> {
+        let existing = self.read_file(SECRET_FILE_NAME)?;
+        let line = format_secrets(std::slice::from_ref(secret));
+        let text = Zeroizing::new([select_separator(&existing), &line].concat());
+        self.write_tail(SECRET_FILE_NAME, existing.len(), &text)
+    }
+
+    fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {
+        let text = self.read_file(JOURNAL_FILE_NAME)?;
+        let lines = (1..).zip(strip_partial_entry(text.trim_start_matches('\u{feff}')).lines());
+        lines
+            .filter(|(_, line)| !line.trim().is_empty())
+            .map(|(line_number, line)| {
+                serde_json::from_str(line).map_err(|_| KeyringError::MalformedJournal {
+                    path: self.directory.join(JOURNAL_FILE_NAME),
+                    line_number,
+                })
+            })
+            .collect()
+    }
+
+    fn append_journal(&self, entries: &[JournalEntry]) -> Result<(), KeyringError> {
+        let existing = self.read_file(JOURNAL_FILE_NAME)?;
+        let kept = strip_partial_entry(&existing);
+        let mut text = select_separator(kept).to_owned();
+        for entry in entries {
+            text += &serde_json::to_string(entry).expect("a journal entry is serializable");
+            text.push('\n');
+        }
+        self.write_tail(JOURNAL_FILE_NAME, kept.len(), &text)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use zoweave_protocol::HubId;
+
+    use super::*;
+
+    #[test]
+    fn secret_is_appended_to_a_file_that_another_editor_saved() {
+        let directory = tempfile::tempdir().unwrap();
+        let keyring = FileKeyring::new(directory.path());
+        assert!(keyring.load_secrets().unwrap().is_empty());
+        let text = format!("\u{feff}# backup\r\n\r\n{}", "AB".repeat(32));
+        std::fs::write(directory.path().join(SECRET_FILE_NAME), text).unwrap();
+
+        keyring.append_secret(&RotationSecret::from_bytes([7; 32])).unwrap();
+
+        let secrets = keyring.load_secrets().unwrap();
+        let bytes: Vec<_> = secrets.iter().map(RotationSecret::expose_bytes).collect();
+        assert_eq!(bytes, [&[0xab; 32], &[7; 32]]);
+    }
+
+    #[test]
+    fn malformed_secret_error_names_the_line_and_omits_its_content() {
+        let error = parse_secrets("\nabcdef").unwrap_err().to_string();
+        assert_eq!(error, "line 2 of the rotation secret is not 64 hexadecimal digits");
+    }
+
+    #[test]
+    fn partial_journal_entry_is_ignored_and_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let keyring = FileKeyring::new(directory.path());
+        let entries = [HubId::MIN, HubId::MAX].map(JournalEntry::DefaultHub);
+        keyring.append_journal(&entries).unwrap();
+        let path = directory.path().join(JOURNAL_FILE_NAME);
+        let text = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(&path, &text[..text.len() - 10]).unwrap();
+        assert_eq!(keyring.load_journal().unwrap(), entries[..1]);
+
+        keyring.append_journal(&entries[1..]).unwrap();
+
+        assert_eq!(keyring.load_journal().unwrap(), entries);
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+}

@@ -1,0 +1,110 @@
+//! What a node keeps outside its data directory, where a restore does not roll it back: its
+//! rotation secrets, and a journal of the inputs of events that the secrets alone cannot repeat.
+
+mod file;
+
+use std::sync::{Mutex, MutexGuard};
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret};
+
+pub use self::file::{
+    FileKeyring, JOURNAL_FILE_NAME, SECRET_FILE_NAME, format_secrets, parse_secrets,
+};
+
+/// The node's state machine calls this synchronously, only at start, for an operator's command and
+/// during a recovery. A write is durable when it returns.
+pub trait KeyringStorage: std::fmt::Debug + Send + Sync {
+    /// Returns the secrets from oldest to newest, or none if they are kept elsewhere or encrypted.
+    fn load_secrets(&self) -> Result<Vec<RotationSecret>, KeyringError>;
+
+    fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError>;
+
+    fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError>;
+
+    fn append_journal(&self, entries: &[JournalEntry]) -> Result<(), KeyringError>;
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JournalEntry {
+    /// Whenever this node signs the agent's event `sequence_number`, the event makes this change.
+    Event { agent: AgentId, sequence_number: u32, change: Change },
+    /// Replaces any earlier invitation for the same hub.
+    Invitation(Invitation),
+    /// New agents are created at this hub, in place of the configured invitation's.
+    DefaultHub(HubId),
+}
+
+/// What an event changes besides the keys.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// The owner tag identifies the new secret without revealing it.
+    ReplaceSecret(OwnerTag),
+    Move(HubId),
+    Retire,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum KeyringError {
+    #[error("cannot access {}: {source}", path.display())]
+    Io { path: std::path::PathBuf, source: std::io::Error },
+    #[error("line {line_number} of the rotation secret is not 64 hexadecimal digits")]
+    MalformedSecret { line_number: usize },
+    #[error("line {line_number} of {} is not a journal entry", path.display())]
+    MalformedJournal { path: std::path::PathBuf, line_number: usize },
+}
+
+/// A keyring without files, for tests and simulation.
+#[derive(Debug, Default)]
+pub struct MemoryKeyring(Mutex<MemoryContents>);
+
+#[derive(Debug, Clone, Default)]
+struct MemoryContents {
+    secrets: Vec<RotationSecret>,
+    journal: Vec<JournalEntry>,
+}
+
+impl MemoryKeyring {
+    pub fn new(secrets: impl IntoIterator<Item = RotationSecret>) -> Self {
+        let secrets = secrets.into_iter().collect();
+        Self(Mutex::new(MemoryContents { secrets, journal: Vec::new() }))
+    }
+
+    /// Removes and returns the secrets, as an operator does who takes them off the host.
+    pub fn take_secrets(&self) -> Vec<RotationSecret> {
+        std::mem::take(&mut self.lock_contents().secrets)
+    }
+
+    fn lock_contents(&self) -> MutexGuard<'_, MemoryContents> {
+        self.0.lock().expect("no code panics while it holds the lock")
+    }
+}
+
+/// Makes an independent copy, as for a clone of the node.
+impl Clone for MemoryKeyring {
+    fn clone(&self) -> Self {
+        Self(Mutex::new(self.lock_contents().clone()))
+    }
+}
+
+impl KeyringStorage for MemoryKeyring {
+    fn load_secrets(&self) -> Result<Vec<RotationSecret>, KeyringError> {
+        Ok(self.lock_contents().secrets.clone())
+    }
+
+    fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError> {
+        self.lock_contents().secrets.push(secret.clone());
+        Ok(())
+    }
+
+    fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {
+        Ok(self.lock_contents().journal.clone())
+    }
+
+    fn append_journal(&self, entries: &[JournalEntry]) -> Result<(), KeyringError> {
+        self.lock_contents().journal.extend_from_slice(entries);
+        Ok(())
+    }
+}
