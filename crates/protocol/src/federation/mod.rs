@@ -104,3 +104,6 @@ impl Group {
         self.members().any(|member| member == hub)
     }
 }
+
+#[cfg(test)]
+mod tests;

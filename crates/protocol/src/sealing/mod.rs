@@ -100,3 +100,6 @@ impl Opener {
         })
     }
 }
+
+#[cfg(test)]
+mod tests;
