@@ -2,6 +2,7 @@
 //!
 //! [`Node`] is a state machine without I/O. The server and the simulator both drive it.
 
+pub mod api;
 pub mod command;
 mod context;
 mod event;

@@ -47,8 +47,9 @@ impl<T> From<ItemResult<T>> for Result<T, ApiError> {
 }
 
 /// Selects one page of a list.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
 #[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct ListQuery {
     /// Only the items of this agent. By default, those of every agent that the token covers.
     pub agent: Option<Name>,

@@ -45,6 +45,7 @@ pub enum ErrorCode {
     Unavailable,
     /// The wait ended first. The operation may still complete.
     Timeout,
+    /// A defect of the node, or a code that this client does not know.
     #[serde(other)]
     Internal,
 }

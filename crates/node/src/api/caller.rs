@@ -1,0 +1,161 @@
+//! An authenticated caller: what its token covers, and its path to the state machine.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::FromRequestParts;
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use zoweave_client::types::limits::MAX_BATCH_ITEMS;
+use zoweave_client::types::{ApiError, BatchResults, ErrorCode, ListQuery, Name};
+
+use super::ApiState;
+use super::extract::{check_item_count, check_range};
+use super::response::{HttpError, Json, JsonResult};
+use super::tokens::TokenInfo;
+use crate::{Command, Reply};
+
+/// A reply that took longer is released only if the token is still valid, so that a revocation
+/// also ends long polls and event streams.
+const REAUTHENTICATION_AGE: Duration = Duration::from_millis(100);
+
+pub(super) struct Caller {
+    state: Arc<ApiState>,
+    token: String,
+    authenticated_at: Instant,
+    /// The only agent that the token covers. `None` covers the whole node.
+    pub scope: Option<Name>,
+}
+
+impl FromRequestParts<Arc<ApiState>> for Caller {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        state: &Arc<ApiState>,
+    ) -> Result<Self, HttpError> {
+        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let token = match header.and_then(|value| value.split_once(' ')) {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token.trim(),
+            _ => {
+                let message = "the header Authorization: Bearer TOKEN is missing; `zoweave node token` prints a token";
+                return Err(ApiError::new(ErrorCode::Unauthorized, message).into());
+            }
+        };
+        let scope = state.authenticate_token(token)?.agent;
+        Ok(Self {
+            state: state.clone(),
+            token: token.to_owned(),
+            authenticated_at: Instant::now(),
+            scope,
+        })
+    }
+}
+
+impl ApiState {
+    fn authenticate_token(&self, token: &str) -> Result<TokenInfo, ApiError> {
+        match self.tokens.verify_token(token) {
+            Ok(Some(info)) => Ok(info),
+            Ok(None) => Err(ApiError::new(
+                ErrorCode::Unauthorized,
+                "the bearer token is unknown or revoked",
+            )),
+            Err(error) => {
+                tracing::warn!(%error, "cannot verify an API token");
+                Err(ApiError::new(ErrorCode::Unavailable, "the node cannot read its token files"))
+            }
+        }
+    }
+
+    pub(super) async fn run_command<T: TryFrom<Reply, Error = Reply>>(
+        &self,
+        command: Command,
+    ) -> Result<T, ApiError> {
+        let Some(reply) = (self.call_machine)(command).await else {
+            return Err(ApiError::new(
+                ErrorCode::Unavailable,
+                "the node is stopping or restarting",
+            ));
+        };
+        T::try_from(reply).map_err(|reply| match reply {
+            Reply::Error(error) => error,
+            _ => ApiError::new(
+                ErrorCode::Internal,
+                format!("the node's reply is not a {}", std::any::type_name::<T>()),
+            ),
+        })
+    }
+}
+
+impl Caller {
+    pub(super) async fn run_command<T: TryFrom<Reply, Error = Reply>>(
+        &self,
+        command: impl Into<Command>,
+    ) -> Result<T, ApiError> {
+        let reply = self.state.run_command(command.into()).await;
+        if self.authenticated_at.elapsed() > REAUTHENTICATION_AGE {
+            self.state.authenticate_token(&self.token).map_err(|_| {
+                // Not `unauthorized`, which would promise that the command changed nothing.
+                ApiError::new(
+                    ErrorCode::Unavailable,
+                    "the bearer token became invalid during the call",
+                )
+            })?;
+        }
+        reply
+    }
+
+    /// Responds with the command's reply.
+    pub(super) async fn forward_command<T: TryFrom<Reply, Error = Reply>>(
+        &self,
+        command: impl Into<Command>,
+    ) -> JsonResult<T> {
+        Ok(Json(self.run_command(command).await?))
+    }
+
+    /// Runs the items that pass `check_item` as one command, and returns one result per item.
+    pub(super) async fn run_batch<I, C: Into<Command>, T>(
+        &self,
+        items: Vec<I>,
+        check_item: impl Fn(&I) -> Result<(), ApiError>,
+        build_command: impl FnOnce(Vec<I>) -> C,
+    ) -> Result<BatchResults<T>, ApiError>
+    where
+        BatchResults<T>: TryFrom<Reply, Error = Reply>,
+    {
+        check_item_count("items", &items)?;
+        let checks: Vec<_> = items.iter().map(check_item).collect();
+        let valid_items = items
+            .into_iter()
+            .zip(&checks)
+            .filter_map(|(item, check)| check.is_ok().then_some(item));
+        let command = build_command(valid_items.collect()).into();
+        let mut results = self.run_command::<BatchResults<T>>(command).await?.into_iter();
+        let mut take_result = |()| results.next().expect("a reply has one result per item");
+        Ok(checks.into_iter().map(|check| check.and_then(&mut take_result)).collect())
+    }
+
+    pub(super) fn require_node_scope(&self) -> Result<(), ApiError> {
+        self.scope.as_ref().map_or(Ok(()), |scope| {
+            Err(ApiError::new(
+                ErrorCode::Forbidden,
+                format!("the token covers only the agent {scope:?}"),
+            ))
+        })
+    }
+
+    pub(super) fn require_agent(&self, agent: &Name) -> Result<(), ApiError> {
+        if self.scope.as_ref() == Some(agent) { Ok(()) } else { self.require_node_scope() }
+    }
+
+    /// Checks an optional agent filter, and narrows an absent one to the token's agent.
+    pub(super) fn restrict_filter(&self, agent: Option<Name>) -> Result<Option<Name>, ApiError> {
+        agent.iter().try_for_each(|agent| self.require_agent(agent))?;
+        Ok(agent.or_else(|| self.scope.clone()))
+    }
+
+    pub(super) fn restrict_query(&self, query: ListQuery) -> Result<ListQuery, ApiError> {
+        check_range("limit", query.limit as u64, 1, MAX_BATCH_ITEMS as u64)?;
+        Ok(ListQuery { agent: self.restrict_filter(query.agent)?, ..query })
+    }
+}

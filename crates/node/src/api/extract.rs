@@ -1,0 +1,185 @@
+//! Request parsing and limits, with errors that name the rejected parameter.
+
+use std::time::Duration;
+
+use axum::body::HttpBody;
+use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use utoipa::IntoParams;
+use zoweave_client::types::limits::{
+    MAX_BATCH_ITEMS, MAX_BODY_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_WAIT_MS,
+};
+use zoweave_client::types::{ApiError, ErrorCode, Payload};
+use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
+
+use super::response::{HttpError, Json};
+
+/// A largest body arrives within this time at 5 Mbit/s.
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+pub(super) struct Path<T>(pub T);
+
+pub(super) struct Query<T>(pub T);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Wait {
+    /// How long to wait for the final state. The response has the state at that time.
+    wait_ms: Option<u64>,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, names("Idempotency-Key"))]
+pub(super) struct IdempotencyHeader(
+    /// An alternative to `idempotency_key` in the body.
+    Option<String>,
+);
+
+/// Ignores `Content-Type`, so that `curl -d` needs no header. An empty body is an empty object.
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
+        let body = read_body(request).await?;
+        let text = match body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&body) {
+            [] => b"{}",
+            text => text,
+        };
+        serde_json::from_slice(text).map(Json).map_err(|error| {
+            // Tracking the path allocates for every key, so only a rejected body pays for it.
+            let deserializer = &mut serde_json::Deserializer::from_slice(text);
+            let cause = match serde_path_to_error::deserialize::<_, T>(deserializer) {
+                Err(error_with_path) => error_with_path.to_string(),
+                Ok(_) => error.to_string(),
+            };
+            ApiError::invalid_request(format!("invalid JSON body: {cause}")).into()
+        })
+    }
+}
+
+async fn read_body(request: Request) -> Result<bytes::Bytes, ApiError> {
+    let build_size_error =
+        || ApiError::new(ErrorCode::TooLarge, format!("the body exceeds {MAX_BODY_BYTES} bytes"));
+    let body = request.into_body();
+    if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
+        return Err(build_size_error());
+    }
+    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
+        Ok(Ok(body)) => Ok(body.to_bytes()),
+        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(build_size_error()),
+        Ok(Err(error)) => Err(ApiError::invalid_request(format!("cannot read the body: {error}"))),
+        Err(_) => Err(ApiError::new(
+            ErrorCode::Timeout,
+            format!("the body did not arrive within {BODY_TIMEOUT:?}"),
+        )),
+    }
+}
+
+impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, HttpError> {
+        let path = axum::extract::Path::from_request_parts(parts, state).await;
+        Ok(Self(path.map_err(|rejection| ApiError::invalid_request(rejection.body_text()))?.0))
+    }
+}
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        let query = axum::extract::Query::try_from_uri(&parts.uri);
+        Ok(Self(query.map_err(|rejection| ApiError::invalid_request(rejection.body_text()))?.0))
+    }
+}
+
+impl Wait {
+    pub(super) fn get_duration(&self, default: Duration) -> Result<Duration, ApiError> {
+        self.wait_ms.map(check_wait).transpose()?;
+        Ok(self.wait_ms.map_or(default, Duration::from_millis))
+    }
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for IdempotencyHeader {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
+        let header = parts.headers.get("idempotency-key");
+        let key = header.map(|value| String::from_utf8(value.as_bytes().to_vec())).transpose();
+        Ok(Self(key.map_err(|_| ApiError::invalid_request("Idempotency-Key is not UTF-8"))?))
+    }
+}
+
+impl IdempotencyHeader {
+    pub(super) fn merge_into(self, body_key: &mut Option<String>) -> Result<(), ApiError> {
+        match self.0 {
+            Some(key) if *body_key.get_or_insert_with(|| key.clone()) != key => {
+                Err(ApiError::invalid_request(
+                    "Idempotency-Key differs from idempotency_key in the body",
+                ))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(super) fn check_range(
+    name: &str,
+    value: u64,
+    minimum: u64,
+    maximum: u64,
+) -> Result<(), ApiError> {
+    if (minimum..=maximum).contains(&value) {
+        return Ok(());
+    }
+    Err(ApiError::invalid_request(format!("{name} = {value} must be from {minimum} to {maximum}")))
+}
+
+pub(super) fn check_wait(wait_ms: u64) -> Result<(), ApiError> {
+    check_range("wait_ms", wait_ms, 0, MAX_WAIT_MS)
+}
+
+pub(super) fn check_lifetime(name: &str, milliseconds: Option<u64>) -> Result<(), ApiError> {
+    milliseconds
+        .map_or(Ok(()), |value| check_range(name, value, 1, MAX_MESSAGE_TTL.as_millis() as u64))
+}
+
+pub(super) fn check_item_count<T>(name: &str, items: &[T]) -> Result<(), ApiError> {
+    if items.len() > MAX_BATCH_ITEMS {
+        let message =
+            format!("{name} has {} items, and the limit is {MAX_BATCH_ITEMS}", items.len());
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    Ok(())
+}
+
+/// Checks the fields that sends and task changes share.
+pub(super) fn check_message(
+    payload: &Payload,
+    idempotency_key: Option<&str>,
+    retry: bool,
+) -> Result<(), ApiError> {
+    if payload.bytes.len() > MAX_PAYLOAD_BYTES {
+        let message = format!(
+            "payload has {} bytes, and the limit is {MAX_PAYLOAD_BYTES}",
+            payload.bytes.len()
+        );
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    match idempotency_key {
+        Some(key) => check_range(
+            "length of idempotency_key",
+            key.len() as u64,
+            1,
+            MAX_IDEMPOTENCY_KEY_BYTES as u64,
+        ),
+        None if retry => Err(ApiError::invalid_request("retry needs an idempotency_key")),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,104 @@
+//! Polling, settling and dead letters.
+
+use utoipa_axum::routes;
+use zoweave_client::types::limits::{MAX_BATCH_ITEMS, MAX_LEASE_MS, MIN_LEASE_MS};
+use zoweave_client::types::*;
+
+use super::Routes;
+use crate::api::caller::Caller;
+use crate::api::extract::{Path, Query, check_item_count, check_range, check_wait};
+use crate::api::response::{Json, JsonResult, build_batch_response};
+use crate::command::InboxCommand;
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(poll_inbox))
+        .routes(routes!(settle_messages))
+        .routes(routes!(list_dead_letters))
+        .routes(routes!(retry_dead_letters))
+        .routes(routes!(delete_dead_letters))
+}
+
+/// Claims messages for a consumer, and renews its lease.
+#[utoipa::path(post, path = "/v1/inbox", request_body = PollRequest,
+    responses((status = OK, body = PollResponse)))]
+async fn poll_inbox(
+    caller: Caller,
+    Json(mut request): Json<PollRequest>,
+) -> JsonResult<PollResponse> {
+    check_wait(request.wait_ms)?;
+    check_range("lease_ms", request.lease_ms, MIN_LEASE_MS, MAX_LEASE_MS)?;
+    check_range("max_in_flight", request.max_in_flight as u64, 0, MAX_BATCH_ITEMS as u64)?;
+    if let Some(agents) = &request.agents {
+        check_item_count("agents", agents)?;
+        agents.iter().try_for_each(|agent| caller.require_agent(agent))?;
+    } else {
+        request.agents = caller.scope.clone().map(|agent| vec![agent]);
+    }
+    request.consumer = qualify_consumer(&caller, request.consumer);
+    caller.forward_command(InboxCommand::Poll(request)).await
+}
+
+/// Acknowledges, releases or rejects claimed messages, and waits for the hub's confirmation.
+#[utoipa::path(post, path = "/v1/inbox/{settlement}",
+    params(("settlement" = inline(Settlement), Path)), request_body = SettleRequest,
+    responses((status = OK, body = Batch<SettleStatus>)))]
+async fn settle_messages(
+    caller: Caller,
+    Path(settlement): Path<Settlement>,
+    Json(mut request): Json<SettleRequest>,
+) -> JsonResult<Batch<SettleStatus>> {
+    check_item_count("messages", &request.messages)?;
+    request.messages.iter().try_for_each(|key| caller.require_agent(&key.agent))?;
+    request.consumer = qualify_consumer(&caller, request.consumer);
+    Ok(Json(Batch {
+        items: caller.run_command(InboxCommand::Settle { settlement, request }).await?,
+    }))
+}
+
+/// Gives each agent's tokens their own consumer ids, so that a token cannot obtain another
+/// agent's claims, or end its poll, by naming its consumer.
+fn qualify_consumer(caller: &Caller, consumer: Name) -> Name {
+    let Some(agent) = &caller.scope else { return consumer };
+    let digest = Digest::hash_bytes(format!("{agent}/{consumer}").as_bytes());
+    hex::encode(&digest.0[..16]).parse().expect("32 hexadecimal digits are a valid name")
+}
+
+/// Lists dead letters with their payloads.
+#[utoipa::path(get, path = "/v1/inbox/dead-letters", params(ListQuery),
+    responses((status = OK, body = Page<DeadLetter>)))]
+async fn list_dead_letters(
+    caller: Caller,
+    Query(query): Query<ListQuery>,
+) -> JsonResult<Page<DeadLetter>> {
+    caller.forward_command(InboxCommand::ListDeadLetters(caller.restrict_query(query)?)).await
+}
+
+/// Returns dead letters to their queues. The outcomes that their senders saw do not change.
+#[utoipa::path(post, path = "/v1/inbox/dead-letters/retry", request_body = Batch<DeliveryKey>,
+    responses((status = OK, body = Batch<ItemResult<DeliveryKey>>)))]
+async fn retry_dead_letters(
+    caller: Caller,
+    Json(batch): Json<Batch<DeliveryKey>>,
+) -> JsonResult<Batch<ItemResult<DeliveryKey>>> {
+    change_dead_letters(caller, batch, InboxCommand::RetryDeadLetters).await
+}
+
+/// Deletes dead letters.
+#[utoipa::path(post, path = "/v1/inbox/dead-letters/delete", request_body = Batch<DeliveryKey>,
+    responses((status = OK, body = Batch<ItemResult<DeliveryKey>>)))]
+async fn delete_dead_letters(
+    caller: Caller,
+    Json(batch): Json<Batch<DeliveryKey>>,
+) -> JsonResult<Batch<ItemResult<DeliveryKey>>> {
+    change_dead_letters(caller, batch, InboxCommand::DeleteDeadLetters).await
+}
+
+async fn change_dead_letters(
+    caller: Caller,
+    batch: Batch<DeliveryKey>,
+    build_command: fn(Vec<DeliveryKey>) -> InboxCommand,
+) -> JsonResult<Batch<ItemResult<DeliveryKey>>> {
+    let check_item = |key: &DeliveryKey| caller.require_agent(&key.agent);
+    Ok(build_batch_response(caller.run_batch(batch.items, check_item, build_command).await?))
+}

@@ -1,0 +1,114 @@
+//! Sending messages and waiting for their outcomes.
+
+use std::time::Duration;
+
+use utoipa_axum::routes;
+use zoweave_client::types::*;
+
+use super::Routes;
+use crate::api::caller::Caller;
+use crate::api::extract::{
+    IdempotencyHeader, Path, Query, Wait, check_item_count, check_lifetime, check_message,
+    check_wait,
+};
+use crate::api::response::{Json, JsonResult, build_batch_response, take_only_item};
+use crate::command::OutboxCommand;
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(send_message))
+        .routes(routes!(send_messages))
+        .routes(routes!(get_message))
+        .routes(routes!(wait_for_outcome))
+        .routes(routes!(wait_for_outcomes))
+}
+
+/// Queues a message durably. With `wait_ms`, also waits for its outcome.
+#[utoipa::path(post, path = "/v1/agents/{name}/messages",
+    params(("name" = Name, Path), Wait, IdempotencyHeader), request_body = SendRequest,
+    responses((status = OK, body = Outcome)))]
+async fn send_message(
+    caller: Caller,
+    Path(agent): Path<Name>,
+    Query(wait): Query<Wait>,
+    header: IdempotencyHeader,
+    Json(mut request): Json<SendRequest>,
+) -> JsonResult<Outcome> {
+    let wait = wait.get_duration(Duration::ZERO)?;
+    header.merge_into(&mut request.idempotency_key)?;
+    let outcome = take_only_item(run_send(&caller, vec![ForAgent { agent, request }]).await?)??;
+    if outcome.is_final() || wait.is_zero() {
+        return Ok(Json(outcome));
+    }
+    // The message is queued, so a failed wait must not look like a refused send.
+    Ok(Json(run_wait(&caller, outcome.key(), wait).await.unwrap_or(outcome)))
+}
+
+/// Queues messages of any agents durably, in order.
+#[utoipa::path(post, path = "/v1/batch/messages", request_body = Batch<ForAgent<SendRequest>>,
+    responses((status = OK, body = Batch<ItemResult<Outcome>>)))]
+async fn send_messages(
+    caller: Caller,
+    Json(batch): Json<Batch<ForAgent<SendRequest>>>,
+) -> JsonResult<Batch<ItemResult<Outcome>>> {
+    Ok(build_batch_response(run_send(&caller, batch.items).await?))
+}
+
+async fn run_send(
+    caller: &Caller,
+    items: Vec<ForAgent<SendRequest>>,
+) -> Result<BatchResults<Outcome>, ApiError> {
+    let check_item = |ForAgent { agent, request }: &ForAgent<SendRequest>| {
+        caller.require_agent(agent)?;
+        check_lifetime("ttl_ms", request.ttl_ms)?;
+        check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+    };
+    caller.run_batch(items, check_item, OutboxCommand::Send).await
+}
+
+/// Says where a sent message is and why it waits.
+#[utoipa::path(get, path = "/v1/agents/{name}/messages/{id}",
+    params(("name" = Name, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = MessageInfo)))]
+async fn get_message(
+    caller: Caller,
+    Path((agent, id)): Path<(Name, MessageId)>,
+) -> JsonResult<MessageInfo> {
+    caller.require_agent(&agent)?;
+    caller.forward_command(OutboxCommand::Get(MessageKey { agent, id })).await
+}
+
+/// Waits for a message's outcome. An unknown message is `failed: sender_restored`.
+#[utoipa::path(get, path = "/v1/agents/{name}/messages/{id}/outcome",
+    params(("name" = Name, Path), ("id" = MessageId, Path), Wait),
+    responses((status = OK, body = Outcome)))]
+async fn wait_for_outcome(
+    caller: Caller,
+    Path((agent, id)): Path<(Name, MessageId)>,
+    Query(wait): Query<Wait>,
+) -> JsonResult<Outcome> {
+    caller.require_agent(&agent)?;
+    Ok(Json(run_wait(&caller, MessageKey { agent, id }, wait.get_duration(Duration::ZERO)?).await?))
+}
+
+async fn run_wait(caller: &Caller, key: MessageKey, wait: Duration) -> Result<Outcome, ApiError> {
+    let request = OutcomesRequest {
+        messages: vec![key],
+        wait_ms: wait.as_millis() as u64,
+        until: WaitCondition::AllFinal,
+    };
+    take_only_item(caller.run_command(OutboxCommand::WaitForOutcomes(request)).await?)
+}
+
+/// Waits for the outcomes of many messages.
+#[utoipa::path(post, path = "/v1/batch/outcomes", request_body = OutcomesRequest,
+    responses((status = OK, body = Batch<Outcome>)))]
+async fn wait_for_outcomes(
+    caller: Caller,
+    Json(request): Json<OutcomesRequest>,
+) -> JsonResult<Batch<Outcome>> {
+    check_wait(request.wait_ms)?;
+    check_item_count("messages", &request.messages)?;
+    request.messages.iter().try_for_each(|key| caller.require_agent(&key.agent))?;
+    Ok(Json(Batch { items: caller.run_command(OutboxCommand::WaitForOutcomes(request)).await? }))
+}

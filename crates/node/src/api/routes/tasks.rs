@@ -1,0 +1,132 @@
+//! Opening, updating and reading tasks.
+
+use std::time::Duration;
+
+use utoipa_axum::routes;
+use zoweave_client::types::*;
+
+use super::Routes;
+use crate::api::caller::Caller;
+use crate::api::extract::{IdempotencyHeader, Path, Query, Wait, check_lifetime, check_message};
+use crate::api::response::{Json, JsonResult, build_batch_response, take_only_item};
+use crate::command::TasksCommand;
+
+pub(super) fn build_routes() -> Routes {
+    Routes::new()
+        .routes(routes!(open_task, list_agent_tasks))
+        .routes(routes!(open_tasks))
+        .routes(routes!(update_task))
+        .routes(routes!(update_tasks))
+        .routes(routes!(get_task))
+        .routes(routes!(list_tasks))
+}
+
+/// Opens a task and queues its request.
+#[utoipa::path(post, path = "/v1/agents/{name}/tasks",
+    params(("name" = Name, Path), IdempotencyHeader), request_body = OpenTaskRequest,
+    responses((status = OK, body = TaskChange)))]
+async fn open_task(
+    caller: Caller,
+    Path(agent): Path<Name>,
+    header: IdempotencyHeader,
+    Json(mut request): Json<OpenTaskRequest>,
+) -> JsonResult<TaskChange> {
+    header.merge_into(&mut request.idempotency_key)?;
+    Ok(Json(take_only_item(run_open(&caller, vec![ForAgent { agent, request }]).await?)??))
+}
+
+/// Opens many tasks.
+#[utoipa::path(post, path = "/v1/batch/tasks", request_body = Batch<ForAgent<OpenTaskRequest>>,
+    responses((status = OK, body = Batch<ItemResult<TaskChange>>)))]
+async fn open_tasks(
+    caller: Caller,
+    Json(batch): Json<Batch<ForAgent<OpenTaskRequest>>>,
+) -> JsonResult<Batch<ItemResult<TaskChange>>> {
+    Ok(build_batch_response(run_open(&caller, batch.items).await?))
+}
+
+async fn run_open(
+    caller: &Caller,
+    items: Vec<ForAgent<OpenTaskRequest>>,
+) -> Result<BatchResults<TaskChange>, ApiError> {
+    let check_item = |ForAgent { agent, request }: &ForAgent<OpenTaskRequest>| {
+        caller.require_agent(agent)?;
+        check_lifetime("timeout_ms", request.timeout_ms)?;
+        check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+    };
+    caller.run_batch(items, check_item, TasksCommand::Open).await
+}
+
+/// Sends a task's peer an update, a result or a cancellation, according to `state`.
+#[utoipa::path(post, path = "/v1/agents/{name}/tasks/{id}/updates",
+    params(("name" = Name, Path), ("id" = TaskId, Path), IdempotencyHeader),
+    request_body = UpdateTaskRequest, responses((status = OK, body = TaskChange)))]
+async fn update_task(
+    caller: Caller,
+    Path((agent, task)): Path<(Name, TaskId)>,
+    header: IdempotencyHeader,
+    Json(mut request): Json<UpdateTaskRequest>,
+) -> JsonResult<TaskChange> {
+    header.merge_into(&mut request.idempotency_key)?;
+    Ok(Json(take_only_item(
+        run_update(&caller, vec![TaskUpdate { agent, task, request }]).await?,
+    )??))
+}
+
+/// Sends many task updates, in order.
+#[utoipa::path(post, path = "/v1/batch/task-updates", request_body = Batch<TaskUpdate>,
+    responses((status = OK, body = Batch<ItemResult<TaskChange>>)))]
+async fn update_tasks(
+    caller: Caller,
+    Json(batch): Json<Batch<TaskUpdate>>,
+) -> JsonResult<Batch<ItemResult<TaskChange>>> {
+    Ok(build_batch_response(run_update(&caller, batch.items).await?))
+}
+
+async fn run_update(
+    caller: &Caller,
+    items: Vec<TaskUpdate>,
+) -> Result<BatchResults<TaskChange>, ApiError> {
+    let check_item = |TaskUpdate { agent, request, .. }: &TaskUpdate| {
+        caller.require_agent(agent)?;
+        check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+    };
+    caller.run_batch(items, check_item, TasksCommand::Update).await
+}
+
+/// Returns a task. With `wait_ms`, first waits until it has ended.
+#[utoipa::path(get, path = "/v1/agents/{name}/tasks/{id}",
+    params(("name" = Name, Path), ("id" = TaskId, Path), Wait),
+    responses((status = OK, body = TaskInfo)))]
+async fn get_task(
+    caller: Caller,
+    Path((agent, task)): Path<(Name, TaskId)>,
+    Query(wait): Query<Wait>,
+) -> JsonResult<TaskInfo> {
+    caller.require_agent(&agent)?;
+    caller
+        .forward_command(TasksCommand::Get {
+            agent,
+            task,
+            wait: wait.get_duration(Duration::ZERO)?,
+        })
+        .await
+}
+
+/// Lists one agent's tasks.
+#[utoipa::path(get, path = "/v1/agents/{name}/tasks", params(("name" = Name, Path), ListQuery),
+    responses((status = OK, body = Page<TaskInfo>)))]
+async fn list_agent_tasks(
+    caller: Caller,
+    Path(agent): Path<Name>,
+    Query(query): Query<ListQuery>,
+) -> JsonResult<Page<TaskInfo>> {
+    list_tasks(caller, Query(ListQuery { agent: Some(agent), ..query })).await
+}
+
+/// Lists the tasks of all agents.
+#[utoipa::path(get, path = "/v1/tasks", params(ListQuery),
+    responses((status = OK, body = Page<TaskInfo>)))]
+async fn list_tasks(caller: Caller, Query(query): Query<ListQuery>) -> JsonResult<Page<TaskInfo>> {
+    caller.forward_command(TasksCommand::List(caller.restrict_query(query)?)).await
+}
