@@ -9,6 +9,7 @@ use zoweave_protocol::{AgentId, AlertKind, Federation, Invitation, ProcessId, Se
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::machine::Io;
 
+use crate::contacts::AccessRules;
 use crate::event_log::EventLog;
 
 use crate::keyring::KeyringStorage;
@@ -52,6 +53,7 @@ pub struct Context<'a> {
     pub config: &'a NodeConfig,
     pub process_id: ProcessId,
     pub federation: &'a mut Federation,
+    pub(crate) access_rules: &'a mut AccessRules,
     pub(crate) alerts: &'a mut AlertLog,
     pub(crate) event_log: &'a mut EventLog,
     pub(crate) events: &'a mut VecDeque<Event>,
@@ -62,6 +64,7 @@ pub(crate) struct SharedState {
     config: NodeConfig,
     process_id: ProcessId,
     federation: Federation,
+    access_rules: AccessRules,
     alerts: AlertLog,
     pub(crate) event_log: EventLog,
     events: VecDeque<Event>,
@@ -74,6 +77,7 @@ impl SharedState {
             process_id,
             event_log: EventLog::new(process_id),
             federation: config.federation.clone(),
+            access_rules: AccessRules::load(&io.store),
             alerts: AlertLog::load(&io.store),
             events: VecDeque::new(),
             config,
@@ -81,8 +85,17 @@ impl SharedState {
     }
 
     pub(crate) fn create_context<'a>(&'a mut self, io: &'a mut Io<Reply>) -> Context<'a> {
-        let Self { config, process_id, federation, alerts, event_log, events } = self;
-        Context { io, config, process_id: *process_id, federation, alerts, event_log, events }
+        let Self { config, process_id, federation, access_rules, alerts, event_log, events } = self;
+        Context {
+            io,
+            config,
+            process_id: *process_id,
+            federation,
+            access_rules,
+            alerts,
+            event_log,
+            events,
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 
 pub mod api;
 pub mod command;
+mod contacts;
 mod context;
 mod event;
 mod event_log;

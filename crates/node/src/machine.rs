@@ -115,7 +115,9 @@ impl Components {
 
             Command::Outbox(_) | Command::Inbox(_) | Command::Tasks(_) => {}
 
-            Command::Contacts(command) => {}
+            Command::Contacts(command) => {
+                crate::contacts::handle_command(context, &self.identity, request, command);
+            }
             Command::Events(EventsCommand::Poll(poll)) => {
                 context.event_log.start_poll(context.io, context.alerts, request, poll);
             }
