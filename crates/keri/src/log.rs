@@ -91,7 +91,10 @@ impl Log {
             let supersedes = matches!(event.kind, EventKind::Rotation { .. })
                 && sequence_number > tip.establishment_sequence_number;
             if !supersedes {
-                return Ok(Some(Conflict { sequence_number, saids: [first_seen.said, event.said] }));
+                return Ok(Some(Conflict {
+                    sequence_number,
+                    saids: [first_seen.said, event.said],
+                }));
             }
         }
         let superseded = self.states.drain(index..);

@@ -75,11 +75,17 @@ impl<'a> Reader<'a> {
         }
         let Attachments { controller_signatures, witness_signatures } = attachments;
         let body = body.to_owned();
-        Ok(event.map(|event| SignedEvent { event, body, controller_signatures, witness_signatures }))
+        Ok(event.map(|event| SignedEvent {
+            event,
+            body,
+            controller_signatures,
+            witness_signatures,
+        }))
     }
 
     fn peek_body_size(&self) -> Result<usize, ParseError> {
-        if !self.0.iter().zip(VERSION_PREFIX.bytes()).all(|(actual, expected)| *actual == expected) {
+        if !self.0.iter().zip(VERSION_PREFIX.bytes()).all(|(actual, expected)| *actual == expected)
+        {
             return Err(ParseError::InvalidVersionString);
         }
         let size = self.0.get(SIZE_RANGE.start..SIZE_RANGE.end + 2).ok_or(ParseError::Truncated)?;

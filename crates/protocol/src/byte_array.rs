@@ -1,8 +1,7 @@
 //! Fixed-size values that are raw bytes on the wire and text in JSON, TOML and logs.
 
-use base64::Engine;
-use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use serde::de::{Error, Visitor};
+use zoweave_keri::primitive;
 
 /// The text is not a value of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -24,11 +23,7 @@ impl TextFormat {
     pub(crate) fn encode(self, bytes: &[u8]) -> String {
         match self {
             Self::Hex => hex::encode(bytes),
-            Self::Cesr(code) => {
-                let mut text = URL_SAFE_NO_PAD.encode([&[0; 2][..code.len()], bytes].concat());
-                text.replace_range(..code.len(), code);
-                text
-            }
+            Self::Cesr(code) => primitive::encode(code, bytes).as_str().to_owned(),
         }
     }
 
@@ -38,13 +33,10 @@ impl TextFormat {
         text: &str,
     ) -> Result<[u8; N], ParseError> {
         let bytes = match self {
-            Self::Hex => hex::decode(text).ok(),
-            Self::Cesr(code) => text.strip_prefix(code).and_then(|digits| {
-                let padded = URL_SAFE_NO_PAD.decode([&"AA"[..code.len()], digits].concat()).ok()?;
-                padded.strip_prefix(&[0; 2][..code.len()]).map(<[u8]>::to_vec)
-            }),
+            Self::Hex => hex::decode(text).ok().and_then(|bytes| bytes.try_into().ok()),
+            Self::Cesr(code) => primitive::decode(code, text),
         };
-        bytes.and_then(|bytes| bytes.try_into().ok()).ok_or_else(|| ParseError {
+        bytes.ok_or_else(|| ParseError {
             type_name,
             expected: match self {
                 Self::Hex => format!("{} hexadecimal digits", N * 2),

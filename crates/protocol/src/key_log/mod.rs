@@ -11,6 +11,8 @@ mod merge;
 mod secret;
 mod state;
 mod statement;
+#[cfg(test)]
+mod tests;
 
 pub use event::{KeyEvent, export_cesr, verify_signatures};
 pub use evidence::{Evidence, EvidenceError};
