@@ -3,6 +3,7 @@
 //! Calls are infallible. A failed read returns nothing and poisons the store; the runner then
 //! discards that step's writes and outputs, so no decision based on the failure takes effect.
 
+pub mod disk;
 mod error;
 mod key;
 pub mod memory;
@@ -121,6 +122,9 @@ pub(crate) trait Backend: Send {
 
     /// Makes `write`, which belongs to the batch `commit`, visible to reads.
     fn apply(&mut self, commit: CommitNumber, write: Write);
+
+    /// Runs between steps, when no batch is partially applied.
+    fn finish_step(&mut self) {}
 }
 
 pub struct Store {
@@ -203,6 +207,7 @@ impl Store {
 
     /// Returns the writes since the previous call. The runner calls it at the end of each step.
     pub fn take_batch(&mut self) -> Option<Batch> {
+        self.backend.finish_step();
         if self.writes.is_empty() {
             return None;
         }
@@ -233,7 +238,9 @@ impl Store {
     }
 
     fn check_decoded<K, V, T>(&self, table: &Table<K, V>, decoded: Option<T>) -> Option<T> {
-        self.check_read(decoded.ok_or(StoreError::UndecodableRow { table: table.name }))
+        self.check_read(decoded.ok_or_else(|| {
+            StoreError::from_corruption(format!("a row of table {} does not decode", table.name))
+        }))
     }
 
     fn check_read<T>(&self, result: Result<T, StoreError>) -> Option<T> {

@@ -1,0 +1,311 @@
+//! Runs a machine on real sockets, clocks and disks.
+//!
+//! Each iteration takes everything that has arrived, up to fixed limits, and runs one step. Batches
+//! therefore grow with the load, and nothing waits for a batch to fill.
+
+mod clock;
+mod handle;
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
+use tokio::sync::watch;
+use zoweave_protocol::{Instant, SigningKey};
+
+use self::clock::Clock;
+use self::handle::Requests;
+pub use self::handle::{Handle, RequestError};
+use crate::machine::{Input, Machine, Output, Runner, Step};
+use crate::network::{LinkListener, Network};
+use crate::process::generate_seed;
+use crate::store::disk::{self, Writer, WriterStatus};
+use crate::store::{Store, StoreError};
+
+/// A process that did not run for this long may be a restored memory snapshot.
+pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
+
+/// How often the driver checks the clocks and the free disk space.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+/// How long writes that no output waits for may stay unsynced, so that they share a later sync.
+const LAZY_SYNC_DELAY: Duration = Duration::from_millis(100);
+/// While the disk is this far behind, the driver takes no input, which pushes back on peers.
+const MAX_WRITE_BACKLOG_BYTES: usize = 64 << 20;
+/// How long the machine may take to stop. It bounds its own waits to less.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long the last frames may take to leave after the machine has stopped.
+const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub struct DriverOptions {
+    pub data_directory: PathBuf,
+    /// A hub's key and the socket on which it accepts links. The key also identifies its dials.
+    pub server: Option<(SigningKey, TcpListener)>,
+    pub clock_offset_file: Option<PathBuf>,
+    /// [`SUSPENSION_THRESHOLD`], except in tests.
+    pub suspension_threshold: Duration,
+}
+
+impl DriverOptions {
+    pub fn new(data_directory: PathBuf) -> Self {
+        Self {
+            data_directory,
+            server: None,
+            clock_offset_file: None,
+            suspension_threshold: SUSPENSION_THRESHOLD,
+        }
+    }
+}
+
+pub struct Driver<M: Machine> {
+    runner: Runner<M>,
+    config: M::Config,
+    clock: Clock,
+    network: Network,
+    listener: Option<LinkListener>,
+    requests: Requests<M::Command, M::Reply>,
+    writer: Writer,
+    writer_status: watch::Receiver<WriterStatus>,
+    data_directory: PathBuf,
+    suspension_threshold: Duration,
+    /// The inputs of the next step.
+    inputs: Vec<Input<M::Command>>,
+    /// Whether the writer waits for disk space.
+    is_writer_blocked: bool,
+    maintenance_deadline: Instant,
+    sync_deadline: Option<Instant>,
+}
+
+impl<M: Machine> Driver<M> {
+    /// Opens the store and starts the machine. On a full disk it waits for space.
+    pub async fn start(config: M::Config, options: DriverOptions) -> Result<Self, StoreError> {
+        let (store, writer) = open_store_when_writable(&options.data_directory).await?;
+        let client_key = options.server.as_ref().map(|(key, _)| key.clone());
+        let listener = options.server.map(|(key, socket)| LinkListener::new(socket, &key));
+        let clock = Clock::new(options.clock_offset_file);
+        let (runner, step) =
+            Runner::start(config.clone(), store, clock.read_time(), generate_seed());
+        let mut driver = Self {
+            runner,
+            config,
+            clock,
+            network: Network::new(client_key),
+            listener: listener.transpose()?,
+            requests: Requests::new(),
+            writer_status: writer.subscribe(),
+            writer,
+            data_directory: options.data_directory,
+            suspension_threshold: options.suspension_threshold,
+            inputs: Vec::new(),
+            is_writer_blocked: false,
+            maintenance_deadline: Instant(0),
+            sync_deadline: None,
+        };
+        driver.finish_first_step(step)?;
+        Ok(driver)
+    }
+
+    pub fn create_handle(&self) -> Handle<M::Command, M::Reply> {
+        self.requests.create_handle()
+    }
+
+    /// Runs until `stop_signal` completes and the machine has stopped, or until the store fails.
+    pub async fn run(mut self, stop_signal: impl Future<Output = ()>) -> Result<(), StoreError> {
+        tokio::select! {
+            result = self.run_until_stopped() => result?,
+            () = stop_signal => {
+                self.inputs.push(Input::Stop);
+                match tokio::time::timeout(STOP_TIMEOUT, self.run_until_stopped()).await {
+                    Ok(result) => result?,
+                    Err(_) => tracing::warn!(timeout = ?STOP_TIMEOUT, "the graceful stop timed out"),
+                }
+            }
+        }
+        self.listener = None;
+        self.writer.sync().await?;
+        self.release_durable_outputs()?;
+        let _ = tokio::time::timeout(FINAL_DELIVERY_TIMEOUT, self.network.close_all()).await;
+        Ok(())
+    }
+
+    /// It is cancel safe: it holds no input across an await.
+    async fn run_until_stopped(&mut self) -> Result<(), StoreError> {
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        loop {
+            self.restart_if_suspended()?;
+            if self.release_durable_outputs()? {
+                // Released outputs leave before the next step, which may be long.
+                tokio::task::yield_now().await;
+                self.restart_if_suspended()?;
+            }
+            self.run_step()?;
+            if self.runner.is_stopped() {
+                return Ok(());
+            }
+            let deadline = self.clock.convert_deadline(self.compute_deadline());
+            if deadline <= tokio::time::Instant::now()
+                || self.wait_for_input().now_or_never().is_some()
+            {
+                // Link and HTTP tasks share this thread.
+                tokio::task::yield_now().await;
+                continue;
+            }
+            timer.as_mut().reset(deadline);
+            tokio::select! {
+                () = self.wait_for_input() => {}
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    async fn wait_for_input(&mut self) {
+        let has_capacity = self.has_write_capacity();
+        let connection = self.listener.as_mut().map(LinkListener::wait_for_connection);
+        tokio::select! {
+            _ = self.writer_status.changed() => {}
+            () = self.network.wait_for_event(), if has_capacity => {}
+            () = self.requests.wait_for_request(), if has_capacity || self.is_writer_blocked => {}
+            Some(()) = OptionFuture::from(connection) => {}
+        }
+    }
+
+    fn has_write_capacity(&self) -> bool {
+        self.writer.backlog_bytes() < MAX_WRITE_BACKLOG_BYTES
+    }
+
+    fn compute_deadline(&self) -> Instant {
+        let machine_deadline = self.runner.next_timeout().filter(|_| self.has_write_capacity());
+        let deadlines = [machine_deadline, self.sync_deadline];
+        deadlines.into_iter().flatten().fold(self.maintenance_deadline, Instant::min)
+    }
+
+    fn run_step(&mut self) -> Result<(), StoreError> {
+        self.accept_connections();
+        let has_capacity = self.has_write_capacity();
+        if has_capacity {
+            self.network.take_inputs(&mut self.inputs);
+        }
+        if has_capacity || self.is_writer_blocked {
+            let refusal = self.is_writer_blocked.then_some(RequestError::DiskFull);
+            self.requests.take_inputs(&mut self.inputs, refusal);
+        }
+        let now = self.clock.read_time();
+        if self.inputs.is_empty() && now.monotonic < self.compute_deadline() {
+            self.network.finish_step();
+            return Ok(());
+        }
+        if now.monotonic >= self.maintenance_deadline {
+            self.maintenance_deadline = now.monotonic + MAINTENANCE_INTERVAL;
+            self.clock.reload_offset();
+            self.check_disk_space();
+        }
+        let step = self.runner.step(now, std::mem::take(&mut self.inputs));
+        self.finish_step(step)
+    }
+
+    fn accept_connections(&mut self) {
+        /// Takes a few milliseconds, and empties a default-sized kernel backlog in a few steps.
+        const MAX_ACCEPTS_PER_STEP: usize = 1024;
+        let Some(listener) = &mut self.listener else { return };
+        for origin in std::iter::from_fn(|| listener.try_accept()).take(MAX_ACCEPTS_PER_STEP) {
+            self.network.accept(self.runner.io_mut().allocate_link_id(), origin);
+        }
+    }
+
+    fn finish_first_step(&mut self, step: Step<M::Reply>) -> Result<(), StoreError> {
+        // Loading a large store is no suspension.
+        self.clock.measure_gap();
+        self.finish_step(step)
+    }
+
+    fn finish_step(&mut self, step: Step<M::Reply>) -> Result<(), StoreError> {
+        if let Some(error) = self.runner.io().store.error() {
+            return Err(error.clone());
+        }
+        let now = self.runner.io().now.monotonic;
+        if let Some(batch) = step.batch {
+            self.writer.append(batch);
+            self.sync_deadline.get_or_insert(now + LAZY_SYNC_DELAY);
+        }
+        if self.runner.awaited_commit().is_some_and(|commit| self.writer.is_buffered(commit))
+            || self.sync_deadline.is_some_and(|deadline| deadline <= now)
+        {
+            self.writer.start_sync();
+            self.sync_deadline = None;
+        }
+        self.perform_outputs(step.outputs);
+        self.network.finish_step();
+        Ok(())
+    }
+
+    /// Returns whether it released any.
+    fn release_durable_outputs(&mut self) -> Result<bool, StoreError> {
+        let status = self.writer_status.borrow_and_update().clone();
+        let was_blocked = std::mem::replace(&mut self.is_writer_blocked, status.error.is_some());
+        match status.error {
+            Some(StoreError::DiskFull) if !was_blocked => {
+                self.check_disk_space();
+                let requests = self.requests.interrupt_all().into_iter();
+                self.inputs.extend(requests.map(|request| Input::CommandCancelled { request }));
+            }
+            Some(StoreError::DiskFull) | None => {}
+            Some(error) => return Err(error),
+        }
+        let outputs = self.runner.mark_durable(status.durable_commit);
+        let has_outputs = !outputs.is_empty();
+        self.perform_outputs(outputs);
+        Ok(has_outputs)
+    }
+
+    fn perform_outputs(&mut self, outputs: Vec<Output<M::Reply>>) {
+        for output in outputs {
+            match output {
+                Output::Dial { link, address, server_key } => {
+                    self.network.dial(link, address, server_key)
+                }
+                Output::Send { link, frame } => self.network.send(link, &frame),
+                Output::MarkAuthenticated { link } => self.network.mark_authenticated(link),
+                Output::Close { link } => self.network.close(link),
+                Output::Reply { request, reply } => self.requests.send_reply(request, reply),
+            }
+        }
+    }
+
+    fn check_disk_space(&mut self) {
+        let is_full = self.is_writer_blocked || disk::is_disk_almost_full(&self.data_directory);
+        let directory = self.data_directory.display();
+        match (std::mem::replace(&mut self.runner.io_mut().is_disk_full, is_full), is_full) {
+            (false, true) => tracing::error!(%directory, "{}", StoreError::DiskFull),
+            (true, false) => tracing::info!(%directory, "the disk has space again"),
+            _ => {}
+        }
+    }
+
+    fn restart_if_suspended(&mut self) -> Result<(), StoreError> {
+        let gap = self.clock.measure_gap();
+        if gap <= self.suspension_threshold {
+            return Ok(());
+        }
+        tracing::warn!(duration = ?gap, "the process was suspended; restarting from the store");
+        self.network.abort_all();
+        self.requests.interrupt_all();
+        self.inputs.retain(|input| matches!(input, Input::Stop));
+        let step =
+            self.runner.restart(self.config.clone(), self.clock.read_time(), generate_seed());
+        self.finish_first_step(step)
+    }
+}
+
+async fn open_store_when_writable(directory: &Path) -> Result<(Store, Writer), StoreError> {
+    let mut result = disk::open_store(directory);
+    if let Err(error @ StoreError::DiskFull) = &result {
+        tracing::error!(directory = %directory.display(), "{error}");
+    }
+    while let Err(StoreError::DiskFull) = result {
+        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        result = disk::open_store(directory);
+    }
+    result
+}

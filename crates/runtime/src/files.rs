@@ -1,0 +1,79 @@
+//! Small durable files: configuration, descriptors and secrets. Errors name the path.
+
+use std::fs::{DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use zeroize::Zeroizing;
+
+/// Reads a UTF-8 file, without its byte order mark and surrounding whitespace.
+pub fn read_text(path: &Path) -> io::Result<String> {
+    let text = Zeroizing::new(std::fs::read_to_string(path).map_err(add_context("read", path))?);
+    Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+}
+
+/// Writes a public file, so that a crash leaves either the old or the new contents.
+pub fn replace_file(path: &Path, contents: &str) -> io::Result<()> {
+    let temporary_path = path.with_added_extension("tmp");
+    File::create(&temporary_path)
+        .and_then(|file| write_and_sync(file, contents))
+        .and_then(|()| std::fs::rename(&temporary_path, path))
+        .map_err(add_context("write", path))?;
+    sync_parent_directory(path)
+}
+
+/// Creates a file with mode 0600 that holds one line. It never overwrites an existing secret.
+pub fn create_secret_file(path: &Path, secret: &str) -> io::Result<()> {
+    (OpenOptions::new().write(true).create_new(true).mode(0o600).open(path))
+        .and_then(|file| write_and_sync(file, &Zeroizing::new(format!("{secret}\n"))))
+        .map_err(add_context("create", path))?;
+    sync_parent_directory(path)
+}
+
+/// Creates a secret file with 32 random bytes in hexadecimal, for a key seed or a bearer token.
+pub fn create_seed_file(path: &Path) -> io::Result<[u8; 32]> {
+    let seed = crate::process::generate_seed();
+    create_secret_file(path, &Zeroizing::new(hex::encode(seed)))?;
+    Ok(seed)
+}
+
+/// Reads a file that [`create_seed_file`] wrote.
+pub fn read_seed_file(path: &Path) -> io::Result<[u8; 32]> {
+    hex::FromHex::from_hex(Zeroizing::new(read_text(path)?).as_bytes())
+        .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "expected 64 hexadecimal digits"))
+        .map_err(add_context("read", path))
+}
+
+/// Creates a directory and its missing parents with mode 0700, unless it exists.
+pub fn create_private_directory(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .map_err(add_context("create", path))?;
+    sync_parent_directory(path)
+}
+
+/// Makes the creation, removal or renaming of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    let parent = path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+    File::open(parent)
+        .and_then(|directory| directory.sync_all())
+        .map_err(add_context("sync", parent))
+}
+
+/// Returns a function that adds the action and the path to an error, and keeps its kind.
+pub fn add_context(action: &str, path: &Path) -> impl FnOnce(io::Error) -> io::Error {
+    move |error| {
+        io::Error::new(error.kind(), format!("cannot {action} {}: {error}", path.display()))
+    }
+}
+
+fn write_and_sync(mut file: File, contents: &str) -> io::Result<()> {
+    file.write_all(contents.as_bytes())?;
+    file.sync_all()
+}

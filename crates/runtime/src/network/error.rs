@@ -1,0 +1,39 @@
+//! Why a link ended.
+
+use std::time::Duration;
+
+use zoweave_protocol::codec::DecodeError;
+
+use super::tls::WIRE_PROTOCOLS;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Tls(#[from] rustls::Error),
+    #[error("cannot connect to {address}: {error}")]
+    Connect { address: String, error: std::io::Error },
+    #[error("the TLS handshake did not complete within {0:?}")]
+    HandshakeTimeout(Duration),
+    #[error(
+        "the peer supports none of the wire versions {WIRE_PROTOCOLS:?}; upgrade the older side"
+    )]
+    NoCommonWireVersion,
+    #[error("the peer sent nothing for {0:?}")]
+    IdleTimeout(Duration),
+    #[error("closed by the peer")]
+    ClosedByPeer,
+    #[error("closed locally")]
+    ClosedLocally,
+    #[error("a chunk has the unknown flags {flags:#04x}")]
+    UnknownChunkFlags { flags: u8 },
+    #[error("a frame exceeds this link's limit of {limit} bytes")]
+    FrameTooLarge { limit: usize },
+    #[error("invalid frame: {0}")]
+    InvalidFrame(#[from] DecodeError),
+    #[error("the peer reads too slowly: over {limit} bytes are queued for it")]
+    SendQueueFull { limit: usize },
+    #[error("this was the oldest of over {limit} unauthenticated links")]
+    TooManyUnauthenticatedLinks { limit: usize },
+}

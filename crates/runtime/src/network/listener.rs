@@ -1,0 +1,67 @@
+//! Listening sockets.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use socket2::{Domain, Socket, Type};
+use tokio::time::Instant;
+use zoweave_protocol::SigningKey;
+
+use super::handshake::Origin;
+use super::tls;
+
+/// Holds every node of a large hub while it restarts. Linux caps it at `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+/// Keeps a persistent failure, such as running out of descriptors, from spinning.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Binds a non-blocking listener that a restarted process can bind again at once.
+pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+    socket.set_reuse_address(true)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&address.into()).and_then(|()| socket.listen(BACKLOG)).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    })?;
+    Ok(socket.into())
+}
+
+/// Accepts links for the holder of a key.
+pub(crate) struct LinkListener {
+    socket: tokio::net::TcpListener,
+    config: Arc<rustls::ServerConfig>,
+    accepted: Option<TcpStream>,
+    retry_at: Option<Instant>,
+}
+
+impl LinkListener {
+    pub fn new(socket: TcpListener, key: &SigningKey) -> io::Result<Self> {
+        let config = Arc::new(tls::build_server_config(key));
+        Ok(Self { socket: socket.try_into()?, config, accepted: None, retry_at: None })
+    }
+
+    /// Waits until [`LinkListener::try_accept`] has a result. It is cancel safe.
+    pub async fn wait_for_connection(&mut self) {
+        while self.accepted.is_none() {
+            if let Some(deadline) = self.retry_at {
+                tokio::time::sleep_until(deadline).await;
+                self.retry_at = None;
+            }
+            match self.socket.accept().await.and_then(|(socket, _)| socket.into_std()) {
+                Ok(socket) => self.accepted = Some(socket),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.retry_at = Some(Instant::now() + ACCEPT_RETRY_DELAY);
+                }
+            }
+        }
+    }
+
+    pub fn try_accept(&mut self) -> Option<Origin> {
+        tokio::task::unconstrained(self.wait_for_connection()).now_or_never();
+        Some(Origin::Accepted { socket: self.accepted.take()?, config: self.config.clone() })
+    }
+}

@@ -1,0 +1,237 @@
+//! TLS links with two lanes and bounded queues. Each link is one task.
+//!
+//! The first links run on the machine's thread, where a frame needs no thread wake-up. Further
+//! links run on a thread pool that only a process with many links ever starts.
+
+mod chunk;
+mod client;
+mod connection;
+mod error;
+mod handshake;
+mod listener;
+mod queue;
+mod tls;
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
+
+use tokio::sync::watch;
+use tokio::task::AbortHandle;
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES};
+use zoweave_protocol::wire::Lane;
+use zoweave_protocol::{Frame, PublicKey, SigningKey, codec};
+
+pub use self::client::{ClientLink, LinkClosed};
+use self::error::ConnectionError;
+use self::handshake::Origin;
+pub(crate) use self::listener::LinkListener;
+pub use self::listener::bind_listener;
+use self::queue::{EventQueue, LinkEvent, LinkEventKind, SharedLink};
+pub use self::tls::WIRE_PROTOCOLS;
+use crate::{Input, LinkId, process};
+
+/// The frame size limit of an accepted link until the machine marks it as authenticated. It fits
+/// one batch of key events, which anyone may show to a hub.
+pub const MAX_UNAUTHENTICATED_FRAME_BYTES: usize = 2 * TARGET_BATCH_BYTES;
+
+/// A link is dropped when a frame is sent while this much is queued. Machines limit what they have
+/// in flight to less, so only a peer that does not read reaches it.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+const MAX_UNAUTHENTICATED_QUEUED_BYTES: usize = 8 << 20;
+/// Counts unfinished handshakes too. It is twice the 8,000 links that reconnect to a restored hub.
+const MAX_UNAUTHENTICATED_LINKS: u64 = 16_384;
+/// Covers a hub's peers and nodes in a federation of 40 hubs.
+const MAX_INLINE_LINKS: usize = 160;
+
+static LINK_POOL: LazyLock<std::io::Result<tokio::runtime::Runtime>> = LazyLock::new(|| {
+    tokio::runtime::Builder::new_multi_thread().thread_name("link-worker").enable_all().build()
+});
+
+/// The links of one machine. Dropping it aborts those that are not closing.
+pub(crate) struct Network {
+    client_key: Option<SigningKey>,
+    /// A link stays here until its `LinkClosed` input is taken.
+    links: HashMap<LinkId, Link>,
+    unauthenticated_links: BTreeSet<LinkId>,
+    max_unauthenticated_links: usize,
+    events: Arc<EventQueue>,
+    /// The links and costs of the events that the current step handles.
+    taken_events: Vec<(Arc<SharedLink>, usize)>,
+    /// Every link task holds a receiver.
+    task_tracker: watch::Sender<()>,
+}
+
+struct Link {
+    shared: Arc<SharedLink>,
+    task: AbortHandle,
+    /// Set once this side ended the link. Frames in both directions are then discarded.
+    is_closed: bool,
+}
+
+impl Network {
+    pub fn new(client_key: Option<SigningKey>) -> Self {
+        let descriptor_share = process::get_descriptor_limit() / 4 * 3;
+        Self {
+            client_key,
+            links: HashMap::default(),
+            unauthenticated_links: BTreeSet::new(),
+            max_unauthenticated_links: MAX_UNAUTHENTICATED_LINKS.min(descriptor_share) as usize,
+            events: Arc::default(),
+            taken_events: Vec::new(),
+            task_tracker: watch::Sender::new(()),
+        }
+    }
+
+    pub fn dial(&mut self, link: LinkId, address: String, server_key: PublicKey) {
+        let config = Arc::new(tls::build_client_config(server_key, self.client_key.as_ref()));
+        self.spawn_link(link, Origin::Dialed { address, config });
+    }
+
+    /// Starts the handshake of an accepted connection. At the limit it evicts the oldest
+    /// unauthenticated link, so that idle connections cannot lock out new ones.
+    pub fn accept(&mut self, link: LinkId, origin: Origin) {
+        self.spawn_link(link, origin);
+        self.unauthenticated_links.insert(link);
+        let limit = self.max_unauthenticated_links;
+        if self.unauthenticated_links.len() > limit
+            && let Some(oldest) = self.unauthenticated_links.pop_first()
+        {
+            self.abort(oldest, &ConnectionError::TooManyUnauthenticatedLinks { limit });
+        }
+    }
+
+    pub fn mark_authenticated(&mut self, link: LinkId) {
+        self.unauthenticated_links.remove(&link);
+        if let Some(Link { shared, .. }) = self.links.get(&link) {
+            shared.lock().is_authenticated = true;
+        }
+    }
+
+    pub fn send(&mut self, link: LinkId, frame: &Frame) {
+        let Some(Link { shared, is_closed: false, .. }) = self.links.get(&link) else { return };
+        if let Err(error) = enqueue_frame(shared, frame) {
+            tracing::warn!(%link, %error, "dropping a link");
+            self.abort(link, &error);
+        }
+    }
+
+    /// Reports the link as closed at once. Its task still delivers the queued frames.
+    pub fn close(&mut self, link: LinkId) {
+        if let Some(Link { shared, .. }) = self.mark_closed(link, &ConnectionError::ClosedLocally) {
+            shared.lock().is_closing = true;
+            shared.changed.notify_one();
+        }
+    }
+
+    /// Closes every link, and waits until their queued frames are delivered or time out.
+    pub async fn close_all(&mut self) {
+        for link in Vec::from_iter(self.links.keys().copied()) {
+            self.close(link);
+        }
+        self.task_tracker.closed().await;
+    }
+
+    /// Ends every link without reporting it.
+    pub fn abort_all(&mut self) {
+        for (_, link) in self.links.drain(..).filter(|(_, link)| !link.is_closed) {
+            link.task.abort();
+        }
+        self.unauthenticated_links.clear();
+    }
+
+    pub async fn wait_for_event(&self) {
+        self.events.wait_for_event().await;
+    }
+
+    /// Appends the link inputs of one step. Call [`Network::finish_step`] after handling them.
+    pub fn take_inputs<C>(&mut self, inputs: &mut Vec<Input<C>>) {
+        for LinkEvent { link, kind, cost } in self.events.take_batch() {
+            let Some(Link { shared, is_closed, .. }) = self.links.get(&link) else { continue };
+            self.taken_events.push((shared.clone(), cost));
+            inputs.push(match kind {
+                LinkEventKind::Closed { reason } => {
+                    tracing::debug!(%link, reason, "link closed");
+                    self.links.swap_remove(&link);
+                    self.unauthenticated_links.remove(&link);
+                    Input::LinkClosed { link, reason }
+                }
+                _ if *is_closed => continue,
+                LinkEventKind::Opened { peer_key, binding } => {
+                    Input::LinkOpened { link, peer_key, binding }
+                }
+                LinkEventKind::Frame(frame) => Input::Frame { link, frame },
+            });
+        }
+    }
+
+    /// Lets the links whose inputs were handled read more.
+    pub fn finish_step(&mut self) {
+        for (shared, cost) in self.taken_events.drain(..) {
+            let mut state = shared.lock();
+            state.unhandled_bytes -= cost;
+            if std::mem::take(&mut state.is_read_paused) {
+                shared.changed.notify_one();
+            }
+        }
+    }
+
+    fn spawn_link(&mut self, link: LinkId, origin: Origin) {
+        let shared = Arc::new(SharedLink::default());
+        shared.lock().is_authenticated = matches!(origin, Origin::Dialed { .. });
+        let (task_shared, events) = (shared.clone(), self.events.clone());
+        let registration = self.task_tracker.subscribe();
+        let future = async move {
+            connection::run_link(link, origin, task_shared, events).await;
+            drop(registration);
+        };
+        let task = if self.links.len() >= MAX_INLINE_LINKS
+            && let Ok(pool) = &*LINK_POOL
+        {
+            pool.spawn(future)
+        } else {
+            tokio::spawn(future)
+        };
+        self.links.insert(link, Link { shared, task: task.abort_handle(), is_closed: false });
+    }
+
+    fn abort(&mut self, link: LinkId, error: &ConnectionError) {
+        if let Some(entry) = self.mark_closed(link, error) {
+            entry.task.abort();
+        }
+    }
+
+    fn mark_closed(&mut self, link: LinkId, error: &ConnectionError) -> Option<&Link> {
+        let entry = self.links.get_mut(&link).filter(|entry| !entry.is_closed)?;
+        entry.is_closed = true;
+        let kind = LinkEventKind::Closed { reason: error.to_string() };
+        self.events.push(Lane::Control, LinkEvent { link, kind, cost: 0 });
+        Some(entry)
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        self.abort_all();
+    }
+}
+
+fn enqueue_frame(shared: &SharedLink, frame: &Frame) -> Result<(), ConnectionError> {
+    let encoded_frame = codec::encode(frame);
+    if encoded_frame.len() > MAX_FRAME_BYTES {
+        return Err(ConnectionError::FrameTooLarge { limit: MAX_FRAME_BYTES });
+    }
+    let mut state = shared.lock();
+    let limit =
+        if state.is_authenticated { MAX_QUEUED_BYTES } else { MAX_UNAUTHENTICATED_QUEUED_BYTES };
+    let queued_bytes = state.send_queue.byte_count();
+    if queued_bytes > limit {
+        return Err(ConnectionError::SendQueueFull { limit });
+    }
+    state.send_queue.push(frame.lane(), encoded_frame.into());
+    drop(state);
+    if queued_bytes == 0 {
+        shared.changed.notify_one();
+    }
+    Ok(())
+}

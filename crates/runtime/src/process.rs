@@ -1,0 +1,73 @@
+//! Process-wide setup: logging, descriptor limits, the async runtime and stop signals.
+
+use std::io::{self, IsTerminal};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+/// Logs to stderr. `ZOWEAVE_LOG` is a filter such as `warn,zoweave_hub=debug`, and
+/// `ZOWEAVE_LOG_FORMAT` is `text` or `json`.
+pub fn initialize_logging() -> io::Result<()> {
+    let filter = std::env::var("ZOWEAVE_LOG").unwrap_or_else(|_| "info".to_owned());
+    let targets: Targets = filter
+        .parse()
+        .map_err(|error| io::Error::other(format!("invalid ZOWEAVE_LOG {filter:?}: {error}")))?;
+    // A full disk or a closed pipe must not stop the process.
+    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let layer = match std::env::var("ZOWEAVE_LOG_FORMAT").as_deref() {
+        Ok("json") => layer.json().boxed(),
+        Ok("text") | Err(_) => layer.with_ansi(io::stderr().is_terminal()).boxed(),
+        Ok(other) => {
+            return Err(io::Error::other(format!(
+                "ZOWEAVE_LOG_FORMAT {other:?} must be text or json"
+            )));
+        }
+    };
+    tracing_subscriber::registry().with(layer).with(targets).try_init().map_err(io::Error::other)
+}
+
+/// Raises the soft limit on open files, which is often 1,024, to the hard limit.
+pub fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
+}
+
+pub fn get_descriptor_limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Builds the single-threaded runtime that the machine, its first links and the HTTP server share,
+/// so that a request reaches the machine without waking another thread.
+pub fn build_runtime() -> io::Result<tokio::runtime::Runtime> {
+    /// How many link and HTTP tasks may run between two steps of the machine.
+    const TASKS_PER_STEP: u32 = 512;
+    tokio::runtime::Builder::new_current_thread()
+        .event_interval(TASKS_PER_STEP)
+        .enable_all()
+        .build()
+}
+
+/// Installs handlers for SIGINT and SIGTERM now, and returns a future that completes on either.
+pub fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Returns 32 cryptographically random bytes.
+pub fn generate_seed() -> [u8; 32] {
+    // The kernel reseeds after a virtual machine snapshot, which a generator in memory cannot do.
+    let mut seed = [0; 32];
+    rand::TryRng::try_fill_bytes(&mut rand::rngs::SysRng, &mut seed)
+        .expect("the operating system supplies randomness");
+    seed
+}

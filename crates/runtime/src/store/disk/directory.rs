@@ -1,0 +1,73 @@
+//! A data directory's lock, format version and free space.
+
+use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use crate::files;
+use crate::store::StoreError;
+
+/// Raise it with any change to the file layout, a table's key or a stored value's encoding.
+pub const FORMAT_VERSION: u32 = 1;
+
+/// Below this much free space the machine refuses new work, so that the work it has already
+/// accepted, which includes deletions, can still commit.
+const RESERVED_BYTES: u64 = 64 << 20;
+
+#[derive(Debug, Clone)]
+pub struct DataDirectory(pub PathBuf);
+
+impl DataDirectory {
+    pub fn database_path(&self) -> PathBuf {
+        self.0.join("store.sqlite")
+    }
+
+    /// The version has its own file so that a newer store is refused before SQLite touches it.
+    fn format_path(&self) -> PathBuf {
+        self.0.join("FORMAT")
+    }
+
+    /// Returns a lock that lasts until it is dropped or the process ends.
+    pub fn acquire_lock(&self) -> Result<File, StoreError> {
+        let directory = File::open(&self.0)?;
+        match directory.try_lock() {
+            Ok(()) => Ok(directory),
+            Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory: self.0.clone() }),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+
+    /// Returns the supported format version, or `None` if no store was completely created here.
+    pub fn read_format_version(&self) -> Result<Option<u32>, StoreError> {
+        let bytes = match std::fs::read(self.format_path()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let text = String::from_utf8_lossy(&bytes);
+        let found = (text.split(' ').nth(1).and_then(|word| word.parse().ok()))
+            .filter(|version| text.trim_end() == format_version_line(*version))
+            .ok_or_else(|| StoreError::from_corruption("the FORMAT file fails its checksum"))?;
+        if found > FORMAT_VERSION {
+            return Err(StoreError::NewerFormat { found, supported: FORMAT_VERSION });
+        }
+        Ok(Some(found))
+    }
+
+    pub fn write_format_version(&self, version: u32) -> Result<(), StoreError> {
+        Ok(files::replace_file(&self.format_path(), &(format_version_line(version) + "\n"))?)
+    }
+}
+
+/// The checksum tells a damaged digit from a newer version.
+fn format_version_line(version: u32) -> String {
+    format!("zoweave-store {version} {:08x}", crc32fast::hash(&version.to_le_bytes()))
+}
+
+/// Returns whether the file system of `directory` is almost out of space.
+pub fn is_disk_almost_full(directory: &Path) -> bool {
+    rustix::fs::statvfs(directory).is_ok_and(|statistics| {
+        let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
+        let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
+        available_bytes < RESERVED_BYTES.min(total_bytes / 4)
+    })
+}

@@ -1,0 +1,7 @@
+//! Tests of the store, the runner and the driver through their public interfaces.
+
+mod config;
+mod disk_store;
+mod driver;
+mod runner;
+mod test_machine;
