@@ -1,7 +1,7 @@
 //! What one component of the node tells the others. Every component sees each event within the
 //! step that emitted it, so their reactions commit together.
 
-use zoweave_protocol::{AgentId, HubId, StateVersion};
+use zoweave_protocol::{AgentId, HubId, StateVersion, Tip};
 use zoweave_runtime::LinkId;
 
 use crate::identity::RecoveryCause;
@@ -52,6 +52,23 @@ pub enum Event {
     },
 
     // From pins.
+    /// A sender check or a resolution of `agent` that was pending can be repeated.
+    LookupFinished {
+        agent: AgentId,
+    },
+    /// A pinned peer has a later tip or a higher fence. Its earlier keys are revoked.
+    PinAdvanced {
+        agent: AgentId,
+        tip: Tip,
+        fence: u32,
+        is_emergency: bool,
+        is_retired: bool,
+    },
+    PeerDuplicitous {
+        agent: AgentId,
+    },
+    /// The hub has brought the pins up to date on a new primary link.
+    PinsSynchronized,
 
     // From the outbox, the inbox and tasks.
 

@@ -12,6 +12,7 @@ pub mod identity;
 pub mod keyring;
 pub mod links;
 mod machine;
+pub mod pins;
 
 pub use command::{Command, Reply};
 pub use context::{Context, NodeConfig};

@@ -1,11 +1,13 @@
 //! The node's state machine: routes inputs and events to its components.
 
+use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::command::EventsCommand;
 use crate::context::SharedState;
 use crate::identity::Identity;
+use crate::pins::Pins;
 use crate::{Command, Context, Event, NodeConfig, Reply};
 
 pub struct Node {
@@ -16,8 +18,7 @@ pub struct Node {
 /// A component calls only those that precede it here.
 struct Components {
     identity: Identity,
-    // pins
-
+    pins: Pins,
     // api
 
     // messaging
@@ -54,8 +55,7 @@ impl Machine for Node {
         let timeouts = [
             None,
             // identity
-
-            // pins
+            self.components.pins.next_timeout(),
             self.shared.event_log.next_timeout(),
             // messaging
         ];
@@ -71,12 +71,12 @@ impl Components {
     fn start(context: &mut Context) -> Self {
         let identity = Identity::start(context);
 
-        // pins
+        let pins = Pins::start(context);
 
         // api
 
         // messaging
-        Self { identity }
+        Self { identity, pins }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
@@ -98,7 +98,10 @@ impl Components {
             Frame::Error(error) => {}
             Frame::Session(frame) => {}
 
-            Frame::Broadcast(frame) => {}
+            Frame::Broadcast(frame) => self.pins.handle_broadcast_frame(context, link, frame),
+            Frame::Lookup(LookupFrame::Answer(answers)) => {
+                self.pins.handle_answers(context, answers)
+            }
             Frame::Lookup(frame) => {}
 
             Frame::Relay(frame) => {}
@@ -111,7 +114,9 @@ impl Components {
         match command {
             Command::Identity(command) => {}
 
-            Command::Pins(command) => {}
+            Command::Pins(command) => {
+                self.pins.handle_command(context, &self.identity, request, command)
+            }
 
             Command::Outbox(_) | Command::Inbox(_) | Command::Tasks(_) => {}
 
@@ -130,7 +135,7 @@ impl Components {
         while let Some(event) = context.events.pop_front() {
             // identity
 
-            // pins
+            self.pins.handle_event(context, &event);
 
             // api
 
@@ -140,7 +145,7 @@ impl Components {
     }
 
     fn flush(&mut self, context: &mut Context) {
-        // pins
+        self.pins.flush(context);
 
         // messaging
 

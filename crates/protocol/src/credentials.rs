@@ -23,6 +23,8 @@ pub enum CredentialsError {
     Malformed(#[from] DecodeError),
     #[error("credentials have {byte_count} bytes, over the limit of {}", Credentials::MAX_BYTES)]
     TooLarge { byte_count: usize },
+    #[error("the notice in the credentials is not in its shortest encoding")]
+    NotCanonical,
 }
 
 impl Credentials {

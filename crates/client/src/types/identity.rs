@@ -5,7 +5,7 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
-use zoweave_protocol::{EncryptionKey, PublicKey};
+use zoweave_protocol::{EncryptionKey, Federation, KeyState, Notice, PublicKey, codec};
 
 use super::{AgentId, HubId, Timestamp, Tip};
 
@@ -76,6 +76,32 @@ pub struct EvidenceExport {
     pub id: AgentId,
     /// The file that `zoweave evidence verify` checks: the common prefix and both events.
     pub cesr: String,
+}
+
+impl IdentityInfo {
+    /// Describes a verified `key_state` and the valid `notice` for it.
+    pub fn new(
+        id: AgentId,
+        status: IdentityStatus,
+        key_state: Option<&KeyState>,
+        notice: Option<&Notice>,
+        federation: &Federation,
+    ) -> Self {
+        let key_state = key_state.map(|state| KeyStateInfo {
+            tip: state.tip,
+            hub: (federation.get_hub(state.home_hub))
+                .map_or_else(|| state.home_hub.to_string(), |hub| hub.name.clone()),
+            signing_key: state.signing_key,
+            encryption_key: state.encryption_key,
+        });
+        let notice = notice.map(|notice| NoticeInfo {
+            tip: notice.tip,
+            home_hub: notice.home(),
+            issued_at: notice.issued_at(),
+            encoded: codec::encode(notice).into(),
+        });
+        Self { id, status, key_state, notice }
+    }
 }
 
 fn serialize_base64<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {

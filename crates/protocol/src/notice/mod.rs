@@ -18,7 +18,9 @@ use serde::{Deserialize, Serialize};
 pub use self::certificate::{Cosignature, RoundCertificate, RoundHeader, RoundSignature};
 pub use self::entry_set::EntrySet;
 pub use self::merkle::MerkleTree;
-pub use self::verifier::{ExpectedNotice, NoticeError, NoticeVerifier, VerifiedNotice};
+pub use self::verifier::{
+    ExpectedNotice, NoticeError, NoticeVerifier, VerifiedNotice, check_notice_age,
+};
 use crate::{AgentId, Digest, HubId, Timestamp, Tip};
 
 /// The most entries in one round. An index then fits in a byte and a proof in 8 digests, and the

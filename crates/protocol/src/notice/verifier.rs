@@ -112,17 +112,25 @@ impl Default for NoticeVerifier {
 impl Notice {
     /// Checks that the notice is neither too old nor too far in the future at `now`.
     pub fn check_age(&self, settings: &Settings, now: Timestamp) -> Result<(), NoticeError> {
-        let (age, max_age) = (now.duration_since(self.issued_at()), settings.max_notice_age());
-        if age > max_age {
-            return Err(NoticeError::Expired { age, max_age });
-        }
-        let (offset, max_clock_skew) =
-            (self.issued_at().duration_since(now), settings.max_clock_skew);
-        if offset > max_clock_skew {
-            return Err(NoticeError::IssuedInFuture { offset, max_clock_skew });
-        }
-        Ok(())
+        check_notice_age(self.issued_at(), settings, now)
     }
+}
+
+/// As [`Notice::check_age`], for a caller that kept only a verified notice's `issued_at`.
+pub fn check_notice_age(
+    issued_at: Timestamp,
+    settings: &Settings,
+    now: Timestamp,
+) -> Result<(), NoticeError> {
+    let (age, max_age) = (now.duration_since(issued_at), settings.max_notice_age());
+    if age > max_age {
+        return Err(NoticeError::Expired { age, max_age });
+    }
+    let (offset, max_clock_skew) = (issued_at.duration_since(now), settings.max_clock_skew);
+    if offset > max_clock_skew {
+        return Err(NoticeError::IssuedInFuture { offset, max_clock_skew });
+    }
+    Ok(())
 }
 
 impl ExpectedNotice {

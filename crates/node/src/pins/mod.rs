@@ -1,0 +1,167 @@
+//! What the node has verified about other agents' keys (promises P2 and P5).
+//!
+//! A pin is the longest verified log of a peer. Pins are durable, shared by the node's agents, and
+//! only grow. Every event, by whatever path it arrives, passes [`Pins::merge_log`], which detects
+//! forks. The hub pushes a sender's later events ahead of each envelope and each answer, so a
+//! revoked key is rejected even at the first contact.
+
+mod commands;
+mod resolver;
+mod sender;
+mod table;
+mod watch;
+
+use zoweave_client::types::EventData;
+use zoweave_protocol::key_log::{MergeOutcome, merge_events};
+use zoweave_protocol::notice::NoticeVerifier;
+use zoweave_protocol::{
+    AgentId, AlertKind, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState,
+    RotationReason, Statement, Tip,
+};
+
+use self::resolver::Resolver;
+pub use self::resolver::{Resolution, ResolveError};
+pub use self::sender::{SenderCheck, SenderRejection, VerifiedSender};
+use self::table::PinTable;
+use self::watch::WatchList;
+use crate::{Context, Event};
+
+pub struct Pins {
+    table: PinTable,
+    notice_verifier: NoticeVerifier,
+    resolver: Resolver,
+    watch_list: WatchList,
+}
+
+/// A peer's pinned key state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Peer {
+    pub tip: Tip,
+    pub home: HubId,
+    pub encryption_key: EncryptionKey,
+    /// The highest fence in the peer's rotation statements.
+    pub fence: u32,
+}
+
+impl Pins {
+    /// Whether the hub has brought the pins up to date on the present link. Until then the node
+    /// accepts, claims and sends nothing. [`Event::PinsSynchronized`] announces the change.
+    pub fn is_synchronized(&self) -> bool {
+        self.watch_list.is_synchronized()
+    }
+
+    /// Returns the pin of `agent`, whether or not a valid notice names its tip.
+    pub fn get_peer(&mut self, context: &Context, agent: AgentId) -> Option<Peer> {
+        self.table.get_pin(&context.io.store, agent).map(|pin| Peer::from(&pin.state))
+    }
+
+    pub fn is_duplicitous(&self, agent: AgentId) -> bool {
+        self.table.is_duplicitous(agent)
+    }
+
+    /// Stores verified `evidence`, raises the alert and has the hub broadcast it.
+    pub fn report_evidence(&mut self, context: &mut Context, evidence: Evidence) {
+        if self.store_evidence(context, &evidence) {
+            self.watch_list.queue_report(context, evidence.agent());
+        }
+    }
+
+    pub(crate) fn start(context: &mut Context) -> Self {
+        Self {
+            table: PinTable::load(&context.io.store),
+            notice_verifier: NoticeVerifier::default(),
+            resolver: Resolver::default(),
+            watch_list: WatchList::default(),
+        }
+    }
+
+    pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
+        if let Event::PrimaryLinkChanged { link } = *event {
+            self.watch_list.restart(context, link);
+            self.resolver.requeue_queries();
+        }
+    }
+
+    pub(crate) fn flush(&mut self, context: &mut Context) {
+        self.handle_lookup_timeouts(context);
+        self.watch_list.flush(context);
+        if let Some(link) = self.watch_list.get_synchronized_link() {
+            self.resolver.send_queries(context, link);
+        }
+    }
+
+    pub(crate) fn next_timeout(&self) -> Option<Instant> {
+        self.resolver.next_timeout().into_iter().chain(self.watch_list.next_timeout()).min()
+    }
+
+    /// Verifies consecutive `events`, and advances or creates the pin of `agent`.
+    fn merge_log(
+        &mut self,
+        context: &mut Context,
+        agent: AgentId,
+        events: &[KeyEvent],
+    ) -> MergeOutcome {
+        let store = &context.io.store;
+        let old_state = self.table.get_pin(store, agent).map(|pin| &pin.state);
+        let was_pinned = old_state.is_some();
+        let merge =
+            merge_events(agent, old_state, events, |number| table::get_event(store, agent, number));
+        table::put_events(&mut context.io.store, merge.changed_events());
+        if let Some(state) = merge.state {
+            let (tip, fence, is_retired) = (state.tip, state.fence, state.is_retired());
+            self.update_pin(context, state, |_| {});
+            let is_emergency = was_pinned && merge.appended.iter().any(is_emergency_rotation);
+            if was_pinned {
+                context.emit(Event::PinAdvanced { agent, tip, fence, is_emergency, is_retired });
+            }
+            if !merge.appended.is_empty() {
+                self.watch_list.handle_pin_advanced(agent, tip);
+                if was_pinned {
+                    let emergency = is_emergency;
+                    context.publish(EventData::PinAdvanced { peer: agent, tip, emergency });
+                }
+            }
+        }
+        if let MergeOutcome::Fork(evidence) = &merge.outcome {
+            self.report_evidence(context, evidence.clone());
+        }
+        merge.outcome
+    }
+
+    /// Stores a pin with `state` after applying `modify` to it, and makes sure that it is watched.
+    fn update_pin(
+        &mut self,
+        context: &mut Context,
+        state: KeyState,
+        modify: impl FnOnce(&mut table::Pin),
+    ) {
+        let (agent, tip) = (state.agent, state.tip);
+        if self.table.update_pin(context.io, state, modify) == table::IndexChange::Moved {
+            self.watch_list.queue_entry(agent, tip);
+        }
+    }
+
+    /// Returns whether the evidence is the first against its agent.
+    fn store_evidence(&mut self, context: &mut Context, evidence: &Evidence) -> bool {
+        let agent = evidence.agent();
+        if !self.table.insert_evidence(&mut context.io.store, evidence) {
+            return false;
+        }
+        let detail = format!("the key log forks at sequence number {}", evidence.sequence_number());
+        context.raise_alert(AlertKind::Duplicity, Some(agent), detail);
+        context.emit(Event::PeerDuplicitous { agent });
+        true
+    }
+}
+
+impl From<&KeyState> for Peer {
+    fn from(state: &KeyState) -> Self {
+        let KeyState { tip, home_hub, encryption_key, fence, .. } = *state;
+        Self { tip, home: home_hub, encryption_key, fence }
+    }
+}
+
+fn is_emergency_rotation(event: &KeyEvent) -> bool {
+    let is_emergency = |statement: Statement| statement.reason == RotationReason::Emergency;
+    event.unverified_statement().is_some_and(is_emergency) && event.verify_statement().is_some()
+}

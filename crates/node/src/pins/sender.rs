@@ -1,0 +1,202 @@
+//! The key checks on an arriving envelope and at its claim (promise P2).
+
+use bytes::Bytes;
+use zoweave_protocol::credentials::CredentialsError;
+use zoweave_protocol::notice::{ExpectedNotice, NoticeError, check_notice_age};
+use zoweave_protocol::{
+    AgentId, AlertKind, Credentials, Digest, Envelope, EnvelopeHeader, HubId, KeyState, Notice,
+    PublicKey, Timestamp, Tip, codec,
+};
+
+use super::Pins;
+use super::table::{self, KnownNotice};
+use crate::Context;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SenderCheck {
+    /// The caller still verifies the envelope's signature, with the key given here.
+    Accept(VerifiedSender),
+    /// Check again after [`Event::LookupFinished`](crate::Event::LookupFinished) for the sender.
+    Pending,
+    Reject(SenderRejection),
+}
+
+/// A sender whose tip is the pinned one, and is named by a valid notice.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct VerifiedSender {
+    pub signing_key: PublicKey,
+    pub home: HubId,
+    pub notice_issued_at: Timestamp,
+    /// The encoded notice.
+    pub notice: Bytes,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SenderRejection {
+    #[error(transparent)]
+    Credentials(#[from] CredentialsError),
+    #[error(transparent)]
+    Notice(#[from] NoticeError),
+    #[error("the key of sender_tip {tip} is revoked: the pinned tip is {pinned_tip}")]
+    Revoked { tip: Tip, pinned_tip: Tip },
+    #[error("no verified log of the sender contains sender_tip {tip}")]
+    UnverifiedTip { tip: Tip },
+    #[error("the sender is retired")]
+    Retired,
+    #[error("the sender is duplicitous")]
+    Duplicitous,
+}
+
+impl Pins {
+    /// Checks the sender's log, notice and pin. For a known sender with a known notice this takes
+    /// a few map lookups and one hash of the notice.
+    pub fn check_sender(&mut self, context: &mut Context, envelope: &Envelope) -> SenderCheck {
+        let sender = envelope.header.sender;
+        let result = match self.recognize_credentials(context, envelope) {
+            Some(verified_sender) => Ok(Some(verified_sender)),
+            None => self.verify_credentials(context, envelope),
+        };
+        match result {
+            _ if self.is_duplicitous(sender) => SenderCheck::Reject(SenderRejection::Duplicitous),
+            Err(rejection) => SenderCheck::Reject(rejection),
+            Ok(Some(verified_sender)) if self.watch_list.poll_up_to_date(sender) => {
+                SenderCheck::Accept(verified_sender)
+            }
+            Ok(_) => SenderCheck::Pending,
+        }
+    }
+
+    /// Checks that `tip`, under which a message was accepted, is still the pinned tip of `agent`.
+    pub fn check_tip(
+        &mut self,
+        context: &Context,
+        agent: AgentId,
+        tip: Tip,
+    ) -> Result<(), SenderRejection> {
+        match self.table.get_tip(&context.io.store, agent) {
+            _ if self.is_duplicitous(agent) => Err(SenderRejection::Duplicitous),
+            Some(pinned_tip) if pinned_tip == tip => Ok(()),
+            Some(pinned_tip) => Err(SenderRejection::Revoked { tip, pinned_tip }),
+            None => Err(SenderRejection::UnverifiedTip { tip }),
+        }
+    }
+
+    /// Recognizes credentials that start with the notice last verified for the pinned tip.
+    fn recognize_credentials(
+        &mut self,
+        context: &Context,
+        envelope: &Envelope,
+    ) -> Option<VerifiedSender> {
+        let EnvelopeHeader { sender, sender_hub, sender_tip, .. } = envelope.header;
+        let pin = self.table.get_pin(&context.io.store, sender)?;
+        let notice = pin.known_notice?;
+        let is_known = (pin.state.tip, pin.state.home_hub) == (sender_tip, sender_hub)
+            && notice.federation_version == context.federation.version()
+            && check_notice_age(notice.issued_at, &context.config.settings, context.io.now.wall)
+                .is_ok()
+            && Digest::hash_bytes(envelope.credentials.get(..notice.byte_count)?) == notice.digest;
+        is_known.then(|| VerifiedSender::new(&pin.state, notice, envelope))
+    }
+
+    /// Returns `None` while the sender's log is being fetched.
+    fn verify_credentials(
+        &mut self,
+        context: &mut Context,
+        envelope: &Envelope,
+    ) -> Result<Option<VerifiedSender>, SenderRejection> {
+        let EnvelopeHeader { sender: agent, sender_hub: home, sender_tip: tip, .. } =
+            envelope.header;
+        let Credentials { notice, events } = Credentials::decode(&envelope.credentials)?;
+        let notice_result =
+            self.verify_notice(context, &notice, ExpectedNotice { agent, tip, home });
+        // Only a valid notice creates a pin, but a rotation or a fork counts without one.
+        if notice_result.is_ok() || self.table.get_pin(&context.io.store, agent).is_some() {
+            self.merge_log(context, agent, &events);
+        }
+        notice_result?;
+
+        let state = self.table.get_pin(&context.io.store, agent).map(|pin| pin.state.clone());
+        let Some(state) = state.filter(|state| state.tip.sequence_number >= tip.sequence_number)
+        else {
+            let is_pending = self.fetch_log(context, agent, home, tip);
+            return if is_pending { Ok(None) } else { Err(SenderRejection::UnverifiedTip { tip }) };
+        };
+        if state.tip != tip {
+            return Err(self.reject_other_tip(context, &notice, state.tip));
+        }
+        if state.home_hub != home {
+            return Err(NoticeError::HomeMismatch { actual: home, expected: state.home_hub }.into());
+        }
+        if state.is_retired() {
+            return Err(SenderRejection::Retired);
+        }
+
+        let encoded_notice = codec::encode(&notice);
+        if !envelope.credentials.starts_with(&encoded_notice) {
+            return Err(CredentialsError::NotCanonical.into());
+        }
+        let known_notice = KnownNotice {
+            byte_count: encoded_notice.len(),
+            digest: Digest::hash_bytes(&encoded_notice),
+            issued_at: notice.issued_at(),
+            federation_version: context.federation.version(),
+        };
+        let verified_sender = VerifiedSender::new(&state, known_notice, envelope);
+        self.update_pin(context, state, |pin| {
+            pin.record_notice(known_notice.issued_at);
+            pin.known_notice = Some(known_notice);
+        });
+        Ok(Some(verified_sender))
+    }
+
+    pub(super) fn verify_notice(
+        &mut self,
+        context: &Context,
+        notice: &Notice,
+        expected: ExpectedNotice,
+    ) -> Result<(), NoticeError> {
+        let (settings, now) = (&context.config.settings, context.io.now.wall);
+        self.notice_verifier.verify(notice, expected, context.federation, settings, now).map(drop)
+    }
+
+    /// Handles a valid `notice` whose tip is not `pinned_tip` and not beyond it.
+    pub(super) fn reject_other_tip(
+        &mut self,
+        context: &mut Context,
+        notice: &Notice,
+        pinned_tip: Tip,
+    ) -> SenderRejection {
+        let (agent, tip, store) = (notice.agent, notice.tip, &context.io.store);
+        if table::get_event(store, agent, tip.sequence_number).is_none_or(|own| own.tip() != tip) {
+            // A group signed another branch. Its log completes the evidence.
+            self.fetch_log(context, agent, notice.home(), tip);
+            return SenderRejection::UnverifiedTip { tip };
+        }
+        if let Some(history) = self.table.get_pin(store, agent).and_then(|pin| pin.notices)
+            && history.sequence_number > tip.sequence_number
+            && notice.issued_at().duration_since(history.first_issued_at)
+                > 2 * context.config.settings.max_clock_skew
+        {
+            let detail = format!(
+                "a notice for sequence number {} was issued at {}, after one for {} at {}",
+                tip.sequence_number,
+                notice.issued_at(),
+                history.sequence_number,
+                history.first_issued_at,
+            );
+            context.raise_alert(AlertKind::Rollback, Some(agent), detail);
+        }
+        SenderRejection::Revoked { tip, pinned_tip }
+    }
+}
+
+impl VerifiedSender {
+    fn new(state: &KeyState, notice: KnownNotice, envelope: &Envelope) -> Self {
+        Self {
+            signing_key: state.signing_key,
+            home: state.home_hub,
+            notice_issued_at: notice.issued_at,
+            notice: envelope.credentials.slice(..notice.byte_count),
+        }
+    }
+}

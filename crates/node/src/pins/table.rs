@@ -1,0 +1,192 @@
+//! The stored pins, peers' logs and evidence, with a bounded cache of the pins in use.
+
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::collections::{Cache, HashSet};
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
+use zoweave_protocol::{AgentId, Digest, Evidence, KeyEvent, KeyState, Timestamp, Tip};
+use zoweave_runtime::{Io, Store, Table};
+
+use crate::Reply;
+
+/// A cached pin takes about 400 bytes, so a full cache takes 13 MiB.
+const PIN_CACHE_CAPACITY: usize = 32_768;
+const MILLISECONDS_PER_DAY: u64 = 86_400_000;
+
+const PINS: Table<AgentId, Pin> = Table::new(50, "pins");
+const PINS_BY_RECENCY: Table<RecencyKey, Tip> = Table::new(51, "pins_by_recency");
+const PEER_EVENTS: Table<(AgentId, u32), KeyEvent> = Table::new(52, "peer_events");
+const EVIDENCE: Table<AgentId, Evidence> = Table::new(53, "peer_evidence");
+/// The sequence number of each fork, so that listing evidence does not read it.
+const FORKS: Table<AgentId, u32> = Table::new(54, "peer_forks");
+
+/// The negated day of a pin's last update, so that recent pins come first, and its agent.
+pub(super) type RecencyKey = (i64, AgentId);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Pin {
+    pub state: KeyState,
+    /// The valid notices for the latest tip that had one.
+    pub notices: Option<NoticeHistory>,
+    /// The first element of the pin's [`RecencyKey`]. A pin in use gets a new notice, and so an
+    /// update, at least once per `notice_ttl`.
+    recency: i64,
+    /// Recognizes the notice that the peer's envelopes carry. It is cleared when the tip changes.
+    #[serde(skip)]
+    pub known_notice: Option<KnownNotice>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct NoticeHistory {
+    pub sequence_number: u32,
+    pub first_issued_at: Timestamp,
+    pub last_issued_at: Timestamp,
+}
+
+/// The length and digest of an encoded notice whose signatures were verified.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct KnownNotice {
+    pub byte_count: usize,
+    pub digest: Digest,
+    pub issued_at: Timestamp,
+    /// The version in force at the verification. A later one may invalidate the notice.
+    pub federation_version: u32,
+}
+
+/// Whether an update gave a pin a new position in the recency index.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum IndexChange {
+    Moved,
+    Unchanged,
+}
+
+pub(super) struct PinTable {
+    /// `None` records that an agent has no pin.
+    cache: Cache<AgentId, Option<Pin>>,
+    duplicitous_agents: HashSet<AgentId>,
+}
+
+impl PinTable {
+    pub fn load(store: &Store) -> Self {
+        let forks = store.scan(&FORKS, .., usize::MAX);
+        let duplicitous_agents = forks.into_iter().map(|(agent, _)| agent).collect();
+        Self { cache: Cache::new(PIN_CACHE_CAPACITY), duplicitous_agents }
+    }
+
+    pub fn get_pin(&mut self, store: &Store, agent: AgentId) -> Option<&Pin> {
+        if self.cache.get(&agent).is_none() {
+            self.cache.insert(agent, store.get(&PINS, &agent));
+        }
+        self.cache.get(&agent)?.as_ref()
+    }
+
+    pub fn get_tip(&mut self, store: &Store, agent: AgentId) -> Option<Tip> {
+        self.get_pin(store, agent).map(|pin| pin.state.tip)
+    }
+
+    pub fn update_pin(
+        &mut self,
+        io: &mut Io<Reply>,
+        state: KeyState,
+        modify: impl FnOnce(&mut Pin),
+    ) -> IndexChange {
+        let (agent, tip, recency) = (state.agent, state.tip, compute_recency(io.now.wall));
+        let old_pin = self.get_pin(&io.store, agent);
+        let old_entry = old_pin.map(|pin| (pin.recency, pin.state.tip));
+        let notices = old_pin.and_then(|pin| pin.notices);
+        let mut pin = Pin { state, notices, recency, known_notice: None };
+        modify(&mut pin);
+        io.store.put(&PINS, &agent, &pin);
+        self.cache.insert(agent, Some(pin));
+        if old_entry != Some((recency, tip)) {
+            io.store.put(&PINS_BY_RECENCY, &(recency, agent), &tip);
+        }
+        match old_entry {
+            Some((old_recency, _)) if old_recency == recency => return IndexChange::Unchanged,
+            Some((old_recency, _)) => io.store.delete(&PINS_BY_RECENCY, &(old_recency, agent)),
+            None => {}
+        }
+        IndexChange::Moved
+    }
+
+    pub fn is_duplicitous(&self, agent: AgentId) -> bool {
+        self.duplicitous_agents.contains(&agent)
+    }
+
+    /// Returns false, and stores nothing, if there is evidence against the agent already.
+    pub fn insert_evidence(&mut self, store: &mut Store, evidence: &Evidence) -> bool {
+        let is_new = self.duplicitous_agents.insert(evidence.agent());
+        if is_new {
+            store.put(&EVIDENCE, &evidence.agent(), evidence);
+            store.put(&FORKS, &evidence.agent(), &evidence.sequence_number());
+        }
+        is_new
+    }
+}
+
+impl Pin {
+    /// Records a valid notice for the pinned tip.
+    pub fn record_notice(&mut self, issued_at: Timestamp) {
+        let sequence_number = self.state.tip.sequence_number;
+        let history = self.notices.filter(|history| history.sequence_number == sequence_number);
+        self.notices = Some(NoticeHistory {
+            sequence_number,
+            first_issued_at: history.map_or(issued_at, |old| old.first_issued_at.min(issued_at)),
+            last_issued_at: history.map_or(issued_at, |old| old.last_issued_at.max(issued_at)),
+        });
+    }
+
+    /// Returns when the latest valid notice for the pinned tip was issued.
+    pub fn get_notice_time(&self) -> Option<Timestamp> {
+        let history = self.notices?;
+        (history.sequence_number == self.state.tip.sequence_number)
+            .then_some(history.last_issued_at)
+    }
+}
+
+/// Lists pins from the most recently updated on.
+pub(super) fn list_pins(
+    store: &Store,
+    start: Bound<RecencyKey>,
+    limit: usize,
+) -> Vec<(RecencyKey, Tip)> {
+    store.scan(&PINS_BY_RECENCY, (start, Bound::Unbounded), limit)
+}
+
+/// Whether a message that was accepted under the pin at `key` can still be unexpired.
+pub(super) fn is_recent((recency, _): RecencyKey, now: Timestamp) -> bool {
+    recency <= compute_recency(now - MAX_MESSAGE_TTL) + 1
+}
+
+pub(super) fn get_event(store: &Store, agent: AgentId, sequence_number: u32) -> Option<KeyEvent> {
+    store.get(&PEER_EVENTS, &(agent, sequence_number))
+}
+
+pub(super) fn put_events<'a>(store: &mut Store, events: impl Iterator<Item = &'a KeyEvent>) {
+    for event in events {
+        store.put(&PEER_EVENTS, &(event.agent(), event.sequence_number()), event);
+    }
+}
+
+pub(super) fn read_log(store: &Store, agent: AgentId) -> Vec<KeyEvent> {
+    let rows = store.scan_prefix(&PEER_EVENTS, &agent, usize::MAX);
+    rows.into_iter().map(|(_, event)| event).collect()
+}
+
+pub(super) fn get_evidence(store: &Store, agent: AgentId) -> Option<Evidence> {
+    store.get(&EVIDENCE, &agent)
+}
+
+/// Lists duplicitous agents with the sequence numbers of their forks.
+pub(super) fn list_forks(
+    store: &Store,
+    start: Bound<AgentId>,
+    limit: usize,
+) -> Vec<(AgentId, u32)> {
+    store.scan(&FORKS, (start, Bound::Unbounded), limit)
+}
+
+fn compute_recency(time: Timestamp) -> i64 {
+    -(time.0 / MILLISECONDS_PER_DAY).cast_signed()
+}
