@@ -8,7 +8,9 @@ pub mod machine;
 pub mod network;
 pub mod process;
 pub mod store;
+pub mod stranger;
 pub mod timers;
+pub mod token_bucket;
 
 pub use driver::{Handle, RequestError};
 pub use machine::{Input, Io, LinkId, Machine, Output, RequestId};

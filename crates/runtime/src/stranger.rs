@@ -1,0 +1,213 @@
+//! Queries a hub's key logs and shows it events, without a node or an account.
+
+use std::time::{Duration, SystemTime};
+
+use zoweave_protocol::key_log::{MergeOutcome, merge_events, verify_signatures};
+use zoweave_protocol::notice::{ExpectedNotice, NoticeError, NoticeVerifier};
+use zoweave_protocol::wire::lookup::{
+    Answer, AnswerStatus, Continuation, LookupFrame, MAX_NOTICE_WAIT, MAX_PAGE_LENGTH,
+    MAX_QUERY_COUNT, PageCursor, Query, QueryMode, Submission, SubmissionOutcome,
+};
+use zoweave_protocol::{
+    AgentId, Evidence, Federation, Frame, HubId, KeyEvent, KeyState, Notice, Settings,
+};
+
+use crate::network::{ClientLink, LinkClosed};
+
+const REPLY_TIMEOUT: Duration = MAX_NOTICE_WAIT.saturating_add(Duration::from_secs(5));
+/// The pause before a rate-limited page is requested again.
+const RATE_LIMIT_DELAY: Duration = Duration::from_millis(100);
+
+/// A link to one hub.
+pub struct StrangerClient {
+    link: ClientLink,
+    hub: HubId,
+    next_tag: u64,
+}
+
+/// What [`resolve_agent`] verified.
+#[derive(Debug, Clone)]
+pub struct ResolvedAgent {
+    pub log: Vec<KeyEvent>,
+    pub key_state: Option<KeyState>,
+    pub status: ResolvedStatus,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ResolvedStatus {
+    /// The notice is valid and names the log's tip.
+    Verified(Notice),
+    Withheld,
+    Unverifiable,
+    Duplicitous(Evidence),
+    Retired,
+    Unknown,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StrangerError {
+    #[error(transparent)]
+    LinkClosed(#[from] LinkClosed),
+    #[error("the hub refused the request: {message:?}")]
+    Refused { message: String },
+    #[error("the hub did not answer within {REPLY_TIMEOUT:?}")]
+    Timeout,
+    #[error("the hub is at its rate limit for lookups")]
+    RateLimited,
+    #[error("the hub's answer does not verify")]
+    InvalidAnswer,
+    #[error("the hub's notice is invalid: {0}")]
+    InvalidNotice(NoticeError),
+    #[error("home hub {hub} is not in the federation file")]
+    UnknownHub { hub: HubId },
+}
+
+/// Fetches and verifies the log and notice of `agent`, starting at `home` and following moves.
+pub async fn resolve_agent(
+    federation: &Federation,
+    settings: &Settings,
+    agent: AgentId,
+    mut home: HubId,
+) -> Result<ResolvedAgent, StrangerError> {
+    let (mut log, mut key_state) = (Vec::new(), None::<KeyState>);
+    let status = loop {
+        let entry = federation.get_hub(home).ok_or(StrangerError::UnknownHub { hub: home })?;
+        let mut client = StrangerClient::connect(&entry.address, home).await?;
+        break match (client.fetch_log(agent, &mut log, &mut key_state).await?, &key_state) {
+            (AnswerStatus::Duplicitous(evidence), _)
+                if evidence.agent() == agent && evidence.verify().is_ok() =>
+            {
+                ResolvedStatus::Duplicitous(evidence)
+            }
+            (_, Some(state)) if state.is_retired() => ResolvedStatus::Retired,
+            (_, Some(state)) if state.home_hub != home => {
+                home = state.home_hub;
+                continue;
+            }
+            (AnswerStatus::Noticed(notice), Some(state)) => {
+                let expected = ExpectedNotice { agent, tip: state.tip, home };
+                let notice = NoticeVerifier::default()
+                    .verify(&notice, expected, federation, settings, SystemTime::now().into())
+                    .map_err(StrangerError::InvalidNotice)?;
+                ResolvedStatus::Verified(notice.into_inner())
+            }
+            (AnswerStatus::Withheld, _) => ResolvedStatus::Withheld,
+            (AnswerStatus::Unverifiable, _) => ResolvedStatus::Unverifiable,
+            (AnswerStatus::Unknown, _) => ResolvedStatus::Unknown,
+            _ => return Err(StrangerError::InvalidAnswer),
+        };
+    };
+    Ok(ResolvedAgent { log, key_state, status })
+}
+
+impl StrangerClient {
+    pub async fn connect(address: &str, hub: HubId) -> Result<Self, StrangerError> {
+        let link = ClientLink::connect(address, hub.public_key(), None).await?;
+        Ok(Self { link, hub, next_tag: 0 })
+    }
+
+    /// Returns the hub's unverified answers in the order of `queries`, whose tags are ignored.
+    pub async fn send_queries(&mut self, queries: &[Query]) -> Result<Vec<Answer>, StrangerError> {
+        let mut answers = Vec::with_capacity(queries.len());
+        for batch in queries.chunks(MAX_QUERY_COUNT) {
+            let tags = self.next_tag..self.next_tag + batch.len() as u64;
+            self.next_tag = tags.end;
+            let tagged = batch.iter().zip(tags.clone()).map(|(query, tag)| Query { tag, ..*query });
+            self.link.send(LookupFrame::Query(tagged.collect()));
+            let expected_count = answers.len() + batch.len();
+            self.receive_until(|frame| {
+                let LookupFrame::Answer(received) = frame else { return None };
+                answers.extend(received.into_iter().filter(|answer| tags.contains(&answer.tag)));
+                (answers.len() == expected_count).then_some(())
+            })
+            .await?;
+        }
+        answers.sort_by_key(|answer| answer.tag);
+        Ok(answers)
+    }
+
+    /// Shows consecutive `events` to the group of `home`, page by page, until one is not stored.
+    pub async fn show_events(
+        &mut self,
+        home: HubId,
+        events: &[KeyEvent],
+    ) -> Result<SubmissionOutcome, StrangerError> {
+        for page in events.chunks(MAX_PAGE_LENGTH) {
+            let tag = self.next_tag;
+            self.next_tag += 1;
+            let submission =
+                Submission { tag, agent: page[0].agent(), home, events: page.to_vec() };
+            self.link.send(LookupFrame::Show(vec![submission]));
+            let find_result = |frame| match frame {
+                LookupFrame::Shown(results) => results.into_iter().find(|result| result.tag == tag),
+                _ => None,
+            };
+            let outcome = self.receive_until(find_result).await?.outcome;
+            if outcome != SubmissionOutcome::Stored {
+                return Ok(outcome);
+            }
+        }
+        Ok(SubmissionOutcome::Stored)
+    }
+
+    /// Merges the hub's log into `log`, and returns the status of its last page.
+    async fn fetch_log(
+        &mut self,
+        agent: AgentId,
+        log: &mut Vec<KeyEvent>,
+        key_state: &mut Option<KeyState>,
+    ) -> Result<AnswerStatus, StrangerError> {
+        let mut cursor = PageCursor::new(log.last().map(KeyEvent::tip));
+        loop {
+            let (home, known_tip, mode) = (self.hub, cursor.known_tip, QueryMode::Notice);
+            let answer = self.fetch_page(Query { tag: 0, agent, home, known_tip, mode }).await?;
+            verify_signatures(&answer.events);
+            let read_event = |sequence_number: u32| log.get(sequence_number as usize).cloned();
+            let merge = merge_events(agent, key_state.as_ref(), &answer.events, read_event);
+            log.extend(merge.appended);
+            *key_state = merge.state.or(key_state.take());
+            match (cursor.advance(&answer, &merge.outcome), merge.outcome) {
+                (_, MergeOutcome::Fork(evidence)) => {
+                    return Ok(AnswerStatus::Duplicitous(evidence));
+                }
+                (Continuation::Complete, _) => return Ok(answer.status),
+                (Continuation::Invalid, _) => return Err(StrangerError::InvalidAnswer),
+                (Continuation::QueryAgain, _) => {}
+            }
+        }
+    }
+
+    async fn fetch_page(&mut self, query: Query) -> Result<Answer, StrangerError> {
+        let deadline = tokio::time::Instant::now() + REPLY_TIMEOUT;
+        while tokio::time::Instant::now() < deadline {
+            let answer = self.send_queries(&[query]).await?.remove(0);
+            if answer.status != AnswerStatus::RateLimited {
+                return Ok(answer);
+            }
+            tokio::time::sleep(RATE_LIMIT_DELAY).await;
+        }
+        Err(StrangerError::RateLimited)
+    }
+
+    /// Passes lookup frames to `handle_frame` until it returns a value.
+    async fn receive_until<T>(
+        &mut self,
+        mut handle_frame: impl FnMut(LookupFrame) -> Option<T>,
+    ) -> Result<T, StrangerError> {
+        let deadline = tokio::time::Instant::now() + REPLY_TIMEOUT;
+        loop {
+            let frame = tokio::time::timeout_at(deadline, self.link.receive()).await;
+            match frame.map_err(|_| StrangerError::Timeout)?? {
+                Frame::Lookup(frame) => {
+                    if let Some(value) = handle_frame(frame) {
+                        return Ok(value);
+                    }
+                }
+                Frame::Error(error) => {
+                    return Err(StrangerError::Refused { message: error.message });
+                }
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,65 @@
+//! A rate limiter that takes its time from the caller.
+
+use std::time::Duration;
+
+use zoweave_protocol::Instant;
+
+/// A sustained rate, and the burst that an idle bucket admits at once.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Rate {
+    pub tokens_per_second: u64,
+    pub burst_tokens: u64,
+}
+
+/// A token bucket that starts full. It stores only the time at which it is full again.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct TokenBucket {
+    full_at: Duration,
+}
+
+impl TokenBucket {
+    /// Takes `token_count` tokens unless the bucket is empty. It may go into debt, so that a cost
+    /// above the burst is admitted too, and delays what follows.
+    pub fn try_take(&mut self, rate: Rate, now: Instant, token_count: u64) -> bool {
+        let now = Duration::from_micros(now.0);
+        let has_tokens =
+            self.full_at.saturating_sub(now) < rate.compute_refill_time(rate.burst_tokens);
+        if has_tokens {
+            self.full_at = self.full_at.max(now) + rate.compute_refill_time(token_count);
+        }
+        has_tokens
+    }
+}
+
+impl Rate {
+    fn compute_refill_time(self, token_count: u64) -> Duration {
+        Duration::from_nanos(token_count.saturating_mul(1_000_000_000) / self.tokens_per_second)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RATE: Rate = Rate { tokens_per_second: 10, burst_tokens: 3 };
+
+    fn count_admitted(bucket: &mut TokenBucket, now_ms: u64) -> usize {
+        (0..100).filter(|_| bucket.try_take(RATE, Instant(now_ms * 1000), 1)).count()
+    }
+
+    #[test]
+    fn admits_the_burst_and_then_the_rate() {
+        let mut bucket = TokenBucket::default();
+        assert_eq!(count_admitted(&mut bucket, 0), 3);
+        assert_eq!(count_admitted(&mut bucket, 200), 2);
+        assert_eq!(count_admitted(&mut bucket, 60_000), 3);
+    }
+
+    #[test]
+    fn a_cost_above_the_burst_is_admitted_and_repaid() {
+        let mut bucket = TokenBucket::default();
+        assert!(bucket.try_take(RATE, Instant(0), 13));
+        assert_eq!(count_admitted(&mut bucket, 1000), 0);
+        assert_eq!(count_admitted(&mut bucket, 1100), 1);
+    }
+}
