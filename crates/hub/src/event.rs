@@ -1,8 +1,11 @@
 //! What one component of the hub tells the others. Every component sees each event within the
 //! step that emitted it, so their reactions commit together.
 
-use zoweave_protocol::{AgentId, HubId, ProcessId};
+use zoweave_protocol::key_log::{Evidence, KeyEvent};
+use zoweave_protocol::{AgentId, Attachment, HubId, Notice, ProcessId, Tip};
 use zoweave_runtime::machine::LinkId;
+
+use crate::witness::LogSource;
 
 #[derive(Debug, Clone)]
 pub enum Event {
@@ -27,6 +30,30 @@ pub enum Event {
     },
 
     // From the witness.
+    /// The hub has caught up and replicated its start number, so it may attach agents.
+    WitnessCurrent,
+    /// A higher `cold_start_number` has surfaced. Notices are withheld until agents log in again.
+    LoginsRequired,
+    /// `t` cosigners store `tip` and `attachment`, and `tip` is still the latest.
+    AgentWitnessed {
+        agent: AgentId,
+        tip: Tip,
+        attachment: Option<Attachment>,
+        /// Absent if the agent is withheld, is retired or has moved away.
+        notice: Option<Notice>,
+    },
+    /// A stored log got verified new events, or better attachments for known ones.
+    LogExtended {
+        agent: AgentId,
+        /// The home hub that the log now names.
+        home: HubId,
+        events: Vec<KeyEvent>,
+        source: LogSource,
+    },
+    /// The hub has stored its first evidence against an agent.
+    DuplicityFound {
+        evidence: Evidence,
+    },
 
     // From sessions.
     /// The attach reply for `agent` has been sent on `link`.

@@ -8,6 +8,7 @@ mod event;
 pub mod links;
 mod machine;
 pub mod sessions;
+pub mod witness;
 
 pub use command::{Command, Reply};
 pub use context::{Context, HubConfig};

@@ -5,6 +5,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::context::SharedState;
 use crate::sessions::Sessions;
+use crate::witness::Witness;
 use crate::{Command, Context, Event, HubConfig, Reply};
 
 pub struct Hub {
@@ -14,7 +15,7 @@ pub struct Hub {
 
 /// A component calls only those that precede it here.
 struct Components {
-    // witness
+    witness: Witness,
 
     // broadcast
 
@@ -55,8 +56,7 @@ impl Machine for Hub {
     fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.shared.links.next_timeout(),
-            // witness
-
+            self.components.witness.next_timeout(),
             // broadcast
 
             // lookup
@@ -69,13 +69,13 @@ impl Machine for Hub {
     }
 
     fn is_stopped(&self) -> bool {
-        true
+        self.components.witness.is_stopped()
     }
 }
 
 impl Components {
     fn start(context: &mut Context) -> Self {
-        // witness
+        let witness = Witness::start(context);
 
         // broadcast
 
@@ -84,7 +84,7 @@ impl Components {
         let sessions = Sessions::default();
 
         // relay
-        Self { sessions }
+        Self { witness, sessions }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
@@ -106,7 +106,7 @@ impl Components {
             Frame::Hello(hello) => context.handle_hello(link, hello),
             Frame::Error(error) => tracing::debug!(?link, ?error, "peer reported an error"),
 
-            Frame::Group(frame) => {}
+            Frame::Group(frame) => self.witness.handle_frame(context, link, frame),
 
             Frame::Broadcast(frame) => {}
             Frame::Lookup(frame) => {}
@@ -128,7 +128,7 @@ impl Components {
     fn dispatch_events(&mut self, context: &mut Context) -> bool {
         let has_events = !context.events.is_empty();
         while let Some(event) = context.events.pop_front() {
-            // witness
+            self.witness.handle_event(context, &event);
 
             // broadcast
 
@@ -146,7 +146,7 @@ impl Components {
 
         // lookup
 
-        // witness
+        self.witness.flush(context);
 
         // broadcast
 

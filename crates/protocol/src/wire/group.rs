@@ -1,6 +1,185 @@
-//! Rounds and catch-up between a home hub and its cosigners.
+//! Rounds and catch-up between a home hub and its cosigners. docs/protocol/groups.md has the rules.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::key_log::{Evidence, KeyEvent};
+use crate::notice::{EntrySet, RoundSignature};
+use crate::{AgentId, AgentRecord, HubId, Timestamp, Tip};
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub enum GroupFrame {}
+pub struct GroupFrame {
+    /// Names the group.
+    pub home: HubId,
+    /// The sender's version. In a proposal it is also the version that the round signs.
+    pub federation_version: u32,
+    /// Chosen by the requester, separately for each kind of request. Replies repeat it.
+    pub request_id: u64,
+    pub body: GroupBody,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum GroupBody {
+    Request(GroupRequest),
+    Reply(GroupReply),
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum GroupRequest {
+    /// From the home hub. Answered by `Cosigned`, possibly several times, or by `ClockMismatch`.
+    Propose(Proposal),
+    /// From a cosigner to another: "do you store these tips too?" Answered by `Confirmed`,
+    /// possibly several times.
+    Confirm(Vec<RoundEntry>),
+    /// Answered by `Summary`. `root` is the requester's, and absent if it has unhashed changes.
+    Compare { root: Option<Fingerprint> },
+    /// Answered by `Fetched`.
+    Fetch(Fetch),
+    /// Asks for each agent's events from a sequence number on. Answered by `Logs`.
+    ReadLogs(Vec<(AgentId, u32)>),
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum GroupReply {
+    /// A later reply replaces an earlier one.
+    Cosigned {
+        signature: RoundSignature,
+        counters: GroupCounters,
+    },
+    /// The proposal's `issued_at` differs from `cosigner_time` by over `max_clock_skew`.
+    ClockMismatch {
+        cosigner_time: Timestamp,
+    },
+    /// The sender durably stores the tips with these indexes. Replies add up.
+    Confirmed(EntrySet),
+    /// The sender holds a longer log, or evidence, for entries of a `Propose` or a `Confirm`.
+    Corrections(Vec<AgentUpdate>),
+    Summary(Summary),
+    /// Follows a `Summary` whose `is_current` was false.
+    BecameCurrent,
+    /// If `next_agent` is present, the reply was full, and the fetch must continue there.
+    Fetched {
+        updates: Vec<AgentUpdate>,
+        next_agent: Option<AgentId>,
+    },
+    Logs(Vec<AgentUpdate>),
+}
+
+/// An unsigned batch. The Merkle root of its agents and tips is what cosigners sign.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub issued_at: Timestamp,
+    pub counters: GroupCounters,
+    /// At most [`MAX_ROUND_ENTRY_COUNT`](crate::notice::MAX_ROUND_ENTRY_COUNT).
+    pub updates: Arc<[AgentUpdate]>,
+}
+
+/// The replicated state of the group as a whole. Each number merges by maximum.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupCounters {
+    /// Raised at each start of the home hub. It keeps epochs from repeating.
+    pub start_number: u64,
+    /// Raised when the home hub cannot rule out that the whole group lost an event.
+    pub cold_start_number: u64,
+}
+
+/// One member's replicated state for one agent.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct AgentUpdate {
+    pub agent: AgentId,
+    pub tip: Tip,
+    /// Consecutive events that the receiver probably lacks. They need not reach `tip`: the
+    /// receiver asks for any others with [`GroupRequest::ReadLogs`].
+    pub events: Vec<KeyEvent>,
+    /// Merged, like `login_marker`, only by a receiver whose log contains `tip`.
+    pub record: AgentRecord,
+    /// The `cold_start_number` under which the agent last logged in.
+    pub login_marker: u64,
+    pub evidence: Option<Evidence>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundEntry {
+    pub index: u8,
+    pub agent: AgentId,
+    pub tip: Tip,
+}
+
+/// A BLAKE3 digest, truncated to 128 bits. Hiding an agent's change takes a second preimage.
+pub type Fingerprint = [u8; 16];
+
+/// The agents whose identifiers start with the same 12 bits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Bucket(pub u16);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub is_current: bool,
+    pub counters: GroupCounters,
+    /// The sender's non-empty buckets, or none if its root equals the requester's.
+    pub buckets: Vec<BucketSummary>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketSummary {
+    pub bucket: Bucket,
+    /// An estimate, for sizing fetches.
+    pub agent_count: u32,
+    /// Absent if the bucket has changed since it was hashed.
+    pub fingerprint: Option<Fingerprint>,
+}
+
+/// Asks for each agent of `buckets`, from `first_agent` on, whose state is not in `known`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fetch {
+    /// In strictly ascending order.
+    pub buckets: Vec<Bucket>,
+    pub first_agent: AgentId,
+    /// The requester's agents in that range, in ascending order.
+    pub known: Vec<AgentSummary>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgentSummary {
+    pub agent: AgentId,
+    pub sequence_number: u32,
+    pub fingerprint: Fingerprint,
+}
+
+impl AgentUpdate {
+    /// Returns an update that only names a tip.
+    pub fn new(agent: AgentId, tip: Tip) -> Self {
+        let record = AgentRecord::default();
+        Self { agent, tip, events: Vec::new(), record, login_marker: 0, evidence: None }
+    }
+}
+
+impl Bucket {
+    /// A hub with 100,000 agents has about 25 in each bucket.
+    pub const COUNT: usize = 1 << 12;
+
+    pub fn from_agent(agent: AgentId) -> Self {
+        Self(u16::from_be_bytes([agent.0[0], agent.0[1]]) >> 4)
+    }
+
+    /// The lowest and the highest identifier in the bucket.
+    pub fn bounds(self) -> (AgentId, AgentId) {
+        let (mut lowest, mut highest) = (AgentId::MIN, AgentId::MAX);
+        lowest.0[..2].copy_from_slice(&(self.0 << 4).to_be_bytes());
+        highest.0[..2].copy_from_slice(&(self.0 << 4 | 0xf).to_be_bytes());
+        (lowest, highest)
+    }
+}
+
+impl From<GroupRequest> for GroupBody {
+    fn from(request: GroupRequest) -> Self {
+        Self::Request(request)
+    }
+}
+
+impl From<GroupReply> for GroupBody {
+    fn from(reply: GroupReply) -> Self {
+        Self::Reply(reply)
+    }
+}

@@ -1,0 +1,49 @@
+//! Limits the witness's work per step, so that a large catch-up does not stall relaying.
+//!
+//! Work is counted, not timed, which keeps the state machine deterministic.
+
+use std::time::Duration;
+
+use zoweave_protocol::Instant;
+use zoweave_protocol::wire::group::AgentUpdate;
+
+/// The unit is one row read or written, a few microseconds. A step thus takes about 10 ms.
+const UNITS_PER_STEP: usize = 2048;
+/// Verifying an event's signature takes about 40 µs.
+const UNITS_PER_EVENT: usize = 8;
+
+pub(super) struct Budget {
+    step_time: Instant,
+    remaining_units: usize,
+}
+
+impl Budget {
+    pub fn new(now: Instant) -> Self {
+        Self { step_time: now, remaining_units: UNITS_PER_STEP }
+    }
+
+    /// A step can flush several times, all at the same `now`, and they share one budget.
+    pub fn renew(&mut self, now: Instant) {
+        if now != self.step_time {
+            *self = Self::new(now);
+        }
+    }
+
+    pub fn next_renewal(&self) -> Instant {
+        self.step_time + Duration::from_micros(1)
+    }
+
+    pub fn is_exhausted(&self) -> bool {
+        self.remaining_units == 0
+    }
+
+    pub fn charge_rows(&mut self, row_count: usize) {
+        self.remaining_units = self.remaining_units.saturating_sub(row_count);
+    }
+
+    pub fn charge_updates(&mut self, updates: &[AgentUpdate]) {
+        self.charge_rows(
+            updates.iter().map(|update| 2 + update.events.len() * UNITS_PER_EVENT).sum(),
+        );
+    }
+}

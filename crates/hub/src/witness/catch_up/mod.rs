@@ -1,0 +1,242 @@
+//! Catch-up after a start, and reconciliation in the background (promise P1).
+//!
+//! A member pulls from each peer: it compares bucket fingerprints, fetches the entries that differ,
+//! and so ends up with everything that the peer held when it answered. [`quorum`] says which
+//! completed pulls make the member current. A pull runs on one link, so it never spans a restart of
+//! the peer, and its only cursor is an agent identifier, which a restore cannot reuse.
+
+mod pull;
+mod quorum;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use zoweave_protocol::wire::group::{Fetch, Fingerprint, GroupReply, Summary};
+use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_runtime::Store;
+
+pub(super) use self::pull::AGENTS_PER_FETCH;
+use self::pull::{Claims, Pull};
+pub(super) use self::quorum::Quorum;
+use self::quorum::{MergedPeers, find_quorum};
+use super::LogSource;
+use super::budget::Budget;
+use super::downloads::Downloads;
+use super::frames::Requester;
+use super::replica::{Replica, UpdateBatch};
+use crate::Context;
+
+/// The mean time between two background pulls of a current member, each from one peer. A pull that
+/// finds no difference costs two frames of under 100 bytes.
+const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(20);
+
+pub(super) struct CatchUp {
+    is_current: bool,
+    merged_peers: MergedPeers,
+    pulls: BTreeMap<HubId, Pull>,
+    pull_count: u32,
+    claims: Claims,
+    /// The peers that were told that this member is recovering.
+    subscribers: BTreeMap<HubId, Requester>,
+    reconcile_at: Instant,
+}
+
+impl CatchUp {
+    pub fn new(context: &mut Context) -> Self {
+        Self {
+            is_current: false,
+            merged_peers: MergedPeers::new(),
+            pulls: BTreeMap::new(),
+            pull_count: 0,
+            claims: Claims::new(),
+            subscribers: BTreeMap::new(),
+            reconcile_at: draw_reconciliation_time(context),
+        }
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    pub fn list_merged_members(&self) -> Vec<HubId> {
+        self.merged_peers.keys().copied().collect()
+    }
+
+    pub fn count_pending_buckets(&self) -> usize {
+        self.pulls.values().map(Pull::count_pending_buckets).max().unwrap_or(0)
+    }
+
+    /// Discards any pull from `peer`, and starts a new one if catch-up can still use it.
+    pub fn restart_pull(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
+        self.cancel_pull(peer);
+        let is_merged = self.merged_peers.get(&peer).is_some_and(|merged| merged.was_current);
+        if !self.is_current && !is_merged {
+            self.start_pull(context, replica, peer);
+        }
+    }
+
+    pub fn cancel_pull(&mut self, peer: HubId) {
+        if let Some(pull) = self.pulls.remove(&peer) {
+            pull.release_claims(&mut self.claims);
+        }
+    }
+
+    pub fn serve_compare(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        requester: Requester,
+        root: Option<Fingerprint>,
+    ) {
+        if !self.is_current {
+            self.subscribers.insert(requester.peer, requester);
+        }
+        let is_equal = root.is_some() && root == replica.compute_root();
+        let buckets = if is_equal { Vec::new() } else { replica.list_buckets() };
+        let summary =
+            Summary { is_current: self.is_current, counters: replica.counters(), buckets };
+        requester.send_reply(context, GroupReply::Summary(summary));
+    }
+
+    pub fn handle_summary(
+        &mut self,
+        context: &Context,
+        replica: &Replica,
+        peer: HubId,
+        request_id: u64,
+        summary: &Summary,
+    ) {
+        if self.is_current && !summary.is_current {
+            // A recovering peer is busy, and mostly differs by what it lacks.
+            return self.cancel_pull(peer);
+        }
+        // Rounds are changing a peer's dirty buckets, so the background can leave those for later.
+        let differing_buckets = (summary.buckets.iter())
+            .filter(|bucket| !self.is_current || bucket.fingerprint.is_some())
+            .filter(|bucket| !replica.matches_bucket(bucket));
+        if let Some(pull) = self.pulls.get_mut(&peer) {
+            pull.handle_summary(context, request_id, summary.is_current, differing_buckets);
+        }
+    }
+
+    /// Call this after merging the reply's updates.
+    pub fn handle_fetched(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        peer: HubId,
+        request_id: u64,
+        next_agent: Option<AgentId>,
+    ) {
+        if let Some(pull) = self.pulls.get_mut(&peer) {
+            pull.handle_fetched(context, replica, &mut self.claims, request_id, next_agent);
+        }
+    }
+
+    /// Lets other peers supply the buckets that a slow peer was asked for.
+    pub fn expire_claims(&mut self, now: Instant) {
+        self.claims.retain(|_, expires_at| *expires_at > now);
+    }
+
+    /// Advances the pulls. Returns the quorum if this call made the member current.
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        downloads: &Downloads,
+        budget: &mut Budget,
+    ) -> Option<Quorum> {
+        self.handle_timeouts(context, replica);
+        // Taking turns spreads the fetches over the peers.
+        let mut has_sent = true;
+        while std::mem::take(&mut has_sent) {
+            for (&peer, pull) in &mut self.pulls {
+                has_sent |= pull.has_window(downloads.count_requests(peer, LogSource::CatchUp))
+                    && pull.send_next_fetch(context, replica, &mut self.claims, budget);
+            }
+        }
+        self.pulls.retain(|&peer, pull| {
+            let has_downloads = downloads.count_requests(peer, LogSource::CatchUp) > 0;
+            let merged = pull.get_result().filter(|_| !has_downloads);
+            self.merged_peers.extend(merged.map(|merged| (peer, merged)));
+            merged.is_none()
+        });
+        if self.is_current {
+            return None;
+        }
+        let quorum = find_quorum(&replica.group, context.hub_id, &self.merged_peers)?;
+        self.is_current = true;
+        for subscriber in std::mem::take(&mut self.subscribers).into_values() {
+            subscriber.send_reply(context, GroupReply::BecameCurrent);
+        }
+        Some(quorum)
+    }
+
+    pub fn next_timeout(&self) -> Instant {
+        let deadlines = self.pulls.values().filter_map(Pull::deadline);
+        deadlines.chain(self.claims.values().copied()).fold(self.reconcile_at, Instant::min)
+    }
+
+    fn handle_timeouts(&mut self, context: &mut Context, replica: &Replica) {
+        let now = context.io.now.monotonic;
+        let is_expired = |pull: &Pull| pull.deadline().is_some_and(|deadline| deadline <= now);
+        while let Some((&peer, _)) = self.pulls.iter().find(|(_, pull)| is_expired(pull)) {
+            tracing::debug!(%peer, home = %replica.group.home, "catch-up request timed out");
+            self.restart_pull(context, replica, peer);
+        }
+        if self.reconcile_at > now {
+            return;
+        }
+        self.reconcile_at = draw_reconciliation_time(context);
+        let peers: Vec<HubId> = (replica.group.members())
+            .filter(|peer| context.links.get_outbound_link(*peer).is_some())
+            .filter(|peer| !self.pulls.contains_key(peer))
+            .collect();
+        if self.is_current && !peers.is_empty() {
+            let peer = peers[context.io.rng.random_range(..peers.len())];
+            self.start_pull(context, replica, peer);
+        }
+    }
+
+    fn start_pull(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
+        self.pull_count = self.pull_count.wrapping_add(1);
+        self.pulls
+            .extend(Pull::start(context, replica, peer, self.pull_count).map(|pull| (peer, pull)));
+    }
+}
+
+/// Returns the entries in the range of `fetch` that the requester does not know.
+pub(super) fn serve_fetch(
+    store: &Store,
+    replica: &Replica,
+    budget: &mut Budget,
+    fetch: &Fetch,
+) -> GroupReply {
+    let mut batch = UpdateBatch::new(store, replica);
+    let mut next_agent = None;
+    let buckets = fetch.buckets.iter();
+    for entry in
+        buckets.flat_map(|&bucket| replica.list_bucket_entries(store, bucket, fetch.first_agent))
+    {
+        budget.charge_rows(1);
+        let agent = entry.key_state.agent;
+        if batch.is_full() {
+            next_agent = Some(agent);
+            break;
+        }
+        let index = fetch.known.binary_search_by_key(&agent, |known| known.agent);
+        match index.map(|index| fetch.known[index]) {
+            Ok(known) if known == entry.summarize() => {}
+            Ok(known) => batch.push_entry(entry, known.sequence_number.saturating_add(1)),
+            Err(_) => batch.push_entry(entry, 0),
+        }
+    }
+    budget.charge_rows(batch.count_events());
+    GroupReply::Fetched { updates: batch.into_updates(), next_agent }
+}
+
+fn draw_reconciliation_time(context: &mut Context) -> Instant {
+    let jitter = context.io.rng.random_range(Duration::ZERO..RECONCILIATION_INTERVAL);
+    context.io.now.monotonic + RECONCILIATION_INTERVAL / 2 + jitter
+}

@@ -1,0 +1,279 @@
+//! A cosigner's part in a round (promise P1).
+//!
+//! It signs an entry only if all of this holds at the moment of signing:
+//!
+//! 1. It has caught up since its start.
+//! 2. It durably stores the log up to the tip, and knows no longer or conflicting log.
+//! 3. `t - 1` other cosigners confirmed to this process, after its own write, that they store the
+//!    tip too. Otherwise a dishonest home hub could collect signatures one at a time, from
+//!    cosigners that lose the event again, so that `t` of them never store it at once.
+//! 4. The round's `issued_at` is within `max_clock_skew` of its clock.
+//!
+//! It signs the entries that are ready and excludes the others, and signs again when more are
+//! ready. So an entry that is contested, or whose log is still in transit, delays no other.
+
+mod tip_check;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use zoweave_protocol::collections::Cache;
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::notice::{EntrySet, MerkleTree, RoundHeader};
+use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest, Proposal, RoundEntry};
+use zoweave_protocol::{AgentId, HubId, Instant};
+
+use self::tip_check::TipCheck;
+use super::budget::Budget;
+use super::catch_up::Quorum;
+use super::frames::{InboundFrame, Requester, send_request};
+use super::member::Role;
+use super::replica::{LogChanges, Replica};
+use crate::Context;
+
+/// Twice what an honest home hub keeps open. Beyond it, the oldest round is dropped.
+const MAX_ROUND_COUNT: usize = 256;
+/// Bounds the other cosigners' requests that wait for a log to arrive.
+const MAX_WAITING_REQUEST_COUNT: usize = 512;
+/// A full cache takes about 1 MiB. A miss costs one round trip between cosigners.
+const CONFIRMED_TIP_CACHE_CAPACITY: usize = 16_384;
+
+pub(super) struct Cosigner {
+    is_current: bool,
+    last_round_id: u64,
+    /// By the request id of their confirmation requests. Deadlines ascend with it.
+    rounds: BTreeMap<u64, PendingRound>,
+    /// Other cosigners' confirmation requests for tips that are not stored yet, oldest first.
+    waiting_requests: VecDeque<TipCheck>,
+    /// The sequence number of each agent's latest tip that meets condition 3.
+    confirmed_tips: Cache<AgentId, u32>,
+}
+
+struct PendingRound {
+    header: RoundHeader,
+    check: TipCheck,
+    /// The stored entries whose confirmation has been requested, or was not needed.
+    requested: EntrySet,
+    /// What each other cosigner has confirmed.
+    confirmations: BTreeMap<HubId, EntrySet>,
+    /// The entries that meet condition 3.
+    confirmed: EntrySet,
+    has_progress: bool,
+}
+
+impl Default for Cosigner {
+    fn default() -> Self {
+        Self {
+            is_current: false,
+            last_round_id: 0,
+            rounds: BTreeMap::new(),
+            waiting_requests: VecDeque::new(),
+            confirmed_tips: Cache::new(CONFIRMED_TIP_CACHE_CAPACITY),
+        }
+    }
+}
+
+impl Role for Cosigner {
+    fn handle_caught_up(&mut self, _: &mut Context, _: &mut Replica, _: Quorum) {
+        self.is_current = true;
+    }
+
+    fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        inbound: InboundFrame,
+    ) {
+        let requester = inbound.requester();
+        let is_from_cosigner = inbound.peer != replica.group.home;
+        match inbound.frame.body {
+            GroupBody::Request(GroupRequest::Propose(proposal)) => {
+                self.add_round(
+                    context,
+                    replica,
+                    requester,
+                    inbound.frame.federation_version,
+                    &proposal,
+                );
+            }
+            GroupBody::Request(GroupRequest::Confirm(entries)) if is_from_cosigner => {
+                let check = TipCheck::new(context, replica, requester, entries);
+                check.send_confirmation(context);
+                if check.has_missing_tips() {
+                    self.waiting_requests.push_back(check);
+                }
+                if self.waiting_requests.len() > MAX_WAITING_REQUEST_COUNT {
+                    self.waiting_requests.pop_front();
+                }
+            }
+            GroupBody::Reply(GroupReply::Confirmed(stored)) if is_from_cosigner => {
+                if let Some(round) = self.rounds.get_mut(&inbound.frame.request_id) {
+                    let confirmation = round.confirmations.entry(inbound.peer).or_default();
+                    *confirmation = confirmation.union(stored);
+                    round.has_progress = true;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_connect(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
+        if peer != replica.group.home {
+            for (&round_id, round) in &self.rounds {
+                let unconfirmed = round.requested.difference(round.confirmed);
+                round.request_confirmation(context, round_id, peer, unconfirmed);
+            }
+        }
+    }
+
+    fn handle_log_changes(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        changes: &LogChanges,
+    ) {
+        for round in self.rounds.values_mut() {
+            round.has_progress |= round.check.handle_log_changes(context, replica, changes);
+        }
+        self.waiting_requests.retain_mut(|check| {
+            if check.handle_log_changes(context, replica, changes) {
+                check.send_confirmation(context);
+            }
+            check.has_missing_tips()
+        });
+    }
+
+    fn flush(&mut self, context: &mut Context, replica: &mut Replica, budget: &mut Budget) {
+        let now = context.io.now.monotonic;
+        while self.waiting_requests.pop_front_if(|check| check.deadline <= now).is_some() {}
+        self.rounds.retain(|&round_id, round| {
+            if self.is_current && std::mem::take(&mut round.has_progress) {
+                let has_more =
+                    round.update_confirmed(context, replica, round_id, &mut self.confirmed_tips);
+                if has_more || round.check.entries.is_empty() {
+                    budget.charge_rows(round.check.entries.len());
+                    return round.sign_confirmed(context, replica) && !round.is_finished();
+                }
+                return !round.is_finished();
+            }
+            round.check.deadline > now
+        });
+    }
+
+    fn next_timeout(&self) -> Option<Instant> {
+        let oldest_round = self.rounds.values().next().map(|round| &round.check);
+        oldest_round
+            .into_iter()
+            .chain(self.waiting_requests.front())
+            .map(|check| check.deadline)
+            .min()
+    }
+}
+
+impl Cosigner {
+    fn add_round(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        requester: Requester,
+        federation_version: u32,
+        Proposal { issued_at, updates, .. }: &Proposal,
+    ) {
+        let tree =
+            MerkleTree::new(updates.iter().map(|update| (update.agent, update.tip)).collect());
+        let entries = (tree.entries().iter().zip(0..=u8::MAX))
+            .map(|(&(agent, tip), index)| RoundEntry { index, agent, tip })
+            .collect();
+        let (home, root) = (replica.group.home, tree.root());
+        let round = PendingRound {
+            header: RoundHeader { home, federation_version, issued_at: *issued_at, root },
+            check: TipCheck::new(context, replica, requester, entries),
+            requested: EntrySet::default(),
+            confirmations: BTreeMap::new(),
+            confirmed: EntrySet::default(),
+            has_progress: true,
+        };
+        self.last_round_id += 1;
+        self.rounds.insert(self.last_round_id, round);
+        if self.rounds.len() > MAX_ROUND_COUNT {
+            self.rounds.pop_first();
+        }
+    }
+}
+
+impl PendingRound {
+    /// Requests confirmation of newly stored entries, counts the replies, and returns whether more
+    /// entries are confirmed than before.
+    fn update_confirmed(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        round_id: u64,
+        confirmed_tips: &mut Cache<AgentId, u32>,
+    ) -> bool {
+        let required_count = match mutation::is_removed(Rule::CosignerConfirmsReplication) {
+            true => 0,
+            false => replica.group.threshold() - 1,
+        };
+        let previously_confirmed = self.confirmed;
+        for index in self.check.latest.difference(self.confirmed).iter() {
+            let RoundEntry { agent, tip, .. } = self.check.entries[usize::from(index)];
+            let count = self.confirmations.values().filter(|stored| stored.contains(index)).count();
+            if count >= required_count {
+                confirmed_tips.insert(agent, tip.sequence_number);
+                self.confirmed.insert(index);
+            } else if !self.requested.contains(index)
+                && confirmed_tips.get(&agent) == Some(&tip.sequence_number)
+            {
+                self.confirmed.insert(index);
+            }
+        }
+        let unrequested = self.check.latest.difference(self.requested).difference(self.confirmed);
+        self.requested = self.check.latest;
+        for &cosigner in &replica.group.cosigners {
+            self.request_confirmation(context, round_id, cosigner, unrequested);
+        }
+        self.confirmed != previously_confirmed
+    }
+
+    fn request_confirmation(
+        &self,
+        context: &mut Context,
+        round_id: u64,
+        peer: HubId,
+        indexes: EntrySet,
+    ) {
+        if !indexes.is_empty() && peer != context.hub_id {
+            let entries = indexes.iter().map(|index| self.check.entries[usize::from(index)]);
+            send_request(
+                context,
+                self.header.home,
+                peer,
+                round_id,
+                GroupRequest::Confirm(entries.collect()),
+            );
+        }
+    }
+
+    /// Signs the confirmed entries whose tips are still the latest. Returns false if the clock
+    /// forbids signing this round.
+    fn sign_confirmed(&mut self, context: &mut Context, replica: &Replica) -> bool {
+        let (now, requester) = (context.io.now.wall, self.check.requester);
+        let issued_at = self.header.issued_at;
+        let offset = now.duration_since(issued_at).max(issued_at.duration_since(now));
+        if offset > context.config.settings.max_clock_skew {
+            requester.send_reply(context, GroupReply::ClockMismatch { cosigner_time: now });
+            return false;
+        }
+        self.check.check_entries(context, replica, self.confirmed);
+        let all = EntrySet::with_first(self.check.entries.len());
+        let excluded = all.difference(self.confirmed).union(all.difference(self.check.latest));
+        let signature = self.header.sign_as_cosigner(&context.config.key, excluded);
+        requester
+            .send_reply(context, GroupReply::Cosigned { signature, counters: replica.counters() });
+        true
+    }
+
+    fn is_finished(&self) -> bool {
+        !self.check.has_missing_tips() && self.check.latest.difference(self.confirmed).is_empty()
+    }
+}

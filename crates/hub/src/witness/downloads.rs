@@ -1,0 +1,83 @@
+//! Reads the events that an update named but did not carry from the member that sent it.
+//!
+//! Rounds and catch-up send only the events that the receiver probably lacks, and at most a page
+//! of them. This one mechanism covers every other case: a gap, a long log and a possible fork.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
+use zoweave_protocol::wire::group::GroupRequest;
+use zoweave_protocol::{AgentId, HubId, Instant};
+
+use super::LogSource;
+use super::frames::{REQUEST_TIMEOUT, send_request};
+use crate::Context;
+
+/// The most logs in one request.
+pub(super) const MAX_LOG_COUNT: usize = MAX_ROUND_ENTRY_COUNT;
+/// Bounds the outstanding requests to one peer for one source: two for each open round.
+const MAX_REQUEST_COUNT: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Downloads {
+    last_request_id: u64,
+    /// Deadlines ascend with the request id.
+    requests: BTreeMap<u64, Download>,
+}
+
+pub(super) struct Download {
+    pub peer: HubId,
+    pub source: LogSource,
+    deadline: Instant,
+}
+
+impl Downloads {
+    /// Asks `peer` for each agent's events from a sequence number on. Returns false if a request
+    /// could not be sent.
+    pub fn request_logs(
+        &mut self,
+        context: &mut Context,
+        home: HubId,
+        peer: HubId,
+        source: LogSource,
+        logs: &[(AgentId, u32)],
+    ) -> bool {
+        logs.chunks(MAX_LOG_COUNT).all(|logs| {
+            self.last_request_id += 1;
+            let request = GroupRequest::ReadLogs(logs.to_vec());
+            let is_sent = self.count_requests(peer, source) < MAX_REQUEST_COUNT
+                && send_request(context, home, peer, self.last_request_id, request);
+            if is_sent {
+                let deadline = context.io.now.monotonic + REQUEST_TIMEOUT;
+                self.requests.insert(self.last_request_id, Download { peer, source, deadline });
+            }
+            is_sent
+        })
+    }
+
+    /// Ends the request that a reply from `peer` answers.
+    pub fn take_request(&mut self, peer: HubId, request_id: u64) -> Option<Download> {
+        self.requests.get(&request_id).filter(|download| download.peer == peer)?;
+        self.requests.remove(&request_id)
+    }
+
+    pub fn count_requests(&self, peer: HubId, source: LogSource) -> usize {
+        let downloads = self.requests.values();
+        downloads.filter(|download| download.peer == peer && download.source == source).count()
+    }
+
+    pub fn cancel_requests(&mut self, peer: HubId) {
+        self.requests.retain(|_, download| download.peer != peer);
+    }
+
+    pub fn pop_expired(&mut self, now: Instant) -> Option<Download> {
+        self.requests
+            .first_entry()
+            .filter(|first| first.get().deadline <= now)
+            .map(|first| first.remove())
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.requests.values().next().map(|download| download.deadline)
+    }
+}

@@ -1,0 +1,114 @@
+//! Sending group frames, and queueing received ones until a step has the budget for them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply, GroupRequest};
+use zoweave_protocol::{HubId, codec};
+use zoweave_runtime::LinkId;
+
+use crate::Context;
+use crate::links::LinkRole;
+
+/// How long a request waits for its reply. A closed link is handled at once, so this covers only a
+/// peer that is paused or has dropped the request. It is long so that overload causes few retries.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Bounds one peer's queued frames for one group. It exceeds what a peer has outstanding: a full
+/// window of rounds takes about 11 MiB.
+const MAX_QUEUED_BYTES: usize = 24 << 20;
+
+/// A frame from another hub of the federation.
+pub(super) struct InboundFrame {
+    pub link: LinkId,
+    pub peer: HubId,
+    pub frame: GroupFrame,
+    size_bytes: usize,
+}
+
+/// Where the replies to one request go.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Requester {
+    pub peer: HubId,
+    link: LinkId,
+    home: HubId,
+    request_id: u64,
+}
+
+#[derive(Default)]
+pub(super) struct FrameQueue {
+    frames: VecDeque<InboundFrame>,
+    queued_bytes: BTreeMap<HubId, usize>,
+}
+
+/// Sends `request` to `peer` if the link to it is open, and returns whether it is.
+pub(super) fn send_request(
+    context: &mut Context,
+    home: HubId,
+    peer: HubId,
+    request_id: u64,
+    request: GroupRequest,
+) -> bool {
+    let Some(link) = context.links.get_outbound_link(peer) else { return false };
+    // These two state that the sender stores their tips. The others only read.
+    let needs_durability = matches!(request, GroupRequest::Propose(_) | GroupRequest::Confirm(_));
+    let federation_version = context.federation.version();
+    let frame = GroupFrame { home, federation_version, request_id, body: request.into() };
+    match needs_durability {
+        true => context.io.send(link, frame),
+        false => context.io.send_early(link, frame),
+    }
+    true
+}
+
+impl InboundFrame {
+    /// Returns `None` unless a hub sent the frame in the right direction. Replies count only on
+    /// links that this process dialed, so none can predate its start.
+    pub fn authenticate(context: &Context, link: LinkId, frame: GroupFrame) -> Option<Self> {
+        match (context.links.get_role(link)?, &frame.body) {
+            (LinkRole::InboundHub(peer), GroupBody::Request(_))
+            | (LinkRole::OutboundHub(peer), GroupBody::Reply(_)) => {
+                Some(Self { link, peer, size_bytes: codec::compute_encoded_size(&frame), frame })
+            }
+            _ => None,
+        }
+    }
+
+    pub fn requester(&self) -> Requester {
+        let GroupFrame { home, request_id, .. } = self.frame;
+        Requester { peer: self.peer, link: self.link, home, request_id }
+    }
+}
+
+impl Requester {
+    /// Sends `reply` once everything that it describes is durable.
+    pub fn send_reply(self, context: &mut Context, reply: GroupReply) {
+        let Self { link, home, request_id, .. } = self;
+        let federation_version = context.federation.version();
+        context
+            .io
+            .send(link, GroupFrame { home, federation_version, request_id, body: reply.into() });
+    }
+}
+
+impl FrameQueue {
+    /// Drops the frame if its sender is over the limit. Its request then times out and is repeated.
+    pub fn push(&mut self, inbound: InboundFrame) {
+        let queued_bytes = self.queued_bytes.entry(inbound.peer).or_default();
+        if *queued_bytes >= MAX_QUEUED_BYTES {
+            return tracing::debug!(peer = %inbound.peer, queued_bytes, "dropping a group frame");
+        }
+        *queued_bytes += inbound.size_bytes;
+        self.frames.push_back(inbound);
+    }
+
+    pub fn pop(&mut self) -> Option<InboundFrame> {
+        let inbound = self.frames.pop_front()?;
+        self.queued_bytes.entry(inbound.peer).and_modify(|bytes| *bytes -= inbound.size_bytes);
+        Some(inbound)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+}

@@ -1,0 +1,164 @@
+//! The home hub's bounded waits. Their end changes what the hub reports, never what it signs.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use humantime::format_duration;
+use zoweave_protocol::{AgentId, AlertKind, Group, Instant};
+
+use crate::Context;
+use crate::witness::budget::Budget;
+use crate::witness::replica::Replica;
+
+/// A cosigner that is unreachable at two checks in a row is more than restarting.
+const COSIGNER_CHECK_INTERVAL: Duration = Duration::from_mins(1);
+const ENTRIES_PER_SCAN_STEP: usize = 1024;
+/// Further withheld agents share one alert, so that they do not displace all other alerts.
+const MAX_AGENT_ALERT_COUNT: usize = 1000;
+
+pub(super) struct Alerts {
+    /// When `withheld` turns into `unverifiable`. Absent once it has.
+    recovery_deadline: Option<Instant>,
+    agent_scan: Option<AgentScan>,
+    cosigner_check_at: Instant,
+    /// How many checks in a row have found no cosigner to spare.
+    failed_check_count: u32,
+}
+
+/// A pass over all agents that reports those that are still withheld.
+struct AgentScan {
+    start_at: Instant,
+    cursor: Bound<AgentId>,
+    withheld_count: usize,
+}
+
+impl Alerts {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            recovery_deadline: Some(compute_recovery_deadline(context)),
+            agent_scan: None,
+            cosigner_check_at: context.io.now.monotonic + COSIGNER_CHECK_INTERVAL,
+            failed_check_count: 0,
+        }
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.recovery_deadline.is_none()
+    }
+
+    /// Gives the agents `recovery_timeout` from now to log in.
+    pub fn schedule_agent_scan(&mut self, context: &Context) {
+        let start_at = compute_recovery_deadline(context);
+        self.agent_scan = Some(AgentScan { start_at, cursor: Bound::Unbounded, withheld_count: 0 });
+    }
+
+    pub fn handle_logins_required(&mut self, context: &Context) {
+        self.recovery_deadline.get_or_insert(compute_recovery_deadline(context));
+        self.schedule_agent_scan(context);
+    }
+
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        budget: &mut Budget,
+        is_current: bool,
+    ) {
+        let now = context.io.now.monotonic;
+        if self.recovery_deadline.take_if(|deadline| *deadline <= now).is_some() && !is_current {
+            let detail = format!(
+                "the hub is not current after recovery_timeout {}; unreachable cosigners: {:?}",
+                format_duration(context.config.settings.recovery_timeout),
+                list_unreachable_cosigners(context, &replica.group),
+            );
+            context.raise_alert(AlertKind::Unverifiable, None, detail);
+        }
+        if !budget.is_exhausted()
+            && let Some(scan) = self.agent_scan.take_if(|scan| scan.start_at <= now)
+        {
+            budget.charge_rows(ENTRIES_PER_SCAN_STEP);
+            self.agent_scan = scan.scan_next_entries(context, replica);
+        }
+        if self.cosigner_check_at <= now {
+            self.cosigner_check_at = now + COSIGNER_CHECK_INTERVAL;
+            self.check_cosigners(context, &replica.group);
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let scan_time = self.agent_scan.as_ref().map(|scan| scan.start_at);
+        [self.recovery_deadline, scan_time, Some(self.cosigner_check_at)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn check_cosigners(&mut self, context: &mut Context, group: &Group) {
+        let unreachable = list_unreachable_cosigners(context, group);
+        let (reachable_count, threshold) =
+            (group.cosigners.len() - unreachable.len(), group.threshold());
+        let is_healthy = unreachable.is_empty() || reachable_count > threshold;
+        self.failed_check_count = if is_healthy { 0 } else { self.failed_check_count + 1 };
+        if self.failed_check_count == 2 {
+            let detail = format!(
+                "{reachable_count} cosigners are reachable and a round needs {threshold}; \
+                 unreachable: {unreachable:?}"
+            );
+            context.raise_alert(AlertKind::NoSpareCosigner, None, detail);
+        }
+    }
+}
+
+impl AgentScan {
+    /// Returns the scan again unless it is complete.
+    fn scan_next_entries(mut self, context: &mut Context, replica: &Replica) -> Option<Self> {
+        let entries = replica.list_entries(
+            &context.io.store,
+            self.cursor,
+            AgentId::MAX,
+            ENTRIES_PER_SCAN_STEP,
+        );
+        let is_complete = entries.len() < ENTRIES_PER_SCAN_STEP;
+        let timeout = format_duration(context.config.settings.recovery_timeout);
+        for entry in entries {
+            self.cursor = Bound::Excluded(entry.key_state.agent);
+            let is_in_use = entry.record.attachment.is_some()
+                && entry.key_state.home_hub == context.hub_id
+                && !entry.key_state.is_retired()
+                && !entry.is_duplicitous;
+            if is_in_use && !replica.is_valid_login_marker(entry.login_marker) {
+                self.withheld_count += 1;
+                if self.withheld_count <= MAX_AGENT_ALERT_COUNT {
+                    let detail =
+                        format!("no login within recovery_timeout {timeout} of a cold start");
+                    context.raise_alert(
+                        AlertKind::Unverifiable,
+                        Some(entry.key_state.agent),
+                        detail,
+                    );
+                }
+            }
+        }
+        if is_complete && self.withheld_count > MAX_AGENT_ALERT_COUNT {
+            let detail = format!(
+                "{} agents had no login within recovery_timeout {timeout} of a cold start",
+                self.withheld_count
+            );
+            context.raise_alert(AlertKind::Unverifiable, None, detail);
+        }
+        (!is_complete).then_some(self)
+    }
+}
+
+fn compute_recovery_deadline(context: &Context) -> Instant {
+    context.io.now.monotonic + context.config.settings.recovery_timeout
+}
+
+fn list_unreachable_cosigners(context: &Context, group: &Group) -> Vec<String> {
+    (group
+        .cosigners
+        .iter()
+        .filter(|cosigner| context.links.get_outbound_link(**cosigner).is_none()))
+    .filter_map(|cosigner| Some(context.federation.get_hub(*cosigner)?.name.clone()))
+    .collect()
+}

@@ -1,0 +1,262 @@
+//! The home hub's state in its own group: its start number, cold starts and notices.
+//!
+//! After catching up, the hub raises the start number and replicates it with an empty round. Only
+//! then is it current. So the next process, even if restored, reads that number from its cosigners
+//! and takes a higher one, and no epoch is issued twice.
+
+mod alerts;
+mod round;
+mod rounds;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::notice::EntrySet;
+use zoweave_protocol::wire::group::{GroupBody, GroupCounters, GroupReply};
+use zoweave_protocol::{AgentId, HubId, Instant, Notice};
+
+use self::alerts::Alerts;
+use self::rounds::{NO_EVENTS, Rounds};
+use super::budget::Budget;
+use super::catch_up::Quorum;
+use super::frames::InboundFrame;
+use super::member::Role;
+use super::replica::{LogChanges, Replica};
+use super::{LogSource, WitnessStatus};
+use crate::{Context, Event};
+
+pub(super) struct Home {
+    started_at: Instant,
+    /// The numbers that this process chose. Absent until it has caught up.
+    counters: Option<GroupCounters>,
+    /// Whether a round has replicated the start number.
+    is_current: bool,
+    rounds: Rounds,
+    /// Only in memory, so that a restore cannot bring back a notice for an old tip.
+    notices: HashMap<AgentId, Notice>,
+    alerts: Alerts,
+}
+
+impl Home {
+    pub fn new(context: &Context) -> Self {
+        Self {
+            started_at: context.io.now.monotonic,
+            counters: None,
+            is_current: false,
+            rounds: Rounds::default(),
+            notices: HashMap::default(),
+            alerts: Alerts::new(context),
+        }
+    }
+
+    pub fn status(&self) -> WitnessStatus {
+        match self.is_current {
+            true => WitnessStatus::Current,
+            false if self.is_overdue() => WitnessStatus::Unverifiable,
+            false => WitnessStatus::Recovering,
+        }
+    }
+
+    /// Whether `recovery_timeout` has passed since the hub began to withhold notices.
+    pub fn is_overdue(&self) -> bool {
+        self.alerts.is_overdue()
+    }
+
+    pub fn start_number(&self) -> Option<u64> {
+        self.counters.filter(|_| self.is_current).map(|counters| counters.start_number)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.rounds.is_empty()
+    }
+
+    pub fn get_notice(&self, context: &Context, agent: AgentId) -> Option<&Notice> {
+        let notice = self.notices.get(&agent)?;
+        notice.check_age(&context.config.settings, context.io.now.wall).is_ok().then_some(notice)
+    }
+
+    pub fn has_proposal(&self, agent: AgentId) -> bool {
+        self.rounds.contains_agent(agent)
+    }
+
+    pub fn propose_agent(&mut self, agent: AgentId) {
+        self.rounds.enqueue_agent(agent, NO_EVENTS);
+    }
+
+    /// A higher `cold_start_number` than this process chose comes from a cold start that it knew
+    /// nothing of. That one may be the earlier of the two, so logins under it do not count either.
+    fn check_cold_start_number(&mut self, context: &mut Context, replica: &mut Replica) {
+        let Some(counters) = &mut self.counters else { return };
+        if replica.counters().cold_start_number > counters.cold_start_number {
+            counters.cold_start_number = raise_cold_start_number(context, replica);
+            self.notices.clear();
+            self.alerts.handle_logins_required(context);
+            context.emit(Event::LoginsRequired);
+        }
+    }
+
+    /// Signs the entries that `t` cosigners have signed and whose tips are still the hub's own.
+    fn sign_entries(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        round_id: u64,
+        approved: EntrySet,
+    ) {
+        let round = self.rounds.get_round(round_id);
+        let (mut witnessed, mut notified) = (EntrySet::default(), EntrySet::default());
+        let mut receipted_entries = Vec::new();
+        for index in approved.iter() {
+            let update = round.get_update(index);
+            let Some(entry) = replica.get_entry(&context.io.store, update.agent) else { continue };
+            if !entry.is_latest_tip(update.tip) && !mutation::is_removed(Rule::HomeHubRechecksTip) {
+                continue;
+            }
+            witnessed.insert(index);
+            let has_left =
+                entry.key_state.is_retired() || entry.key_state.home_hub != context.hub_id;
+            if !has_left && replica.is_valid_login_marker(update.login_marker) {
+                notified.insert(index);
+            }
+            if has_left || notified.contains(index) {
+                receipted_entries.push(entry);
+            }
+        }
+        replica.add_receipts(context, receipted_entries);
+        let mut notices = round.sign_notices(context, notified).into_iter().peekable();
+        for index in witnessed.iter() {
+            let update = round.get_update(index);
+            let (agent, tip, attachment) = (update.agent, update.tip, update.record.attachment);
+            let notice = notices.next_if(|notice| notice.index == index);
+            self.notices.extend(notice.clone().map(|notice| (agent, notice)));
+            context.emit(Event::AgentWitnessed { agent, tip, attachment, notice });
+        }
+        self.rounds.close_entries(round_id, approved);
+    }
+
+    fn become_current(&mut self, context: &mut Context, replica: &Replica) {
+        self.is_current = true;
+        self.alerts.schedule_agent_scan(context);
+        context.emit(Event::WitnessCurrent);
+        tracing::info!(
+            elapsed_ms =
+                context.io.now.monotonic.duration_since(self.started_at).as_millis() as u64,
+            agent_count = replica.count_agents(),
+            recovered_event_count = replica.recovered_event_count(),
+            "hub is current"
+        );
+    }
+}
+
+impl Role for Home {
+    fn handle_caught_up(&mut self, context: &mut Context, replica: &mut Replica, quorum: Quorum) {
+        if quorum == Quorum::ColdStart {
+            raise_cold_start_number(context, replica);
+            tracing::info!("cold start: each agent's notice is withheld until it logs in");
+        }
+        let start_number = match mutation::is_removed(Rule::EpochsNeverRepeat) {
+            true => replica.initial_counters().start_number + 1,
+            false => compute_next_number(context, replica.counters().start_number),
+        };
+        let counters = GroupCounters { start_number, ..replica.counters() };
+        replica.merge_counters(&mut context.io.store, counters);
+        self.counters = Some(counters);
+    }
+
+    fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        inbound: InboundFrame,
+    ) {
+        let (peer, round_id) = (inbound.peer, inbound.frame.request_id);
+        match inbound.frame.body {
+            GroupBody::Reply(GroupReply::Cosigned { signature, counters }) => {
+                replica.merge_counters(&mut context.io.store, counters);
+                self.rounds.add_cosignature(&replica.group, round_id, peer, signature);
+            }
+            GroupBody::Reply(GroupReply::ClockMismatch { cosigner_time }) => {
+                self.rounds.handle_clock_mismatch(
+                    context,
+                    &replica.group,
+                    round_id,
+                    peer,
+                    cosigner_time,
+                );
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_connect(&mut self, context: &mut Context, _: &Replica, peer: HubId) {
+        self.rounds.resend_proposals(context, peer);
+    }
+
+    fn handle_log_changes(&mut self, _: &mut Context, _: &Replica, changes: &LogChanges) {
+        for (&agent, change) in changes {
+            self.notices.swap_remove(&agent);
+            if change.source == LogSource::Local || self.rounds.contains_agent(agent) {
+                self.rounds.enqueue_agent(agent, change.first_sequence_number);
+            }
+            if !mutation::is_removed(Rule::HomeHubRechecksTip) {
+                self.rounds.withdraw_agent(agent);
+            }
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context, replica: &mut Replica, budget: &mut Budget) {
+        self.check_cold_start_number(context, replica);
+        while let Some((round_id, approved)) = self.rounds.pop_approved(&replica.group) {
+            budget.charge_rows(4 * approved.iter().count());
+            self.sign_entries(context, replica, round_id, approved);
+            if !self.is_current {
+                self.become_current(context, replica);
+            }
+            if budget.is_exhausted() {
+                break;
+            }
+        }
+        self.rounds.expire_rounds(context.io.now.monotonic);
+        if self.is_current {
+            while let Some(round) = self.rounds.start_next_round(context, replica) {
+                budget.charge_rows(round.entry_count());
+                if mutation::is_removed(Rule::HomeHubSignsLast) {
+                    for notice in
+                        round.sign_notices(context, EntrySet::with_first(round.entry_count()))
+                    {
+                        self.notices.entry(notice.agent).or_insert(notice);
+                    }
+                }
+                if budget.is_exhausted() {
+                    break;
+                }
+            }
+        } else if self.counters.is_some() {
+            self.rounds.start_empty_round(context, replica);
+        }
+        self.alerts.flush(context, replica, budget, self.is_current);
+    }
+
+    fn next_timeout(&self) -> Option<Instant> {
+        let next_round = self.rounds.next_start_time().filter(|_| self.is_current);
+        [next_round, self.rounds.next_deadline(), self.alerts.next_timeout()]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+}
+
+fn raise_cold_start_number(context: &mut Context, replica: &mut Replica) -> u64 {
+    let old_number = replica.counters().cold_start_number;
+    let cold_start_number = match mutation::is_removed(Rule::ColdStartNumberNeverRepeats) {
+        true => old_number + 1,
+        false => compute_next_number(context, old_number),
+    };
+    let counters = GroupCounters { cold_start_number, ..replica.counters() };
+    replica.merge_counters(&mut context.io.store, counters);
+    cold_start_number
+}
+
+/// The clock keeps a number from repeating even if the whole group has lost `old_number`'s successors.
+fn compute_next_number(context: &Context, old_number: u64) -> u64 {
+    old_number.saturating_add(1).max(context.io.now.wall.0)
+}

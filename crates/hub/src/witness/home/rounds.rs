@@ -1,0 +1,228 @@
+//! Batches the home hub's proposals into pipelined rounds, and repeats those that fail.
+//!
+//! An agent is queued, and a round takes its entry as it is when the round starts. Until the agent
+//! is witnessed or found duplicitous, it is always in the queue or in an open round.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::notice::{EntrySet, MAX_ROUND_ENTRY_COUNT, RoundSignature};
+use zoweave_protocol::wire::group::AgentUpdate;
+use zoweave_protocol::{AgentId, Group, HubId, Instant, Timestamp};
+use zoweave_runtime::Timers;
+
+use super::round::Round;
+use crate::Context;
+use crate::witness::frames::REQUEST_TIMEOUT;
+use crate::witness::replica::{Replica, UpdateBatch};
+
+/// As a first sequence number: the cosigners are expected to hold the whole log.
+pub(super) const NO_EVENTS: u32 = u32::MAX;
+
+/// With fewer open rounds, a proposal starts its round at once.
+const EAGER_ROUND_COUNT: usize = 2;
+/// Otherwise rounds that are not full start this far apart, unless an open one ends first. A round
+/// costs the group 50 frames and 6 syncs however small it is.
+const ROUND_SPACING: Duration = Duration::from_millis(10);
+/// At `ROUND_SPACING`, this many rounds cover two round trips of 600 ms.
+const MAX_OPEN_ROUND_COUNT: usize = 128;
+/// Bounds the work that is queued at a cosigner ahead of an emergency rotation.
+const MAX_OPEN_ENTRY_COUNT: usize = 16_384;
+/// Paces rounds that cannot succeed because too many cosigners' clocks disagree.
+const CLOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Rounds {
+    /// The agents that wait for a round, oldest first.
+    queue: VecDeque<AgentId>,
+    /// For each queued agent, the first event that the cosigners probably lack.
+    first_sequence_numbers: HashMap<AgentId, u32>,
+    last_round_id: u64,
+    last_started_at: Instant,
+    rounds: BTreeMap<u64, Round>,
+    /// The agent, round id and index of each open entry.
+    open_entries: BTreeSet<(AgentId, u64, u8)>,
+    /// The rounds with cosignatures that have not been counted.
+    cosigned_rounds: BTreeSet<u64>,
+    deadlines: Timers<u64>,
+}
+
+impl Rounds {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.open_entries.is_empty()
+    }
+
+    pub fn contains_agent(&self, agent: AgentId) -> bool {
+        self.first_sequence_numbers.contains_key(&agent) || self.find_open_entry(agent).is_some()
+    }
+
+    pub fn get_round(&self, round_id: u64) -> &Round {
+        &self.rounds[&round_id]
+    }
+
+    pub fn enqueue_agent(&mut self, agent: AgentId, first_sequence_number: u32) {
+        let first = self.first_sequence_numbers.entry(agent).or_insert_with(|| {
+            self.queue.push_back(agent);
+            NO_EVENTS
+        });
+        *first = first_sequence_number.min(*first);
+    }
+
+    /// Moves the agent from its open rounds back to the queue, since its log has changed.
+    pub fn withdraw_agent(&mut self, agent: AgentId) {
+        while let Some((round_id, index)) = self.find_open_entry(agent) {
+            self.enqueue_agent(agent, NO_EVENTS);
+            self.close_entries(round_id, EntrySet::from_iter([index]));
+        }
+    }
+
+    /// When the next round may start, or `None` if nothing is queued or the window is full.
+    pub fn next_start_time(&self) -> Option<Instant> {
+        let has_window = self.rounds.len() < MAX_OPEN_ROUND_COUNT
+            && self.open_entries.len() < MAX_OPEN_ENTRY_COUNT;
+        let is_eager =
+            self.rounds.len() < EAGER_ROUND_COUNT || self.queue.len() >= MAX_ROUND_ENTRY_COUNT;
+        let spacing = if is_eager { Duration::ZERO } else { ROUND_SPACING };
+        (has_window && !self.queue.is_empty()).then(|| self.last_started_at + spacing)
+    }
+
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.deadlines.next()
+    }
+
+    /// Starts a round for the agents at the front of the queue, if one is due.
+    pub fn start_next_round(&mut self, context: &mut Context, replica: &Replica) -> Option<&Round> {
+        self.next_start_time().filter(|start_time| *start_time <= context.io.now.monotonic)?;
+        let mut batch = UpdateBatch::new(&context.io.store, replica);
+        while batch.len() < MAX_ROUND_ENTRY_COUNT
+            && !batch.is_full()
+            && let Some(agent) = self.queue.pop_front()
+        {
+            let from = self.first_sequence_numbers.swap_remove(&agent).unwrap_or(NO_EVENTS);
+            match replica.get_entry(&context.io.store, agent) {
+                Some(entry) if !entry.is_duplicitous => batch.push_entry(entry, from),
+                _ => {}
+            }
+        }
+        if self.queue.is_empty() {
+            self.queue.shrink_to(MAX_ROUND_ENTRY_COUNT);
+            self.first_sequence_numbers.shrink_to(MAX_ROUND_ENTRY_COUNT);
+        }
+        let updates = batch.into_updates();
+        (!updates.is_empty()).then(|| self.start_round(context, replica, updates))
+    }
+
+    /// Starts a round that replicates only the group's counters, unless a round is open.
+    pub fn start_empty_round(&mut self, context: &mut Context, replica: &Replica) {
+        if self.rounds.is_empty() {
+            self.start_round(context, replica, Vec::new());
+        }
+    }
+
+    pub fn resend_proposals(&self, context: &mut Context, cosigner: HubId) {
+        for (&round_id, round) in &self.rounds {
+            round.send_proposal(context, round_id, cosigner);
+        }
+    }
+
+    pub fn add_cosignature(
+        &mut self,
+        group: &Group,
+        round_id: u64,
+        cosigner: HubId,
+        signature: RoundSignature,
+    ) {
+        // A signature beyond the threshold would only enlarge the notices.
+        if let Some(round) = self.rounds.get_mut(&round_id)
+            && round.find_approved(group) != Some(round.open)
+        {
+            round.add_cosignature(group, cosigner, signature);
+            self.cosigned_rounds.insert(round_id);
+        }
+    }
+
+    pub fn handle_clock_mismatch(
+        &mut self,
+        context: &Context,
+        group: &Group,
+        round_id: u64,
+        cosigner: HubId,
+        cosigner_time: Timestamp,
+    ) {
+        let Some(round) = self.rounds.get_mut(&round_id) else { return };
+        let (now, max_clock_skew) = (context.io.now, context.config.settings.max_clock_skew);
+        let offset =
+            now.wall.duration_since(cosigner_time).max(cosigner_time.duration_since(now.wall));
+        round.clock_mismatches.insert(cosigner);
+        if offset <= max_clock_skew
+            && now.monotonic.duration_since(round.started_at) > max_clock_skew / 2
+        {
+            // The clocks agree, and the round aged while the cosigner was unavailable.
+            self.deadlines.set_if_earlier(round_id, now.monotonic);
+        } else if round.clock_mismatches.len() == group.read_quorum() {
+            let offset = humantime::format_duration(offset);
+            tracing::warn!(%cosigner, %offset, ?max_clock_skew, "cosigners reject this hub's clock");
+            self.deadlines.set_if_earlier(round_id, round.started_at + CLOCK_RETRY_DELAY);
+        }
+    }
+
+    /// Returns a round that `t` cosigners have answered, and its open entries that `t` have signed.
+    pub fn pop_approved(&mut self, group: &Group) -> Option<(u64, EntrySet)> {
+        std::iter::from_fn(|| self.cosigned_rounds.pop_first()).find_map(|round_id| {
+            Some((round_id, self.rounds.get(&round_id)?.find_approved(group)?))
+        })
+    }
+
+    /// Closes entries of an open round, and the round itself if it has no others.
+    pub fn close_entries(&mut self, round_id: u64, indexes: EntrySet) {
+        let round = self.rounds.get_mut(&round_id).expect("the round is open");
+        round.open = round.open.difference(indexes);
+        for index in indexes.iter() {
+            self.open_entries.remove(&(round.get_update(index).agent, round_id, index));
+        }
+        if round.open.is_empty() {
+            self.rounds.remove(&round_id);
+            self.deadlines.cancel(&round_id);
+        }
+    }
+
+    /// Queues the open entries of each round that has timed out again.
+    pub fn expire_rounds(&mut self, now: Instant) {
+        while let Some(round_id) = self.deadlines.pop_due(now) {
+            let open = self.get_round(round_id).open;
+            for index in open.iter() {
+                let AgentUpdate { agent, events, .. } = self.get_round(round_id).get_update(index);
+                self.enqueue_agent(
+                    *agent,
+                    events.first().map_or(NO_EVENTS, |event| event.sequence_number()),
+                );
+            }
+            self.close_entries(round_id, open);
+        }
+    }
+
+    fn start_round(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        updates: Vec<AgentUpdate>,
+    ) -> &Round {
+        self.last_round_id += 1;
+        self.last_started_at = context.io.now.monotonic;
+        let round_id = self.last_round_id;
+        let entries = updates.iter().zip(0..=u8::MAX);
+        self.open_entries.extend(entries.map(|(update, index)| (update.agent, round_id, index)));
+        self.deadlines.set(round_id, self.last_started_at + REQUEST_TIMEOUT);
+        let round = Round::new(context, replica.counters(), updates);
+        for &cosigner in &replica.group.cosigners {
+            round.send_proposal(context, round_id, cosigner);
+        }
+        self.rounds.entry(round_id).or_insert(round)
+    }
+
+    fn find_open_entry(&self, agent: AgentId) -> Option<(u64, u8)> {
+        let range = (agent, 0, 0)..=(agent, u64::MAX, u8::MAX);
+        self.open_entries.range(range).next().map(|&(_, round_id, index)| (round_id, index))
+    }
+}

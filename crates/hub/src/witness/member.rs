@@ -1,0 +1,253 @@
+//! This hub's membership in one group: what the home hub and a cosigner have in common.
+
+use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
+use zoweave_protocol::{Group, HubId, Instant};
+
+use super::budget::Budget;
+use super::catch_up::{self, CatchUp, Quorum};
+use super::downloads::{Downloads, MAX_LOG_COUNT};
+use super::frames::{FrameQueue, InboundFrame};
+use super::replica::{LogChanges, Replica, UpdateBatch};
+use super::{GroupStatus, LogSource};
+use crate::Context;
+
+/// A member's part in rounds.
+pub(super) trait Role {
+    /// The member has caught up, and may sign from now on.
+    fn handle_caught_up(&mut self, context: &mut Context, replica: &mut Replica, quorum: Quorum);
+
+    /// Handles a frame of a round. The updates in it are merged already.
+    fn handle_frame(&mut self, context: &mut Context, replica: &mut Replica, inbound: InboundFrame);
+
+    /// The link to `peer` has opened, and nothing sent earlier is known to have arrived.
+    fn handle_connect(&mut self, context: &mut Context, replica: &Replica, peer: HubId);
+
+    fn handle_log_changes(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        changes: &LogChanges,
+    );
+
+    /// Makes all signatures. It runs after `handle_log_changes` has reported every change.
+    fn flush(&mut self, context: &mut Context, replica: &mut Replica, budget: &mut Budget);
+
+    fn next_timeout(&self) -> Option<Instant>;
+}
+
+pub(super) struct Member<R: ?Sized> {
+    pub replica: Replica,
+    frames: FrameQueue,
+    catch_up: CatchUp,
+    downloads: Downloads,
+    /// Caches the earliest timeout, so that a step without work for this group costs a comparison.
+    due_at: Instant,
+    pub role: R,
+}
+
+impl<R: Role> Member<R> {
+    pub fn start(context: &mut Context, group: Group, role: R) -> Self {
+        // A round after a quiet period must not wait for handshakes.
+        group.members().for_each(|member| context.keep_hub_connected(member));
+        Self {
+            replica: Replica::load(context, group),
+            frames: FrameQueue::default(),
+            catch_up: CatchUp::new(context),
+            downloads: Downloads::default(),
+            due_at: Instant::default(),
+            role,
+        }
+    }
+}
+
+impl<R: Role + ?Sized> Member<R> {
+    pub fn is_current(&self) -> bool {
+        self.catch_up.is_current()
+    }
+
+    pub fn get_status(&self) -> GroupStatus {
+        GroupStatus {
+            home: self.replica.group.home,
+            is_current: self.is_current(),
+            agent_count: self.replica.count_agents(),
+            merged_members: self.catch_up.list_merged_members(),
+            pending_bucket_count: self.catch_up.count_pending_buckets(),
+            recovered_event_count: self.replica.recovered_event_count(),
+        }
+    }
+
+    pub fn enqueue_frame(&mut self, inbound: InboundFrame) {
+        if self.replica.group.contains(inbound.peer) {
+            self.frames.push(inbound);
+            self.request_flush();
+        }
+    }
+
+    pub fn handle_connect(&mut self, context: &mut Context, peer: HubId) {
+        if self.replica.group.contains(peer) {
+            self.catch_up.restart_pull(context, &self.replica, peer);
+            self.role.handle_connect(context, &self.replica, peer);
+            self.request_flush();
+        }
+    }
+
+    pub fn handle_disconnect(&mut self, peer: HubId) {
+        if self.replica.group.contains(peer) {
+            self.catch_up.cancel_pull(peer);
+            self.downloads.cancel_requests(peer);
+            self.request_flush();
+        }
+    }
+
+    pub fn request_flush(&mut self) {
+        self.due_at = Instant::default();
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.due_at <= now
+    }
+
+    pub fn next_timeout(&self) -> Instant {
+        self.due_at
+    }
+
+    pub fn process_frames(&mut self, context: &mut Context, budget: &mut Budget) {
+        while !budget.is_exhausted()
+            && let Some(inbound) = self.frames.pop()
+        {
+            budget.charge_rows(1);
+            self.process_frame(context, budget, inbound);
+        }
+    }
+
+    pub fn flush(&mut self, context: &mut Context, budget: &mut Budget) {
+        let now = context.io.now.monotonic;
+        if !self.is_due(now) {
+            return;
+        }
+        let Self { replica, frames, catch_up, downloads, role, .. } = self;
+        while let Some(download) = downloads.pop_expired(now) {
+            if download.source == LogSource::CatchUp {
+                catch_up.restart_pull(context, replica, download.peer);
+            }
+        }
+        // While frames are queued, a reply that seems late may be one of them.
+        if frames.is_empty() {
+            catch_up.expire_claims(now);
+        }
+        if let Some(quorum) = catch_up.flush(context, replica, downloads, budget) {
+            role.handle_caught_up(context, replica, quorum);
+        }
+        role.flush(context, replica, budget);
+        replica.rehash_if_due(context, budget);
+
+        let backlog_timeout = (!frames.is_empty() || budget.is_exhausted()).then_some(now);
+        let timeouts = [
+            backlog_timeout,
+            downloads.next_timeout(),
+            role.next_timeout(),
+            replica.next_timeout(),
+        ];
+        self.due_at = timeouts.into_iter().flatten().fold(catch_up.next_timeout(), Instant::min);
+    }
+
+    fn process_frame(&mut self, context: &mut Context, budget: &mut Budget, inbound: InboundFrame) {
+        let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
+        match &inbound.frame.body {
+            GroupBody::Request(request) if !has_valid_size(request) => {
+                context.reject_link(inbound.link, "a group request has too many entries");
+            }
+            GroupBody::Request(GroupRequest::Propose(proposal)) => {
+                if peer == self.replica.group.home {
+                    self.replica.merge_counters(&mut context.io.store, proposal.counters);
+                    self.merge_updates(context, budget, peer, &proposal.updates, LogSource::Round);
+                    self.role.handle_frame(context, &mut self.replica, inbound);
+                }
+            }
+            GroupBody::Request(GroupRequest::Confirm(entries)) => {
+                budget.charge_rows(entries.len());
+                self.role.handle_frame(context, &mut self.replica, inbound);
+            }
+            GroupBody::Request(GroupRequest::Compare { root }) => {
+                self.replica.rehash_buckets(&mut context.io.store, budget);
+                self.catch_up.serve_compare(context, &self.replica, inbound.requester(), *root);
+            }
+            GroupBody::Request(GroupRequest::Fetch(fetch)) => {
+                let reply = catch_up::serve_fetch(&context.io.store, &self.replica, budget, fetch);
+                inbound.requester().send_reply(context, reply);
+            }
+            GroupBody::Request(GroupRequest::ReadLogs(logs)) => {
+                let mut batch = UpdateBatch::new(&context.io.store, &self.replica);
+                logs.iter().for_each(|&(agent, from)| batch.push_agent(agent, from));
+                budget.charge_rows(logs.len() + batch.count_events());
+                let reply = GroupReply::Logs(batch.into_updates());
+                inbound.requester().send_reply(context, reply);
+            }
+            GroupBody::Reply(GroupReply::Corrections(updates)) => {
+                self.merge_updates(context, budget, peer, updates, LogSource::Round);
+            }
+            GroupBody::Reply(GroupReply::Summary(summary)) => {
+                self.replica.merge_counters(&mut context.io.store, summary.counters);
+                self.catch_up.handle_summary(context, &self.replica, peer, request_id, summary);
+            }
+            GroupBody::Reply(GroupReply::BecameCurrent) => {
+                self.catch_up.restart_pull(context, &self.replica, peer);
+            }
+            GroupBody::Reply(GroupReply::Fetched { updates, next_agent }) => {
+                self.merge_updates(context, budget, peer, updates, LogSource::CatchUp);
+                self.catch_up.handle_fetched(
+                    context,
+                    &mut self.replica,
+                    peer,
+                    request_id,
+                    *next_agent,
+                );
+            }
+            GroupBody::Reply(GroupReply::Logs(updates)) => {
+                // Asking again after a reply without content would never end.
+                let has_content = updates
+                    .iter()
+                    .any(|update| !update.events.is_empty() || update.evidence.is_some());
+                if let Some(download) = self.downloads.take_request(peer, request_id)
+                    && has_content
+                {
+                    self.merge_updates(context, budget, peer, updates, download.source);
+                }
+            }
+            GroupBody::Reply(
+                GroupReply::Cosigned { .. }
+                | GroupReply::ClockMismatch { .. }
+                | GroupReply::Confirmed(_),
+            ) => self.role.handle_frame(context, &mut self.replica, inbound),
+        }
+    }
+
+    fn merge_updates(
+        &mut self,
+        context: &mut Context,
+        budget: &mut Budget,
+        peer: HubId,
+        updates: &[AgentUpdate],
+        source: LogSource,
+    ) {
+        budget.charge_updates(updates);
+        let missing_logs = self.replica.merge_updates(context, updates, source);
+        let home = self.replica.group.home;
+        let is_requested = self.downloads.request_logs(context, home, peer, source, &missing_logs);
+        if !is_requested && source == LogSource::CatchUp {
+            // Without those events the pull must not count as complete.
+            self.catch_up.restart_pull(context, &self.replica, peer);
+        }
+    }
+}
+
+fn has_valid_size(request: &GroupRequest) -> bool {
+    match request {
+        GroupRequest::Propose(proposal) => proposal.updates.len() <= MAX_ROUND_ENTRY_COUNT,
+        GroupRequest::Confirm(entries) => entries.len() <= MAX_ROUND_ENTRY_COUNT,
+        GroupRequest::Fetch(fetch) => fetch.buckets.len() <= catch_up::AGENTS_PER_FETCH,
+        GroupRequest::ReadLogs(logs) => logs.len() <= MAX_LOG_COUNT,
+        GroupRequest::Compare { .. } => true,
+    }
+}

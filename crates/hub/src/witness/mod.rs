@@ -1,0 +1,262 @@
+//! The witness: key logs, records and evidence of every group that this hub belongs to, and the
+//! notices of its own agents (promises P1 and P5).
+//!
+//! A hub cannot tell a restart from a restore, so its own disk never proves that a tip is the
+//! latest. Two rules make the group prove it:
+//!
+//! 1. The home hub signs a notice last, after `t` cosigners have stored the tip and signed
+//!    ([`home`], [`cosigner`]). Any two sets of `t` cosigners intersect.
+//! 2. After every start, a member signs nothing until it has merged the state of enough other
+//!    members to include a signer of every earlier notice ([`catch_up`]).
+//!
+//! The replicated state only grows ([`replica`]), so it can be merged from anyone in any order.
+//! docs/protocol/groups.md specifies the rules.
+
+mod budget;
+mod catch_up;
+mod cosigner;
+mod downloads;
+mod evidence;
+mod frames;
+mod home;
+mod member;
+mod queries;
+mod replica;
+
+use std::time::Duration;
+
+use zoweave_protocol::key_log::{Evidence, KeyEvent, MergeOutcome};
+use zoweave_protocol::wire::GroupFrame;
+use zoweave_protocol::{AgentId, AgentRecord, Instant};
+use zoweave_runtime::LinkId;
+
+use self::budget::Budget;
+use self::cosigner::Cosigner;
+use self::frames::InboundFrame;
+use self::home::Home;
+use self::member::{Member, Role};
+pub use self::queries::{AgentStatus, GroupStatus, WitnessStatus};
+pub use self::replica::AgentEntry;
+use crate::{Context, Event};
+
+/// How long a graceful stop waits for the detach rounds.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// A stopping hub keeps cosigning until its groups have been silent for this long, so that hubs
+/// that stop together complete each other's detach rounds.
+const STOP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
+
+pub struct Witness {
+    own: Member<Home>,
+    cosigned: Vec<Member<Cosigner>>,
+    budget: Budget,
+    stop: Option<GracefulStop>,
+}
+
+/// Events of one agent, in ascending order, from outside the group.
+#[derive(Debug, Clone)]
+pub struct LogSubmission {
+    pub agent: AgentId,
+    pub events: Vec<KeyEvent>,
+    /// Whether the submitter may add the agent to this hub's own group.
+    pub may_create: bool,
+}
+
+/// How new events reached the witness.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LogSource {
+    /// Through [`Witness::merge_logs`].
+    Local,
+    Round,
+    /// Through catch-up or background reconciliation. The events may be arbitrarily old.
+    CatchUp,
+}
+
+struct GracefulStop {
+    deadline: Instant,
+    idle_at: Instant,
+}
+
+impl Witness {
+    pub(crate) fn start(context: &mut Context) -> Self {
+        let (federation, hub) = (context.federation.clone(), context.hub_id);
+        let own_group = federation.get_group(hub).expect("the configuration lists this hub");
+        let home = Home::new(context);
+        let own = Member::start(context, own_group.clone(), home);
+        let cosigned = (federation.groups().filter(|group| group.cosigners.contains(&hub)))
+            .map(|group| Member::start(context, group.clone(), Cosigner::default()))
+            .collect();
+        Self { own, cosigned, budget: Budget::new(context.io.now.monotonic), stop: None }
+    }
+
+    /// Verifies and stores events, and returns one outcome per submission: `None` if no group of
+    /// this hub holds the agent. New events of this hub's own agents go into a round.
+    pub fn merge_logs(
+        &mut self,
+        context: &mut Context,
+        submissions: Vec<LogSubmission>,
+    ) -> Vec<Option<MergeOutcome>> {
+        let mut outcomes = vec![None; submissions.len()];
+        for member in self.members_mut() {
+            let is_own_group = member.replica.group.home == context.hub_id;
+            let (logs, slots): (Vec<_>, Vec<_>) = (submissions.iter().zip(&mut outcomes))
+                .filter(|(_, outcome)| outcome.is_none())
+                .map(|(LogSubmission { agent, events, may_create }, outcome)| {
+                    let may_create = *may_create && is_own_group;
+                    (replica::IncomingLog { agent: *agent, events, may_create }, outcome)
+                })
+                .unzip();
+            for (slot, outcome) in slots.into_iter().zip(member.replica.merge_logs(context, &logs))
+            {
+                *slot = outcome;
+            }
+        }
+        self.propagate_log_changes(context);
+        outcomes
+    }
+
+    /// As [`Self::propose_record`], and notes that the agent has proved its current key. That ends
+    /// the withholding of its notice after a cold start.
+    pub fn record_login(&mut self, context: &mut Context, agent: AgentId, record: AgentRecord) {
+        let login_marker = self.own.replica.counters().cold_start_number;
+        self.propose_entry(context, agent, &record, login_marker);
+    }
+
+    /// Merges `record` into the stored one at once, and repeats rounds until `t` cosigners store
+    /// the agent's tip and record. [`Event::AgentWitnessed`] follows, unless this hub's own group
+    /// does not hold the agent or the agent is duplicitous.
+    pub fn propose_record(&mut self, context: &mut Context, agent: AgentId, record: AgentRecord) {
+        self.propose_entry(context, agent, &record, 0);
+    }
+
+    /// Starts a round for `agent` unless one is in progress. [`Event::AgentWitnessed`] follows, as
+    /// for [`Self::propose_record`].
+    pub fn request_notice(&mut self, context: &mut Context, agent: AgentId) {
+        if !self.own.role.has_proposal(agent) {
+            self.propose_record(context, agent, AgentRecord::default());
+        }
+    }
+
+    /// Stores evidence that the caller has verified, for any agent. If it is the first for that
+    /// agent, this raises an alert, emits [`Event::DuplicityFound`] and returns true.
+    pub fn store_evidence(&mut self, context: &mut Context, evidence: Evidence) -> bool {
+        for member in self.members_mut() {
+            member.replica.mark_duplicitous(&mut context.io.store, evidence.agent());
+        }
+        let is_new = evidence::store_evidence(context, evidence);
+        self.propagate_log_changes(context);
+        is_new
+    }
+
+    pub(crate) fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: GroupFrame) {
+        let Some(inbound) = InboundFrame::authenticate(context, link, frame) else {
+            let message =
+                "group requests must come from the hub that dialed, and replies from the other";
+            return context.reject_link(link, message);
+        };
+        if let Some(stop) = &mut self.stop {
+            stop.idle_at = context.io.now.monotonic + STOP_IDLE_TIMEOUT;
+        }
+        let home = inbound.frame.home;
+        if let Some(member) = self.members_mut().find(|member| member.replica.group.home == home) {
+            member.enqueue_frame(inbound);
+        }
+    }
+
+    pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
+        match *event {
+            Event::PeerConnected { hub } => {
+                self.members_mut().for_each(|member| member.handle_connect(context, hub));
+            }
+            Event::PeerDisconnected { hub } => {
+                self.members_mut().for_each(|member| member.handle_disconnect(hub));
+            }
+            Event::StopRequested => {
+                let now = context.io.now.monotonic;
+                let (deadline, idle_at) = (now + STOP_TIMEOUT, now + STOP_IDLE_TIMEOUT);
+                self.stop.get_or_insert(GracefulStop { deadline, idle_at });
+            }
+            _ => {}
+        }
+    }
+
+    /// Serves the hub's own group first, and then the others in turn.
+    pub(crate) fn flush(&mut self, context: &mut Context) {
+        let now = context.io.now.monotonic;
+        self.budget.renew(now);
+        if !self.members().any(|member| member.is_due(now)) {
+            return;
+        }
+        self.own.process_frames(context, &mut self.budget);
+        let served_count = (self.cosigned.iter_mut())
+            .map_while(|member| {
+                (!self.budget.is_exhausted())
+                    .then(|| member.process_frames(context, &mut self.budget))
+            })
+            .count();
+        self.cosigned.rotate_left(served_count);
+        self.propagate_log_changes(context);
+        self.own.flush(context, &mut self.budget);
+        self.cosigned.iter_mut().for_each(|member| member.flush(context, &mut self.budget));
+    }
+
+    pub(crate) fn next_timeout(&self) -> Option<Instant> {
+        let earliest = self.budget.next_renewal();
+        let stop_timeouts = self.stop.iter().flat_map(|stop| [stop.idle_at, stop.deadline]);
+        (self.members().map(|member| member.next_timeout().max(earliest)))
+            .chain(stop_timeouts.filter(|timeout| *timeout >= earliest))
+            .min()
+    }
+
+    /// Whether a graceful stop has completed this hub's rounds, or has given up on them.
+    pub(crate) fn is_stopped(&self) -> bool {
+        let has_passed = |instant| instant < self.budget.next_renewal();
+        let is_idle = self.is_idle() || self.status() != WitnessStatus::Current;
+        (self.stop.as_ref())
+            .is_some_and(|stop| has_passed(stop.deadline) || (is_idle && has_passed(stop.idle_at)))
+    }
+
+    fn propose_entry(
+        &mut self,
+        context: &mut Context,
+        agent: AgentId,
+        record: &AgentRecord,
+        login_marker: u64,
+    ) {
+        let store = &mut context.io.store;
+        let Some(entry) = self.own.replica.get_entry(store, agent) else { return };
+        self.own.replica.merge_record(store, entry, record, login_marker);
+        self.own.role.propose_agent(agent);
+        self.own.request_flush();
+    }
+
+    /// Tells each role which of its logs changed. If an agent has moved between two groups of this
+    /// hub, each gets the other's events, so that neither signs a tip that the hub knows to be
+    /// revoked, and a fork across the two is found.
+    fn propagate_log_changes(&mut self, context: &mut Context) {
+        let mut members: Vec<_> = self.members_mut().collect();
+        while let Some(index) = members.iter().position(|member| member.replica.has_log_changes()) {
+            let source = members.swap_remove(index);
+            let changes = source.replica.take_log_changes();
+            source.role.handle_log_changes(context, &source.replica, &changes);
+            source.request_flush();
+            for (&agent, change) in &changes {
+                if replica::has_moved(&context.io.store, agent) {
+                    for target in &mut members {
+                        target.replica.copy_log(context, &source.replica, agent, change.source);
+                    }
+                }
+            }
+            members.push(source);
+        }
+    }
+
+    /// The hub's own group comes first.
+    fn members(&self) -> impl Iterator<Item = &Member<dyn Role>> {
+        std::iter::once(&self.own as _).chain(self.cosigned.iter().map(|member| member as _))
+    }
+
+    fn members_mut(&mut self) -> impl Iterator<Item = &mut Member<dyn Role>> {
+        std::iter::once(&mut self.own as _)
+            .chain(self.cosigned.iter_mut().map(|member| member as _))
+    }
+}

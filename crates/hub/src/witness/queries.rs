@@ -1,0 +1,172 @@
+//! What the other components read from the witness.
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::key_log::{Evidence, KeyEvent};
+use zoweave_protocol::{AgentId, Digest, HubId, Notice, Tip};
+
+use super::replica::Replica;
+use super::{AgentEntry, Witness, evidence};
+use crate::Context;
+
+/// The state of a hub in its own group.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WitnessStatus {
+    /// The hub has not caught up, or its start number is not replicated yet.
+    Recovering,
+    /// Still recovering after `recovery_timeout`.
+    Unverifiable,
+    Current,
+}
+
+/// What this hub, as a home hub, can say about an agent.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AgentStatus {
+    /// The hub is current, and none of its groups holds the agent.
+    Unknown,
+    /// The hub is recovering, or the agent has not logged in since a cold start.
+    Withheld,
+    /// Still withheld after `recovery_timeout`.
+    Unverifiable,
+    Duplicitous,
+    Retired,
+    /// The agent's log names this other home hub.
+    HomedElsewhere(HubId),
+    /// A round will yield a notice.
+    Active,
+}
+
+/// One group of this hub, for operators.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub home: HubId,
+    pub is_current: bool,
+    pub agent_count: u64,
+    /// The members whose state this process has merged.
+    pub merged_members: Vec<HubId>,
+    /// Buckets that differ from a peer's and are still to be merged.
+    pub pending_bucket_count: usize,
+    /// Events that this process lacked and got through catch-up or reconciliation.
+    pub recovered_event_count: u64,
+}
+
+impl Witness {
+    pub fn status(&self) -> WitnessStatus {
+        self.own.role.status()
+    }
+
+    /// The number for this process's epochs. It is present once the hub is current.
+    pub fn start_number(&self) -> Option<u64> {
+        self.own.role.start_number()
+    }
+
+    /// Whether this hub belongs to the group of `home` and has caught up there.
+    pub fn is_current_in(&self, home: HubId) -> bool {
+        self.members().any(|member| member.replica.group.home == home && member.is_current())
+    }
+
+    /// Whether every proposal of this hub has been witnessed.
+    pub fn is_idle(&self) -> bool {
+        self.own.role.is_idle()
+    }
+
+    /// Lists the hub's own group, and then the others by home hub.
+    pub fn list_groups(&self) -> Vec<GroupStatus> {
+        let mut groups: Vec<_> = self.members().map(|member| member.get_status()).collect();
+        groups[1..].sort_by_key(|group| group.home);
+        groups
+    }
+
+    /// Returns the agent's entry in the hub's own group, or else in a group that it cosigns for.
+    pub fn get_agent(&self, context: &Context, agent: AgentId) -> Option<AgentEntry> {
+        self.find_agent(context, agent).map(|(_, entry)| entry)
+    }
+
+    /// Returns the agent's entry in the hub's own group.
+    pub fn get_hosted_agent(&self, context: &Context, agent: AgentId) -> Option<AgentEntry> {
+        self.own.replica.get_entry(&context.io.store, agent)
+    }
+
+    pub fn get_agent_status(&self, context: &Context, agent: AgentId) -> AgentStatus {
+        let withheld = match self.own.role.is_overdue() {
+            true => AgentStatus::Unverifiable,
+            false => AgentStatus::Withheld,
+        };
+        let is_current = self.status() == WitnessStatus::Current;
+        let Some((replica, entry)) = self.find_agent(context, agent) else {
+            return match evidence::has_evidence(&context.io.store, agent) {
+                true => AgentStatus::Duplicitous,
+                false if is_current => AgentStatus::Unknown,
+                false => withheld,
+            };
+        };
+        if entry.is_duplicitous {
+            AgentStatus::Duplicitous
+        } else if entry.key_state.is_retired() {
+            AgentStatus::Retired
+        } else if entry.key_state.home_hub != context.hub_id {
+            AgentStatus::HomedElsewhere(entry.key_state.home_hub)
+        } else if is_current
+            && replica.group.home == context.hub_id
+            && replica.is_valid_login_marker(entry.login_marker)
+        {
+            AgentStatus::Active
+        } else {
+            withheld
+        }
+    }
+
+    /// Returns a notice for the agent's stored tip that recipients accept now, if the hub has one.
+    pub fn get_notice(&self, context: &Context, agent: AgentId) -> Option<Notice> {
+        self.own.role.get_notice(context, agent).cloned()
+    }
+
+    /// Returns the events from sequence number `from` on, up to about `TARGET_BATCH_BYTES`. At the
+    /// home hub, witnessed events carry its KERI receipt.
+    pub fn read_log(&self, context: &Context, agent: AgentId, from: u32) -> Vec<KeyEvent> {
+        let replica = self.find_agent(context, agent).map(|(replica, _)| replica);
+        replica.map(|replica| replica.read_log(&context.io.store, agent, from)).unwrap_or_default()
+    }
+
+    /// Whether the stored log has exactly this event, at its tip or earlier.
+    pub fn contains_tip(&self, context: &Context, agent: AgentId, tip: Tip) -> bool {
+        (self.find_agent(context, agent))
+            .is_some_and(|(replica, entry)| replica.contains_tip(&context.io.store, &entry, tip))
+    }
+
+    pub fn has_evidence(&self, context: &Context, agent: AgentId) -> bool {
+        evidence::has_evidence(&context.io.store, agent)
+    }
+
+    pub fn get_evidence(&self, context: &Context, agent: AgentId) -> Option<Evidence> {
+        evidence::get_evidence(&context.io.store, agent)
+    }
+
+    /// Lists evidence in ascending order of agent, for the agents above `after`.
+    pub fn list_evidence(
+        &self,
+        context: &Context,
+        after: Option<AgentId>,
+        limit: usize,
+    ) -> Vec<Evidence> {
+        evidence::list_evidence(&context.io.store, after, limit)
+    }
+
+    /// Lists the own group's agents above `after` whose registration has `owner_tag`, in ascending
+    /// order.
+    pub fn list_registrations(
+        &self,
+        context: &Context,
+        owner_tag: Digest,
+        after: Option<AgentId>,
+        limit: usize,
+    ) -> Vec<AgentEntry> {
+        self.own.replica.list_registrations(&context.io.store, owner_tag, after, limit)
+    }
+
+    fn find_agent(&self, context: &Context, agent: AgentId) -> Option<(&Replica, AgentEntry)> {
+        self.members().find_map(|member| {
+            Some((&member.replica, member.replica.get_entry(&context.io.store, agent)?))
+        })
+    }
+}

@@ -1,0 +1,238 @@
+//! This hub's copy of one group's replicated state.
+//!
+//! The state is a join-semilattice: logs only grow, and every other value merges by maximum. Entries
+//! and logs stay in the store. Memory holds only the bucket fingerprints, so neither the start time
+//! nor the memory of a hub grows with the number of agents that it cosigns for.
+
+mod buckets;
+mod merge;
+mod updates;
+
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::key_log::{KeyEvent, KeyState};
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::group::GroupCounters;
+use zoweave_protocol::{AgentId, AgentRecord, Digest, Group, HubId, Tip, parallel};
+use zoweave_runtime::{Store, Table};
+
+use self::buckets::BucketIndex;
+pub(super) use self::merge::IncomingLog;
+pub(super) use self::updates::UpdateBatch;
+use super::LogSource;
+use crate::Context;
+
+/// A short local name for a group, which prefixes the keys of its rows.
+type GroupNumber = u16;
+
+const GROUPS: Table<HubId, GroupRow> = Table::new(10, "groups");
+const ENTRIES: Table<(GroupNumber, AgentId), AgentEntry> = Table::new(11, "agent_entries");
+const EVENTS: Table<(GroupNumber, AgentId, u32), KeyEvent> = Table::new(12, "key_events");
+/// The agents of the hub's own group, by the owner tag of their registration.
+const REGISTRATIONS: Table<(Digest, AgentId), ()> = Table::new(14, "registrations");
+/// The agents that a group of this hub holds although their inception names another home hub.
+const MOVED_AGENTS: Table<AgentId, ()> = Table::new(15, "moved_agents");
+
+/// An event with its attachments takes under 512 bytes, so a page fits `TARGET_BATCH_BYTES`.
+const EVENTS_PER_PAGE: usize = 512;
+
+/// What a group stores about an agent besides its events.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AgentEntry {
+    pub key_state: KeyState,
+    pub record: AgentRecord,
+    /// Whether the hub holds evidence. The entry and its log then never change again.
+    pub is_duplicitous: bool,
+    /// The `cold_start_number` under which the agent last logged in.
+    pub(super) login_marker: u64,
+    /// How many leading events this hub has given its KERI receipt. It is not replicated.
+    receipt_count: u32,
+}
+
+pub(super) struct Replica {
+    pub group: Group,
+    row: GroupRow,
+    initial_counters: GroupCounters,
+    is_own_group: bool,
+    buckets: BucketIndex,
+    log_changes: LogChanges,
+    recovered_event_count: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct GroupRow {
+    number: GroupNumber,
+    counters: GroupCounters,
+}
+
+/// The logs that got new events or attachments, or turned out to be duplicitous.
+pub(super) type LogChanges = HashMap<AgentId, LogChange>;
+
+#[derive(Clone, Copy)]
+pub(super) struct LogChange {
+    pub first_sequence_number: u32,
+    pub source: LogSource,
+}
+
+/// Whether more than one group of this hub may hold `agent`.
+pub(super) fn has_moved(store: &Store, agent: AgentId) -> bool {
+    store.contains(&MOVED_AGENTS, &agent)
+}
+
+impl Replica {
+    pub fn load(context: &mut Context, group: Group) -> Self {
+        let store = &mut context.io.store;
+        let row = store.get(&GROUPS, &group.home).unwrap_or_else(|| {
+            let rows = store.scan(&GROUPS, .., GroupNumber::MAX.into());
+            let number = rows.iter().map(|(_, row)| row.number + 1).max().unwrap_or(0);
+            let row = GroupRow { number, counters: GroupCounters::default() };
+            store.put(&GROUPS, &group.home, &row);
+            row
+        });
+        Self {
+            initial_counters: row.counters,
+            is_own_group: group.home == context.hub_id,
+            buckets: BucketIndex::load(store, row.number),
+            log_changes: LogChanges::default(),
+            recovered_event_count: 0,
+            group,
+            row,
+        }
+    }
+
+    pub fn counters(&self) -> GroupCounters {
+        self.row.counters
+    }
+
+    /// The counters that the store held when this process started.
+    pub fn initial_counters(&self) -> GroupCounters {
+        self.initial_counters
+    }
+
+    pub fn recovered_event_count(&self) -> u64 {
+        self.recovered_event_count
+    }
+
+    pub fn merge_counters(&mut self, store: &mut Store, other: GroupCounters) {
+        let counters = GroupCounters {
+            start_number: self.counters().start_number.max(other.start_number),
+            cold_start_number: self.counters().cold_start_number.max(other.cold_start_number),
+        };
+        if counters != self.counters() {
+            self.row.counters = counters;
+            store.put(&GROUPS, &self.group.home, &self.row);
+        }
+    }
+
+    /// Whether `login_marker` comes from a login after the latest cold start.
+    pub fn is_valid_login_marker(&self, login_marker: u64) -> bool {
+        login_marker >= self.counters().cold_start_number
+            || mutation::is_removed(Rule::LoginAfterColdStart)
+    }
+
+    pub fn get_entry(&self, store: &Store, agent: AgentId) -> Option<AgentEntry> {
+        store.get(&ENTRIES, &(self.row.number, agent))
+    }
+
+    /// Lists the entries from `start` up to and including `last`, in ascending order.
+    pub fn list_entries(
+        &self,
+        store: &Store,
+        start: Bound<AgentId>,
+        last: AgentId,
+        limit: usize,
+    ) -> impl ExactSizeIterator<Item = AgentEntry> + use<> {
+        let number = self.row.number;
+        let start = match start {
+            Bound::Unbounded => Bound::Included((number, AgentId::MIN)),
+            bound => bound.map(|agent| (number, agent)),
+        };
+        let rows = store.scan(&ENTRIES, (start, Bound::Included((number, last))), limit);
+        rows.into_iter().map(|(_, entry)| entry)
+    }
+
+    pub fn list_registrations(
+        &self,
+        store: &Store,
+        owner_tag: Digest,
+        after: Option<AgentId>,
+        limit: usize,
+    ) -> Vec<AgentEntry> {
+        let start = after.map_or(Bound::Included(AgentId::MIN), Bound::Excluded);
+        let range =
+            (start.map(|agent| (owner_tag, agent)), Bound::Included((owner_tag, AgentId::MAX)));
+        let rows = store.scan(&REGISTRATIONS, range, limit);
+        rows.into_iter().filter_map(|((_, agent), ())| self.get_entry(store, agent)).collect()
+    }
+
+    /// Returns one page of events from sequence number `from` on.
+    pub fn read_log(&self, store: &Store, agent: AgentId, from: u32) -> Vec<KeyEvent> {
+        let range = (self.row.number, agent, from)..=(self.row.number, agent, u32::MAX);
+        store.scan(&EVENTS, range, EVENTS_PER_PAGE).into_iter().map(|(_, event)| event).collect()
+    }
+
+    pub fn contains_tip(&self, store: &Store, entry: &AgentEntry, tip: Tip) -> bool {
+        let KeyState { agent, tip: own_tip, .. } = entry.key_state;
+        own_tip == tip
+            || (tip.sequence_number < own_tip.sequence_number
+                && self
+                    .get_event(store, agent, tip.sequence_number)
+                    .is_some_and(|event| event.tip() == tip))
+    }
+
+    /// Gives this hub's KERI receipt to each event of `entries` that names it as the witness.
+    /// Ed25519 is deterministic, so a restored hub makes the same receipts again.
+    pub fn add_receipts(&self, context: &mut Context, entries: Vec<AgentEntry>) {
+        let store = &mut context.io.store;
+        let mut events = Vec::new();
+        for mut entry in entries {
+            let (agent, length) = (entry.key_state.agent, entry.log_length());
+            if entry.receipt_count < length {
+                let new_events = (entry.receipt_count..length)
+                    .filter_map(|sequence_number| self.get_event(store, agent, sequence_number));
+                events.extend(new_events.filter(|event| event.home_hub() == self.group.home));
+                entry.receipt_count = length;
+                store.put(&ENTRIES, &(self.row.number, agent), &entry);
+            }
+        }
+        let key = &context.config.key;
+        for event in parallel::map(&events, |event| event.with_receipt(key)) {
+            self.put_event(store, &event);
+        }
+    }
+
+    pub fn has_log_changes(&self) -> bool {
+        !self.log_changes.is_empty()
+    }
+
+    pub fn take_log_changes(&mut self) -> LogChanges {
+        std::mem::take(&mut self.log_changes)
+    }
+
+    fn get_event(&self, store: &Store, agent: AgentId, sequence_number: u32) -> Option<KeyEvent> {
+        store.get(&EVENTS, &(self.row.number, agent, sequence_number))
+    }
+
+    fn put_event(&self, store: &mut Store, event: &KeyEvent) {
+        store.put(&EVENTS, &(self.row.number, event.agent(), event.sequence_number()), event);
+    }
+
+    /// Stores an entry whose replicated state has changed.
+    fn put_entry(&mut self, store: &mut Store, entry: &AgentEntry) {
+        store.put(&ENTRIES, &(self.row.number, entry.key_state.agent), entry);
+        self.invalidate_bucket(store, entry.key_state.agent);
+    }
+}
+
+impl AgentEntry {
+    pub(super) fn log_length(&self) -> u32 {
+        self.key_state.tip.sequence_number + 1
+    }
+
+    /// Whether a member that holds this entry may sign `tip`.
+    pub(super) fn is_latest_tip(&self, tip: Tip) -> bool {
+        self.key_state.tip == tip && !self.is_duplicitous
+    }
+}
