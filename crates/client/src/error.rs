@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{ApiError, ErrorCode};
+use crate::types::{ApiError, ErrorCode, Failure, Payload, TaskState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -12,6 +12,18 @@ pub enum Error {
     /// The node refused the request.
     #[error(transparent)]
     Api(#[from] ApiError),
+    /// The message failed, or a node ended the task.
+    #[error("failed: {0}")]
+    Failed(Failure),
+    /// The peer's application ended the task in a state other than `completed`.
+    #[error("the task ended as {state}")]
+    TaskNotCompleted { state: TaskState, payload: Payload },
+    /// The last attempt of a send failed with this error, and an earlier one may have been queued.
+    #[error("{0}; an earlier attempt may have reached the node")]
+    Unconfirmed(Box<Error>),
+    /// A background task of this client has stopped.
+    #[error("the client is closed")]
+    Closed,
     /// The request did not reach the node.
     #[error("cannot connect to the node at {url}: {cause}")]
     Connect { url: String, cause: String },
@@ -32,6 +44,7 @@ impl Error {
     pub fn code(&self) -> Option<ErrorCode> {
         match self {
             Self::Api(error) => Some(error.code),
+            Self::Unconfirmed(error) => error.code(),
             _ => None,
         }
     }
@@ -42,7 +55,7 @@ impl Error {
             || self.code().is_some_and(ErrorCode::is_transient)
     }
 
-    /// Returns whether the node may have applied the request. If so, a repeated send needs `retry`.
+    /// Returns whether the call may have had its effect. If so, a repeated send needs `retry`.
     pub fn may_have_been_applied(&self) -> bool {
         match self {
             Self::Api(error) => {
@@ -51,6 +64,7 @@ impl Error {
                     ErrorCode::Unavailable | ErrorCode::Timeout | ErrorCode::Internal
                 )
             }
+            Self::Failed(failure) => failure.may_have_been_processed,
             Self::Connect { .. } | Self::Configuration(_) => false,
             _ => true,
         }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use zoweave_protocol::Payload;
+use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 
 /// The body of every response whose status is not 2xx.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -90,6 +92,14 @@ impl ApiError {
 
     pub fn invalid_after() -> Self {
         Self::invalid_request("after is not the next value of a page of this list")
+    }
+
+    pub fn payload_too_large(payload: &Payload) -> Self {
+        let byte_count = payload.bytes.len();
+        Self::new(
+            ErrorCode::TooLarge,
+            format!("payload has {byte_count} bytes, and the limit is {MAX_PAYLOAD_BYTES}"),
+        )
     }
 
     pub fn unknown_agent(name: &str) -> Self {

@@ -18,7 +18,7 @@ use utoipa::ToSchema;
 
 use super::{
     Address, AgentId, FailureReason, MessageId, Name, NoticeInfo, Payload, SendRequest,
-    TaskContext, Timestamp, Tip, is_default,
+    TaskContext, TaskState, Timestamp, Tip, is_default,
 };
 
 /// Long enough to type an acknowledgement by hand. Programs should choose a shorter lease.
@@ -126,6 +126,11 @@ pub struct ReceivedMessage {
 impl ReceivedMessage {
     pub fn key(&self) -> DeliveryKey {
         DeliveryKey { agent: self.agent.clone(), sender: self.sender, id: self.id }
+    }
+
+    /// Returns the task state that the message sets, if any.
+    pub fn task_state(&self) -> Option<TaskState> {
+        self.task?.state
     }
 
     pub fn sender_address(&self) -> Address {

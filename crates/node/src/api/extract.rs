@@ -166,11 +166,7 @@ pub(super) fn check_message(
     retry: bool,
 ) -> Result<(), ApiError> {
     if payload.bytes.len() > MAX_PAYLOAD_BYTES {
-        let message = format!(
-            "payload has {} bytes, and the limit is {MAX_PAYLOAD_BYTES}",
-            payload.bytes.len()
-        );
-        return Err(ApiError::new(ErrorCode::TooLarge, message));
+        return Err(ApiError::payload_too_large(payload));
     }
     match idempotency_key {
         Some(key) => check_range(

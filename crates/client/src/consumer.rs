@@ -1,0 +1,277 @@
+//! The consumer's side of exactly-once delivery.
+//!
+//! The node offers a claimed message again after a lost response or a restart. The consumer
+//! remembers each message's key, and hands the message to the application only the first time. It
+//! forgets a key once the hub has confirmed the settlement and the poll that was open at that
+//! moment has returned, since no later poll can offer the message.
+
+use std::collections::HashSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+
+use crate::calls::to_milliseconds;
+use crate::retry::{Backoff, POLL_WAIT_MS, retry_call};
+use crate::types::limits::MAX_BATCH_ITEMS;
+use crate::types::*;
+use crate::{Client, Error, Result, lock_mutex};
+
+/// How long [`Consumer::close`] waits for an unreachable node.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Settlements that arrive while this many calls are open form one batch.
+const MAX_OPEN_SETTLE_CALLS: usize = 4;
+
+#[derive(Debug, Clone)]
+pub struct ConsumerOptions {
+    /// `None` reads for every agent that the token covers.
+    pub agents: Option<Vec<Name>>,
+    /// `None` reads the unnamed queue.
+    pub queue: Option<Name>,
+    /// The most unsettled messages. If this process dies, they fail as `outcome_unknown`.
+    pub max_in_flight: usize,
+    pub max_in_flight_per_agent: Option<usize>,
+    /// How long after this process dies the node gives up its claims.
+    pub lease: Duration,
+    /// For idempotent handlers: if this process dies, another consumer gets its unsettled messages.
+    pub redeliver: bool,
+}
+
+impl Default for ConsumerOptions {
+    fn default() -> Self {
+        Self {
+            agents: None,
+            queue: None,
+            max_in_flight: 1,
+            max_in_flight_per_agent: None,
+            lease: Duration::from_secs(15),
+            redeliver: false,
+        }
+    }
+}
+
+/// Yields each message once, across lost connections and restarts of the node.
+pub struct Consumer {
+    shared: Arc<Shared>,
+    messages: mpsc::UnboundedReceiver<Result<ReceivedMessage>>,
+    settlements: mpsc::UnboundedSender<(Settlement, Claim)>,
+    /// Each claim that was handed to the application holds a receiver until it is confirmed.
+    unsettled: watch::Sender<()>,
+    polling: JoinSet<()>,
+    _settling: JoinSet<()>,
+}
+
+/// A claimed message. Dropping it without a settlement rejects it.
+pub struct Delivery {
+    pub message: ReceivedMessage,
+    pub(crate) guard: SettlementGuard,
+}
+
+pub(crate) struct SettlementGuard {
+    settlement: Settlement,
+    claim: Claim,
+    settlements: mpsc::UnboundedSender<(Settlement, Claim)>,
+}
+
+#[derive(Clone)]
+struct Claim {
+    key: DeliveryKey,
+    _unsettled: watch::Receiver<()>,
+}
+
+struct Shared {
+    client: Client,
+    request: PollRequest,
+    keys: Mutex<KeyMemory>,
+}
+
+#[derive(Default)]
+struct KeyMemory {
+    seen: HashSet<DeliveryKey>,
+    /// The seen keys whose settlement was answered while the current poll was open.
+    settled: HashSet<DeliveryKey>,
+}
+
+impl Consumer {
+    /// Starts polling under a new consumer id.
+    pub fn start(client: Client, options: ConsumerOptions) -> Self {
+        let ConsumerOptions {
+            agents,
+            queue,
+            max_in_flight,
+            max_in_flight_per_agent,
+            lease,
+            redeliver,
+        } = options;
+        let request = PollRequest {
+            consumer: crate::generate_name(),
+            agents,
+            queue,
+            cursor: None,
+            max_in_flight,
+            max_in_flight_per_agent,
+            wait_ms: POLL_WAIT_MS,
+            lease_ms: to_milliseconds(lease),
+            redeliver,
+        };
+        let shared = Arc::new(Shared { client, request, keys: Mutex::default() });
+        // `max_in_flight` bounds both channels.
+        let (message_sender, messages) = mpsc::unbounded_channel();
+        let (settlements, settlement_receiver) = mpsc::unbounded_channel();
+        Self {
+            polling: JoinSet::from_iter([shared.clone().poll_messages(message_sender)]),
+            _settling: JoinSet::from_iter([shared.clone().batch_settlements(settlement_receiver)]),
+            shared,
+            messages,
+            settlements,
+            unsettled: watch::Sender::new(()),
+        }
+    }
+
+    /// Cancel safe. Fails only permanently, such as after the token's revocation.
+    pub async fn receive_delivery(&mut self) -> Result<Delivery> {
+        let message = self.messages.recv().await.ok_or(Error::Closed)??;
+        Ok(self.create_delivery(message))
+    }
+
+    /// Waits until each delivery's settlement is confirmed, and releases the other claims.
+    pub async fn close(mut self) -> Result<()> {
+        let result = tokio::time::timeout(CLOSE_TIMEOUT, self.release_claims()).await;
+        result.map_err(|_| Error::Timeout { timeout: CLOSE_TIMEOUT })?
+    }
+
+    /// Claims no further message, and keeps the lease of the unsettled ones.
+    pub(crate) async fn stop_claiming(&mut self) {
+        self.polling.shutdown().await;
+        let client = self.shared.client.clone();
+        let mut request = PollRequest { max_in_flight: 0, ..self.shared.request.clone() };
+        self.polling.spawn(async move {
+            while let Ok(response) = retry_call(|| client.poll_inbox(&request)).await {
+                request.cursor = Some(response.cursor);
+            }
+        });
+    }
+
+    async fn release_claims(&mut self) -> Result<()> {
+        self.polling.shutdown().await;
+        // Without a cursor, the node also lists the claims of a response that never arrived.
+        let request = PollRequest { max_in_flight: 0, wait_ms: 0, ..self.shared.request.clone() };
+        loop {
+            self.unsettled.closed().await;
+            let response = retry_call(|| self.shared.client.poll_inbox(&request)).await?;
+            if response.messages.is_empty() {
+                return Ok(());
+            }
+            for message in response.messages {
+                self.create_delivery(message).guard.settle(Settlement::Release);
+            }
+        }
+    }
+
+    fn create_delivery(&self, message: ReceivedMessage) -> Delivery {
+        let claim = Claim { key: message.key(), _unsettled: self.unsettled.subscribe() };
+        let guard = SettlementGuard {
+            settlement: Settlement::Reject,
+            claim,
+            settlements: self.settlements.clone(),
+        };
+        Delivery { message, guard }
+    }
+}
+
+impl Delivery {
+    /// Reports the message as processed. The consumer repeats the report until it is confirmed.
+    pub fn acknowledge(self) -> ReceivedMessage {
+        self.guard.settle(Settlement::Acknowledge);
+        self.message
+    }
+
+    /// Moves the message to the dead letters. Its sender learns `failed: rejected`.
+    pub fn reject(self) {
+        self.guard.settle(Settlement::Reject);
+    }
+}
+
+impl SettlementGuard {
+    pub(crate) fn settle(mut self, settlement: Settlement) {
+        self.settlement = settlement;
+    }
+}
+
+impl Drop for SettlementGuard {
+    fn drop(&mut self) {
+        let _ = self.settlements.send((self.settlement, self.claim.clone()));
+    }
+}
+
+impl Shared {
+    async fn poll_messages(
+        self: Arc<Self>,
+        messages: mpsc::UnboundedSender<Result<ReceivedMessage>>,
+    ) {
+        let mut request = self.request.clone();
+        let error = loop {
+            let response = match retry_call(|| self.client.poll_inbox(&request)).await {
+                Ok(response) => response,
+                Err(error) => break error,
+            };
+            request.cursor = Some(response.cursor);
+            let KeyMemory { seen, settled } = &mut *lock_mutex(&self.keys);
+            for message in response.messages {
+                if seen.insert(message.key()) {
+                    let _ = messages.send(Ok(message));
+                } else if settled.contains(&message.key()) {
+                    // A stale offer, or a new claim of a retried dead letter. The node knows which.
+                    request.cursor = None;
+                }
+            }
+            for key in settled.drain() {
+                seen.remove(&key);
+            }
+        };
+        let _ = messages.send(Err(error));
+    }
+
+    async fn batch_settlements(
+        self: Arc<Self>,
+        mut receiver: mpsc::UnboundedReceiver<(Settlement, Claim)>,
+    ) {
+        let mut calls = JoinSet::new();
+        let mut batch = Vec::new();
+        while receiver.recv_many(&mut batch, MAX_BATCH_ITEMS).await > 0 {
+            while let Some(&(settlement, _)) = batch.first() {
+                let claims = batch.extract_if(.., |(other, _)| *other == settlement);
+                calls.spawn(
+                    self.clone()
+                        .settle_claims(settlement, claims.map(|(_, claim)| claim).collect()),
+                );
+            }
+            while calls.len() >= MAX_OPEN_SETTLE_CALLS {
+                calls.join_next().await;
+            }
+        }
+    }
+
+    async fn settle_claims(self: Arc<Self>, settlement: Settlement, mut claims: Vec<Claim>) {
+        let mut backoff = Backoff::default();
+        loop {
+            let messages = claims.iter().map(|claim| claim.key.clone()).collect();
+            let request = SettleRequest { consumer: self.request.consumer.clone(), messages };
+            // A permanent error also ends the poll, which reports it.
+            let Ok(statuses) =
+                retry_call(|| self.client.settle_messages(settlement, &request)).await
+            else {
+                return;
+            };
+            let mut is_answered =
+                statuses.into_iter().map(|status| status != SettleStatus::Unconfirmed);
+            let answered = claims.extract_if(.., |_| is_answered.next() == Some(true));
+            lock_mutex(&self.keys).settled.extend(answered.map(|claim| claim.key));
+            if claims.is_empty() {
+                return;
+            }
+            backoff.sleep().await;
+        }
+    }
+}

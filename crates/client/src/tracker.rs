@@ -1,0 +1,187 @@
+//! Learns when an agent's messages and tasks end, through one event stream.
+//!
+//! An event can precede its waiter or fall into a gap. So each subject that is still open shortly
+//! after its registration, or after a gap, is queried once. From then on the stream suffices.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use zoweave_protocol::collections::Cache;
+
+use crate::retry::retry_call;
+use crate::types::limits::MAX_BATCH_ITEMS;
+use crate::types::*;
+use crate::{Client, Error, EventStream, Result, lock_mutex};
+
+/// Most subjects end within this time, and then need no query.
+const QUERY_DELAY: Duration = Duration::from_millis(100);
+/// Recent endings, for waiters that come late. A miss costs only the time until the query.
+const RECENT_ENDING_CAPACITY: usize = 8192;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Subject {
+    Message(MessageId),
+    Task(TaskId),
+}
+
+pub(crate) struct Tracker {
+    shared: Arc<Shared>,
+    _background: JoinSet<()>,
+}
+
+struct Shared {
+    client: Client,
+    agent: Name,
+    state: Mutex<State>,
+    has_unqueried: Notify,
+}
+
+struct State {
+    waiters: HashMap<Subject, watch::Sender<Option<Result<()>>>>,
+    unqueried: HashSet<Subject>,
+    recent_endings: Cache<Subject, Option<Failure>>,
+    permanent_error: Option<Error>,
+}
+
+impl Tracker {
+    pub(crate) fn start(client: Client, agent: Name) -> Self {
+        let state = State {
+            waiters: HashMap::new(),
+            unqueried: HashSet::new(),
+            recent_endings: Cache::new(RECENT_ENDING_CAPACITY),
+            permanent_error: None,
+        };
+        let shared = Arc::new(Shared {
+            client,
+            agent,
+            state: Mutex::new(state),
+            has_unqueried: Notify::new(),
+        });
+        Self { _background: JoinSet::from_iter([shared.clone().track_subjects()]), shared }
+    }
+
+    /// Returns once the message is delivered, or an application has ended the task.
+    pub(crate) async fn wait_for_end(&self, subject: Subject) -> Result<()> {
+        let mut receiver = {
+            let mut state = lock_mutex(&self.shared.state);
+            if let Some(failure) = state.recent_endings.get(&subject) {
+                return convert_failure(*failure);
+            }
+            if let Some(error) = &state.permanent_error {
+                return Err(error.clone());
+            }
+            if !state.waiters.contains_key(&subject) {
+                state.unqueried.insert(subject);
+                self.shared.has_unqueried.notify_one();
+            }
+            state.waiters.entry(subject).or_default().subscribe()
+        };
+        let result = receiver.wait_for(Option::is_some).await;
+        result.ok().and_then(|result| result.clone()).unwrap_or(Err(Error::Closed))
+    }
+
+    pub(crate) fn forget_ending(&self, subject: Subject) {
+        lock_mutex(&self.shared.state).recent_endings.remove(&subject);
+    }
+}
+
+impl Shared {
+    async fn track_subjects(self: Arc<Self>) {
+        let types = vec![EventType::Outcome, EventType::Task];
+        let request =
+            EventsRequest { types, agent: Some(self.agent.clone()), ..Default::default() };
+        let result = match self.client.follow_events(request).await {
+            Ok(stream) => tokio::try_join!(self.read_events(stream), self.run_queries()),
+            Err(error) => Err(error),
+        };
+        let Err(error) = result;
+        let mut state = lock_mutex(&self.state);
+        for (_, waiter) in state.waiters.drain() {
+            waiter.send_replace(Some(Err(error.clone())));
+        }
+        state.permanent_error = Some(error);
+    }
+
+    async fn read_events(&self, mut stream: EventStream) -> Result<std::convert::Infallible> {
+        loop {
+            match stream.receive_event().await?.data {
+                EventData::Outcome(outcome) => self.record_outcome(&outcome),
+                EventData::Task(task) if task.state.is_terminal() => {
+                    self.record_task_end(task.id, task.reason)
+                }
+                EventData::Gap => {
+                    let mut state = lock_mutex(&self.state);
+                    state.unqueried = state.waiters.keys().copied().collect();
+                    self.has_unqueried.notify_one();
+                }
+                _ => {}
+            }
+        }
+    }
+
+    async fn run_queries(&self) -> Result<std::convert::Infallible> {
+        loop {
+            let subjects = std::mem::take(&mut lock_mutex(&self.state).unqueried);
+            let mut messages = Vec::new();
+            for subject in subjects {
+                match subject {
+                    Subject::Message(id) => {
+                        messages.push(MessageKey { agent: self.agent.clone(), id })
+                    }
+                    Subject::Task(id) => self.query_task(id).await?,
+                }
+            }
+            for chunk in messages.chunks(MAX_BATCH_ITEMS) {
+                let request = OutcomesRequest {
+                    messages: chunk.to_vec(),
+                    wait_ms: 0,
+                    until: WaitCondition::AllFinal,
+                };
+                for outcome in retry_call(|| self.client.wait_for_outcomes(&request)).await? {
+                    self.record_outcome(&outcome);
+                }
+            }
+            self.has_unqueried.notified().await;
+            tokio::time::sleep(QUERY_DELAY).await;
+        }
+    }
+
+    async fn query_task(&self, id: TaskId) -> Result<()> {
+        match retry_call(|| self.client.get_task(&self.agent, id, Duration::ZERO)).await {
+            Ok(task) if task.state.is_terminal() => self.record_task_end(id, task.reason),
+            Ok(_) => {}
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+                self.record_task_end(id, Some(FailureReason::Restored));
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn record_outcome(&self, outcome: &Outcome) {
+        if outcome.is_final() {
+            self.record_end(Subject::Message(outcome.id), outcome.failure);
+        }
+    }
+
+    fn record_task_end(&self, id: TaskId, reason: Option<FailureReason>) {
+        let failure = reason.map(|reason| Failure { reason, may_have_been_processed: true });
+        self.record_end(Subject::Task(id), failure);
+    }
+
+    fn record_end(&self, subject: Subject, failure: Option<Failure>) {
+        let mut state = lock_mutex(&self.state);
+        state.unqueried.remove(&subject);
+        state.recent_endings.insert(subject, failure);
+        if let Some(waiter) = state.waiters.remove(&subject) {
+            waiter.send_replace(Some(convert_failure(failure)));
+        }
+    }
+}
+
+fn convert_failure(failure: Option<Failure>) -> Result<()> {
+    failure.map_or(Ok(()), |failure| Err(Error::Failed(failure)))
+}
