@@ -22,6 +22,8 @@ mod home;
 mod member;
 mod queries;
 mod replica;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -13,8 +13,6 @@ use crate::witness::replica::Replica;
 /// A cosigner that is unreachable at two checks in a row is more than restarting.
 const COSIGNER_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 const ENTRIES_PER_SCAN_STEP: usize = 1024;
-/// Further withheld agents share one alert, so that they do not displace all other alerts.
-const MAX_AGENT_ALERT_COUNT: usize = 1000;
 
 pub(super) struct Alerts {
     /// When `withheld` turns into `unverifiable`. Absent once it has.
@@ -29,7 +27,6 @@ pub(super) struct Alerts {
 struct AgentScan {
     start_at: Instant,
     cursor: Bound<AgentId>,
-    withheld_count: usize,
 }
 
 impl Alerts {
@@ -49,7 +46,7 @@ impl Alerts {
     /// Gives the agents `recovery_timeout` from now to log in.
     pub fn schedule_agent_scan(&mut self, context: &Context) {
         let start_at = compute_recovery_deadline(context);
-        self.agent_scan = Some(AgentScan { start_at, cursor: Bound::Unbounded, withheld_count: 0 });
+        self.agent_scan = Some(AgentScan { start_at, cursor: Bound::Unbounded });
     }
 
     pub fn handle_logins_required(&mut self, context: &Context) {
@@ -127,24 +124,9 @@ impl AgentScan {
                 && !entry.key_state.is_retired()
                 && !entry.is_duplicitous;
             if is_in_use && !replica.is_valid_login_marker(entry.login_marker) {
-                self.withheld_count += 1;
-                if self.withheld_count <= MAX_AGENT_ALERT_COUNT {
-                    let detail =
-                        format!("no login within recovery_timeout {timeout} of a cold start");
-                    context.raise_alert(
-                        AlertKind::Unverifiable,
-                        Some(entry.key_state.agent),
-                        detail,
-                    );
-                }
+                let detail = format!("no login within recovery_timeout {timeout} of a cold start");
+                context.raise_alert(AlertKind::Unverifiable, Some(entry.key_state.agent), detail);
             }
-        }
-        if is_complete && self.withheld_count > MAX_AGENT_ALERT_COUNT {
-            let detail = format!(
-                "{} agents had no login within recovery_timeout {timeout} of a cold start",
-                self.withheld_count
-            );
-            context.raise_alert(AlertKind::Unverifiable, None, detail);
         }
         (!is_complete).then_some(self)
     }
