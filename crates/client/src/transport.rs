@@ -64,7 +64,8 @@ impl Client {
         &self.0.url
     }
 
-    pub(crate) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+    /// Sends a GET request to a path that has no method of its own.
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.send_request(Method::GET, path, Vec::new(), 0).await
     }
 

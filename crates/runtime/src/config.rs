@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use zoweave_protocol::federation::{FederationError, FederationFile};
 use zoweave_protocol::settings::{SettingError, SettingOverrides};
-use zoweave_protocol::{Federation, Settings};
+use zoweave_protocol::{Federation, HubId, Settings};
 
 use crate::files;
 
@@ -27,6 +27,10 @@ pub enum ConfigError {
     Setting(#[from] SettingError),
     #[error("{path}: {error}")]
     Federation { path: PathBuf, error: FederationError },
+    #[error("{path} does not list the hub {hub}; ask the maintainers for the current file")]
+    HubNotListed { path: PathBuf, hub: HubId },
+    #[error("peer_addresses names the hub {name:?}, which {path} does not list")]
+    UnknownPeer { path: PathBuf, name: String },
 }
 
 /// A parsed file. Take every known key, then call [`ConfigFile::reject_unknown_keys`].
@@ -103,6 +107,7 @@ fn parse_environment_value<T: DeserializeOwned>(text: &str) -> Result<T, toml::d
 #[derive(Debug, Clone)]
 pub struct CommonConfig {
     pub data_directory: PathBuf,
+    pub secrets_directory: PathBuf,
     pub federation_file: PathBuf,
     pub settings: Settings,
     /// Addresses by lowercase hub name, which replace those of the federation file.
@@ -113,6 +118,32 @@ pub struct CommonConfig {
 
 impl CommonConfig {
     pub const DEFAULT_FEDERATION_FILE: &str = "federation.json";
+    const DEFAULT_SECRETS_DIRECTORY: &str = "secrets";
+
+    /// Prepares for a new configuration file at `config_path`, and returns its secrets directory.
+    pub fn create_directories(config_path: &Path) -> std::io::Result<PathBuf> {
+        if config_path.try_exists()? {
+            let message =
+                format!("{} already exists; choose another directory", config_path.display());
+            return Err(std::io::Error::new(std::io::ErrorKind::AlreadyExists, message));
+        }
+        let secrets_directory = config_path.with_file_name(Self::DEFAULT_SECRETS_DIRECTORY);
+        files::create_private_directory(&secrets_directory)?;
+        Ok(secrets_directory)
+    }
+
+    /// Loads the federation file, which must list `hub` and every name in `peer_addresses`.
+    pub fn load_federation_with_hub(&self, hub: HubId) -> Result<Federation, ConfigError> {
+        let path = self.federation_file.clone();
+        let federation = load_federation(&path)?;
+        if federation.get_hub(hub).is_none() {
+            return Err(ConfigError::HubNotListed { path, hub });
+        }
+        match self.peer_addresses.keys().find(|name| federation.find_hub(name).is_none()) {
+            Some(name) => Err(ConfigError::UnknownPeer { path, name: name.clone() }),
+            None => Ok(federation),
+        }
+    }
 
     pub fn take_from(file: &mut ConfigFile) -> Result<Self, ConfigError> {
         let peer_addresses: BTreeMap<String, String> =
@@ -120,6 +151,8 @@ impl CommonConfig {
         let clock_offset_file: Option<PathBuf> = file.take_optional("clock_offset_file")?;
         Ok(Self {
             data_directory: file.take_path("data_directory", "data")?,
+            secrets_directory: file
+                .take_path("secrets_directory", Self::DEFAULT_SECRETS_DIRECTORY)?,
             federation_file: file.take_path("federation_file", Self::DEFAULT_FEDERATION_FILE)?,
             settings: Settings::new(SettingOverrides {
                 notice_ttl: file.take_duration("notice_ttl")?,

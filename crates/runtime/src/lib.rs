@@ -4,6 +4,7 @@ pub mod alerts;
 pub mod config;
 pub mod driver;
 pub mod files;
+pub mod http;
 pub mod machine;
 pub mod network;
 pub mod process;
@@ -16,3 +17,14 @@ pub use driver::{Handle, RequestError};
 pub use machine::{Input, Io, LinkId, Machine, Output, RequestId};
 pub use store::{Store, Table};
 pub use timers::Timers;
+
+/// Why a hub or node could not start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error(transparent)]
+    Config(#[from] config::ConfigError),
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+    #[error(transparent)]
+    Store(#[from] store::StoreError),
+}

@@ -19,6 +19,7 @@ use zoweave_protocol::{Instant, SigningKey};
 use self::clock::Clock;
 use self::handle::Requests;
 pub use self::handle::{Handle, RequestError};
+use crate::config::CommonConfig;
 use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, Network};
 use crate::process::generate_seed;
@@ -56,6 +57,13 @@ impl DriverOptions {
             clock_offset_file: None,
             suspension_threshold: SUSPENSION_THRESHOLD,
         }
+    }
+}
+
+impl From<&CommonConfig> for DriverOptions {
+    fn from(config: &CommonConfig) -> Self {
+        let clock_offset_file = config.clock_offset_file.clone();
+        Self { clock_offset_file, ..Self::new(config.data_directory.clone()) }
     }
 }
 
@@ -126,6 +134,9 @@ impl<M: Machine> Driver<M> {
         self.listener = None;
         self.writer.sync().await?;
         self.release_durable_outputs()?;
+        self.requests.interrupt_all();
+        // Lets the HTTP handlers write their last responses.
+        tokio::task::yield_now().await;
         let _ = tokio::time::timeout(FINAL_DELIVERY_TIMEOUT, self.network.close_all()).await;
         Ok(())
     }

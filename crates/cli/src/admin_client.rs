@@ -1,0 +1,42 @@
+//! Client of a hub's admin API.
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use zoweave_client::{Client, Error};
+use zoweave_hub::server::HubDirectory;
+use zoweave_hub::status::HubStatus;
+use zoweave_protocol::Alert;
+use zoweave_runtime::http::format_local_url;
+
+#[derive(Debug, Clone)]
+pub struct AdminClient(Client);
+
+impl AdminClient {
+    pub fn new(directory: &HubDirectory) -> Result<Self> {
+        let url = format_local_url(directory.admin_listen);
+        Ok(Self(Client::new(&url, &directory.read_admin_token()?)?))
+    }
+
+    pub fn url(&self) -> &str {
+        self.0.url()
+    }
+
+    pub async fn get_status(&self) -> Result<HubStatus> {
+        self.get("/v1/status").await
+    }
+
+    pub async fn list_alerts(&self) -> Result<Vec<Alert>> {
+        self.get("/v1/alerts").await
+    }
+
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        match self.0.get(path).await {
+            Err(Error::Connect { url, cause }) => {
+                anyhow::bail!(
+                    "cannot connect to the hub at {url}: {cause}; start it with `zoweave hub run`"
+                )
+            }
+            result => result.with_context(|| format!("GET {}{path} failed", self.url())),
+        }
+    }
+}

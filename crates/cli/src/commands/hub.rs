@@ -1,0 +1,120 @@
+//! `zoweave hub`: operates a hub.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use zoweave_hub::server::{HubDirectory, NewHub, run_hub};
+use zoweave_hub::status::HubStatus;
+
+use super::server::RunArguments;
+use crate::admin_client::AdminClient;
+use crate::output::{Output, format_table};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum HubCommand {
+    /// Create a hub's directory, key and public descriptor
+    Init(InitArguments),
+    /// Run the hub until SIGINT or SIGTERM
+    Run(RunArguments),
+    /// Show the state of the running hub and its peers
+    Status { directory: PathBuf },
+    /// Print an invitation that lets a node host agents on this hub
+    Invite { directory: PathBuf },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct InitArguments {
+    directory: PathBuf,
+    /// The hub's name in agent addresses
+    #[arg(long)]
+    name: String,
+    /// Who runs the hub; cosigners are spread over other operators
+    #[arg(long)]
+    operator: String,
+    /// Where to accept TLS links
+    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7410")]
+    listen: SocketAddr,
+    /// What other hosts dial [default: the --listen address]
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// Where to serve the admin API, without TLS
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7411")]
+    admin_listen: SocketAddr,
+}
+
+impl HubCommand {
+    pub async fn run(self, output: Output) -> Result<()> {
+        match self {
+            Self::Init(arguments) => create_hub(arguments, output),
+            Self::Run(arguments) => {
+                let directory = HubDirectory::load(&arguments.directory)?;
+                Ok(run_hub(directory, arguments.set_up_process()?).await?)
+            }
+            Self::Status { directory } => {
+                let status =
+                    AdminClient::new(&HubDirectory::load(&directory)?)?.get_status().await?;
+                output.print(&status, format_status(&status))
+            }
+            Self::Invite { directory } => {
+                let invitation = HubDirectory::load(&directory)?.create_invitation()?;
+                let value = json!({ "id": invitation.id, "invitation": invitation.to_string() });
+                output.print(&value, invitation)
+            }
+        }
+    }
+}
+
+fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
+    let InitArguments { directory: path, name, operator, listen, address, admin_listen } =
+        arguments;
+    ensure!(
+        address.is_some() || !listen.ip().is_unspecified(),
+        "other hosts cannot dial {listen}; name this hub's public HOST:PORT with --address"
+    );
+    let address = address.unwrap_or_else(|| listen.to_string());
+    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains('/') && port.parse::<std::num::NonZeroU16>().is_ok()
+    });
+    ensure!(is_valid, "address {address:?} must be HOST:PORT with a port from 1 to 65535");
+
+    let hub = NewHub { name: name.to_ascii_lowercase(), operator, address, listen, admin_listen };
+    let descriptor = HubDirectory::create(&path, hub)?;
+    let directory = HubDirectory::load(&path)?;
+    let text = format!(
+        "Created hub {name} with key {id}.\n\
+         1. Back up {key} separately. It cannot be replaced, and data backups omit it.\n\
+         2. Send {descriptor} to the federation's maintainers. It is public.\n\
+         3. Save the signed federation file as {federation}.\n\
+         4. Run: zoweave hub run {path}",
+        name = descriptor.name,
+        id = descriptor.id,
+        key = directory.key_path().display(),
+        descriptor = path.join(HubDirectory::DESCRIPTOR_FILE).display(),
+        federation = directory.common.federation_file.display(),
+        path = path.display(),
+    );
+    output.print(&descriptor, text)
+}
+
+fn format_status(status: &HubStatus) -> String {
+    let summary = [
+        ("hub", format!("{} ({})", status.name, status.id)),
+        ("version", status.version.clone()),
+        ("state", status.describe_readiness()),
+        ("federation version", status.federation_version.to_string()),
+        ("alerts", status.alert_count.to_string()),
+    ];
+    let header = ["PEER", "COSIGNER", "LINK", "CLOCK OFFSET"].map(String::from);
+    let peers = status.peers.iter().map(|peer| {
+        [
+            peer.name.clone(),
+            if peer.is_cosigner { "yes" } else { "no" }.to_owned(),
+            if peer.is_connected { "connected" } else { "not connected" }.to_owned(),
+            peer.clock_offset_ms.map(|offset| format!("{offset} ms")).unwrap_or_default(),
+        ]
+    });
+    let summary = format_table(summary.map(|(label, value)| [label.to_owned(), value]));
+    format!("{summary}\n\n{}", format_table([header].into_iter().chain(peers)))
+}

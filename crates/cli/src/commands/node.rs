@@ -1,0 +1,90 @@
+//! `zoweave node`: operates a node.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use zoweave_client::types::NodeStatus;
+use zoweave_node::server::{NodeDirectory, run_node};
+use zoweave_runtime::{config, files, http};
+
+use super::server::RunArguments;
+use crate::output::{Output, format_table};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum NodeCommand {
+    /// Create a node's directory, rotation secret and API token
+    Init(InitArguments),
+    /// Run the node until SIGINT or SIGTERM
+    Run(RunArguments),
+    /// Show the state of the running node
+    Status {
+        #[arg(env = "ZOWEAVE_NODE")]
+        directory: PathBuf,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct InitArguments {
+    directory: PathBuf,
+    /// The signed federation file
+    #[arg(long, value_name = "FILE")]
+    federation: PathBuf,
+    /// A file with the output of `zoweave hub invite`
+    #[arg(long, value_name = "FILE")]
+    invitation_file: PathBuf,
+    /// Where to serve the local API, without TLS
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7400")]
+    listen: SocketAddr,
+}
+
+impl NodeCommand {
+    pub async fn run(self, output: Output) -> Result<()> {
+        match self {
+            Self::Init(arguments) => create_node(arguments, output),
+            Self::Run(arguments) => {
+                let directory = NodeDirectory::load(&arguments.directory)?;
+                Ok(run_node(directory, arguments.set_up_process()?).await?)
+            }
+            Self::Status { directory } => {
+                let status = NodeDirectory::load(&directory)?.create_client()?.get_status().await?;
+                output.print(&status, format_status(&status))
+            }
+        }
+    }
+}
+
+fn create_node(arguments: InitArguments, output: Output) -> Result<()> {
+    let InitArguments { directory: path, federation, invitation_file, listen } = arguments;
+    let invitation = (files::read_text(&invitation_file)?.parse())
+        .with_context(|| invitation_file.display().to_string())?;
+    NodeDirectory::create(&path, &config::load_federation(&federation)?, &invitation, listen)?;
+
+    let secret_path = NodeDirectory::load(&path)?.rotation_secret_path();
+    let url = http::format_local_url(listen);
+    let text = format!(
+        "Created a node whose API will be at {url}.\n\
+         1. Back up {} separately. All agent keys derive from it, and data backups omit it.\n\
+         2. Run: zoweave node run {}",
+        secret_path.display(),
+        path.display(),
+    );
+    output
+        .print(&json!({ "url": url, "rotation_secret_file": secret_path.to_string_lossy() }), text)
+}
+
+fn format_status(status: &NodeStatus) -> String {
+    let link_state = if status.hub_connected { "connected" } else { "not connected" };
+    let summary = [
+        ("hub", format!("{} ({link_state})", status.hub)),
+        ("version", status.version.clone()),
+        ("ready", status.ready.to_string()),
+        ("has rotation secret", status.has_rotation_secret.to_string()),
+        ("federation version", status.federation_version.to_string()),
+    ];
+    let summary = summary.map(|(label, value)| [label.to_owned(), value]);
+    let counts = status.agent_counts.iter();
+    let counts = counts.map(|(state, count)| [format!("{state} agents"), count.to_string()]);
+    format_table(summary.into_iter().chain(counts))
+}

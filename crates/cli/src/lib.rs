@@ -1,0 +1,6 @@
+//! The `zoweave` command, and the local federation that `up`, `demo` and the tests share.
+
+pub mod admin_client;
+pub mod commands;
+pub mod local;
+mod output;

@@ -1,0 +1,98 @@
+//! The hub's admin API. Everything but the two probes needs the admin token.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use zoweave_protocol::{Alert, Digest};
+use zoweave_runtime::{Handle, RequestError};
+
+use super::HubDirectory;
+use crate::status::HubStatus;
+use crate::{Command, Reply};
+
+struct AdminState {
+    hub: Handle<Command, Reply>,
+    directory: HubDirectory,
+}
+
+pub(super) fn build_router(hub: Handle<Command, Reply>, directory: HubDirectory) -> Router {
+    let state = Arc::new(AdminState { hub, directory });
+    Router::new()
+        .route("/v1/status", get(get_status))
+        .route("/v1/alerts", get(list_alerts))
+        .route_layer(middleware::from_fn_with_state(state.clone(), check_token))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(check_readiness))
+        .fallback(async || AdminError::NotFound)
+        .with_state(state)
+}
+
+/// Reads the token on each request, so that replacing the file revokes the old one. It compares
+/// digests, so that timing reveals no prefix.
+async fn check_token(
+    State(state): State<Arc<AdminState>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, AdminError> {
+    let expected = Digest::hash_bytes(state.directory.read_admin_token()?.as_bytes());
+    (request.headers().get(AUTHORIZATION))
+        .and_then(|header| header.to_str().ok()?.trim().split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .filter(|(_, token)| Digest::hash_bytes(token.trim().as_bytes()) == expected)
+        .ok_or(AdminError::Unauthorized)?;
+    Ok(next.run(request).await)
+}
+
+async fn check_readiness(state: State<Arc<AdminState>>) -> Result<(StatusCode, String), AdminError> {
+    let Json(status) = get_status(state).await?;
+    let code = if status.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    Ok((code, format!("{}\n", status.describe_readiness())))
+}
+
+async fn get_status(State(state): State<Arc<AdminState>>) -> Result<Json<HubStatus>, AdminError> {
+    match state.hub.request(Command::GetStatus).await? {
+        Reply::Status(status) => Ok(Json(*status)),
+        _ => Err(AdminError::UnexpectedReply),
+    }
+}
+
+async fn list_alerts(State(state): State<Arc<AdminState>>) -> Result<Json<Vec<Alert>>, AdminError> {
+    match state.hub.request(Command::ListAlerts).await? {
+        Reply::Alerts(alerts) => Ok(Json(alerts)),
+        _ => Err(AdminError::UnexpectedReply),
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum AdminError {
+    #[error("the request needs the header \"Authorization: Bearer TOKEN\" with the admin token")]
+    Unauthorized,
+    #[error("no such route")]
+    NotFound,
+    #[error(transparent)]
+    Unavailable(#[from] RequestError),
+    #[error("the admin token file is unreadable")]
+    UnreadableToken(#[from] std::io::Error),
+    #[error("the hub's reply does not match the command")]
+    UnexpectedReply,
+}
+
+/// Has the same form as the errors of a node's API.
+impl IntoResponse for AdminError {
+    fn into_response(self) -> Response {
+        let (status, code) = match self {
+            Self::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
+            Self::NotFound => (StatusCode::NOT_FOUND, "not_found"),
+            Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
+            Self::UnreadableToken(_) | Self::UnexpectedReply => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
+        };
+        let body = serde_json::json!({ "error": { "code": code, "message": self.to_string() } });
+        (status, Json(body)).into_response()
+    }
+}

@@ -1,0 +1,97 @@
+//! A hub's directory: `hub.toml`, the public descriptor, the secrets and the data.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use zoweave_protocol::invitation::InvitationId;
+use zoweave_protocol::{HubDescriptor, Invitation, SigningKey};
+use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};
+use zoweave_runtime::files;
+
+use crate::HubConfig;
+
+const KEY_FILE: &str = "hub.key";
+const ADMIN_TOKEN_FILE: &str = "admin.token";
+
+/// The parameters of [`HubDirectory::create`].
+#[derive(Debug, Clone)]
+pub struct NewHub {
+    pub name: String,
+    pub operator: String,
+    /// The `host:port` that other hubs and nodes dial.
+    pub address: String,
+    pub listen: SocketAddr,
+    pub admin_listen: SocketAddr,
+}
+
+/// The loaded `hub.toml`.
+#[derive(Debug, Clone)]
+pub struct HubDirectory {
+    pub listen: SocketAddr,
+    pub admin_listen: SocketAddr,
+    pub common: CommonConfig,
+}
+
+impl HubDirectory {
+    pub const CONFIG_FILE: &str = "hub.toml";
+    pub const DESCRIPTOR_FILE: &str = "hub.json";
+
+    /// Generates a hub's key, token and configuration. It never overwrites an existing key.
+    pub fn create(path: &Path, hub: NewHub) -> io::Result<HubDescriptor> {
+        let NewHub { name, operator, address, listen, admin_listen } = hub;
+        HubDescriptor::validate_name(&name).map_err(io::Error::other)?;
+        let secrets_directory = CommonConfig::create_directories(&path.join(Self::CONFIG_FILE))?;
+        let key = SigningKey::from_seed(files::create_seed_file(&secrets_directory.join(KEY_FILE))?);
+        files::create_seed_file(&secrets_directory.join(ADMIN_TOKEN_FILE))?;
+
+        let descriptor = HubDescriptor { name, id: key.public_key().into(), operator, address };
+        let descriptor_text = serde_json::to_string_pretty(&descriptor)? + "\n";
+        files::replace_file(&path.join(Self::DESCRIPTOR_FILE), &descriptor_text)?;
+        let config_text = format!(
+            "# docs/configuration.md describes every key.\n\
+             listen = \"{listen}\"\n\
+             admin_listen = \"{admin_listen}\"\n"
+        );
+        files::replace_file(&path.join(Self::CONFIG_FILE), &config_text)?;
+        Ok(descriptor)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut file = ConfigFile::load(&path.join(Self::CONFIG_FILE))?;
+        let directory = Self {
+            listen: file.take_required("listen")?,
+            admin_listen: file.take_required("admin_listen")?,
+            common: CommonConfig::take_from(&mut file)?,
+        };
+        file.reject_unknown_keys()?;
+        Ok(directory)
+    }
+
+    /// Reads the key and the federation file, and checks that the file lists this hub.
+    pub fn load_hub_config(&self) -> Result<HubConfig, ConfigError> {
+        let key = self.read_key()?;
+        let federation = self.common.load_federation_with_hub(key.public_key().into())?;
+        Ok(HubConfig {
+            settings: self.common.settings,
+            peer_addresses: self.common.peer_addresses.clone(),
+            ..HubConfig::new(key, federation)
+        })
+    }
+
+    pub fn key_path(&self) -> PathBuf {
+        self.common.secrets_directory.join(KEY_FILE)
+    }
+
+    pub fn read_key(&self) -> io::Result<SigningKey> {
+        files::read_seed_file(&self.key_path()).map(SigningKey::from_seed)
+    }
+
+    pub fn read_admin_token(&self) -> io::Result<String> {
+        files::read_text(&self.common.secrets_directory.join(ADMIN_TOKEN_FILE))
+    }
+
+    pub fn create_invitation(&self) -> io::Result<Invitation> {
+        Ok(Invitation::new(&self.read_key()?, InvitationId(rand::random())))
+    }
+}

@@ -1,0 +1,97 @@
+//! A node's directory: `node.toml`, the federation file, the secrets and the data.
+
+use std::io;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use zoweave_client::Client;
+use zoweave_protocol::{Federation, Invitation};
+use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};
+use zoweave_runtime::{files, http};
+
+use crate::NodeConfig;
+use crate::api::Tokens;
+use crate::keyring::{FileKeyring, SECRET_FILE_NAME};
+
+const INVITATION_FILE: &str = "invitation";
+
+/// The loaded `node.toml`.
+#[derive(Debug, Clone)]
+pub struct NodeDirectory {
+    pub listen: SocketAddr,
+    pub agents_per_link: NonZeroUsize,
+    pub common: CommonConfig,
+}
+
+impl NodeDirectory {
+    pub const CONFIG_FILE: &str = "node.toml";
+
+    /// Generates a node's token and configuration. It generates a rotation secret too, unless the
+    /// operator has put one in place to get an earlier node's agents back.
+    pub fn create(
+        path: &Path,
+        federation: &Federation,
+        invitation: &Invitation,
+        listen: SocketAddr,
+    ) -> io::Result<()> {
+        if federation.get_hub(invitation.hub).is_none() {
+            let hub = invitation.hub;
+            return Err(io::Error::other(format!("the inviting hub {hub} is not in the federation")));
+        }
+        let secrets_directory = CommonConfig::create_directories(&path.join(Self::CONFIG_FILE))?;
+        let secret_path = secrets_directory.join(SECRET_FILE_NAME);
+        if !secret_path.try_exists()? {
+            files::create_seed_file(&secret_path)?;
+        }
+        files::create_secret_file(&secrets_directory.join(INVITATION_FILE), &invitation.to_string())?;
+        Tokens::open(secrets_directory).reset_default_token().map_err(io::Error::other)?;
+
+        let federation_path = path.join(CommonConfig::DEFAULT_FEDERATION_FILE);
+        files::replace_file(&federation_path, &federation.file().to_json())?;
+        let config_text = format!("# docs/configuration.md describes every key.\nlisten = \"{listen}\"\n");
+        files::replace_file(&path.join(Self::CONFIG_FILE), &config_text)
+    }
+
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut file = ConfigFile::load(&path.join(Self::CONFIG_FILE))?;
+        let directory = Self {
+            listen: file.take_required("listen")?,
+            agents_per_link: file.take_optional("agents_per_link")?.unwrap_or(NonZeroUsize::MAX),
+            common: CommonConfig::take_from(&mut file)?,
+        };
+        file.reject_unknown_keys()?;
+        Ok(directory)
+    }
+
+    /// Reads the invitation and the federation file, and checks that the file lists the inviting hub.
+    pub fn load_node_config(&self) -> Result<NodeConfig, ConfigError> {
+        let path = self.common.secrets_directory.join(INVITATION_FILE);
+        let invitation: Invitation = (files::read_text(&path)?.parse())
+            .map_err(io::Error::other)
+            .map_err(files::add_context("read", &path))?;
+        let federation = self.common.load_federation_with_hub(invitation.hub)?;
+        let keyring = Arc::new(FileKeyring::new(&self.common.secrets_directory));
+        Ok(NodeConfig {
+            settings: self.common.settings,
+            peer_addresses: self.common.peer_addresses.clone(),
+            agents_per_link: self.agents_per_link,
+            ..NodeConfig::new(federation, invitation, keyring)
+        })
+    }
+
+    pub fn rotation_secret_path(&self) -> PathBuf {
+        self.common.secrets_directory.join(SECRET_FILE_NAME)
+    }
+
+    pub fn open_tokens(&self) -> Tokens {
+        Tokens::open(&self.common.secrets_directory)
+    }
+
+    /// Returns a client of this node's API that uses the default token.
+    pub fn create_client(&self) -> io::Result<Client> {
+        let token = self.open_tokens().read_default_token().map_err(io::Error::other)?;
+        Client::new(&http::format_local_url(self.listen), &token).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,45 @@
+//! Runs a node as a process: its directory and its HTTP listener.
+
+mod directory;
+
+use zoweave_client::types::{ApiError, ErrorCode};
+use zoweave_runtime::driver::{Driver, DriverOptions};
+use zoweave_runtime::network::bind_listener;
+use zoweave_runtime::{Handle, RequestError, ServerError, http};
+
+pub use self::directory::NodeDirectory;
+use crate::{Command, Node, Reply, api};
+
+/// Runs the node until `stop_signal` completes or its store fails.
+pub async fn run_node(
+    directory: NodeDirectory,
+    stop_signal: impl Future<Output = ()>,
+) -> Result<(), ServerError> {
+    let config = directory.load_node_config()?;
+    let tokens = directory.open_tokens();
+    tokens.read_default_token().map_err(std::io::Error::other)?;
+    let listener = bind_listener(directory.listen)?;
+
+    let mut stop_signal = std::pin::pin!(stop_signal);
+    let driver = tokio::select! {
+        result = Driver::<Node>::start(config, DriverOptions::from(&directory.common)) => result?,
+        () = &mut stop_signal => return Ok(()),
+    };
+    tracing::info!(listen = %directory.listen, "node started");
+    let node = driver.create_handle();
+    let router = api::build_router(move |command| run_command(node.clone(), command), tokens);
+    let _api_server = http::spawn_server(listener, router)?;
+    driver.run(stop_signal).await?;
+    tracing::info!("node stopped");
+    Ok(())
+}
+
+async fn run_command(node: Handle<Command, Reply>, command: Command) -> Option<Reply> {
+    match node.request(command).await {
+        Ok(reply) => Some(reply),
+        Err(error @ (RequestError::Overloaded | RequestError::DiskFull)) => {
+            Some(Reply::Error(ApiError::new(ErrorCode::Backpressure, error.to_string())))
+        }
+        Err(RequestError::Interrupted) => None,
+    }
+}

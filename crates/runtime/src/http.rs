@@ -1,0 +1,58 @@
+//! Serves a node's API or a hub's admin API, with bounded connections and idle time.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::serve::Listener;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+/// How long a connection may take to send its next request's headers. It exceeds the time for which
+/// common clients keep an idle connection, so that they close it first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Further connections wait in the kernel's backlog.
+const MAX_CONNECTIONS: u64 = 16_384;
+
+/// Serves `router` in the background. Dropping the result stops accepting connections.
+pub fn spawn_server(listener: TcpListener, router: Router) -> io::Result<JoinSet<()>> {
+    let mut listener = tokio::net::TcpListener::from_std(listener)?;
+    // Links and the store need descriptors too.
+    let limit = MAX_CONNECTIONS.min(crate::process::get_descriptor_limit() / 2);
+    let permits = Arc::new(Semaphore::new(limit as usize));
+    let mut task = JoinSet::new();
+    task.spawn(async move {
+        while let Ok(permit) = permits.clone().acquire_owned().await {
+            let (socket, _) = Listener::accept(&mut listener).await;
+            let service = TowerToHyperService::new(router.clone());
+            tokio::spawn(async move {
+                let _ = socket.set_nodelay(true);
+                let connection = hyper::server::conn::http1::Builder::new()
+                    .timer(TokioTimer::new())
+                    .header_read_timeout(IDLE_TIMEOUT)
+                    .serve_connection(TokioIo::new(socket), service);
+                if let Err(error) = connection.await {
+                    tracing::debug!(%error, "HTTP connection failed");
+                }
+                drop(permit);
+            });
+        }
+    });
+    Ok(task)
+}
+
+/// Returns the URL at which a client on the same host reaches a server that listens on `address`.
+pub fn format_local_url(mut address: SocketAddr) -> String {
+    if address.ip().is_unspecified() {
+        address.set_ip(if address.is_ipv4() {
+            Ipv4Addr::LOCALHOST.into()
+        } else {
+            Ipv6Addr::LOCALHOST.into()
+        });
+    }
+    format!("http://{address}")
+}
