@@ -2,12 +2,16 @@
 
 use zoweave_protocol::Alert;
 
+use crate::status::HubStatus;
+
 #[derive(Debug)]
 pub enum Command {
+    GetStatus,
     ListAlerts,
 }
 
 #[derive(Debug)]
 pub enum Reply {
+    Status(Box<HubStatus>),
     Alerts(Vec<Alert>),
 }

@@ -7,7 +7,9 @@ mod context;
 mod event;
 pub mod links;
 mod machine;
+pub mod server;
 pub mod sessions;
+pub mod status;
 pub mod witness;
 
 pub use command::{Command, Reply};

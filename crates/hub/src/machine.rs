@@ -5,6 +5,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::context::SharedState;
 use crate::sessions::Sessions;
+use crate::status::HubStatus;
 use crate::witness::Witness;
 use crate::{Command, Context, Event, HubConfig, Reply};
 
@@ -119,6 +120,7 @@ impl Components {
 
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
         let reply = match command {
+            Command::GetStatus => Reply::Status(HubStatus::collect(context, &self.witness).into()),
             Command::ListAlerts => Reply::Alerts(context.alerts.list(&context.io.store)),
         };
         context.io.reply_early(request, reply);

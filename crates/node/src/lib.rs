@@ -13,6 +13,7 @@ pub mod keyring;
 pub mod links;
 mod machine;
 pub mod pins;
+pub mod server;
 
 pub use command::{Command, Reply};
 pub use context::{Context, NodeConfig};

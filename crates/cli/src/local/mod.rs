@@ -119,7 +119,7 @@ impl LocalHub {
     pub async fn start(&mut self) -> Result<()> {
         let check_ready = async || {
             let status = self.admin.get_status().await?;
-            ensure!(status.is_ready(), "it is {}", status.describe_readiness());
+            ensure!(status.is_current_in_all_groups(), "it is {}", status.describe_readiness());
             Ok(())
         };
         self.process.start_and_wait(check_ready).await

@@ -49,7 +49,9 @@ async fn check_token(
     Ok(next.run(request).await)
 }
 
-async fn check_readiness(state: State<Arc<AdminState>>) -> Result<(StatusCode, String), AdminError> {
+async fn check_readiness(
+    state: State<Arc<AdminState>>,
+) -> Result<(StatusCode, String), AdminError> {
     let Json(status) = get_status(state).await?;
     let code = if status.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     Ok((code, format!("{}\n", status.describe_readiness())))
@@ -90,7 +92,9 @@ impl IntoResponse for AdminError {
             Self::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Self::NotFound => (StatusCode::NOT_FOUND, "not_found"),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-            Self::UnreadableToken(_) | Self::UnexpectedReply => (StatusCode::INTERNAL_SERVER_ERROR, "internal"),
+            Self::UnreadableToken(_) | Self::UnexpectedReply => {
+                (StatusCode::INTERNAL_SERVER_ERROR, "internal")
+            }
         };
         let body = serde_json::json!({ "error": { "code": code, "message": self.to_string() } });
         (status, Json(body)).into_response()

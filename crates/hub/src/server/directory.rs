@@ -42,7 +42,8 @@ impl HubDirectory {
         let NewHub { name, operator, address, listen, admin_listen } = hub;
         HubDescriptor::validate_name(&name).map_err(io::Error::other)?;
         let secrets_directory = CommonConfig::create_directories(&path.join(Self::CONFIG_FILE))?;
-        let key = SigningKey::from_seed(files::create_seed_file(&secrets_directory.join(KEY_FILE))?);
+        let key =
+            SigningKey::from_seed(files::create_seed_file(&secrets_directory.join(KEY_FILE))?);
         files::create_seed_file(&secrets_directory.join(ADMIN_TOKEN_FILE))?;
 
         let descriptor = HubDescriptor { name, id: key.public_key().into(), operator, address };

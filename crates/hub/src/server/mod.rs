@@ -5,8 +5,8 @@ mod directory;
 
 use zoweave_runtime::ServerError;
 use zoweave_runtime::driver::{Driver, DriverOptions};
-use zoweave_runtime::network::bind_listener;
 use zoweave_runtime::http;
+use zoweave_runtime::network::bind_listener;
 
 pub use self::directory::{HubDirectory, NewHub};
 use crate::Hub;

@@ -38,19 +38,25 @@ impl NodeDirectory {
     ) -> io::Result<()> {
         if federation.get_hub(invitation.hub).is_none() {
             let hub = invitation.hub;
-            return Err(io::Error::other(format!("the inviting hub {hub} is not in the federation")));
+            return Err(io::Error::other(format!(
+                "the inviting hub {hub} is not in the federation"
+            )));
         }
         let secrets_directory = CommonConfig::create_directories(&path.join(Self::CONFIG_FILE))?;
         let secret_path = secrets_directory.join(SECRET_FILE_NAME);
         if !secret_path.try_exists()? {
             files::create_seed_file(&secret_path)?;
         }
-        files::create_secret_file(&secrets_directory.join(INVITATION_FILE), &invitation.to_string())?;
+        files::create_secret_file(
+            &secrets_directory.join(INVITATION_FILE),
+            &invitation.to_string(),
+        )?;
         Tokens::open(secrets_directory).reset_default_token().map_err(io::Error::other)?;
 
         let federation_path = path.join(CommonConfig::DEFAULT_FEDERATION_FILE);
         files::replace_file(&federation_path, &federation.file().to_json())?;
-        let config_text = format!("# docs/configuration.md describes every key.\nlisten = \"{listen}\"\n");
+        let config_text =
+            format!("# docs/configuration.md describes every key.\nlisten = \"{listen}\"\n");
         files::replace_file(&path.join(Self::CONFIG_FILE), &config_text)
     }
 

@@ -25,6 +25,7 @@ pub struct Runner<M: Machine> {
     live_links: BTreeSet<LinkId>,
     /// The live links that the machine closed.
     closing_links: BTreeSet<LinkId>,
+    is_stop_requested: bool,
 }
 
 /// The result of one step.
@@ -49,8 +50,15 @@ impl<M: Machine> Runner<M> {
         let durable_commit = io.store.last_commit();
         let machine = M::start(config, &mut io);
         let (held_outputs, live_links, closing_links) = Default::default();
-        let mut runner =
-            Self { machine, io, held_outputs, durable_commit, live_links, closing_links };
+        let mut runner = Self {
+            machine,
+            io,
+            held_outputs,
+            durable_commit,
+            live_links,
+            closing_links,
+            is_stop_requested: false,
+        };
         let step = runner.finish_step();
         (runner, step)
     }
@@ -64,6 +72,9 @@ impl<M: Machine> Runner<M> {
         self.io.now = now;
         self.io.rng = rand::SeedableRng::from_seed(rng_seed);
         self.machine = M::start(config, &mut self.io);
+        if self.is_stop_requested {
+            self.machine.handle_input(&mut self.io, Input::Stop);
+        }
         self.finish_step()
     }
 
@@ -88,6 +99,7 @@ impl<M: Machine> Runner<M> {
                     self.live_links.remove(link);
                     self.closing_links.remove(link);
                 }
+                Input::Stop => self.is_stop_requested = true,
                 _ => {}
             }
             self.machine.handle_input(&mut self.io, input);
@@ -119,7 +131,7 @@ impl<M: Machine> Runner<M> {
 
     /// Returns whether the machine has stopped and all its outputs are released.
     pub fn is_stopped(&self) -> bool {
-        self.machine.is_stopped() && self.held_outputs.is_empty()
+        self.is_stop_requested && self.machine.is_stopped() && self.held_outputs.is_empty()
     }
 
     pub fn machine(&self) -> &M {
