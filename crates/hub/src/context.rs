@@ -87,6 +87,11 @@ impl Context<'_> {
         self.events.push_back(event);
     }
 
+    /// Whether this hub is `home` or one of its cosigners.
+    pub fn is_member_of(&self, home: HubId) -> bool {
+        self.federation.get_group(home).is_some_and(|group| group.contains(self.hub_id))
+    }
+
     pub fn raise_alert(&mut self, kind: AlertKind, agent: Option<AgentId>, detail: String) {
         self.alerts.raise(self.io, kind, agent, detail);
     }

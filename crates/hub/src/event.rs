@@ -55,6 +55,10 @@ pub enum Event {
         evidence: Evidence,
     },
 
+    // From the broadcast.
+    /// The hub has merged its neighbors' rotations, so it may deliver envelopes.
+    BroadcastSynchronized,
+
     // From sessions.
     /// The attach reply for `agent` has been sent on `link`.
     AgentAttached {

@@ -2,10 +2,12 @@
 //!
 //! [`Hub`] is a state machine without I/O. The server and the simulator both drive it.
 
+pub mod broadcast;
 pub mod command;
 mod context;
 mod event;
 pub mod links;
+mod lookup;
 mod machine;
 pub mod server;
 pub mod sessions;

@@ -126,6 +126,14 @@ impl Context<'_> {
         }
     }
 
+    /// As [`Self::send_to_hub`], but on an open link the frame does not wait for the disk.
+    pub fn send_early_to_hub(&mut self, hub: HubId, frame: impl Into<Frame>) {
+        match self.connect_to_hub(hub) {
+            Some(link) => self.io.send_early(link, frame),
+            None => self.send_to_hub(hub, frame),
+        }
+    }
+
     /// Returns the open link to `hub`. Without one it requests a dial, which ends with
     /// [`Event::PeerConnected`] or [`Event::PeerDisconnected`].
     pub fn connect_to_hub(&mut self, hub: HubId) -> Option<LinkId> {
@@ -202,22 +210,25 @@ impl Context<'_> {
         let peer = self.links.peers.entry(hub).or_default();
         peer.failure_count = 0;
         peer.clock_offset_ms = hello.sent_at.0.checked_signed_diff(self.io.now.wall.0);
-        match peer.state {
-            DialState::Connected(outbound) if outbound == link => {
-                peer.connected_process = Some(hello.process_id)
-            }
-            // After a power failure the former process's link stays open until it times out.
-            DialState::Connected(outbound)
-                if peer.connected_process.is_some_and(|id| id != hello.process_id) =>
-            {
-                self.close_link(outbound);
-            }
-            _ => {}
+        if peer.state == DialState::Connected(link) {
+            peer.connected_process = Some(hello.process_id);
+        }
+        self.handle_peer_process(hub, hello.process_id);
+    }
+
+    /// Notes that `hub` runs as `process_id`, which ends any backoff.
+    pub(crate) fn handle_peer_process(&mut self, hub: HubId, process_id: ProcessId) {
+        let Some(peer) = self.links.peers.get(&hub) else { return };
+        // After a power failure the former process's link stays open until it times out.
+        if let DialState::Connected(outbound) = peer.state
+            && peer.connected_process.is_some_and(|id| id != process_id)
+        {
+            self.close_link(outbound);
         }
         if self.links.peers[&hub].state == DialState::Backoff {
             self.links.timers.set(hub, self.io.now.monotonic);
         }
-        self.emit(Event::HubRestarted { hub, process_id: hello.process_id });
+        self.emit(Event::HubRestarted { hub, process_id });
     }
 
     pub(crate) fn handle_link_closed(&mut self, link: LinkId) {

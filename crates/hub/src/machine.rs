@@ -3,7 +3,9 @@
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
+use crate::broadcast::Broadcast;
 use crate::context::SharedState;
+use crate::lookup::Lookup;
 use crate::sessions::Sessions;
 use crate::status::HubStatus;
 use crate::witness::Witness;
@@ -18,9 +20,9 @@ pub struct Hub {
 struct Components {
     witness: Witness,
 
-    // broadcast
+    broadcast: Broadcast,
 
-    // lookup
+    lookup: Lookup,
     sessions: Sessions,
     // relay
 }
@@ -58,10 +60,8 @@ impl Machine for Hub {
         let timeouts = [
             self.shared.links.next_timeout(),
             self.components.witness.next_timeout(),
-            // broadcast
-
-            // lookup
-
+            self.components.broadcast.next_timeout(),
+            self.components.lookup.next_timeout(),
             // sessions
 
             // relay
@@ -78,14 +78,14 @@ impl Components {
     fn start(context: &mut Context) -> Self {
         let witness = Witness::start(context);
 
-        // broadcast
+        let broadcast = Broadcast::start(context, &witness);
 
-        // lookup
+        let lookup = Lookup::default();
 
         let sessions = Sessions::default();
 
         // relay
-        Self { witness, sessions }
+        Self { witness, broadcast, lookup, sessions }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
@@ -109,8 +109,13 @@ impl Components {
 
             Frame::Group(frame) => self.witness.handle_frame(context, link, frame),
 
-            Frame::Broadcast(frame) => {}
-            Frame::Lookup(frame) => {}
+            Frame::Broadcast(frame) => {
+                self.broadcast.handle_frame(context, &mut self.witness, link, frame);
+            }
+            Frame::Lookup(frame) => {
+                let Self { witness, broadcast, lookup, .. } = self;
+                lookup.handle_frame(context, witness, broadcast, link, frame);
+            }
 
             Frame::Session(frame) => {}
 
@@ -132,9 +137,9 @@ impl Components {
         while let Some(event) = context.events.pop_front() {
             self.witness.handle_event(context, &event);
 
-            // broadcast
+            self.broadcast.handle_event(context, &self.witness, &event);
 
-            // lookup
+            self.lookup.handle_event(context, &event);
 
             // sessions
 
@@ -146,11 +151,11 @@ impl Components {
     fn flush(&mut self, context: &mut Context) {
         // sessions
 
-        // lookup
+        self.lookup.flush(context, &mut self.witness, &mut self.broadcast);
 
         self.witness.flush(context);
 
-        // broadcast
+        self.broadcast.flush(context, &mut self.witness);
 
         // relay
     }

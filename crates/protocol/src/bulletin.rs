@@ -64,16 +64,20 @@ impl Bulletin {
     /// Returns the id and the content, both unverified.
     pub fn decode_content(&self) -> Result<(BulletinId, BulletinContent), BulletinError> {
         let content = codec::decode(&self.content)?;
-        let id = match &content {
-            BulletinContent::Rotations(events)
-                if !(1..=MAX_BULLETIN_EVENT_COUNT).contains(&events.len()) =>
-            {
-                return Err(BulletinError::InvalidEventCount { event_count: events.len() });
-            }
+        if let BulletinContent::Rotations(events) = &content
+            && !(1..=MAX_BULLETIN_EVENT_COUNT).contains(&events.len())
+        {
+            return Err(BulletinError::InvalidEventCount { event_count: events.len() });
+        }
+        Ok((self.compute_id(&content), content))
+    }
+
+    /// `content` is this bulletin's decoded content.
+    pub fn compute_id(&self, content: &BulletinContent) -> BulletinId {
+        match content {
             BulletinContent::Evidence(evidence) => BulletinId::for_evidence(evidence.agent()),
             _ => BulletinId { issued_at: self.issued_at, digest: self.compute_digest() },
-        };
-        Ok((id, content))
+        }
     }
 
     fn compute_digest(&self) -> Digest {

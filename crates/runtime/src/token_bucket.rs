@@ -21,13 +21,21 @@ impl TokenBucket {
     /// Takes `token_count` tokens unless the bucket is empty. It may go into debt, so that a cost
     /// above the burst is admitted too, and delays what follows.
     pub fn try_take(&mut self, rate: Rate, now: Instant, token_count: u64) -> bool {
-        let now = Duration::from_micros(now.0);
-        let has_tokens =
-            self.full_at.saturating_sub(now) < rate.compute_refill_time(rate.burst_tokens);
+        let has_tokens = self.has_tokens(rate, now);
         if has_tokens {
-            self.full_at = self.full_at.max(now) + rate.compute_refill_time(token_count);
+            self.take_tokens(rate, now, token_count);
         }
         has_tokens
+    }
+
+    pub fn has_tokens(&self, rate: Rate, now: Instant) -> bool {
+        self.full_at < Duration::from_micros(now.0) + rate.compute_refill_time(rate.burst_tokens)
+    }
+
+    /// Takes tokens for work that is already done, even if the bucket is empty.
+    pub fn take_tokens(&mut self, rate: Rate, now: Instant, token_count: u64) {
+        self.full_at =
+            self.full_at.max(Duration::from_micros(now.0)) + rate.compute_refill_time(token_count);
     }
 }
 

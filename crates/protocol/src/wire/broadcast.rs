@@ -63,3 +63,16 @@ pub struct WatchEntry {
     pub agent: AgentId,
     pub tip: Tip,
 }
+
+impl RangeFingerprint {
+    /// `ids` are the range's ids, in ascending order.
+    pub fn new(start: Timestamp, ids: impl Iterator<Item = BulletinId>) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        for id in ids {
+            hasher.update(&id.digest.0);
+        }
+        let mut fingerprint = [0; 16];
+        hasher.finalize_xof().fill(&mut fingerprint);
+        Self { start, fingerprint }
+    }
+}

@@ -16,7 +16,8 @@ pub use self::group::GroupFrame;
 pub use self::lookup::LookupFrame;
 pub use self::relay::RelayFrame;
 pub use self::session::SessionFrame;
-use crate::{ProcessId, Timestamp};
+use crate::limits::TARGET_BATCH_BYTES;
+use crate::{ProcessId, Timestamp, codec};
 
 macro_rules! define_frame {
     ($($(#[$attribute:meta])* $variant:ident($payload:ty),)*) => {
@@ -73,4 +74,21 @@ pub struct Hello {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkError {
     pub message: String,
+}
+
+/// Splits `entries` into batches that end once their encoded size reaches [`TARGET_BATCH_BYTES`].
+pub fn split_into_batches<T: Serialize>(
+    entries: impl IntoIterator<Item = T>,
+) -> impl Iterator<Item = Vec<T>> {
+    let mut entries = entries.into_iter();
+    std::iter::from_fn(move || {
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while byte_count < TARGET_BATCH_BYTES
+            && let Some(entry) = entries.next()
+        {
+            byte_count += codec::compute_encoded_size(&entry);
+            batch.push(entry);
+        }
+        (!batch.is_empty()).then_some(batch)
+    })
 }

@@ -1,0 +1,349 @@
+//! The bulletins that a hub holds, their quotas, and an index of their rotations by agent.
+//!
+//! Every hub stores every rotation of the federation, so a bulletin is one row and the index stays
+//! in memory. The index holds prefixes only; a reader compares the events themselves.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, RangeInclusive};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
+use zoweave_protocol::collections::{Cache, HashMap};
+use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
+use zoweave_protocol::{AgentId, Digest, Evidence, HubId, KeyEvent, Timestamp, Tip};
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
+use zoweave_runtime::{Store, Table};
+
+use crate::Context;
+
+/// Per origin and retention period: over a million rotations, or ten for each agent of the largest
+/// supported hub.
+const ROTATION_QUOTA_BYTES: u64 = 512 << 20;
+/// Per origin and for ever: tens of thousands of forks, or four of the longest possible log.
+const EVIDENCE_QUOTA_BYTES: u64 = 64 << 20;
+/// Charged per bulletin, for its rows and its entries in memory.
+const BULLETIN_OVERHEAD_BYTES: u64 = 512;
+/// The retention is at least this long, so that a very short `notice_ttl` and a hub's wrong clock
+/// together cannot hide a rotation from its nodes.
+const MIN_RETENTION: Duration = Duration::from_mins(10);
+/// How many events of one origin are indexed per agent and sequence number. It bounds what a
+/// dishonest hub can make others push, and leaves room for a better statement.
+const MAX_VERSION_COUNT: usize = 2;
+/// Per origin. No hub starts more often.
+const START_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 10 };
+const DECODED_CACHE_CAPACITY: usize = 16;
+
+const BULLETINS: Table<(Timestamp, Digest), Bulletin> = Table::new(50, "bulletins");
+const SUMMARIES: Table<(Timestamp, Digest), Summary> = Table::new(51, "bulletin_summaries");
+
+/// Identifies a stored bulletin within this process.
+type BulletinNumber = u32;
+/// An agent's prefix, a sequence number and the bulletin with the event.
+type IndexKey = (u64, u32, BulletinNumber);
+
+pub(super) struct Archive {
+    numbers: BTreeMap<BulletinId, BulletinNumber>,
+    entries: HashMap<BulletinNumber, Entry>,
+    next_number: BulletinNumber,
+    /// The values are prefixes of the events' digests.
+    rotation_index: BTreeMap<IndexKey, u32>,
+    used_bytes: HashMap<(HubId, Quota), u64>,
+    /// Each hub's latest start announcement. They are useless after a restart, so none is stored.
+    starts: HashMap<BulletinId, Start>,
+    start_origins: HashMap<HubId, (BulletinId, TokenBucket)>,
+    decoded_events: Cache<BulletinNumber, Arc<[KeyEvent]>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Quota {
+    Rotations,
+    Evidence,
+}
+
+struct Entry {
+    id: BulletinId,
+    origin: HubId,
+    charged_bytes: u64,
+    is_forwarded: bool,
+}
+
+struct Start {
+    bulletin: Bulletin,
+    is_forwarded: bool,
+}
+
+/// What a starting hub reads instead of the bulletin.
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    origin: HubId,
+    charged_bytes: u64,
+    /// The agent's prefix, the sequence number and the digest's prefix of each indexed event.
+    rotations: Vec<(u64, u32, u32)>,
+}
+
+impl Archive {
+    pub fn load(context: &mut Context) -> Self {
+        let mut archive = Self {
+            numbers: BTreeMap::new(),
+            entries: HashMap::default(),
+            next_number: 0,
+            rotation_index: BTreeMap::new(),
+            used_bytes: HashMap::default(),
+            starts: HashMap::default(),
+            start_origins: HashMap::default(),
+            decoded_events: Cache::new(DECODED_CACHE_CAPACITY),
+        };
+        let mut index_entries = Vec::new();
+        for ((issued_at, digest), summary) in context.io.store.scan(&SUMMARIES, .., usize::MAX) {
+            let Summary { origin, charged_bytes, rotations } = summary;
+            let number = archive.add_entry(BulletinId { issued_at, digest }, origin, charged_bytes);
+            index_entries.extend(rotations.into_iter().map(|(agent, sequence_number, digest)| {
+                ((agent, sequence_number, number), digest)
+            }));
+        }
+        archive.rotation_index = index_entries.into_iter().collect();
+        archive.delete_expired(context);
+        archive
+    }
+
+    pub fn len(&self) -> usize {
+        self.numbers.len()
+    }
+
+    pub fn contains(&self, id: BulletinId) -> bool {
+        self.numbers.contains_key(&id) || self.is_hub_start(id)
+    }
+
+    pub fn is_hub_start(&self, id: BulletinId) -> bool {
+        self.starts.contains_key(&id)
+    }
+
+    /// Lists the stored bulletins issued from `start` up to but excluding `end`, in order.
+    pub fn list_ids(
+        &self,
+        start: Timestamp,
+        end: Option<Timestamp>,
+    ) -> impl Iterator<Item = BulletinId> {
+        let build_id = |issued_at| BulletinId { issued_at, digest: Digest::MIN };
+        let end = end.map_or(Bound::Unbounded, |end| Bound::Excluded(build_id(end.max(start))));
+        self.numbers.range((Bound::Included(build_id(start)), end)).map(|(id, _)| *id)
+    }
+
+    pub fn get_bulletin(&self, store: &Store, id: BulletinId) -> Option<Bulletin> {
+        if self.numbers.contains_key(&id) {
+            return store.get(&BULLETINS, &(id.issued_at, id.digest));
+        }
+        self.starts.get(&id).map(|start| start.bulletin.clone())
+    }
+
+    pub fn get_evidence(&self, store: &Store, agent: AgentId) -> Option<Evidence> {
+        match self.get_bulletin(store, BulletinId::for_evidence(agent))?.decode_content() {
+            Ok((_, BulletinContent::Evidence(evidence))) => Some(evidence),
+            _ => None,
+        }
+    }
+
+    /// Whether `origin` has used half of its quota. The other half is its reserve for emergencies.
+    pub fn is_using_reserve(&self, origin: HubId, quota: Quota) -> bool {
+        self.get_used_bytes(origin, quota) > quota.limit_bytes() / 2
+    }
+
+    /// Returns false if the bulletin is known, expired, far in the future or over its origin's limit.
+    pub fn insert(
+        &mut self,
+        context: &mut Context,
+        id: BulletinId,
+        bulletin: &Bulletin,
+        content: &BulletinContent,
+    ) -> bool {
+        let (origin, quota) = (bulletin.origin, Quota::from(id));
+        let is_timely = matches!(content, BulletinContent::Evidence(_))
+            || get_time_range(context).contains(&id.issued_at);
+        if self.contains(id) || !is_timely {
+            return false;
+        }
+        let events = match content {
+            BulletinContent::Rotations(events) => events.as_slice(),
+            BulletinContent::Evidence(_) => &[],
+            BulletinContent::HubStart(_) => return self.insert_start(context, id, bulletin),
+        };
+        let charged_bytes = bulletin.content.len() as u64 + BULLETIN_OVERHEAD_BYTES;
+        if self.get_used_bytes(origin, quota) + charged_bytes > quota.limit_bytes() {
+            tracing::debug!(%origin, ?quota, "dropping a bulletin over its origin's quota");
+            return false;
+        }
+        let number = self.add_entry(id, origin, charged_bytes);
+        let mut rotations = Vec::with_capacity(events.len());
+        for event in events {
+            if self.count_versions(event, origin) < MAX_VERSION_COUNT {
+                let (agent, tip) = (get_agent_prefix(event.agent()), event.tip());
+                let digest = get_digest_prefix(tip.digest);
+                self.rotation_index.insert((agent, tip.sequence_number, number), digest);
+                rotations.push((agent, tip.sequence_number, digest));
+            }
+        }
+        let key = (id.issued_at, id.digest);
+        context.io.store.put(&BULLETINS, &key, bulletin);
+        context.io.store.put(&SUMMARIES, &key, &Summary { origin, charged_bytes, rotations });
+        true
+    }
+
+    /// Returns true at the first call for a bulletin that the archive holds.
+    pub fn mark_forwarded(&mut self, id: BulletinId) -> bool {
+        let is_forwarded = match self.numbers.get(&id) {
+            Some(number) => Some(&mut self.entries[number].is_forwarded),
+            None => self.starts.get_mut(&id).map(|start| &mut start.is_forwarded),
+        };
+        is_forwarded.is_some_and(|is_forwarded| !std::mem::replace(is_forwarded, true))
+    }
+
+    pub fn delete_expired(&mut self, context: &mut Context) {
+        let oldest_time = *get_time_range(context).start();
+        for id in self.list_ids(Timestamp(0), Some(oldest_time)).collect::<Vec<_>>() {
+            let number = self.numbers.remove(&id).expect("the id was just listed");
+            let entry = self.entries.swap_remove(&number).expect("each number has an entry");
+            self.used_bytes[&(entry.origin, Quota::Rotations)] -= entry.charged_bytes;
+            let key = (id.issued_at, id.digest);
+            let summary = context.io.store.get(&SUMMARIES, &key);
+            for (agent, sequence_number, _) in summary.into_iter().flat_map(|row| row.rotations) {
+                self.rotation_index.remove(&(agent, sequence_number, number));
+            }
+            context.io.store.delete(&BULLETINS, &key);
+            context.io.store.delete(&SUMMARIES, &key);
+        }
+    }
+
+    /// Whether an event claims to follow `tip` or to conflict with it. It reads only memory.
+    pub fn may_revoke(&self, agent: AgentId, tip: Tip) -> bool {
+        let first = self.list_later_keys(agent, tip).next();
+        first.is_some_and(|(_, sequence_number, _)| sequence_number - tip.sequence_number <= 1)
+    }
+
+    /// Returns the unverified events that conflict with `tip` or come after it, in ascending order,
+    /// for at most [`MAX_LATER_EVENT_SPAN`] sequence numbers.
+    pub fn get_later_events(&mut self, store: &Store, agent: AgentId, tip: Tip) -> Vec<KeyEvent> {
+        let (mut span, mut previous) = (0, None);
+        let is_within_span = |&(_, sequence_number, _): &IndexKey| {
+            span += u32::from(previous.replace(sequence_number) != Some(sequence_number));
+            span <= MAX_LATER_EVENT_SPAN
+        };
+        let keys: Vec<_> = self.list_later_keys(agent, tip).take_while(is_within_span).collect();
+        let mut events: Vec<_> =
+            keys.into_iter().filter_map(|key| self.read_event(store, agent, key)).collect();
+        events.dedup();
+        events
+    }
+
+    /// Whether several bulletins have an event with the agent and sequence number of `event`.
+    pub fn is_contested(&self, event: &KeyEvent) -> bool {
+        self.list_versions(event).nth(1).is_some()
+    }
+
+    /// Whether every hub can be expected to serve `event` for as long as a notice for the key before
+    /// it can be valid. A dishonest origin must not be able to make that appear so, by backdating
+    /// its bulletin, by exhausting its quota, or by giving other hubs other versions first.
+    pub fn is_covered(&mut self, context: &Context, event: &KeyEvent) -> bool {
+        let oldest_time = context.io.now.wall - get_retention(context) / 2;
+        self.list_versions(event).collect::<Vec<_>>().into_iter().any(|key| {
+            let Entry { id, origin, .. } = self.entries[&key.2];
+            let is_reliable = origin == context.hub_id
+                || (!self.is_using_reserve(origin, Quota::Rotations)
+                    && self.count_versions(event, origin) < MAX_VERSION_COUNT);
+            is_reliable
+                && id.issued_at >= oldest_time
+                && self.read_event(&context.io.store, event.agent(), key).as_ref() == Some(event)
+        })
+    }
+
+    fn insert_start(&mut self, context: &Context, id: BulletinId, bulletin: &Bulletin) -> bool {
+        let (latest_id, bucket) =
+            self.start_origins.entry(bulletin.origin).or_insert((id, TokenBucket::default()));
+        if id < *latest_id || !bucket.try_take(START_RATE, context.io.now.monotonic, 1) {
+            return false;
+        }
+        self.starts.swap_remove(&std::mem::replace(latest_id, id));
+        self.starts.insert(id, Start { bulletin: bulletin.clone(), is_forwarded: false });
+        true
+    }
+
+    fn add_entry(&mut self, id: BulletinId, origin: HubId, charged_bytes: u64) -> BulletinNumber {
+        let number = self.next_number;
+        self.next_number = number.wrapping_add(1);
+        self.numbers.insert(id, number);
+        self.entries.insert(number, Entry { id, origin, charged_bytes, is_forwarded: false });
+        *self.used_bytes.entry((origin, id.into())).or_default() += charged_bytes;
+        number
+    }
+
+    fn get_used_bytes(&self, origin: HubId, quota: Quota) -> u64 {
+        self.used_bytes.get(&(origin, quota)).copied().unwrap_or(0)
+    }
+
+    fn list_later_keys(&self, agent: AgentId, tip: Tip) -> impl Iterator<Item = IndexKey> {
+        let (prefix, own_digest) = (get_agent_prefix(agent), get_digest_prefix(tip.digest));
+        (self.rotation_index.range((prefix, tip.sequence_number, 0)..))
+            .take_while(move |(key, _)| key.0 == prefix)
+            .filter(move |&(key, &digest)| (key.1, digest) != (tip.sequence_number, own_digest))
+            .map(|(key, _)| *key)
+    }
+
+    fn list_versions(&self, event: &KeyEvent) -> impl Iterator<Item = IndexKey> {
+        let build_key = |number| (get_agent_prefix(event.agent()), event.sequence_number(), number);
+        self.rotation_index
+            .range(build_key(0)..=build_key(BulletinNumber::MAX))
+            .map(|(key, _)| *key)
+    }
+
+    fn count_versions(&self, event: &KeyEvent, origin: HubId) -> usize {
+        self.list_versions(event).filter(|key| self.entries[&key.2].origin == origin).count()
+    }
+
+    fn read_event(&mut self, store: &Store, agent: AgentId, key: IndexKey) -> Option<KeyEvent> {
+        let (_, sequence_number, number) = key;
+        if self.decoded_events.get(&number).is_none()
+            && let Ok((_, BulletinContent::Rotations(events))) =
+                self.get_bulletin(store, self.entries[&number].id)?.decode_content()
+        {
+            self.decoded_events.insert(number, events.into());
+        }
+        (self.decoded_events.get(&number)?.iter())
+            .find(|event| event.agent() == agent && event.sequence_number() == sequence_number)
+            .cloned()
+    }
+}
+
+impl Quota {
+    fn limit_bytes(self) -> u64 {
+        match self {
+            Self::Rotations => ROTATION_QUOTA_BYTES,
+            Self::Evidence => EVIDENCE_QUOTA_BYTES,
+        }
+    }
+}
+
+impl From<BulletinId> for Quota {
+    fn from(id: BulletinId) -> Self {
+        if id.issued_at == BulletinId::EVIDENCE_TIME { Self::Evidence } else { Self::Rotations }
+    }
+}
+
+/// Returns the `issued_at` values of the rotation bulletins that a hub holds now.
+pub(super) fn get_time_range(context: &Context) -> RangeInclusive<Timestamp> {
+    let (now, retention) = (context.io.now.wall, get_retention(context));
+    now - retention..=now + retention
+}
+
+/// An identifier is a digest, so no one can give an agent of their own a chosen prefix.
+pub(super) fn get_agent_prefix(agent: AgentId) -> u64 {
+    u64::from_be_bytes(*agent.0.first_chunk().expect("an identifier has 32 bytes"))
+}
+
+fn get_digest_prefix(digest: Digest) -> u32 {
+    u32::from_be_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+fn get_retention(context: &Context) -> Duration {
+    (2 * context.config.settings.notice_ttl).max(MIN_RETENTION)
+}

@@ -1,0 +1,312 @@
+//! Spreads rotations, evidence and hub starts to every hub, and pushes them to nodes (promises P2
+//! and P5). docs/protocol/broadcast.md specifies the rules.
+//!
+//! A bulletin travels once along a spanning tree of its origin ([`overlay`]). Neighbors also offer
+//! each other the ids of what they hold ([`reconciler`]), which repairs whatever a dead, restored
+//! or dishonest hub did not pass on. Bulletins are signed and the set only grows until they expire,
+//! so they can be taken from anyone in any order.
+
+mod archive;
+mod overlay;
+mod publisher;
+mod reconciler;
+mod watchers;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
+use zoweave_protocol::wire::BroadcastFrame;
+use zoweave_protocol::wire::broadcast::MAX_WATCH_ENTRY_COUNT;
+use zoweave_protocol::{Instant, KeyEvent, parallel};
+use zoweave_runtime::LinkId;
+
+use self::archive::Archive;
+use self::overlay::Overlay;
+use self::publisher::Publisher;
+use self::reconciler::Reconciler;
+use self::watchers::Watchers;
+use crate::links::LinkRole;
+use crate::witness::{LogSubmission, Witness};
+use crate::{Context, Event};
+
+/// How often expired bulletins are deleted and one neighbor is compared again.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_mins(1);
+
+pub struct Broadcast {
+    archive: Archive,
+    overlay: Overlay,
+    publisher: Publisher,
+    reconciler: Reconciler,
+    watchers: Watchers,
+    /// New bulletins of this step, whose signatures are checked together.
+    arrivals: Vec<Arrival>,
+    next_maintenance_at: Instant,
+    received_event_count: u64,
+    new_event_count: u64,
+}
+
+/// The broadcast's state and counters, for operators.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BroadcastStatus {
+    pub is_synchronized: bool,
+    pub stored_bulletin_count: usize,
+    /// Rotations that arrived from other hubs since the start, repetitions included.
+    pub received_event_count: u64,
+    /// Rotations in the bulletins that this process has stored.
+    pub new_event_count: u64,
+    /// Pairs of a node link and an agent that it pins.
+    pub watch_count: usize,
+}
+
+struct Arrival {
+    link: LinkId,
+    route: Route,
+    id: BulletinId,
+    bulletin: Bulletin,
+    content: BulletinContent,
+}
+
+/// How a bulletin reached this hub.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Route {
+    /// Along its spanning tree, in which this hub must pass it on.
+    Tree,
+    /// On request. It may be old, so it is only offered to the neighbors.
+    Fetch,
+}
+
+impl Broadcast {
+    /// Whether the hub has merged its neighbors' bulletins since its start, or has waited long
+    /// enough for them. Until then it may lack revocations, and so delivers no envelope.
+    pub fn is_synchronized(&self) -> bool {
+        self.reconciler.is_synchronized()
+    }
+
+    pub fn get_status(&self) -> BroadcastStatus {
+        BroadcastStatus {
+            is_synchronized: self.is_synchronized(),
+            stored_bulletin_count: self.archive.len(),
+            received_event_count: self.received_event_count,
+            new_event_count: self.new_event_count,
+            watch_count: self.watchers.len(),
+        }
+    }
+
+    pub(crate) fn start(context: &mut Context, witness: &Witness) -> Self {
+        Self {
+            archive: Archive::load(context),
+            overlay: Overlay::default(),
+            publisher: Publisher::start(context, witness),
+            reconciler: Reconciler::default(),
+            watchers: Watchers::default(),
+            arrivals: Vec::new(),
+            next_maintenance_at: context.io.now.monotonic + MAINTENANCE_INTERVAL,
+            received_event_count: 0,
+            new_event_count: 0,
+        }
+    }
+
+    pub(crate) fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        link: LinkId,
+        frame: BroadcastFrame,
+    ) {
+        use LinkRole::{InboundHub, Node, OutboundHub};
+        let Some(role) = context.links.get_role(link) else { return };
+        match (role, frame) {
+            (InboundHub(_), BroadcastFrame::Publish(bulletins)) => {
+                self.queue_arrivals(context, link, Route::Tree, bulletins);
+            }
+            (InboundHub(hub), BroadcastFrame::Compare(ranges)) => {
+                self.reconciler.answer_compare(context, &self.archive, hub, link, &ranges);
+            }
+            (InboundHub(_), BroadcastFrame::Fetch(ids)) => {
+                reconciler::answer_fetch(context, &self.archive, link, &ids);
+            }
+            (OutboundHub(hub), BroadcastFrame::Offer(ids)) => {
+                self.reconciler.handle_offer(&self.archive, hub, ids);
+            }
+            (OutboundHub(hub), BroadcastFrame::Compared { is_synchronized }) => {
+                self.reconciler.handle_compared(hub, is_synchronized);
+            }
+            (OutboundHub(hub), BroadcastFrame::Fetched { answered_count, bulletins }) => {
+                self.reconciler.handle_fetched(hub, answered_count as usize);
+                self.queue_arrivals(context, link, Route::Fetch, bulletins);
+            }
+            (Node, BroadcastFrame::Watch { entries, tag })
+                if entries.len() <= MAX_WATCH_ENTRY_COUNT =>
+            {
+                self.handle_watch(context, link, &entries, tag);
+            }
+            (Node, BroadcastFrame::Evidence(evidence)) => {
+                self.handle_reported_evidence(context, witness, link, evidence);
+            }
+            _ => {
+                let message =
+                    format!("a link with role {role:?} may not send this broadcast frame");
+                context.reject_link(link, message);
+            }
+        }
+    }
+
+    pub(crate) fn handle_event(&mut self, context: &mut Context, witness: &Witness, event: &Event) {
+        match event {
+            Event::PeerConnected { hub } => {
+                self.overlay.set_reachable(*hub, true);
+                self.reconciler.reset_neighbor(*hub);
+            }
+            Event::PeerDisconnected { hub } => {
+                self.overlay.set_reachable(*hub, false);
+                self.reconciler.reset_neighbor(*hub);
+            }
+            Event::LinkClosed { link } => self.watchers.remove_link(*link),
+            Event::WitnessCurrent => {
+                self.reconciler.start_synchronization_timeout(context.io.now.monotonic);
+                self.publisher.request_announcement(witness);
+            }
+            Event::LogExtended { home, events, source, .. } => {
+                self.handle_log_extended(context, witness, *home, events, *source);
+            }
+            Event::DuplicityFound { evidence } => {
+                self.watchers.push_evidence(context, evidence);
+                self.publish_evidence(context, evidence);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn flush(&mut self, context: &mut Context, witness: &mut Witness) {
+        self.verify_arrivals(context, witness);
+        self.publish_due_bulletins(context);
+        if self.next_maintenance_at <= context.io.now.monotonic {
+            self.next_maintenance_at = context.io.now.monotonic + MAINTENANCE_INTERVAL;
+            self.archive.delete_expired(context);
+            self.reconciler.request_comparison(context);
+        }
+        self.overlay.flush(context);
+        self.reconciler.flush(context, &self.archive, &self.overlay);
+        self.watchers.flush(context, self.reconciler.is_synchronized());
+    }
+
+    pub(crate) fn next_timeout(&self) -> Option<Instant> {
+        let timeouts = [self.publisher.next_timeout(), self.reconciler.next_timeout()];
+        timeouts.into_iter().flatten().chain([self.next_maintenance_at]).min()
+    }
+
+    fn queue_arrivals(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        route: Route,
+        bulletins: Vec<Bulletin>,
+    ) {
+        for bulletin in bulletins {
+            let (id, content) = match bulletin.decode_content() {
+                Ok(decoded) => decoded,
+                Err(error) => {
+                    return context.reject_link(link, format!("invalid bulletin: {error}"));
+                }
+            };
+            if let BulletinContent::Rotations(events) = &content {
+                self.received_event_count += events.len() as u64;
+            }
+            if self.archive.contains(id) {
+                self.forward_bulletin(context, route, id);
+            } else if context.federation.get_hub(bulletin.origin).is_some() {
+                self.arrivals.push(Arrival { link, route, id, bulletin, content });
+            }
+        }
+    }
+
+    fn verify_arrivals(&mut self, context: &mut Context, witness: &mut Witness) {
+        let arrivals = std::mem::take(&mut self.arrivals);
+        let verdicts = parallel::map(&arrivals, |Arrival { bulletin, content, .. }| {
+            bulletin.verify_signature()
+                && !matches!(content, BulletinContent::Evidence(evidence) if evidence.verify().is_err())
+        });
+        let mut rotations = Vec::new();
+        for (Arrival { link, route, id, bulletin, content }, is_valid) in
+            arrivals.into_iter().zip(verdicts)
+        {
+            if !is_valid {
+                context.reject_link(link, format!("bulletin {} does not verify", id.digest));
+            } else if self.store_bulletin(context, route, id, &bulletin, &content) {
+                match content {
+                    BulletinContent::Rotations(events) => rotations.extend(events),
+                    BulletinContent::Evidence(evidence) => {
+                        witness.store_evidence(context, evidence);
+                    }
+                    BulletinContent::HubStart(process_id) => {
+                        context.handle_peer_process(bulletin.origin, process_id);
+                    }
+                }
+            }
+        }
+        self.merge_rotations(context, witness, rotations);
+    }
+
+    /// Stores and spreads a verified bulletin. Returns false if it is known or is not admitted.
+    fn store_bulletin(
+        &mut self,
+        context: &mut Context,
+        route: Route,
+        id: BulletinId,
+        bulletin: &Bulletin,
+        content: &BulletinContent,
+    ) -> bool {
+        let is_new = self.archive.insert(context, id, bulletin, content);
+        self.forward_bulletin(context, route, id);
+        if is_new {
+            self.reconciler.queue_offer(id, context.io.now.monotonic);
+            if let BulletinContent::Rotations(events) = content {
+                self.new_event_count += events.len() as u64;
+                self.watchers.queue_events(events);
+            }
+        }
+        is_new
+    }
+
+    fn forward_bulletin(&mut self, context: &mut Context, route: Route, id: BulletinId) {
+        // Only the stored copy is verified. An id covers no signature, and no evidence.
+        if route == Route::Tree
+            && self.archive.mark_forwarded(id)
+            && let Some(bulletin) = self.archive.get_bulletin(&context.io.store, id)
+        {
+            // While many hubs start together, bypassing those that are not up yet would connect all pairs.
+            let may_bypass = !self.archive.is_hub_start(id);
+            self.overlay.queue_bulletin(context, &bulletin, may_bypass);
+        }
+    }
+
+    /// Gives the witness the rotations of its groups' agents, so that it finds forks among them and
+    /// signs no tip that the broadcast has revoked.
+    fn merge_rotations(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        mut events: Vec<KeyEvent>,
+    ) {
+        events.retain(|event| {
+            let mut homes = std::iter::once(event.home_hub()).chain(event.previous_hub());
+            homes.any(|home| context.is_member_of(home)) || self.archive.is_contested(event)
+        });
+        if events.is_empty() {
+            return;
+        }
+        events.sort_by_key(KeyEvent::sequence_number);
+        let build_submission = |event: &KeyEvent| LogSubmission {
+            agent: event.agent(),
+            events: vec![event.clone()],
+            may_create: false,
+        };
+        witness.merge_logs(context, events.iter().map(build_submission).collect());
+        for event in &events {
+            if self.archive.is_contested(event) {
+                self.schedule_contested_rotation(context, witness, event);
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Decides what this hub itself broadcasts.
+//!
+//! The home hub publishes a rotation as soon as it has verified it. Each cosigner waits for its
+//! turn and publishes the rotation only if no bulletin covers it by then. So one copy travels in
+//! the usual case, and a dead or dishonest home hub delays a revocation by about a second at most.
+//! The obligation is stored in the commit that stores the event, and so survives a crash.
+
+use std::time::Duration;
+
+use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId, MAX_BULLETIN_EVENT_COUNT};
+use zoweave_protocol::collections::Cache;
+use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
+use zoweave_protocol::{AgentId, Evidence, HubId, Instant, KeyEvent, RotationReason};
+use zoweave_runtime::{Table, Timers};
+
+use super::archive::Quota;
+use super::{Broadcast, Route};
+use crate::Context;
+use crate::witness::{LogSource, Witness};
+
+/// The least time between two bulletins, for a rotation that is not routine. The first one after a
+/// pause goes out at once.
+const URGENT_INTERVAL: Duration = Duration::from_millis(10);
+/// The same for routine rotations. Each bulletin costs every hub a signature check and a disk sync.
+const ROUTINE_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the first cosigner waits for a connected home hub's bulletin.
+const HOME_TIMEOUT: Duration = Duration::from_millis(500);
+/// How much longer each further cosigner waits.
+const COSIGNER_TIMEOUT: Duration = Duration::from_millis(200);
+/// From its quota's reserve a hub publishes one emergency rotation per agent in this time, so that
+/// a few agents cannot use it up. Further ones are delayed.
+const RESERVE_INTERVAL: Duration = Duration::from_mins(1);
+const RESERVE_CACHE_CAPACITY: usize = 65_536;
+
+const UNPUBLISHED: Table<(AgentId, u32), KeyEvent> = Table::new(52, "unpublished_rotations");
+
+pub(super) struct Publisher {
+    timers: Timers<(AgentId, u32)>,
+    last_published_at: Option<Instant>,
+    /// When each agent may next use the reserve.
+    reserve_times: Cache<AgentId, Instant>,
+    announcement: Announcement,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Announcement {
+    NotNeeded,
+    Due,
+    Sent,
+}
+
+impl Publisher {
+    pub fn start(context: &Context, witness: &Witness) -> Self {
+        let mut publisher = Self {
+            timers: Timers::new(),
+            last_published_at: None,
+            reserve_times: Cache::new(RESERVE_CACHE_CAPACITY),
+            announcement: Announcement::NotNeeded,
+        };
+        for (key, _) in context.io.store.scan(&UNPUBLISHED, .., usize::MAX) {
+            publisher.timers.set(key, context.io.now.monotonic + HOME_TIMEOUT);
+        }
+        publisher.request_announcement(witness);
+        publisher
+    }
+
+    /// Announces this process once it is known to host agents. No one sends to a hub without
+    /// agents, so a new federation starts without announcements.
+    pub fn request_announcement(&mut self, witness: &Witness) {
+        if self.announcement == Announcement::NotNeeded && witness.list_groups()[0].agent_count > 0
+        {
+            self.announcement = Announcement::Due;
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.timers.next()
+    }
+
+    fn compute_due_time(&self, context: &Context, event: &KeyEvent) -> Instant {
+        let now = context.io.now.monotonic;
+        let home = event.previous_hub().unwrap_or(event.home_hub());
+        if home == context.hub_id {
+            let is_routine = has_reason(event, RotationReason::Routine);
+            let interval = if is_routine { ROUTINE_INTERVAL } else { URGENT_INTERVAL };
+            return self.last_published_at.map_or(now, |time| now.max(time + interval));
+        }
+        let cosigners =
+            context.federation.get_group(home).into_iter().flat_map(|group| &group.cosigners);
+        let rank = cosigners.take_while(|&&hub| hub != context.hub_id).count();
+        let is_home_connected = context.links.get_outbound_link(home).is_some();
+        now + HOME_TIMEOUT * u32::from(is_home_connected) + COSIGNER_TIMEOUT * rank as u32
+    }
+}
+
+impl Broadcast {
+    /// Has `event`, which the caller has verified, published unless another hub does so in time.
+    pub(crate) fn schedule_rotation(&mut self, context: &mut Context, event: &KeyEvent) {
+        let (key, event) = ((event.agent(), event.sequence_number()), event.without_receipt());
+        if event.sequence_number() > 0 && !self.archive.is_covered(context, &event) {
+            context.io.store.put(&UNPUBLISHED, &key, &event);
+            let due_at = self.publisher.compute_due_time(context, &event);
+            self.publisher.timers.set_if_earlier(key, due_at);
+        }
+    }
+
+    pub(super) fn handle_log_extended(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        home: HubId,
+        events: &[KeyEvent],
+        source: LogSource,
+    ) {
+        // The members that a recovering hub learns from have published these, perhaps long ago.
+        if source == LogSource::CatchUp && !witness.is_current_in(home) {
+            return;
+        }
+        // Rotations arrive one by one. A longer run is the history of an agent that has moved.
+        for event in &events[events.len().saturating_sub(MAX_LATER_EVENT_SPAN as usize)..] {
+            self.schedule_rotation(context, event);
+        }
+    }
+
+    /// Checks again that the verified event at the sequence number of `contested` is covered.
+    pub(super) fn schedule_contested_rotation(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        contested: &KeyEvent,
+    ) {
+        let events = witness.read_log(context, contested.agent(), contested.sequence_number());
+        if let Some(event) =
+            events.first().filter(|_| events.len() <= MAX_LATER_EVENT_SPAN as usize)
+        {
+            self.schedule_rotation(context, event);
+        }
+    }
+
+    pub(super) fn publish_evidence(&mut self, context: &mut Context, evidence: &Evidence) {
+        if !self.archive.contains(BulletinId::for_evidence(evidence.agent())) {
+            self.publish_content(context, BulletinContent::Evidence(evidence.clone()));
+        }
+    }
+
+    pub(super) fn publish_due_bulletins(&mut self, context: &mut Context) {
+        if self.publisher.announcement == Announcement::Due {
+            self.publisher.announcement = Announcement::Sent;
+            self.publish_content(context, BulletinContent::HubStart(context.process_id));
+        }
+        let mut events = Vec::new();
+        while let Some(key) = self.publisher.timers.pop_due(context.io.now.monotonic) {
+            events.extend(self.take_due_rotation(context, key));
+        }
+        events.sort_by_key(KeyEvent::sequence_number);
+        for chunk in events.chunks(MAX_BULLETIN_EVENT_COUNT) {
+            self.publisher.last_published_at = Some(context.io.now.monotonic);
+            self.publish_content(context, BulletinContent::Rotations(chunk.to_vec()));
+        }
+    }
+
+    /// Returns the event if it is to be published now.
+    fn take_due_rotation(
+        &mut self,
+        context: &mut Context,
+        key: (AgentId, u32),
+    ) -> Option<KeyEvent> {
+        let ((agent, _), now) = (key, context.io.now.monotonic);
+        let event = context.io.store.get(&UNPUBLISHED, &key)?;
+        let mut is_needed = !self.archive.is_covered(context, &event);
+        if is_needed && self.archive.is_using_reserve(context.hub_id, Quota::Rotations) {
+            if !has_reason(&event, RotationReason::Emergency) {
+                tracing::warn!(%agent, "half of the broadcast quota is used; leaving a rotation to others");
+                is_needed = false;
+            } else if let Some(&time) =
+                self.publisher.reserve_times.get(&agent).filter(|&&time| now < time)
+            {
+                self.publisher.timers.set(key, time);
+                return None;
+            } else {
+                self.publisher.reserve_times.insert(agent, now + RESERVE_INTERVAL);
+            }
+        }
+        context.io.store.delete(&UNPUBLISHED, &key);
+        is_needed.then_some(event)
+    }
+
+    fn publish_content(&mut self, context: &mut Context, content: BulletinContent) {
+        let bulletin = Bulletin::sign(&content, context.io.now.wall, &context.config.key);
+        let id = bulletin.compute_id(&content);
+        if !self.store_bulletin(context, Route::Tree, id, &bulletin, &content) {
+            tracing::warn!(?id, "this hub's broadcast quota is exhausted");
+        }
+    }
+}
+
+fn has_reason(event: &KeyEvent, reason: RotationReason) -> bool {
+    event.unverified_statement().is_some_and(|statement| statement.reason == reason)
+}

@@ -1,0 +1,336 @@
+//! Makes a hub's bulletins a superset of each neighbor's.
+//!
+//! On each new link the hub compares fingerprints of time ranges that double with age. The neighbor
+//! offers the ids of the ranges that differ, and from then on the id of each bulletin that it
+//! stores. After a restore from a backup of age `T` that costs the ids of at most `2 * T`. Nothing
+//! is remembered across links, so a neighbor's restore cannot leave a stale cursor.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::RngExt;
+use zoweave_protocol::bulletin::BulletinId;
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::broadcast::RangeFingerprint;
+use zoweave_protocol::wire::{BroadcastFrame, split_into_batches};
+use zoweave_protocol::{HubId, Instant, Timestamp};
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
+use zoweave_runtime::{LinkId, Timers};
+
+use super::archive::{self, Archive};
+use super::overlay::{self, Overlay};
+use crate::{Context, Event};
+
+/// Lets the spanning tree deliver a bulletin before neighbors learn of it and fetch a second copy.
+const OFFER_DELAY: Duration = Duration::from_millis(30);
+/// Under load, a hub sends each neighbor one offer per interval.
+const OFFER_INTERVAL: Duration = Duration::from_millis(200);
+/// After this time, a requested bulletin is also requested from the next neighbor that offered it.
+const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
+/// Per `Offer` and `Fetch` frame.
+const MAX_ID_COUNT: usize = 1024;
+/// Per neighbor. Further offers are dropped, and recovered by another comparison.
+const MAX_OFFERED_COUNT: usize = 65_536;
+const MAX_RANGE_COUNT: usize = 64;
+/// Per hub. A comparison hashes every stored id.
+const COMPARE_RATE: Rate = Rate { tokens_per_second: 5, burst_tokens: 50 };
+/// Two, because any one hub may be dishonest.
+const REQUIRED_NEIGHBOR_COUNT: usize = 2;
+/// How long a hub that could attach agents waits for slow neighbors.
+const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Reconciler {
+    /// The version that `neighbors` follows from.
+    federation_version: Option<u32>,
+    neighbors: HashMap<HubId, Neighbor>,
+    /// The ids that some neighbor is expected to deliver.
+    requested_ids: Timers<BulletinId>,
+    /// Whether a neighbor may have work to do.
+    is_dirty: bool,
+    is_synchronized: bool,
+    synchronization_deadline: Option<Instant>,
+    /// The hubs that have this hub as their neighbor.
+    subscribers: HashMap<HubId, (LinkId, TokenBucket)>,
+    queued_offers: Vec<BulletinId>,
+    /// When `queued_offers` are due, or else the earliest time for the next offers.
+    next_offer_at: Instant,
+}
+
+#[derive(Default)]
+struct Neighbor {
+    comparison: Comparison,
+    offered_ids: VecDeque<BulletinId>,
+    /// The unanswered `Fetch`.
+    requested_ids: Vec<BulletinId>,
+    needs_comparison: bool,
+}
+
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Comparison {
+    #[default]
+    Unsent,
+    Sent,
+    Answered {
+        is_synchronized: bool,
+    },
+}
+
+impl Reconciler {
+    pub fn is_synchronized(&self) -> bool {
+        self.is_synchronized
+    }
+
+    /// The wait starts only once the hub has reached its group. Otherwise a restored hub could
+    /// spend it in a partition, and then deliver before it has merged anything.
+    pub fn start_synchronization_timeout(&mut self, now: Instant) {
+        if !self.is_synchronized {
+            self.synchronization_deadline.get_or_insert(now + SYNCHRONIZATION_TIMEOUT);
+        }
+    }
+
+    /// Forgets the previous link to `hub`.
+    pub fn reset_neighbor(&mut self, hub: HubId) {
+        if let Some(neighbor) = self.neighbors.get_mut(&hub) {
+            std::mem::take(neighbor)
+                .requested_ids
+                .iter()
+                .for_each(|id| self.requested_ids.cancel(id));
+            self.is_dirty = true;
+        }
+    }
+
+    /// Compares again with one neighbor, for bulletins that this hub could not admit when offered.
+    pub fn request_comparison(&mut self, context: &mut Context) {
+        if !self.neighbors.is_empty() {
+            let index = context.io.rng.random_range(0..self.neighbors.len());
+            self.neighbors[index].needs_comparison = true;
+            self.is_dirty = true;
+        }
+    }
+
+    pub fn queue_offer(&mut self, id: BulletinId, now: Instant) {
+        if self.queued_offers.is_empty() {
+            self.next_offer_at = self.next_offer_at.max(now + OFFER_DELAY);
+        }
+        self.queued_offers.push(id);
+    }
+
+    pub fn answer_compare(
+        &mut self,
+        context: &mut Context,
+        archive: &Archive,
+        hub: HubId,
+        link: LinkId,
+        ranges: &[RangeFingerprint],
+    ) {
+        let subscriber = self.subscribers.entry(hub).or_insert((link, TokenBucket::default()));
+        subscriber.0 = subscriber.0.max(link);
+        if !subscriber.1.try_take(COMPARE_RATE, context.io.now.monotonic, 1) {
+            return context.reject_link(link, format!("comparisons exceed {COMPARE_RATE:?}"));
+        }
+        if ranges.len() > MAX_RANGE_COUNT || !ranges.is_sorted_by_key(|range| range.start) {
+            let message = format!("a comparison needs at most {MAX_RANGE_COUNT} ascending ranges");
+            return context.reject_link(link, message);
+        }
+        let mut ids = Vec::new();
+        for (index, range) in ranges.iter().enumerate() {
+            let end = ranges.get(index + 1).map(|next| next.start);
+            if RangeFingerprint::new(range.start, archive.list_ids(range.start, end)) != *range {
+                ids.extend(archive.list_ids(range.start, end));
+            }
+        }
+        send_offers(context, link, &ids);
+        context
+            .io
+            .send_early(link, BroadcastFrame::Compared { is_synchronized: self.is_synchronized });
+    }
+
+    pub fn handle_offer(&mut self, archive: &Archive, hub: HubId, ids: Vec<BulletinId>) {
+        let Some(neighbor) = self.neighbors.get_mut(&hub) else { return };
+        for id in ids.into_iter().filter(|id| !archive.contains(*id)) {
+            self.is_dirty = true;
+            if neighbor.offered_ids.len() < MAX_OFFERED_COUNT {
+                neighbor.offered_ids.push_back(id);
+            } else {
+                neighbor.needs_comparison = true;
+            }
+        }
+    }
+
+    pub fn handle_compared(&mut self, hub: HubId, is_synchronized: bool) {
+        if let Some(neighbor) = self.neighbors.get_mut(&hub) {
+            neighbor.comparison = Comparison::Answered { is_synchronized };
+            self.is_dirty = true;
+        }
+    }
+
+    pub fn handle_fetched(&mut self, hub: HubId, answered_count: usize) {
+        let Some(neighbor) = self.neighbors.get_mut(&hub) else { return };
+        let ids = std::mem::take(&mut neighbor.requested_ids);
+        ids.iter().for_each(|id| self.requested_ids.cancel(id));
+        for id in ids.into_iter().skip(answered_count.max(1)).rev() {
+            neighbor.offered_ids.push_front(id);
+        }
+        // The others choose first next time, so one that offers and never delivers blocks nothing.
+        let index = self.neighbors.get_index_of(&hub).expect("the neighbor was just found");
+        self.neighbors.move_index(index, self.neighbors.len() - 1);
+        self.is_dirty = true;
+    }
+
+    pub fn flush(&mut self, context: &mut Context, archive: &Archive, overlay: &Overlay) {
+        let now = context.io.now.monotonic;
+        self.update_neighbors(context);
+        while self.requested_ids.pop_due(now).is_some() {
+            self.is_dirty = true;
+        }
+        if std::mem::take(&mut self.is_dirty) {
+            for (&hub, neighbor) in &mut self.neighbors {
+                if let Some(link) = context.links.get_outbound_link(hub) {
+                    neighbor.send_fetch(context, archive, link, &mut self.requested_ids);
+                    neighbor.send_compare(context, archive, link);
+                }
+            }
+        }
+        if !self.queued_offers.is_empty() && self.next_offer_at <= now {
+            self.next_offer_at = now + OFFER_INTERVAL;
+            let ids = std::mem::take(&mut self.queued_offers);
+            for &(link, _) in self.subscribers.values() {
+                send_offers(context, link, &ids);
+            }
+        }
+        if !self.is_synchronized && self.has_merged_enough(overlay, now) {
+            self.is_synchronized = true;
+            self.synchronization_deadline = None;
+            context.emit(Event::BroadcastSynchronized);
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let offer_at = (!self.queued_offers.is_empty()).then_some(self.next_offer_at);
+        [offer_at, self.requested_ids.next(), self.synchronization_deadline]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn update_neighbors(&mut self, context: &mut Context) {
+        let version = context.federation.version();
+        if self.federation_version.replace(version) == Some(version) {
+            return;
+        }
+        let hubs = overlay::list_neighbors(context.federation, context.hub_id);
+        self.neighbors.retain(|hub, _| hubs.contains(hub));
+        for hub in hubs {
+            context.keep_hub_connected(hub);
+            // Bulletins of a new hub were dropped so far.
+            self.neighbors.entry(hub).or_default().needs_comparison = true;
+        }
+        self.is_dirty = true;
+    }
+
+    fn has_merged_enough(&self, overlay: &Overlay, now: Instant) -> bool {
+        let is_reliable = |neighbor: &&Neighbor| {
+            neighbor.is_merged()
+                && neighbor.comparison == (Comparison::Answered { is_synchronized: true })
+        };
+        if self.neighbors.values().filter(is_reliable).count() >= REQUIRED_NEIGHBOR_COUNT {
+            return true;
+        }
+        // Many hubs started together, or the federation is small.
+        self.synchronization_deadline.is_some_and(|deadline| {
+            deadline <= now
+                || (self.neighbors.iter())
+                    .all(|(&hub, neighbor)| neighbor.is_merged() || overlay.is_unreachable(hub))
+        })
+    }
+}
+
+impl Neighbor {
+    fn is_idle(&self) -> bool {
+        matches!(self.comparison, Comparison::Answered { .. })
+            && self.offered_ids.is_empty()
+            && self.requested_ids.is_empty()
+    }
+
+    fn is_merged(&self) -> bool {
+        self.is_idle() && !self.needs_comparison
+    }
+
+    fn send_compare(&mut self, context: &mut Context, archive: &Archive, link: LinkId) {
+        if self.comparison == Comparison::Unsent || (self.needs_comparison && self.is_idle()) {
+            (self.comparison, self.needs_comparison) = (Comparison::Sent, false);
+            context.io.send_early(link, BroadcastFrame::Compare(build_ranges(context, archive)));
+        }
+    }
+
+    /// Requests the offered bulletins that no other neighbor is about to deliver.
+    fn send_fetch(
+        &mut self,
+        context: &mut Context,
+        archive: &Archive,
+        link: LinkId,
+        all_requested_ids: &mut Timers<BulletinId>,
+    ) {
+        if !self.requested_ids.is_empty() {
+            return;
+        }
+        let mut deferred_ids = Vec::new();
+        while self.requested_ids.len() < MAX_ID_COUNT
+            && let Some(id) = self.offered_ids.pop_front()
+        {
+            if archive.contains(id) {
+                continue;
+            }
+            if all_requested_ids.contains(&id) {
+                deferred_ids.push(id);
+            } else {
+                all_requested_ids.set(id, context.io.now.monotonic + FETCH_TIMEOUT);
+                self.requested_ids.push(id);
+            }
+        }
+        self.offered_ids.extend(deferred_ids);
+        if self.requested_ids.is_empty() {
+            self.offered_ids.shrink_to_fit();
+        } else {
+            context.io.send_early(link, BroadcastFrame::Fetch(self.requested_ids.clone()));
+        }
+    }
+}
+
+pub(super) fn answer_fetch(
+    context: &mut Context,
+    archive: &Archive,
+    link: LinkId,
+    ids: &[BulletinId],
+) {
+    let mut answered_count = 0;
+    let found = ids.iter().take(MAX_ID_COUNT).filter_map(|&id| {
+        answered_count += 1;
+        archive.get_bulletin(&context.io.store, id)
+    });
+    let bulletins = split_into_batches(found).next().unwrap_or_default();
+    context.io.send_early(link, BroadcastFrame::Fetched { answered_count, bulletins });
+}
+
+fn send_offers(context: &mut Context, link: LinkId, ids: &[BulletinId]) {
+    for chunk in ids.chunks(MAX_ID_COUNT) {
+        context.io.send_early(link, BroadcastFrame::Offer(chunk.to_vec()));
+    }
+}
+
+/// The ranges start at the retention limit, at ages of 1, 2, 4, … seconds, and at the evidence.
+fn build_ranges(context: &Context, archive: &Archive) -> Vec<RangeFingerprint> {
+    let oldest_time = *archive::get_time_range(context).start();
+    let mut starts: Vec<Timestamp> =
+        std::iter::successors(Some(Duration::from_secs(1)), |age| Some(*age * 2))
+            .map(|age| context.io.now.wall - age)
+            .take_while(|start| *start > oldest_time)
+            .chain([oldest_time, BulletinId::EVIDENCE_TIME])
+            .collect();
+    starts.sort_unstable();
+    let build_range = |(index, &start): (usize, &Timestamp)| {
+        RangeFingerprint::new(start, archive.list_ids(start, starts.get(index + 1).copied()))
+    };
+    starts.iter().enumerate().map(build_range).collect()
+}

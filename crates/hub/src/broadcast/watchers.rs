@@ -1,0 +1,213 @@
+//! Which node links pin which agents, and what the hub pushes to them.
+//!
+//! Pushes do not wait for the disk, since a node verifies them. They use the control lane, so no
+//! envelope or answer that is sent later can arrive first.
+
+use std::collections::BTreeSet;
+
+use zoweave_protocol::bulletin::BulletinId;
+use zoweave_protocol::collections::{Cache, HashMap, HashSet};
+use zoweave_protocol::wire::BroadcastFrame;
+use zoweave_protocol::wire::broadcast::WatchEntry;
+use zoweave_protocol::{AgentId, Evidence, KeyEvent, Tip, codec};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
+
+use super::Broadcast;
+use super::archive::{Quota, get_agent_prefix};
+use crate::Context;
+use crate::witness::Witness;
+
+/// A watch takes about 40 bytes. Beyond either limit a link is sent every rotation instead, which
+/// takes no memory and misses nothing.
+const MAX_WATCH_COUNT: usize = 1 << 23;
+const MAX_WATCH_COUNT_PER_LINK: usize = 1 << 20;
+/// A `LaterEvents` frame ends at the first agent boundary after this many events.
+const TARGET_PUSH_EVENT_COUNT: usize = 512;
+const SENT_EVIDENCE_CAPACITY: usize = 4096;
+/// In bytes per link. It admits a thousand typical forks at once.
+const EVIDENCE_RATE: Rate = Rate { tokens_per_second: 16 << 10, burst_tokens: 2 << 20 };
+
+pub(super) struct Watchers {
+    /// Pairs of an agent's prefix and a link.
+    watches: BTreeSet<(u64, LinkId)>,
+    links: HashMap<LinkId, Watcher>,
+    links_watching_all: HashSet<LinkId>,
+    queued_events: HashMap<LinkId, Vec<KeyEvent>>,
+    /// The latest tag of each link that is not confirmed yet.
+    unconfirmed_tags: HashMap<LinkId, u64>,
+    sent_evidence: Cache<(LinkId, AgentId), ()>,
+}
+
+#[derive(Default)]
+struct Watcher {
+    agent_prefixes: Vec<u64>,
+    evidence_bucket: TokenBucket,
+}
+
+impl Broadcast {
+    /// Sends what revokes `sender_tip`, if anything. Call it before sending, on the same `link`,
+    /// anything that makes the node rely on that tip. Usually it costs two lookups in memory.
+    pub fn push_later_events(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        sender: AgentId,
+        sender_tip: Tip,
+    ) {
+        self.push_stored_evidence(context, link, sender);
+        if self.archive.may_revoke(sender, sender_tip) {
+            let events = self.archive.get_later_events(&context.io.store, sender, sender_tip);
+            context.io.send_early(link, BroadcastFrame::LaterEvents(events));
+        }
+    }
+
+    pub(super) fn handle_watch(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        entries: &[WatchEntry],
+        tag: Option<u64>,
+    ) {
+        for &WatchEntry { agent, tip } in entries {
+            self.watchers.add_watch(link, agent);
+            self.push_stored_evidence(context, link, agent);
+            let events = self.archive.get_later_events(&context.io.store, agent, tip);
+            if !events.is_empty() {
+                self.watchers.queued_events.entry(link).or_default().extend(events);
+            }
+        }
+        self.watchers.unconfirmed_tags.extend(tag.map(|tag| (link, tag)));
+    }
+
+    /// Stores a node's evidence, and confirms it by sending it back. The node repeats what is not
+    /// confirmed, so a limit only delays it.
+    pub(super) fn handle_reported_evidence(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        link: LinkId,
+        evidence: Evidence,
+    ) {
+        let (agent, byte_count) = (evidence.agent(), codec::compute_encoded_size(&evidence));
+        let bucket = &mut self.watchers.links.entry(link).or_default().evidence_bucket;
+        if !bucket.try_take(EVIDENCE_RATE, context.io.now.monotonic, byte_count as u64) {
+            return;
+        }
+        if !witness.has_evidence(context, agent) {
+            // Anyone can fork identities that no hub hosts, so the reserve is for this hub's groups.
+            if self.archive.is_using_reserve(context.hub_id, Quota::Evidence)
+                && witness.get_agent(context, agent).is_none()
+            {
+                return;
+            }
+            if let Err(error) = evidence.verify() {
+                return context.reject_link(link, error.to_string());
+            }
+            witness.store_evidence(context, evidence.clone());
+        }
+        self.watchers.sent_evidence.insert((link, agent), ());
+        context.io.send(link, BroadcastFrame::Evidence(evidence));
+    }
+
+    fn push_stored_evidence(&mut self, context: &mut Context, link: LinkId, agent: AgentId) {
+        if self.archive.contains(BulletinId::for_evidence(agent))
+            && self.watchers.sent_evidence.get(&(link, agent)).is_none()
+            && let Some(evidence) = self.archive.get_evidence(&context.io.store, agent)
+        {
+            self.watchers.send_evidence(context, link, &evidence);
+        }
+    }
+}
+
+impl Watchers {
+    pub fn len(&self) -> usize {
+        self.watches.len()
+    }
+
+    pub fn queue_events(&mut self, events: &[KeyEvent]) {
+        for event in events {
+            for link in self.list_links(event.agent()) {
+                self.queued_events.entry(link).or_default().push(event.clone());
+            }
+        }
+    }
+
+    pub fn push_evidence(&mut self, context: &mut Context, evidence: &Evidence) {
+        for link in self.list_links(evidence.agent()) {
+            self.send_evidence(context, link, evidence);
+        }
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.links_watching_all.swap_remove(&link);
+        self.unconfirmed_tags.swap_remove(&link);
+        for prefix in
+            self.links.swap_remove(&link).into_iter().flat_map(|watcher| watcher.agent_prefixes)
+        {
+            self.watches.remove(&(prefix, link));
+        }
+    }
+
+    /// Confirmations follow the events, and wait until the hub `is_synchronized`.
+    pub fn flush(&mut self, context: &mut Context, is_synchronized: bool) {
+        for (link, mut events) in self.queued_events.drain(..) {
+            events.sort_by_key(|event| (event.agent(), event.sequence_number()));
+            let mut agents =
+                events.chunk_by(|left, right| left.agent() == right.agent()).peekable();
+            let mut batch = Vec::new();
+            while let Some(agent_events) = agents.next() {
+                batch.extend_from_slice(agent_events);
+                if batch.len() >= TARGET_PUSH_EVENT_COUNT || agents.peek().is_none() {
+                    context
+                        .io
+                        .send_early(link, BroadcastFrame::LaterEvents(std::mem::take(&mut batch)));
+                }
+            }
+        }
+        if is_synchronized {
+            for (link, tag) in self.unconfirmed_tags.drain(..) {
+                context.io.send_early(link, BroadcastFrame::Watched { tag });
+            }
+        }
+    }
+
+    fn add_watch(&mut self, link: LinkId, agent: AgentId) {
+        let prefixes = &mut self.links.entry(link).or_default().agent_prefixes;
+        if self.watches.len() >= MAX_WATCH_COUNT || prefixes.len() >= MAX_WATCH_COUNT_PER_LINK {
+            self.links_watching_all.insert(link);
+        } else if self.watches.insert((get_agent_prefix(agent), link)) {
+            prefixes.push(get_agent_prefix(agent));
+        }
+    }
+
+    fn list_links(&self, agent: AgentId) -> Vec<LinkId> {
+        let prefix = get_agent_prefix(agent);
+        (self.watches.range((prefix, LinkId(0))..=(prefix, LinkId(u64::MAX))))
+            .map(|(_, link)| link)
+            .filter(|link| !self.links_watching_all.contains(*link))
+            .chain(&self.links_watching_all)
+            .copied()
+            .collect()
+    }
+
+    fn send_evidence(&mut self, context: &mut Context, link: LinkId, evidence: &Evidence) {
+        if self.sent_evidence.get(&(link, evidence.agent())).is_none() {
+            self.sent_evidence.insert((link, evidence.agent()), ());
+            context.io.send_early(link, BroadcastFrame::Evidence(evidence.clone()));
+        }
+    }
+}
+
+impl Default for Watchers {
+    fn default() -> Self {
+        Self {
+            watches: BTreeSet::new(),
+            links: HashMap::default(),
+            links_watching_all: HashSet::default(),
+            queued_events: HashMap::default(),
+            unconfirmed_tags: HashMap::default(),
+            sent_evidence: Cache::new(SENT_EVIDENCE_CAPACITY),
+        }
+    }
+}

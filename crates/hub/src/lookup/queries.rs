@@ -1,0 +1,220 @@
+//! Answers queries from this hub's own logs, and holds those whose notice does not exist yet.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zoweave_protocol::collections::HashSet;
+use zoweave_protocol::wire::lookup::{
+    Answer, AnswerStatus, MAX_NOTICE_WAIT, MAX_PAGE_LENGTH, Query, QueryMode,
+};
+use zoweave_protocol::{AgentId, Instant};
+use zoweave_runtime::{LinkId, Timers};
+
+use super::Lookup;
+use crate::Context;
+use crate::links::LinkRole;
+use crate::witness::{AgentStatus, Witness};
+
+/// How long a [`QueryMode::Notice`] query waits for a round that can succeed. Notices are kept in
+/// memory only, so the first query for an offline agent needs one.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// The answers to one frame share this many events, about 2 MiB.
+const MAX_EVENT_COUNT_PER_FRAME: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct HeldQueries {
+    queries: BTreeMap<HeldKey, Request>,
+    timers: Timers<HeldKey>,
+    changed_agents: HashSet<AgentId>,
+    next_number: u64,
+}
+
+type HeldKey = (AgentId, u64);
+
+#[derive(Clone, Copy)]
+struct Request {
+    link: LinkId,
+    query: Query,
+    page_length: usize,
+}
+
+/// The present answer to a query, and how long a better one is worth waiting for.
+struct Decision {
+    status: AnswerStatus,
+    timeout: Option<Duration>,
+}
+
+impl Lookup {
+    pub(super) fn handle_queries(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        link: LinkId,
+        queries: Vec<Query>,
+    ) {
+        let page_length = MAX_PAGE_LENGTH.min(MAX_EVENT_COUNT_PER_FRAME / queries.len().max(1));
+        for query in queries {
+            if !self.limiter.admit_request(context, link, 1) {
+                self.queue_status(context, link, query.tag, AnswerStatus::RateLimited);
+            } else if query.target() == context.hub_id || witness.has_evidence(context, query.agent)
+            {
+                self.serve_request(context, witness, Request { link, query, page_length });
+            } else if context.links.get_role(link) == Some(LinkRole::Node) {
+                self.forward_query(context, link, query);
+            } else {
+                self.queue_status(context, link, query.tag, AnswerStatus::Unreachable);
+            }
+        }
+    }
+
+    /// Answers the held queries whose notice now exists or whose wait has ended.
+    pub(super) fn review_held_queries(&mut self, context: &mut Context, witness: &mut Witness) {
+        for agent in std::mem::take(&mut self.held_queries.changed_agents) {
+            let held = self.held_queries.queries.range((agent, 0)..=(agent, u64::MAX));
+            for (key, request) in held.map(|(key, request)| (*key, *request)).collect::<Vec<_>>() {
+                if let Decision { status, timeout: None } =
+                    decide_answer(context, witness, request.query)
+                {
+                    self.release_query(context, witness, key, status);
+                }
+            }
+        }
+        while let Some(key) = self.held_queries.timers.pop_due(context.io.now.monotonic) {
+            let status =
+                decide_answer(context, witness, self.held_queries.queries[&key].query).status;
+            self.release_query(context, witness, key, status);
+        }
+    }
+
+    fn serve_request(&mut self, context: &mut Context, witness: &mut Witness, request: Request) {
+        let Decision { status, timeout } = decide_answer(context, witness, request.query);
+        match timeout {
+            None => self.answer_request(context, witness, request, status),
+            Some(timeout) if self.limiter.open_request(context, request.link) => {
+                self.held_queries.insert(request, context.io.now.monotonic + timeout);
+            }
+            Some(_) => self.answer_request(context, witness, request, AnswerStatus::RateLimited),
+        }
+    }
+
+    fn release_query(
+        &mut self,
+        context: &Context,
+        witness: &Witness,
+        key: HeldKey,
+        status: AnswerStatus,
+    ) {
+        let request = self.held_queries.queries.remove(&key).expect("the query is held");
+        self.held_queries.timers.cancel(&key);
+        self.limiter.close_request(request.link);
+        // Held queries were admitted before the size of their answers was known.
+        let is_admitted = context.links.get_role(request.link).is_some()
+            && self.limiter.admit_request(context, request.link, 0);
+        let status = if is_admitted { status } else { AnswerStatus::RateLimited };
+        self.answer_request(context, witness, request, status);
+    }
+
+    fn answer_request(
+        &mut self,
+        context: &Context,
+        witness: &Witness,
+        request: Request,
+        status: AnswerStatus,
+    ) {
+        self.queue_answer(context, request.link, build_answer(context, witness, request, status));
+    }
+}
+
+impl HeldQueries {
+    pub fn mark_changed(&mut self, agent: AgentId) {
+        if self.queries.range((agent, 0)..=(agent, u64::MAX)).next().is_some() {
+            self.changed_agents.insert(agent);
+        }
+    }
+
+    pub fn mark_all_changed(&mut self) {
+        self.changed_agents.extend(self.queries.keys().map(|(agent, _)| *agent));
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.timers.next()
+    }
+
+    fn insert(&mut self, request: Request, deadline: Instant) {
+        let key = (request.query.agent, self.next_number);
+        self.next_number += 1;
+        self.queries.insert(key, request);
+        self.timers.set(key, deadline);
+    }
+}
+
+/// Also starts the round that the answer needs.
+fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> Decision {
+    let Query { agent, home, known_tip, mode, .. } = query;
+    let notice_wait = (mode == QueryMode::AwaitNotice).then_some(MAX_NOTICE_WAIT);
+    let (status, timeout) = match (witness.get_agent_status(context, agent), mode) {
+        (AgentStatus::Duplicitous, _) => {
+            let evidence = witness.get_evidence(context, agent);
+            (evidence.map_or(AnswerStatus::Withheld, AnswerStatus::Duplicitous), None)
+        }
+        (_, QueryMode::Log { .. }) => match witness.get_agent(context, agent) {
+            Some(_) => (AnswerStatus::LogOnly, None),
+            None if witness.is_current_in(home) => (AnswerStatus::Unknown, None),
+            None => (AnswerStatus::Withheld, None),
+        },
+        (AgentStatus::Unknown, _) => (AnswerStatus::Unknown, None),
+        (AgentStatus::Retired, _) => (AnswerStatus::Retired, None),
+        (AgentStatus::HomedElsewhere(_), _) => (AnswerStatus::Referred, None),
+        (AgentStatus::Withheld, _) => (AnswerStatus::Withheld, notice_wait),
+        (AgentStatus::Unverifiable, _) => (AnswerStatus::Unverifiable, notice_wait),
+        (AgentStatus::Active, _) => {
+            let notice = witness.get_notice(context, agent);
+            // An attached agent renews its own notice well before this age.
+            let renewal_time =
+                context.io.now.wall - 2 * context.config.settings.notice_refresh_interval();
+            if notice.as_ref().is_none_or(|notice| notice.issued_at() < renewal_time) {
+                witness.request_notice(context, agent);
+            }
+            match notice {
+                Some(notice) => {
+                    let is_behind = known_tip
+                        .is_some_and(|tip| tip.sequence_number > notice.tip.sequence_number);
+                    (AnswerStatus::Noticed(notice), notice_wait.filter(|_| is_behind))
+                }
+                None => (AnswerStatus::Withheld, notice_wait.or(Some(ROUND_TIMEOUT))),
+            }
+        }
+    };
+    Decision { status, timeout }
+}
+
+/// Adds the page of the log that the asker lacks. A hub that withholds the notice also withholds the
+/// log, which may end at a revoked key.
+fn build_answer(
+    context: &Context,
+    witness: &Witness,
+    request: Request,
+    status: AnswerStatus,
+) -> Answer {
+    use AnswerStatus::{LogOnly, Noticed, Referred, Retired};
+    let Query { tag, agent, known_tip, .. } = request.query;
+    let own_tip = match &status {
+        Noticed(notice) => Some(notice.tip),
+        LogOnly | Referred | Retired => {
+            witness.get_agent(context, agent).map(|entry| entry.key_state.tip)
+        }
+        _ => None,
+    };
+    let Some(own_tip) = own_tip.filter(|tip| Some(*tip) != known_tip) else {
+        return Answer::from_status(tag, status);
+    };
+    let first_sequence_number = match known_tip {
+        Some(tip) if tip.sequence_number > own_tip.sequence_number => own_tip.sequence_number,
+        Some(tip) if witness.contains_tip(context, agent, tip) => tip.sequence_number + 1,
+        _ => 0,
+    };
+    let mut events = witness.read_log(context, agent, first_sequence_number);
+    events.truncate(request.page_length);
+    let is_complete = events.last().is_none_or(|event| event.tip() == own_tip);
+    Answer { tag, events, status: if is_complete { status } else { AnswerStatus::Truncated } }
+}
