@@ -1,0 +1,197 @@
+//! The sending side of an application: it submits messages in order, retries each under its
+//! idempotency key until the node answers, and then awaits the outcome.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use zoweave_client::types::limits::MAX_WAIT_MS;
+use zoweave_client::types::{
+    ApiError, DeliveryKey, ForAgent, MessageKey, OpenTaskRequest, Outcome, OutcomesRequest,
+    SendRequest, TaskUpdate, UpdateTaskRequest, WaitCondition,
+};
+use zoweave_node::command::{OutboxCommand, TasksCommand};
+use zoweave_node::{Command, Reply};
+use zoweave_protocol::{AgentId, MessageId, TaskId};
+
+use super::Call;
+use crate::world::World;
+use crate::{Agent, MessageIndex, Observation};
+
+/// Keeps the calls of a test with thousands of messages small.
+const MAX_BATCH_LENGTH: usize = 256;
+
+/// A call that sends one message. The application sets `retry`, and a missing idempotency key.
+#[derive(Debug, Clone)]
+pub enum MessageRequest {
+    Send(SendRequest),
+    OpenTask(OpenTaskRequest),
+    UpdateTask(TaskId, UpdateTaskRequest),
+}
+
+pub(crate) struct Message {
+    pub sender: Agent,
+    pub id: MessageId,
+    request: MessageRequest,
+    /// The final outcome, or the node's refusal.
+    pub result: Option<Result<Outcome, ApiError>>,
+}
+
+/// The messages of all applications.
+#[derive(Default)]
+pub(crate) struct Messages {
+    messages: Vec<Message>,
+    indexes: BTreeMap<(AgentId, MessageId), MessageIndex>,
+}
+
+#[derive(Default)]
+pub(crate) struct Sender {
+    unsubmitted: VecDeque<MessageIndex>,
+    is_submitting: bool,
+    /// Accepted messages whose outcome no open call awaits.
+    unwatched: Vec<MessageIndex>,
+}
+
+impl MessageRequest {
+    fn idempotency_fields(&mut self) -> (&mut Option<String>, &mut bool) {
+        match self {
+            Self::Send(request) => (&mut request.idempotency_key, &mut request.retry),
+            Self::OpenTask(request) => (&mut request.idempotency_key, &mut request.retry),
+            Self::UpdateTask(_, request) => (&mut request.idempotency_key, &mut request.retry),
+        }
+    }
+}
+
+impl Messages {
+    pub fn add_message(&mut self, sender: Agent, mut request: MessageRequest) -> MessageIndex {
+        let index = MessageIndex(self.messages.len());
+        let key = request.idempotency_fields().0.get_or_insert(format!("message-{}", index.0));
+        let id = MessageId::from_idempotency_key(key);
+        self.indexes.entry((sender.id, id)).or_insert(index);
+        self.messages.push(Message { sender, id, request, result: None });
+        index
+    }
+
+    pub fn get_message(&self, index: MessageIndex) -> &Message {
+        &self.messages[index.0]
+    }
+
+    /// Returns the first message that was sent under the sender and the id of `key`.
+    pub fn find_index(&self, key: &DeliveryKey) -> Option<MessageIndex> {
+        self.indexes.get(&(key.sender, key.id)).copied()
+    }
+
+    /// Returns the command for one attempt, and marks any later attempt as a retry.
+    fn build_command(&mut self, index: MessageIndex) -> Command {
+        let message = &mut self.messages[index.0];
+        let (agent, request) = (message.sender.name.clone(), message.request.clone());
+        *message.request.idempotency_fields().1 = true;
+        match request {
+            MessageRequest::Send(request) => {
+                OutboxCommand::Send(vec![ForAgent { agent, request }]).into()
+            }
+            MessageRequest::OpenTask(request) => {
+                TasksCommand::Open(vec![ForAgent { agent, request }]).into()
+            }
+            MessageRequest::UpdateTask(task, request) => {
+                TasksCommand::Update(vec![TaskUpdate { agent, task, request }]).into()
+            }
+        }
+    }
+
+    fn is_plain_send(&self, index: MessageIndex) -> bool {
+        matches!(self.get_message(index).request, MessageRequest::Send(_))
+    }
+}
+
+impl Sender {
+    pub fn enqueue_message(&mut self, message: MessageIndex) {
+        self.unsubmitted.push_back(message);
+    }
+
+    pub fn add_due_calls(&mut self, messages: &mut Messages, calls: &mut Vec<(Call, Command)>) {
+        if let Some(first) = self.unsubmitted.pop_front_if(|_| !self.is_submitting) {
+            self.is_submitting = true;
+            let (mut batch, mut command) = (vec![first], messages.build_command(first));
+            while let Command::Outbox(OutboxCommand::Send(items)) = &mut command
+                && batch.len() < MAX_BATCH_LENGTH
+                && let Some(next) =
+                    self.unsubmitted.pop_front_if(|next| messages.is_plain_send(*next))
+                && let Command::Outbox(OutboxCommand::Send(item)) = messages.build_command(next)
+            {
+                batch.push(next);
+                items.extend(item);
+            }
+            calls.push((Call::Submit(batch), command));
+        }
+        for batch in self.unwatched.chunks(MAX_BATCH_LENGTH) {
+            let keys = (batch.iter().map(|index| messages.get_message(*index)))
+                .map(|message| MessageKey { agent: message.sender.name.clone(), id: message.id });
+            let until = WaitCondition::AnyFinal;
+            let request = OutcomesRequest { messages: keys.collect(), wait_ms: MAX_WAIT_MS, until };
+            let command = OutboxCommand::WaitForOutcomes(request);
+            calls.push((Call::AwaitOutcomes(batch.to_vec()), command.into()));
+        }
+        self.unwatched.clear();
+    }
+
+    /// Returns whether the node answered every message of `batch` for good.
+    pub fn handle_submit_reply(
+        &mut self,
+        world: &mut World,
+        messages: &mut Messages,
+        batch: Vec<MessageIndex>,
+        reply: Option<Reply>,
+    ) -> bool {
+        self.is_submitting = false;
+        let results: Vec<Result<Option<TaskId>, ApiError>> = match reply {
+            Some(Reply::Sent(results)) => {
+                results.into_iter().map(|result| result.map(|_| None)).collect()
+            }
+            Some(Reply::TasksChanged(results)) => {
+                results.into_iter().map(|result| Ok(Some(result?.task.id))).collect()
+            }
+            Some(Reply::Error(error)) => vec![Err(error); batch.len()],
+            _ => Vec::new(),
+        };
+        let mut results = results.into_iter();
+        let mut retry_count = 0;
+        for message in batch {
+            let is_final = |result: &Result<_, ApiError>| {
+                !result.as_ref().is_err_and(|error| error.code.is_transient())
+            };
+            let Some(result) = results.next().filter(is_final) else {
+                self.unsubmitted.insert(retry_count, message);
+                retry_count += 1;
+                continue;
+            };
+            match &result {
+                Ok(_) => self.unwatched.push(message),
+                Err(error) => messages.messages[message.0].result = Some(Err(error.clone())),
+            }
+            world.record_observation(Observation::MessageSubmitted { message, result });
+        }
+        retry_count == 0
+    }
+
+    /// Returns whether a message of `batch` has become final.
+    pub fn handle_outcomes(
+        &mut self,
+        world: &mut World,
+        messages: &mut Messages,
+        batch: Vec<MessageIndex>,
+        reply: Option<Reply>,
+    ) -> bool {
+        let outcomes = reply.and_then(|reply| Vec::<Outcome>::try_from(reply).ok());
+        let mut outcomes = outcomes.into_iter().flatten();
+        let mut has_final_outcome = false;
+        for message in batch {
+            let Some(outcome) = outcomes.next().filter(Outcome::is_final) else {
+                self.unwatched.push(message);
+                continue;
+            };
+            has_final_outcome = true;
+            messages.messages[message.0].result = Some(Ok(outcome.clone()));
+            world.record_observation(Observation::MessageFinished { message, outcome });
+        }
+        has_final_outcome
+    }
+}

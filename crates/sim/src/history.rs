@@ -1,0 +1,183 @@
+//! The record of a simulation. It is kept outside the processes, where no restore can erase it.
+
+use zoweave_client::types::{ApiError, EventData, Outcome, ReceivedMessage, SettleStatus};
+use zoweave_protocol::wire::lookup::AnswerStatus;
+use zoweave_protocol::wire::session::Verdict;
+use zoweave_protocol::wire::{LookupFrame, SessionFrame};
+use zoweave_protocol::{Alert, Frame, Instant, Notice, TaskId};
+
+use crate::{Agent, Host, MessageRequest, StopKind};
+
+/// Numbers the messages of a simulation in the order in which applications sent them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct MessageIndex(pub usize);
+
+#[derive(Debug, Clone)]
+pub enum Observation {
+    Started {
+        host: Host,
+    },
+    Stopped {
+        host: Host,
+        kind: StopKind,
+    },
+    Paused {
+        host: Host,
+    },
+    Resumed {
+        host: Host,
+    },
+    /// The host's disk was replaced with a backup.
+    Restored {
+        host: Host,
+        backup_time: Instant,
+    },
+    /// A new node was created from a backup of `original`.
+    Cloned {
+        original: usize,
+        clone: usize,
+        backup_time: Instant,
+    },
+    Alert {
+        host: Host,
+        alert: Alert,
+    },
+    /// A hub sent a notice to `receiver`.
+    NoticeSent {
+        hub: usize,
+        receiver: Host,
+        notice: Notice,
+    },
+    /// The application queued a message for its node.
+    MessageCreated {
+        message: MessageIndex,
+        sender: Agent,
+        request: Box<MessageRequest>,
+    },
+    /// The node answered the send, with the message's task if it has one.
+    MessageSubmitted {
+        message: MessageIndex,
+        result: Result<Option<TaskId>, ApiError>,
+    },
+    /// The sending application learned the final outcome.
+    MessageFinished {
+        message: MessageIndex,
+        outcome: Outcome,
+    },
+    /// A consumer started its handler. `message` is absent if no simulated application sent it.
+    HandlerStarted {
+        node: usize,
+        message: Option<MessageIndex>,
+        received: Box<ReceivedMessage>,
+    },
+    /// The node gave its final answer to the consumer's acknowledgement.
+    MessageSettled {
+        node: usize,
+        message: Option<MessageIndex>,
+        status: SettleStatus,
+    },
+    ConsumerRestarted {
+        node: usize,
+    },
+    /// The application read an event from its node. A crash can lose events, but no alerts.
+    NodeEvent {
+        node: usize,
+        event: EventData,
+    },
+}
+
+#[derive(Debug, Clone)]
+pub struct Record {
+    pub time: Instant,
+    pub observation: Observation,
+}
+
+#[derive(Debug, Default)]
+pub struct History {
+    records: Vec<Record>,
+}
+
+impl History {
+    pub fn records(&self) -> &[Record] {
+        &self.records
+    }
+
+    pub fn observations(&self) -> impl DoubleEndedIterator<Item = &Observation> {
+        self.records.iter().map(|record| &record.observation)
+    }
+
+    /// Returns every alert that was raised, including those that a crash or a restore erased.
+    pub fn list_alerts(&self) -> Vec<(Host, &Alert)> {
+        let alerts = self.observations().filter_map(|observation| match observation {
+            Observation::Alert { host, alert } => Some((*host, alert)),
+            _ => None,
+        });
+        alerts.collect()
+    }
+
+    pub fn list_events(&self, node: usize) -> Vec<&EventData> {
+        let events = self.observations().filter_map(|observation| match observation {
+            Observation::NodeEvent { node: source, event } if *source == node => Some(event),
+            _ => None,
+        });
+        events.collect()
+    }
+
+    /// Returns the messages for which the consumers of `node` started a handler, in that order.
+    pub fn list_handled_messages(&self, node: usize) -> Vec<&ReceivedMessage> {
+        let messages = self.observations().filter_map(|observation| match observation {
+            Observation::HandlerStarted { node: source, received, .. } if *source == node => {
+                Some(&**received)
+            }
+            _ => None,
+        });
+        messages.collect()
+    }
+
+    /// Returns how many handlers were started for `message`, on all nodes together.
+    pub fn count_handler_runs(&self, message: MessageIndex) -> usize {
+        let expected = Some(message);
+        let runs = self.observations().filter(|observation| {
+            matches!(observation, Observation::HandlerStarted { message, .. } if *message == expected)
+        });
+        runs.count()
+    }
+
+    pub(crate) fn append_record(&mut self, time: Instant, observation: Observation) {
+        self.records.push(Record { time, observation });
+    }
+
+    pub(crate) fn record_frame(
+        &mut self,
+        time: Instant,
+        sender: Host,
+        receiver: Host,
+        frame: &Frame,
+    ) {
+        let Host::Hub(hub) = sender else { return };
+        let mut record_notice = |notice: &Notice| {
+            let notice = notice.clone();
+            self.append_record(time, Observation::NoticeSent { hub, receiver, notice });
+        };
+        match frame {
+            Frame::Session(SessionFrame::Notices(notices)) => {
+                notices.iter().for_each(record_notice)
+            }
+            Frame::Session(SessionFrame::LoginReplies(replies)) => {
+                for reply in replies {
+                    if let Verdict::Attached { notice, .. } = &reply.verdict {
+                        record_notice(notice);
+                    }
+                }
+            }
+            Frame::Lookup(LookupFrame::Answer(answers)) => {
+                for answer in answers {
+                    if let AnswerStatus::Noticed(notice) = &answer.status {
+                        record_notice(notice);
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! TCP links as a state machine sees them.
+//!
+//! A link delivers each lane in order and loses frames only by closing. A partition or a pause
+//! stalls it, and an end that hears nothing for long enough times out.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use zoweave_protocol::wire::Lane;
+use zoweave_protocol::{Digest, Frame, Instant, PublicKey};
+use zoweave_runtime::LinkId;
+
+use crate::Host;
+
+// These have the values of the real link layer.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_SILENT_INTERVALS: u32 = 4;
+
+/// What a frame filter does with a frame that is about to arrive.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum FrameAction {
+    Deliver,
+    /// Stalls the frame, and those that cannot overtake it, until the filter is replaced.
+    Hold,
+    /// Discards the frame and keeps the link open, as only a dishonest peer can.
+    Drop,
+}
+
+pub(crate) type FrameFilter = Box<dyn FnMut(Host, Host, &mut Frame) -> FrameAction>;
+
+#[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "frames are the most frequent variant")]
+pub(crate) enum Packet {
+    Open { peer_key: Option<PublicKey>, binding: Digest },
+    Frame(Frame),
+    Close,
+}
+
+/// The two ends of a connection are numbered `2n`, which dialed, and `2n + 1`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct EndId(u64);
+
+struct End {
+    host: Host,
+    state: EndState,
+    /// Ordered by arrival time.
+    inbound: VecDeque<(Instant, Packet)>,
+    silent_interval_count: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum EndState {
+    Unaccepted,
+    Open(LinkId),
+    Closed,
+}
+
+pub(crate) struct Arrival {
+    pub end: EndId,
+    pub host: Host,
+    /// `None` for a dial, which the caller answers with [`Network::answer_dial`].
+    pub link: Option<LinkId>,
+    pub packet: Packet,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    hub_keys: Vec<PublicKey>,
+    ends: BTreeMap<EndId, End>,
+    open_ends: BTreeMap<(Host, LinkId), EndId>,
+    connection_count: u64,
+    /// When to look at an end's inbound queue.
+    arrivals: BinaryHeap<Reverse<(Instant, EndId)>>,
+    next_keepalive: Instant,
+    /// Pairs of sender and receiver.
+    blocked_paths: BTreeSet<(Host, Host)>,
+    /// Hosts that are paused or without power.
+    silent_hosts: BTreeSet<Host>,
+    filter: Option<FrameFilter>,
+}
+
+impl EndId {
+    fn peer(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
+    fn compute_binding(self) -> Digest {
+        Digest::hash_bytes(&(self.0 / 2).to_be_bytes())
+    }
+}
+
+impl Packet {
+    /// A close follows the frames of both lanes.
+    fn lane(&self) -> Lane {
+        match self {
+            Self::Open { .. } => Lane::Control,
+            Self::Frame(frame) => frame.lane(),
+            Self::Close => Lane::Bulk,
+        }
+    }
+}
+
+impl Network {
+    pub fn new(hub_keys: Vec<PublicKey>) -> Self {
+        Self { hub_keys, ..Self::default() }
+    }
+
+    pub fn get_peer(&self, host: Host, link: LinkId) -> Option<Host> {
+        self.open_ends.get(&(host, link)).map(|end| self.ends[&end.peer()].host)
+    }
+
+    pub fn dial_hub(
+        &mut self,
+        host: Host,
+        link: LinkId,
+        hub_key: PublicKey,
+        own_key: Option<PublicKey>,
+        arrival: Instant,
+    ) {
+        let hub = self.hub_keys.iter().position(|key| *key == hub_key);
+        let hub = Host::Hub(hub.expect("a process dials only hubs of the federation"));
+        let end = EndId(self.connection_count * 2);
+        self.connection_count += 1;
+        for (id, host, state) in
+            [(end, host, EndState::Open(link)), (end.peer(), hub, EndState::Unaccepted)]
+        {
+            let inbound = VecDeque::new();
+            self.ends.insert(id, End { host, state, inbound, silent_interval_count: 0 });
+        }
+        self.open_ends.insert((host, link), end);
+        let packet = Packet::Open { peer_key: own_key, binding: end.compute_binding() };
+        self.enqueue_packet(end.peer(), packet, arrival);
+    }
+
+    /// Accepts a dial as `link`, or refuses it.
+    pub fn answer_dial(&mut self, id: EndId, link: Option<LinkId>, arrival: Instant) {
+        let (Some(link), Some(end)) = (link, self.ends.get_mut(&id)) else {
+            return self.close_end(id, Some(arrival));
+        };
+        let Host::Hub(hub) = end.host else { unreachable!("only hubs are dialed") };
+        end.state = EndState::Open(link);
+        self.open_ends.insert((end.host, link), id);
+        let (peer_key, binding) = (Some(self.hub_keys[hub]), id.compute_binding());
+        self.enqueue_packet(id.peer(), Packet::Open { peer_key, binding }, arrival);
+    }
+
+    pub fn send_frame(
+        &mut self,
+        host: Host,
+        link: LinkId,
+        frame: Frame,
+        arrival: Instant,
+        bulk_delay: Duration,
+    ) {
+        let Some(&end) = self.open_ends.get(&(host, link)) else { return };
+        let arrival = if frame.lane() == Lane::Bulk { arrival + bulk_delay } else { arrival };
+        self.enqueue_packet(end.peer(), Packet::Frame(frame), arrival);
+    }
+
+    /// Returns whether `link` was open.
+    pub fn close_link(&mut self, host: Host, link: LinkId, arrival: Instant) -> bool {
+        let end = self.open_ends.get(&(host, link)).copied();
+        end.inspect(|&end| self.close_end(end, Some(arrival))).is_some()
+    }
+
+    /// Without an `arrival` time the peers are not told, as after a power loss.
+    pub fn close_all_links(&mut self, host: Host, arrival: Option<Instant>) {
+        for end in self.find_ends(|own, _| own == host) {
+            if self.ends.get(&end).is_some_and(|end| matches!(end.state, EndState::Open(_))) {
+                self.close_end(end, arrival);
+            }
+        }
+    }
+
+    /// Closes the ends at `host` of its links with `peer`, and discards the frames towards them.
+    pub fn reset_links(&mut self, host: Host, peer: Host, now: Instant) {
+        for id in self.find_ends(|own, other| (own, other) == (host, peer)) {
+            self.ends.entry(id).and_modify(|end| end.inbound.clear());
+            self.enqueue_packet(id, Packet::Close, now);
+        }
+    }
+
+    /// Delays what is in transit from `sender` to `receiver`, and so whatever follows on those links.
+    pub fn delay_packets(&mut self, sender: Host, receiver: Host, delay: Duration) {
+        for id in self.find_ends(|own, other| (own, other) == (receiver, sender)) {
+            for (arrival, _) in self.ends.get_mut(&id).into_iter().flat_map(|end| &mut end.inbound)
+            {
+                *arrival = *arrival + delay;
+                self.arrivals.push(Reverse((*arrival, id)));
+            }
+        }
+    }
+
+    pub fn set_blocked(&mut self, sender: Host, receiver: Host, is_blocked: bool, now: Instant) {
+        if is_blocked {
+            self.blocked_paths.insert((sender, receiver));
+        } else if self.blocked_paths.remove(&(sender, receiver)) {
+            self.retry_stalled_packets(now);
+        }
+    }
+
+    pub fn unblock_all_paths(&mut self, now: Instant) {
+        self.blocked_paths.clear();
+        self.retry_stalled_packets(now);
+    }
+
+    pub fn set_silent(&mut self, host: Host, is_silent: bool, now: Instant) {
+        if is_silent {
+            self.silent_hosts.insert(host);
+        } else if self.silent_hosts.remove(&host) {
+            self.retry_stalled_packets(now);
+        }
+    }
+
+    pub fn set_filter(&mut self, filter: Option<FrameFilter>, now: Instant) {
+        self.filter = filter;
+        self.retry_stalled_packets(now);
+    }
+
+    pub fn next_event_time(&self) -> Instant {
+        let next_arrival = self.arrivals.peek().map(|Reverse((time, _))| *time);
+        next_arrival.unwrap_or(self.next_keepalive).min(self.next_keepalive)
+    }
+
+    /// Handles the event at [`Self::next_event_time`], and returns the packet that it delivers.
+    pub fn handle_event(&mut self, now: Instant) -> Option<Arrival> {
+        if self.next_keepalive <= now {
+            self.next_keepalive = now + KEEPALIVE_INTERVAL;
+            self.check_keepalives(now);
+            return None;
+        }
+        let Reverse((_, id)) = self.arrivals.pop()?;
+        let packet = self.take_due_packet(id, now)?;
+        let End { host, state, ref inbound, .. } = self.ends[&id];
+        if inbound.front().is_some_and(|(arrival, _)| *arrival <= now) {
+            self.arrivals.push(Reverse((now, id)));
+        }
+        if matches!(packet, Packet::Close) {
+            self.close_end(id, None);
+        }
+        match (state, &packet) {
+            (EndState::Open(link), _) => Some(Arrival { end: id, host, link: Some(link), packet }),
+            (EndState::Unaccepted, Packet::Open { .. }) => {
+                Some(Arrival { end: id, host, link: None, packet })
+            }
+            // A closed socket answers data with a reset.
+            (_, Packet::Frame(_)) => {
+                self.enqueue_packet(id.peer(), Packet::Close, now);
+                None
+            }
+            _ => None,
+        }
+    }
+
+    fn take_due_packet(&mut self, id: EndId, now: Instant) -> Option<Packet> {
+        let sender = self.ends.get(&id.peer())?.host;
+        let end = self.ends.get_mut(&id)?;
+        if self.silent_hosts.contains(&end.host) {
+            return None;
+        }
+        if end.silent_interval_count > MAX_SILENT_INTERVALS {
+            end.silent_interval_count = 0;
+            return Some(Packet::Close);
+        }
+        if self.blocked_paths.contains(&(sender, end.host)) {
+            return None;
+        }
+        let (mut index, mut is_bulk_held) = (0, false);
+        while let Some((_, packet)) = end.inbound.get_mut(index).filter(|(time, _)| *time <= now) {
+            let lane = packet.lane();
+            let action = match (packet, &mut self.filter) {
+                _ if is_bulk_held && lane == Lane::Bulk => FrameAction::Hold,
+                (Packet::Frame(frame), Some(filter)) => filter(sender, end.host, frame),
+                _ => FrameAction::Deliver,
+            };
+            match action {
+                FrameAction::Deliver => {
+                    end.silent_interval_count = 0;
+                    return end.inbound.remove(index).map(|(_, packet)| packet);
+                }
+                FrameAction::Drop => drop(end.inbound.remove(index)),
+                FrameAction::Hold if lane == Lane::Control => return None,
+                FrameAction::Hold => (index, is_bulk_held) = (index + 1, true),
+            }
+        }
+        None
+    }
+
+    fn check_keepalives(&mut self, now: Instant) {
+        for id in self.open_ends.values().copied().collect::<Vec<_>>() {
+            let End { host: peer, state: peer_state, .. } = self.ends[&id.peer()];
+            let end = self.ends.get_mut(&id).expect("an open end exists");
+            if self.silent_hosts.contains(&end.host) {
+                continue;
+            }
+            // A hub that has not seen the dial sends nothing.
+            let is_silent = peer_state == EndState::Unaccepted
+                || self.silent_hosts.contains(&peer)
+                || self.blocked_paths.contains(&(peer, end.host));
+            end.silent_interval_count = if is_silent { end.silent_interval_count + 1 } else { 0 };
+            if end.silent_interval_count > MAX_SILENT_INTERVALS {
+                self.arrivals.push(Reverse((now, id)));
+            } else if !is_silent && peer_state == EndState::Closed && end.inbound.is_empty() {
+                self.enqueue_packet(id, Packet::Close, now);
+            }
+        }
+    }
+
+    fn retry_stalled_packets(&mut self, now: Instant) {
+        let stalled_ends = self.ends.iter().filter(|(_, end)| !end.inbound.is_empty());
+        self.arrivals.extend(stalled_ends.map(|(id, _)| Reverse((now, *id))));
+    }
+
+    fn enqueue_packet(&mut self, id: EndId, packet: Packet, arrival: Instant) {
+        let Some(End { inbound, .. }) = self.ends.get_mut(&id) else { return };
+        let predecessor = (inbound.iter().rev())
+            .find(|(_, earlier)| packet.lane() == Lane::Bulk || earlier.lane() == Lane::Control);
+        let arrival = predecessor.map_or(arrival, |(earlier, _)| arrival.max(*earlier));
+        inbound.insert(inbound.partition_point(|(time, _)| *time <= arrival), (arrival, packet));
+        self.arrivals.push(Reverse((arrival, id)));
+    }
+
+    fn close_end(&mut self, id: EndId, peer_arrival: Option<Instant>) {
+        let Some(end) = self.ends.get_mut(&id) else { return };
+        if let EndState::Open(link) = std::mem::replace(&mut end.state, EndState::Closed) {
+            self.open_ends.remove(&(end.host, link));
+        }
+        if self.ends[&id.peer()].state == EndState::Closed {
+            self.ends.remove(&id);
+            self.ends.remove(&id.peer());
+        } else if let Some(arrival) = peer_arrival {
+            self.enqueue_packet(id.peer(), Packet::Close, arrival);
+        }
+    }
+
+    /// `is_selected` gets the host of an end and that of its peer.
+    fn find_ends(&self, is_selected: impl Fn(Host, Host) -> bool) -> Vec<EndId> {
+        let ends = self.ends.iter();
+        let ends = ends.filter(|(id, end)| is_selected(end.host, self.ends[&id.peer()].host));
+        ends.map(|(id, _)| *id).collect()
+    }
+}

@@ -1,0 +1,340 @@
+//! One hub or node process with its disk and its clocks. It does the job of the server's driver.
+
+use std::fmt::Debug;
+use std::time::Duration;
+
+use rand::RngExt;
+use zoweave_protocol::{Instant, Now, PublicKey, Timestamp};
+use zoweave_runtime::alerts::AlertLog;
+use zoweave_runtime::machine::{Runner, Step};
+use zoweave_runtime::store::{MemoryDisk, Snapshot};
+use zoweave_runtime::{Input, LinkId, Machine, Output, RequestId};
+
+use crate::network::Packet;
+use crate::world::World;
+use crate::{Host, Observation};
+
+// These have the values of the real driver.
+const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
+const LAZY_SYNC_DELAY: Duration = Duration::from_millis(100);
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A machine whose timeout is already due after this many steps in a row is in a busy loop.
+const MAX_IMMEDIATE_STEP_COUNT: u32 = 20_000;
+
+/// A copy of a process's durable rows. The default value is an empty disk.
+#[derive(Debug, Clone, Default)]
+pub struct Backup {
+    pub snapshot: Snapshot,
+    pub taken_at: Instant,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StopKind {
+    Graceful,
+    /// Peers see their links close. A random prefix of the unsynced writes survives.
+    Kill,
+    /// Peers are not told. All unsynced writes are lost.
+    PowerLoss,
+    /// The process was paused for so long that it starts afresh.
+    Suspension,
+}
+
+pub(crate) struct Process<M: Machine> {
+    host: Host,
+    /// What the process proves on the links that it dials.
+    key: Option<PublicKey>,
+    pub config: M::Config,
+    hardware: Hardware,
+    run: Option<Run<M>>,
+    next_event_time: Option<Instant>,
+    /// Replies that the caller has yet to take. `None` stands for a process that stopped first.
+    pub replies: Vec<(RequestId, Option<M::Reply>)>,
+}
+
+/// What outlives a process.
+#[derive(Default)]
+pub(crate) struct Hardware {
+    pub disk: MemoryDisk,
+    pub is_disk_full: bool,
+    pub clock_offset_ms: i64,
+}
+
+struct Run<M: Machine> {
+    runner: Runner<M>,
+    started_at: Instant,
+    paused_at: Option<Instant>,
+    stop_deadline: Option<Instant>,
+    inputs: Vec<Input<M::Command>>,
+    open_requests: Vec<RequestId>,
+    next_step: Option<Instant>,
+    immediate_step_count: u32,
+    /// When the running sync ends, and how many batches it covers.
+    sync: Option<(Instant, usize)>,
+    lazy_sync_deadline: Option<Instant>,
+    next_alert_number: u64,
+}
+
+/// The operations that are the same for hubs and nodes.
+pub(crate) trait Control {
+    fn hardware(&mut self) -> &mut Hardware;
+    fn is_running(&self) -> bool;
+    fn start(&mut self, world: &mut World);
+    /// A graceful stop completes later. The other kinds take effect at once.
+    fn stop(&mut self, world: &mut World, kind: StopKind);
+    fn pause(&mut self, world: &mut World);
+    fn resume(&mut self, world: &mut World);
+    /// Returns `None` if no process listens.
+    fn accept_link(&mut self) -> Option<LinkId>;
+    fn receive_packet(&mut self, world: &mut World, link: LinkId, packet: Packet);
+    /// Does the work that is due at [`Process::next_event_time`].
+    fn handle_event(&mut self, world: &mut World);
+}
+
+impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
+    pub fn new(host: Host, key: Option<PublicKey>, config: M::Config) -> Self {
+        let hardware = Hardware::default();
+        Self { host, key, config, hardware, run: None, next_event_time: None, replies: Vec::new() }
+    }
+
+    pub fn runner(&self) -> Option<&Runner<M>> {
+        self.run.as_ref().map(|run| &run.runner)
+    }
+
+    pub fn next_event_time(&self) -> Option<Instant> {
+        self.next_event_time
+    }
+
+    pub fn submit_command(&mut self, world: &mut World, request: RequestId, command: M::Command) {
+        world.print_trace(format_args!("{:?} command {}: {command:?}", self.host, request.0));
+        match &mut self.run {
+            Some(run) => run.open_requests.push(request),
+            None => self.replies.push((request, None)),
+        }
+        self.push_input(world, Input::Command { request, command });
+    }
+
+    pub fn cancel_command(&mut self, world: &mut World, request: RequestId) {
+        if self.run.as_mut().is_some_and(|run| run.close_request(request)) {
+            self.push_input(world, Input::CommandCancelled { request });
+        }
+    }
+
+    fn push_input(&mut self, world: &mut World, input: Input<M::Command>) {
+        let Some(run) = &mut self.run else { return };
+        run.inputs.push(input);
+        let deadline = world.draw_deadline(|timing| &timing.step_delay);
+        run.next_step = Some(run.next_step.unwrap_or(deadline).min(deadline));
+        self.schedule_next_event(world);
+    }
+
+    fn finish_step(&mut self, world: &mut World, step: Step<M::Reply>) {
+        let Some(run) = &mut self.run else { return };
+        if let Some(batch) = step.batch {
+            self.hardware.disk.write(batch);
+            run.record_new_alerts(world, self.host);
+        }
+        assert!(run.runner.io().store.error().is_none(), "{:?} cannot read its store", self.host);
+        let timeout = run.runner.next_timeout();
+        run.next_step = timeout.map(|time| run.started_at + time.duration_since(Instant(0)));
+        if run.next_step.is_some_and(|time| time <= world.now) {
+            run.immediate_step_count += 1;
+            let is_looping = run.immediate_step_count > MAX_IMMEDIATE_STEP_COUNT;
+            assert!(!is_looping, "next_timeout of {:?} stays in the past", self.host);
+            run.next_step = Some(world.draw_deadline(|timing| &timing.step_delay));
+        } else {
+            run.immediate_step_count = 0;
+        }
+        self.perform_outputs(world, step.outputs);
+    }
+
+    fn perform_outputs(&mut self, world: &mut World, outputs: Vec<Output<M::Reply>>) {
+        for output in outputs {
+            match output {
+                Output::Dial { link, server_key, .. } => {
+                    world.dial_hub(self.host, link, server_key, self.key);
+                }
+                Output::Send { link, frame } => world.send_frame(self.host, link, frame),
+                Output::MarkAuthenticated { .. } => {}
+                Output::Close { link } => {
+                    let arrival = world.draw_deadline(|timing| &timing.link_latency);
+                    if world.network.close_link(self.host, link, arrival) {
+                        self.receive_packet(world, link, Packet::Close);
+                    }
+                }
+                Output::Reply { request, reply } => {
+                    if self.run.as_mut().is_some_and(|run| run.close_request(request)) {
+                        let (host, number) = (self.host, request.0);
+                        world.print_trace(format_args!("{host:?} reply {number}: {reply:?}"));
+                        self.replies.push((request, Some(reply)));
+                    }
+                }
+            }
+        }
+    }
+
+    fn schedule_next_event(&mut self, world: &mut World) {
+        let Some(run) = self.run.as_mut().filter(|run| run.paused_at.is_none()) else {
+            self.next_event_time = None;
+            return;
+        };
+        let batch_count = self.hardware.disk.unsynced_batch_count();
+        if run.sync.is_none() && batch_count > 0 {
+            let deadline = *run.lazy_sync_deadline.get_or_insert(world.now + LAZY_SYNC_DELAY);
+            if run.runner.is_waiting_for_sync() || deadline <= world.now {
+                run.sync = Some((world.draw_deadline(|timing| &timing.sync_latency), batch_count));
+                run.lazy_sync_deadline = None;
+            }
+        }
+        let sync_end = run.sync.map(|(time, _)| time);
+        let times = [run.next_step, sync_end, run.lazy_sync_deadline, run.stop_deadline];
+        self.next_event_time = times.into_iter().flatten().min();
+    }
+
+    fn end_run(&mut self, world: &mut World, kind: StopKind) {
+        let Some(run) = self.run.take() else { return };
+        self.next_event_time = None;
+        self.replies.extend(run.open_requests.iter().map(|&request| (request, None)));
+        let disk = &mut self.hardware.disk;
+        disk.sync_prefix(match kind {
+            StopKind::Graceful | StopKind::Suspension => usize::MAX,
+            StopKind::Kill => world.rng.random_range(0..=disk.unsynced_batch_count()),
+            StopKind::PowerLoss => 0,
+        });
+        let has_power = kind != StopKind::PowerLoss;
+        let arrival = has_power.then(|| world.draw_deadline(|timing| &timing.link_latency));
+        world.network.close_all_links(self.host, arrival);
+        world.network.set_silent(self.host, !has_power, world.now);
+        world.record_observation(Observation::Stopped { host: self.host, kind });
+    }
+}
+
+impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
+    fn hardware(&mut self) -> &mut Hardware {
+        &mut self.hardware
+    }
+
+    fn is_running(&self) -> bool {
+        self.run.is_some()
+    }
+
+    fn start(&mut self, world: &mut World) {
+        assert!(self.run.is_none(), "{:?} is already running", self.host);
+        world.record_observation(Observation::Started { host: self.host });
+        world.network.set_silent(self.host, false, world.now);
+        let store = self.hardware.disk.open_store();
+        let next_alert_number = AlertLog::load(&store).next_number();
+        let now = self.hardware.read_clocks(world, world.now);
+        let (runner, step) = Runner::start(self.config.clone(), store, now, world.rng.random());
+        self.run = Some(Run {
+            runner,
+            started_at: world.now,
+            paused_at: None,
+            stop_deadline: None,
+            inputs: Vec::new(),
+            open_requests: Vec::new(),
+            next_step: None,
+            immediate_step_count: 0,
+            sync: None,
+            lazy_sync_deadline: None,
+            next_alert_number,
+        });
+        self.finish_step(world, step);
+        self.schedule_next_event(world);
+    }
+
+    fn stop(&mut self, world: &mut World, kind: StopKind) {
+        match &mut self.run {
+            Some(run) if kind == StopKind::Graceful => {
+                if run.stop_deadline.is_none() {
+                    run.stop_deadline = Some(world.now + STOP_TIMEOUT);
+                    self.push_input(world, Input::Stop);
+                }
+            }
+            _ => self.end_run(world, kind),
+        }
+    }
+
+    fn pause(&mut self, world: &mut World) {
+        let Some(run) = self.run.as_mut().filter(|run| run.paused_at.is_none()) else { return };
+        run.paused_at = Some(world.now);
+        world.network.set_silent(self.host, true, world.now);
+        world.record_observation(Observation::Paused { host: self.host });
+        self.schedule_next_event(world);
+    }
+
+    fn resume(&mut self, world: &mut World) {
+        let Some(paused_at) = self.run.as_mut().and_then(|run| run.paused_at.take()) else {
+            return;
+        };
+        world.network.set_silent(self.host, false, world.now);
+        world.record_observation(Observation::Resumed { host: self.host });
+        if world.now.duration_since(paused_at) > SUSPENSION_THRESHOLD {
+            self.end_run(world, StopKind::Suspension);
+            self.start(world);
+        }
+        self.schedule_next_event(world);
+    }
+
+    fn accept_link(&mut self) -> Option<LinkId> {
+        self.run.as_mut().map(|run| run.runner.io_mut().allocate_link_id())
+    }
+
+    fn receive_packet(&mut self, world: &mut World, link: LinkId, packet: Packet) {
+        let input = match packet {
+            Packet::Open { peer_key, binding } => Input::LinkOpened { link, peer_key, binding },
+            Packet::Frame(frame) => Input::Frame { link, frame },
+            Packet::Close => {
+                world.print_trace(format_args!("{:?} link {link} closed", self.host));
+                Input::LinkClosed { link, reason: "the simulated link closed".to_owned() }
+            }
+        };
+        self.push_input(world, input);
+    }
+
+    fn handle_event(&mut self, world: &mut World) {
+        let Some(run) = &mut self.run else { return };
+        if let Some((_, batch_count)) = run.sync.take_if(|(time, _)| *time <= world.now) {
+            let outputs = run.runner.mark_durable(self.hardware.disk.sync_prefix(batch_count));
+            self.perform_outputs(world, outputs);
+        } else if run.next_step.is_some_and(|time| time <= world.now) {
+            run.runner.io_mut().is_disk_full = self.hardware.is_disk_full;
+            let now = self.hardware.read_clocks(world, run.started_at);
+            let step = run.runner.step(now, run.inputs.drain(..));
+            self.finish_step(world, step);
+        }
+        if let Some(Run { stop_deadline: Some(deadline), runner, .. }) = &self.run
+            && (runner.is_stopped() || *deadline <= world.now)
+        {
+            self.end_run(world, StopKind::Graceful);
+        }
+        self.schedule_next_event(world);
+    }
+}
+
+impl Hardware {
+    fn read_clocks(&self, world: &World, started_at: Instant) -> Now {
+        Now {
+            monotonic: Instant(0) + world.now.duration_since(started_at),
+            wall: Timestamp(world.wall_time().0.saturating_add_signed(self.clock_offset_ms)),
+        }
+    }
+}
+
+impl<M: Machine> Run<M> {
+    /// Returns whether a caller was still waiting for `request`.
+    fn close_request(&mut self, request: RequestId) -> bool {
+        self.open_requests.extract_if(.., |open| *open == request).count() > 0
+    }
+
+    fn record_new_alerts(&mut self, world: &mut World, host: Host) {
+        let store = &self.runner.io().store;
+        let alerts = AlertLog::load(store);
+        if alerts.next_number() > self.next_alert_number {
+            for (_, alert) in alerts.list_from(store, self.next_alert_number, usize::MAX) {
+                world.record_observation(Observation::Alert { host, alert });
+            }
+            self.next_alert_number = alerts.next_number();
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Faults of processes, disks, clocks, links and applications.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use zoweave_node::NodeConfig;
+use zoweave_protocol::Frame;
+
+use super::{NodeHost, Simulation};
+use crate::application::Call;
+use crate::process::Control;
+use crate::{Backup, ConsumerMode, FrameAction, Host, Observation, StopKind};
+
+impl Simulation {
+    /// A paused process counts as running.
+    pub fn is_running(&self, host: Host) -> bool {
+        match host {
+            Host::Hub(hub) => self.hubs[hub].is_running(),
+            Host::Node(node) => self.nodes[node].process.is_running(),
+            Host::Stranger => true,
+        }
+    }
+
+    pub fn start_host(&mut self, host: Host) {
+        self.control_host(host, |process, world| process.start(world));
+    }
+
+    pub fn start_stopped_hosts(&mut self) {
+        for host in self.hosts() {
+            if !self.is_running(host) {
+                self.start_host(host);
+            }
+        }
+    }
+
+    /// Stops the process if it runs. Time passes until a graceful stop is complete.
+    pub fn stop_host(&mut self, host: Host, kind: StopKind) {
+        self.request_stop(host, kind);
+        self.wait_until(|simulation| !simulation.is_running(host));
+    }
+
+    /// As [`Self::stop_host`], but it does not wait for a graceful stop.
+    pub fn request_stop(&mut self, host: Host, kind: StopKind) {
+        self.control_host(host, |process, world| process.stop(world, kind));
+    }
+
+    pub fn restart_host(&mut self, host: Host, kind: StopKind) {
+        self.stop_host(host, kind);
+        self.start_host(host);
+    }
+
+    /// Freezes the process with its sockets open.
+    pub fn pause_host(&mut self, host: Host) {
+        self.control_host(host, |process, world| process.pause(world));
+    }
+
+    pub fn resume_host(&mut self, host: Host) {
+        self.control_host(host, |process, world| process.resume(world));
+    }
+
+    /// Copies the durable rows. Writes that no output waits for become durable within about 100 ms.
+    pub fn take_backup(&mut self, host: Host) -> Backup {
+        self.control_host(host, |process, world| Backup {
+            snapshot: process.hardware().disk.take_snapshot(),
+            taken_at: world.now,
+        })
+    }
+
+    /// Kills the process if it runs, and replaces its disk. It stays stopped.
+    pub fn restore_disk(&mut self, host: Host, backup: &Backup) {
+        self.control_host(host, |process, world| {
+            process.stop(world, StopKind::Kill);
+            process.hardware().disk.restore(backup.snapshot.clone());
+            world.record_observation(Observation::Restored { host, backup_time: backup.taken_at });
+        });
+    }
+
+    /// Kills the process if it runs, replaces its disk and starts it.
+    pub fn restore_host(&mut self, host: Host, backup: &Backup) {
+        self.restore_disk(host, backup);
+        self.start_host(host);
+    }
+
+    /// Adds a stopped node with the configuration of `original` and the data of `backup`.
+    pub fn clone_node(&mut self, original: usize, backup: &Backup, has_secret: bool) -> usize {
+        let keyring = Arc::new(self.keyring(original).clone());
+        if !has_secret {
+            keyring.take_secrets();
+        }
+        let config = self.nodes[original].process.config.clone();
+        let clone =
+            self.add_configured_node(NodeConfig { keyring: keyring.clone(), ..config }, keyring);
+        self.nodes[clone].process.hardware().disk.restore(backup.snapshot.clone());
+        let backup_time = backup.taken_at;
+        self.world.record_observation(Observation::Cloned { original, clone, backup_time });
+        clone
+    }
+
+    pub fn set_clock_offset(&mut self, host: Host, offset_ms: i64) {
+        self.control_host(host, |process, _| process.hardware().clock_offset_ms = offset_ms);
+    }
+
+    pub fn set_disk_full(&mut self, host: Host, is_full: bool) {
+        self.control_host(host, |process, _| process.hardware().is_disk_full = is_full);
+    }
+
+    /// Stalls or releases what `sender` sends to `receiver`. A stalled link times out after 20 s.
+    pub fn set_path_blocked(&mut self, sender: Host, receiver: Host, is_blocked: bool) {
+        self.world.network.set_blocked(sender, receiver, is_blocked, self.world.now);
+    }
+
+    /// Blocks both directions between each host of `left` and each host of `right`.
+    pub fn partition_hosts(&mut self, left: &[Host], right: &[Host]) {
+        for &first in left {
+            for &second in right {
+                self.set_path_blocked(first, second, true);
+                self.set_path_blocked(second, first, true);
+            }
+        }
+    }
+
+    /// Partitions `host` from every other hub and node.
+    pub fn isolate_host(&mut self, host: Host) {
+        self.partition_hosts(&[host], &self.hosts().collect::<Vec<_>>());
+    }
+
+    pub fn heal_partitions(&mut self) {
+        self.world.network.unblock_all_paths(self.world.now);
+    }
+
+    /// Closes the links between two hosts, and loses the frames in transit.
+    pub fn cut_links(&mut self, first: Host, second: Host) {
+        self.reset_links(first, second);
+        self.reset_links(second, first);
+    }
+
+    /// Closes only the ends at `host`. `peer` still receives what is in transit to it.
+    pub fn reset_links(&mut self, host: Host, peer: Host) {
+        self.world.network.reset_links(host, peer, self.world.now);
+    }
+
+    /// Delays the frames in transit from `sender` to `receiver`, and those behind them on their links.
+    pub fn delay_frames(&mut self, sender: Host, receiver: Host, delay: Duration) {
+        self.world.network.delay_packets(sender, receiver, delay);
+    }
+
+    /// Shows `filter` each frame's sender and receiver, and the frame, which it may change.
+    /// It can see a held frame several times.
+    pub fn set_frame_filter(
+        &mut self,
+        filter: impl FnMut(Host, Host, &mut Frame) -> FrameAction + 'static,
+    ) {
+        self.world.network.set_filter(Some(Box::new(filter)), self.world.now);
+    }
+
+    /// Releases the held frames.
+    pub fn clear_frame_filter(&mut self) {
+        self.world.network.set_filter(None, self.world.now);
+    }
+
+    pub fn set_consumer_mode(&mut self, node: usize, mode: ConsumerMode) {
+        self.nodes[node].application.consumer.mode = mode;
+        self.cancel_calls(node, |call| mode == ConsumerMode::Idle && *call == Call::PollInbox);
+        self.run_application(node);
+    }
+
+    /// Kills the consumer in its handlers, and starts another. The first one's lease is 5 s.
+    pub fn restart_consumer(&mut self, node: usize) {
+        self.world.record_observation(Observation::ConsumerRestarted { node });
+        self.cancel_calls(node, |call| matches!(call, Call::PollInbox | Call::Acknowledge(_)));
+        self.nodes[node].application.consumer.restart();
+        self.run_application(node);
+    }
+
+    /// Breaks the application's connections to its node. It repeats the calls that were open.
+    pub fn disconnect_application(&mut self, node: usize) {
+        self.cancel_calls(node, |_| true);
+        self.run_application(node);
+    }
+
+    fn cancel_calls(&mut self, node: usize, is_selected: impl Fn(&Call) -> bool) {
+        let NodeHost { process, application, .. } = &mut self.nodes[node];
+        let calls = application.open_calls.extract_if(.., |_, call| is_selected(call));
+        for (request, call) in calls.collect::<Vec<_>>() {
+            process.cancel_command(&mut self.world, request);
+            application.handle_reply(&mut self.world, &mut self.messages, call, None);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! What all simulated processes share: the clock, the random numbers, the network and the history.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use zoweave_protocol::{Frame, Instant, PublicKey, Timestamp};
+use zoweave_runtime::LinkId;
+
+use crate::history::{History, Observation};
+use crate::network::Network;
+
+/// The wall clock at the start of every simulation: 2030-01-01.
+pub(crate) const START_TIME: Timestamp = Timestamp(1_893_456_000_000);
+
+/// Longer trace lines are mostly signatures.
+const MAX_TRACE_LINE_LENGTH: usize = 1200;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Host {
+    Hub(usize),
+    Node(usize),
+    /// The test itself, on the links that it opens with `Simulation::connect`.
+    Stranger,
+}
+
+/// The ranges from which each delay is drawn. A test may change them at any time.
+#[derive(Debug, Clone)]
+pub struct Timing {
+    /// One way.
+    pub link_latency: RangeInclusive<Duration>,
+    /// Added for frames on the bulk lane, which lets control frames overtake them.
+    pub bulk_delay: RangeInclusive<Duration>,
+    /// From an input to the step that handles it. Inputs that arrive meanwhile share the step.
+    pub step_delay: RangeInclusive<Duration>,
+    pub sync_latency: RangeInclusive<Duration>,
+    /// From the start of an application's handler to its acknowledgement.
+    pub handler_duration: RangeInclusive<Duration>,
+}
+
+impl Default for Timing {
+    fn default() -> Self {
+        let to_range = |low, high| Duration::from_micros(low)..=Duration::from_micros(high);
+        Self {
+            link_latency: to_range(500, 1500),
+            bulk_delay: to_range(0, 500),
+            step_delay: to_range(10, 100),
+            sync_latency: to_range(500, 2000),
+            handler_duration: to_range(0, 1000),
+        }
+    }
+}
+
+pub(crate) struct World {
+    /// The time since the start of the simulation.
+    pub now: Instant,
+    pub rng: ChaCha8Rng,
+    pub timing: Timing,
+    pub network: Network,
+    pub history: History,
+    pub is_tracing: bool,
+}
+
+impl World {
+    pub fn new(seed: u64, timing: Timing, hub_keys: Vec<PublicKey>) -> Self {
+        Self {
+            now: Instant(0),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            timing,
+            network: Network::new(hub_keys),
+            history: History::default(),
+            is_tracing: std::env::var_os("ZOWEAVE_SIM_TRACE").is_some(),
+        }
+    }
+
+    /// The time on a wall clock without an offset.
+    pub fn wall_time(&self) -> Timestamp {
+        START_TIME + self.now.duration_since(Instant(0))
+    }
+
+    /// Returns the end of a delay that starts now and is drawn from the selected range.
+    pub fn draw_deadline(&mut self, select: fn(&Timing) -> &RangeInclusive<Duration>) -> Instant {
+        self.now + self.rng.random_range(select(&self.timing).clone())
+    }
+
+    pub fn dial_hub(&mut self, host: Host, link: LinkId, hub: PublicKey, key: Option<PublicKey>) {
+        let arrival = self.draw_deadline(|timing| &timing.link_latency);
+        self.network.dial_hub(host, link, hub, key, arrival);
+    }
+
+    pub fn send_frame(&mut self, host: Host, link: LinkId, frame: Frame) {
+        let Some(peer) = self.network.get_peer(host, link) else { return };
+        self.print_trace(format_args!("{host:?} -> {peer:?} link {link}: {frame:?}"));
+        self.history.record_frame(self.now, host, peer, &frame);
+        let arrival = self.draw_deadline(|timing| &timing.link_latency);
+        let bulk_delay = self.rng.random_range(self.timing.bulk_delay.clone());
+        self.network.send_frame(host, link, frame, arrival, bulk_delay);
+    }
+
+    pub fn record_observation(&mut self, observation: Observation) {
+        self.print_trace(format_args!("** {observation:?}"));
+        self.history.append_record(self.now, observation);
+    }
+
+    pub fn print_trace(&self, message: fmt::Arguments<'_>) {
+        if self.is_tracing {
+            let seconds = self.now.duration_since(Instant(0)).as_secs_f64();
+            println!("{seconds:12.6} {:.MAX_TRACE_LINE_LENGTH$}", message.to_string());
+        }
+    }
+}

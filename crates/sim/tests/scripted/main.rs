@@ -1,0 +1,3 @@
+//! Scripted runs of a simulated federation, one module per subject.
+
+mod links;
