@@ -1,15 +1,16 @@
 //! The state and services that all components of a hub share.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::{
-    AgentId, AlertKind, Federation, Frame, HubId, ProcessId, Settings, SigningKey,
+    AgentId, AlertKind, Federation, Frame, HubId, InvitationId, ProcessId, Settings, SigningKey,
 };
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::machine::{Io, LinkId};
 
 use crate::links::Links;
+use crate::sessions::SessionLimits;
 use crate::{Event, Reply};
 
 /// What a hub's state machine is started with. None of it comes from the data directory.
@@ -21,12 +22,21 @@ pub struct HubConfig {
     pub settings: Settings,
     /// Addresses to dial instead of the federation file's, by hub name.
     pub peer_addresses: BTreeMap<String, String>,
+    pub session_limits: SessionLimits,
+    pub revoked_invitations: BTreeSet<InvitationId>,
 }
 
 impl HubConfig {
     /// Returns a configuration with default settings and limits.
     pub fn new(key: SigningKey, federation: Federation) -> Self {
-        Self { key, federation, settings: Settings::default(), peer_addresses: BTreeMap::new() }
+        Self {
+            key,
+            federation,
+            settings: Settings::default(),
+            peer_addresses: BTreeMap::new(),
+            session_limits: SessionLimits::default(),
+            revoked_invitations: BTreeSet::new(),
+        }
     }
 }
 

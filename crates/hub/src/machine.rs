@@ -62,8 +62,7 @@ impl Machine for Hub {
             self.components.witness.next_timeout(),
             self.components.broadcast.next_timeout(),
             self.components.lookup.next_timeout(),
-            // sessions
-
+            self.components.sessions.next_timeout(&self.components.witness),
             // relay
         ];
         timeouts.into_iter().flatten().min()
@@ -91,6 +90,7 @@ impl Components {
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
         match input {
             Input::LinkOpened { link, peer_key, binding } => {
+                self.sessions.handle_link_opened(link, binding);
                 context.handle_link_opened(link, peer_key);
             }
             Input::LinkClosed { link, .. } => context.handle_link_closed(link),
@@ -117,7 +117,9 @@ impl Components {
                 lookup.handle_frame(context, witness, broadcast, link, frame);
             }
 
-            Frame::Session(frame) => {}
+            Frame::Session(frame) => {
+                self.sessions.handle_frame(context, &mut self.witness, link, frame)
+            }
 
             Frame::Relay(frame) => {}
         }
@@ -126,6 +128,10 @@ impl Components {
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
         let reply = match command {
             Command::GetStatus => Reply::Status(HubStatus::collect(context, &self.witness).into()),
+            Command::RevokeInvitation(id) => {
+                let link_count = self.sessions.revoke_invitation(context, id);
+                return context.io.reply(request, Reply::InvitationRevoked { link_count });
+            }
             Command::ListAlerts => Reply::Alerts(context.alerts.list(&context.io.store)),
         };
         context.io.reply_early(request, reply);
@@ -141,7 +147,7 @@ impl Components {
 
             self.lookup.handle_event(context, &event);
 
-            // sessions
+            self.sessions.handle_event(context, &mut self.witness, &event);
 
             // relay
         }
@@ -149,7 +155,7 @@ impl Components {
     }
 
     fn flush(&mut self, context: &mut Context) {
-        // sessions
+        self.sessions.flush(context, &mut self.witness);
 
         self.lookup.flush(context, &mut self.witness, &mut self.broadcast);
 

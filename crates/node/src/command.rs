@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use zoweave_client::types::*;
+use zoweave_protocol::RotationSecret;
 
 /// Defines an enum whose variants each wrap a distinct type, with conversions in both directions.
 macro_rules! define_union {
@@ -102,6 +103,12 @@ pub enum IdentityCommand {
     Recover { agents: Vec<Name>, wait: Duration },
     /// [`Reply::KeyLog`].
     ExportLog { agent: Name },
+    /// [`Reply::Agents`], once all are attached at the new hub or after `wait`.
+    Move { request: MoveAgentsRequest, wait: Duration },
+    /// [`Reply::Agents`], once the group stores each last event or after `wait`.
+    Retire { agents: Vec<Name>, wait: Duration },
+    /// Runs a command that has a `wait`, and keeps `secrets` in memory until its reply.
+    WithSecrets { secrets: Vec<RotationSecret>, command: Box<IdentityCommand> },
 }
 
 #[derive(Debug, Clone)]

@@ -1,7 +1,7 @@
 //! What one component of the node tells the others. Every component sees each event within the
 //! step that emitted it, so their reactions commit together.
 
-use zoweave_protocol::{AgentId, HubId, StateVersion, Tip};
+use zoweave_protocol::{AgentId, Evidence, HubId, StateVersion, Tip};
 use zoweave_runtime::LinkId;
 
 use crate::identity::RecoveryCause;
@@ -49,6 +49,10 @@ pub enum Event {
     },
     NoticeRenewed {
         agent: AgentId,
+    },
+    /// A hub showed verified evidence against one of the node's own agents.
+    OwnDuplicityFound {
+        evidence: Evidence,
     },
 
     // From pins.

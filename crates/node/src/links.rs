@@ -77,6 +77,8 @@ enum DialPriority {
 #[derive(Default)]
 struct Slot {
     agents: HashSet<AgentId>,
+    /// The agents that log in first on the next link.
+    prioritized_agents: HashSet<AgentId>,
     joined: Option<JoinedLink>,
 }
 
@@ -109,6 +111,11 @@ impl Links {
 
     pub(crate) fn get_joined_link(&self, slot: SlotId) -> Option<JoinedLink> {
         self.hubs[slot.hub_index].slots[slot.index].joined
+    }
+
+    /// Returns the link of the first slot of `hub`.
+    pub(crate) fn get_first_link(&self, hub: HubId) -> Option<LinkId> {
+        Some(self.hubs.get(&hub)?.slots.first()?.joined?.link)
     }
 
     pub(crate) fn list_joined_links(&self) -> impl Iterator<Item = LinkId> {
@@ -171,11 +178,16 @@ impl Links {
     }
 
     /// Moves `slot` ahead of the idle slots if it is waiting to dial.
-    pub(crate) fn prioritize_dial(&mut self, slot: SlotId) {
+    pub(crate) fn prioritize_agent(&mut self, agent: AgentId, slot: SlotId) {
+        self.hubs[slot.hub_index].slots[slot.index].prioritized_agents.insert(agent);
         let queue = &mut self.hubs[slot.hub_index].dial_queue;
         if queue.remove(&(DialPriority::Idle, slot.index)) {
             queue.insert((DialPriority::WaitingWork, slot.index));
         }
+    }
+
+    pub(crate) fn take_prioritized_agents(&mut self, slot: SlotId) -> HashSet<AgentId> {
+        std::mem::take(&mut self.hubs[slot.hub_index].slots[slot.index].prioritized_agents)
     }
 
     pub(crate) fn stop_dialing(&mut self) {
@@ -279,7 +291,7 @@ impl Links {
     /// Only a hub's slot 0 is eligible. Each change makes the node send its watch list again, which
     /// must not repeat for each of a failing hub's links.
     fn select_primary_link(&mut self, context: &mut Context) {
-        let link = self.hubs.values().rev().find_map(|hub| Some(hub.slots.first()?.joined?.link));
+        let link = self.hubs.keys().rev().find_map(|&hub| self.get_first_link(hub));
         if std::mem::replace(&mut self.primary_link, link) != link {
             context.emit(Event::PrimaryLinkChanged { link });
         }

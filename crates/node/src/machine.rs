@@ -53,8 +53,7 @@ impl Machine for Node {
 
     fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
-            None,
-            // identity
+            self.components.identity.next_timeout(),
             self.components.pins.next_timeout(),
             self.shared.event_log.next_timeout(),
             // messaging
@@ -63,7 +62,7 @@ impl Machine for Node {
     }
 
     fn is_stopped(&self) -> bool {
-        true
+        self.components.identity.is_stopped()
     }
 }
 
@@ -81,11 +80,16 @@ impl Components {
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
         match input {
-            Input::LinkOpened { link, binding, .. } => {}
-            Input::LinkClosed { link, reason } => {}
+            Input::LinkOpened { link, binding, .. } => {
+                self.identity.links.handle_link_opened(link, binding)
+            }
+            Input::LinkClosed { link, reason } => {
+                self.identity.handle_link_closed(context, link, reason)
+            }
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
             Input::Command { request, command } => self.handle_command(context, request, command),
             Input::CommandCancelled { request } => {
+                self.identity.finish_request(context, request);
                 context.event_log.cancel_poll(request);
             }
             Input::Stop => context.emit(Event::StopRequested),
@@ -93,16 +97,20 @@ impl Components {
     }
 
     fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: Frame) {
+        // Only a home hub may speak to the other components.
+        if self.identity.links.get_hub(link).is_none() {
+            return self.identity.handle_cosigner_frame(context, link, frame);
+        }
         match frame {
-            Frame::Hello(hello) => {}
-            Frame::Error(error) => {}
-            Frame::Session(frame) => {}
+            Frame::Hello(hello) => self.identity.links.handle_hello(link, hello),
+            Frame::Error(error) => self.identity.links.handle_error(link, error),
+            Frame::Session(frame) => self.identity.handle_frame(context, link, frame),
 
             Frame::Broadcast(frame) => self.pins.handle_broadcast_frame(context, link, frame),
             Frame::Lookup(LookupFrame::Answer(answers)) => {
                 self.pins.handle_answers(context, answers)
             }
-            Frame::Lookup(frame) => {}
+            Frame::Lookup(_) => context.io.close(link),
 
             Frame::Relay(frame) => {}
 
@@ -112,7 +120,7 @@ impl Components {
 
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
         match command {
-            Command::Identity(command) => {}
+            Command::Identity(command) => self.identity.handle_command(context, request, command),
 
             Command::Pins(command) => {
                 self.pins.handle_command(context, &self.identity, request, command)
@@ -133,8 +141,7 @@ impl Components {
     fn dispatch_events(&mut self, context: &mut Context) -> bool {
         let has_events = !context.events.is_empty();
         while let Some(event) = context.events.pop_front() {
-            // identity
-
+            self.identity.handle_event(context, &event);
             self.pins.handle_event(context, &event);
 
             // api
@@ -149,7 +156,7 @@ impl Components {
 
         // messaging
 
-        // identity
+        self.identity.flush(context);
 
         context.event_log.flush(context.io, context.alerts);
     }

@@ -3,10 +3,9 @@
 //! Each part merges by taking the maximum of a total order, so merging is commutative, associative
 //! and idempotent, and members converge whatever the order in which they hear of changes.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, ProcessId, StateVersion};
+use crate::{EncryptedName, Epoch, OwnerTag, ProcessId, StateVersion};
 
 /// Bounds a record's size. It leaves room for the longest agent name, a nonce and a tag.
 pub const MAX_ENCRYPTED_NAME_BYTES: usize = 512;
@@ -38,9 +37,9 @@ pub struct Attachment {
 pub struct Registration {
     /// The agent's sequence number when it registered. It is higher after a change of secret.
     pub sequence_number: u32,
-    pub owner_tag: Digest,
+    pub owner_tag: OwnerTag,
     /// At most [`MAX_ENCRYPTED_NAME_BYTES`] long.
-    pub encrypted_name: Bytes,
+    pub encrypted_name: EncryptedName,
 }
 
 impl AgentRecord {
@@ -77,7 +76,7 @@ impl Attachment {
 
 impl Registration {
     pub fn has_valid_size(&self) -> bool {
-        self.encrypted_name.len() <= MAX_ENCRYPTED_NAME_BYTES
+        self.encrypted_name.0.len() <= MAX_ENCRYPTED_NAME_BYTES
     }
 }
 
@@ -98,8 +97,9 @@ mod tests {
     }
 
     fn build_registered_record(sequence_number: u32, name_length: usize) -> AgentRecord {
-        let encrypted_name = vec![0; name_length].into();
-        let registration = Registration { sequence_number, owner_tag: Digest::MIN, encrypted_name };
+        let encrypted_name = EncryptedName(vec![0; name_length].into());
+        let registration =
+            Registration { sequence_number, owner_tag: OwnerTag::MIN, encrypted_name };
         AgentRecord { attachment: None, registration: Some(registration) }
     }
 

@@ -31,8 +31,13 @@ pub struct AgentInfo {
     pub tip: Tip,
     /// The node holds a notice for `tip`.
     pub witnessed: bool,
+    /// How many cosigners have confirmed to this process that they store `tip`.
+    pub cosigner_count: usize,
     /// The sequence number to which the agent rotated in its latest recovery, or 0.
     pub fence: u32,
+    /// What keeps the agent from attaching, if the node knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait_reason: Option<String>,
 }
 
 #[derive(
@@ -88,4 +93,51 @@ pub struct RotateAgentsRequest {
     /// Rotates every agent of the node.
     pub all: bool,
     pub request: RotateRequest,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveRequest {
+    /// An invitation from the new home hub.
+    pub invitation: String,
+    /// Moves through the old hub's cosigners if that hub does not answer. This counts as a
+    /// recovery, and so ends the agent's open tasks.
+    #[serde(default)]
+    pub without_old_hub: bool,
+}
+
+/// Omits the invitation, which is a credential.
+impl std::fmt::Debug for MoveRequest {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_struct("MoveRequest")
+            .field("without_old_hub", &self.without_old_hub)
+            .finish_non_exhaustive()
+    }
+}
+
+/// Needs either `agents` or `all`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveAgentsRequest {
+    #[serde(default)]
+    pub agents: Vec<Name>,
+    /// Moves every agent of the node, and creates further agents at the new hub.
+    #[serde(default)]
+    pub all: bool,
+    pub request: MoveRequest,
+}
+
+/// Why an agent ended its tasks and raised its fence.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryCause {
+    /// The hub had seen a later key, fence or state version.
+    Stale,
+    /// The hub could not rule out a restore.
+    Unconfirmed,
+    /// Another process had the mailbox.
+    Clone,
+    /// The agent rotated or moved while it was detached.
+    DetachedRotation,
 }

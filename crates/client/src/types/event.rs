@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{AgentId, AgentState, Alert, MessageId, Name, Outcome, TaskInfo, Timestamp, Tip};
+use super::{
+    AgentId, AgentState, Alert, MessageId, Name, Outcome, RecoveryCause, TaskInfo, Timestamp, Tip,
+};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Event {
@@ -22,8 +24,8 @@ pub enum EventData {
     Task(TaskInfo),
     /// An agent of this node rotated its keys.
     Rotation { agent: Name, id: AgentId, tip: Tip, emergency: bool },
-    /// An agent of this node found its state stale or unconfirmed, and ended its tasks.
-    Recovery { agent: Name, id: AgentId, fence: u32, unconfirmed: bool },
+    /// An agent of this node ended its tasks. In `needs_secret` it cannot yet raise `fence`.
+    Recovery { agent: Name, id: AgentId, fence: u32, cause: RecoveryCause },
     /// An agent of this node entered or left `needs_secret`, `conflict`, `duplicitous` or `retired`.
     AgentState { agent: Name, id: AgentId, state: AgentState },
     /// The node learned of a peer's rotation, and rejects the peer's earlier keys from now on.

@@ -1,14 +1,257 @@
-//! Which node process is attached to each agent's mailbox.
+//! Decides which node process is attached to each agent's mailbox (promises P3 and P4).
+//!
+//! A login passes through three stages, each in batches: [`intake`] verifies its signature and
+//! merges its events, [`logins`] decides its verdict, and [`epochs`] has a round write the record
+//! before the node may act. While the agent is attached, its state versions are confirmed from
+//! memory alone. That is safe because a record without a final version never admits another
+//! process: if this hub loses its memory, only the process that it names can continue.
+//! docs/protocol/sessions.md gives the rules.
 
-use zoweave_protocol::AgentId;
-use zoweave_runtime::LinkId;
+mod epochs;
+mod intake;
+mod limits;
+mod logins;
+mod nodes;
+mod probes;
+mod registrations;
+mod verdict;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginReply};
+use zoweave_protocol::{AgentId, Digest, Epoch, Instant, Notice};
+use zoweave_runtime::{LinkId, Timers};
+
+use self::epochs::{Session, SessionState};
+use self::intake::PendingLogin;
+use self::limits::Limiter;
+pub use self::limits::SessionLimits;
+use self::nodes::{Admission, NodeLink};
+use self::registrations::ListRequest;
+use crate::witness::Witness;
+use crate::{Context, Event};
+
+/// The most logins that one step verifies, and the most that it decides: 20 ms of one core.
+const MAX_BATCH_LOGIN_COUNT: usize = 512;
 
 #[derive(Default)]
-pub struct Sessions {}
+pub struct Sessions {
+    admission: Admission,
+    nodes: HashMap<LinkId, NodeLink>,
+    sessions: HashMap<AgentId, Session>,
+    limiter: Limiter,
+    unverified_logins: VecDeque<PendingLogin>,
+    /// Verified logins without a verdict, at most one per link.
+    waiting_logins: HashMap<AgentId, Vec<PendingLogin>>,
+    /// The agents whose waiting logins may have become decidable.
+    due_agents: VecDeque<AgentId>,
+    last_batch_at: Option<Instant>,
+    /// Completed attach rounds whose replies are not yet sent.
+    witnessed_attaches: Vec<(Epoch, Notice)>,
+    /// For each agent that is about to recover, the link that was told that it may.
+    reservations: HashMap<AgentId, LinkId>,
+    /// For each agent whose detach round a stopping node waits for, that node's link.
+    leaving_agents: HashMap<AgentId, LinkId>,
+    list_requests: VecDeque<ListRequest>,
+    /// The links that get the next probe.
+    unprobed_links: HashSet<LinkId>,
+    probe_count: u64,
+    outgoing: Outgoing,
+    timers: Timers<Timer>,
+    is_stopping: bool,
+}
+
+/// Frame entries that leave at the end of the flush.
+#[derive(Default)]
+struct Outgoing {
+    replies: LinkBatches<LinkId, LoginReply>,
+    notices: LinkBatches<LinkId, Notice>,
+    clones: LinkBatches<LinkId, (AgentId, Epoch, CloneKey)>,
+    detached: LinkBatches<LinkId, (AgentId, Epoch)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Timer {
+    Detach(AgentId),
+    /// Drops the waiting logins of closed links.
+    DiscardLogins,
+    Probe(LinkId),
+    Reservation(AgentId),
+}
 
 impl Sessions {
     /// Returns the link on which `agent` may send and receive envelopes.
-    pub fn get_attached_link(&self, _agent: AgentId) -> Option<LinkId> {
-        todo!()
+    pub fn get_attached_link(&self, agent: AgentId) -> Option<LinkId> {
+        let session = self.sessions.get(&agent)?;
+        (session.state == SessionState::Attached).then_some(session.link)
+    }
+
+    pub fn count_attached_agents(&self) -> usize {
+        self.sessions.values().filter(|session| session.state == SessionState::Attached).count()
+    }
+
+    pub fn count_node_links(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub(crate) fn handle_link_opened(&mut self, link: LinkId, binding: Digest) {
+        self.admission.bindings.insert(link, binding);
+    }
+
+    pub(crate) fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        link: LinkId,
+        frame: SessionFrame,
+    ) {
+        match frame {
+            SessionFrame::Join { invitation, process_id } => {
+                self.handle_join(context, link, invitation, process_id)
+            }
+            _ if !self.nodes.contains_key(&link) => {
+                context.reject_link(link, "a node must present an invitation first")
+            }
+            SessionFrame::Login(logins) => self.enqueue_logins(context, link, logins),
+            SessionFrame::ReportVersions(versions) => {
+                self.confirm_versions(context, link, versions)
+            }
+            SessionFrame::RefreshNotices(agents) => {
+                self.refresh_notices(context, witness, link, agents)
+            }
+            SessionFrame::ProbeReply { number } => self.handle_probe_reply(context, link, number),
+            SessionFrame::Leave => self.handle_leave(context, witness, link),
+            SessionFrame::ListRegistrations { owner_tag, after, known_agents } => {
+                if let Some(charge) = self.charge_link(context, link, 1) {
+                    self.list_requests.push_back(ListRequest {
+                        link,
+                        owner_tag,
+                        after,
+                        known_agents,
+                        _charge: charge,
+                    });
+                }
+            }
+            SessionFrame::Joined
+            | SessionFrame::LoginReplies(_)
+            | SessionFrame::ConfirmVersions(_)
+            | SessionFrame::Notices(_)
+            | SessionFrame::Detached(_)
+            | SessionFrame::Probe { .. }
+            | SessionFrame::ClonesDetected(_)
+            | SessionFrame::MailWaiting(_)
+            | SessionFrame::Left
+            | SessionFrame::Registrations { .. } => {
+                context.reject_link(link, "only a hub may send this session frame")
+            }
+        }
+    }
+
+    pub(crate) fn handle_event(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        event: &Event,
+    ) {
+        match event {
+            Event::LinkClosed { link } => self.handle_link_closed(context, *link),
+            Event::WitnessCurrent => self.due_agents.extend(self.waiting_logins.keys()),
+            Event::LoginsRequired => {
+                for agent in self.sessions.keys().copied().collect::<Vec<_>>() {
+                    self.suspend_session(context, agent);
+                }
+            }
+            Event::AgentWitnessed { agent, tip, attachment, notice } => {
+                self.handle_witnessed_epoch(*agent, *attachment, notice.as_ref());
+                self.handle_witnessed_tip(*agent, *tip);
+                if attachment.is_some_and(|attachment| attachment.final_version.is_some()) {
+                    self.handle_witnessed_detach(context, *agent);
+                }
+            }
+            Event::LogExtended { agent, events, .. } => {
+                if let (Some(session), Some(event)) = (self.sessions.get(agent), events.last())
+                    && event.sequence_number() > session.tip.sequence_number
+                {
+                    self.suspend_session(context, *agent);
+                }
+                self.end_reservation(*agent);
+            }
+            Event::DuplicityFound { evidence } => {
+                self.suspend_session(context, evidence.agent());
+                self.wake_logins(evidence.agent());
+            }
+            Event::StopRequested => self.begin_stop(context, witness),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn flush(&mut self, context: &mut Context, witness: &mut Witness) {
+        let now = context.io.now.monotonic;
+        while let Some(timer) = self.timers.pop_due(now) {
+            match timer {
+                Timer::Detach(agent) => self.end_session(context, witness, agent),
+                Timer::DiscardLogins => self.due_agents.extend(self.waiting_logins.keys()),
+                Timer::Probe(link) => context.close_link(link),
+                Timer::Reservation(agent) => self.end_reservation(agent),
+            }
+        }
+        self.complete_attaches(context);
+        if self.has_batch_work(witness) && self.last_batch_at.replace(now) != Some(now) {
+            self.verify_logins(context, witness);
+            self.decide_logins(context, witness);
+            self.answer_list_request(context, witness);
+        }
+        self.send_probes(context);
+        self.outgoing.send_frames(context);
+    }
+
+    pub(crate) fn next_timeout(&self, witness: &Witness) -> Option<Instant> {
+        let next_batch_at = self.last_batch_at.unwrap_or_default() + Duration::from_micros(1);
+        self.has_batch_work(witness)
+            .then_some(next_batch_at)
+            .into_iter()
+            .chain(self.timers.next())
+            .min()
+    }
+
+    fn has_batch_work(&self, witness: &Witness) -> bool {
+        !self.unverified_logins.is_empty()
+            || !self.due_agents.is_empty()
+            || (!self.list_requests.is_empty() && witness.start_number().is_some())
+    }
+
+    /// Stores every final version at once. Even if the cosigners stop before the rounds complete,
+    /// this hub's own disk then clears its nodes at the next start.
+    fn begin_stop(&mut self, context: &mut Context, witness: &mut Witness) {
+        self.is_stopping = true;
+        for link in self.nodes.keys() {
+            context.close_link(*link);
+        }
+        while let Some((&agent, _)) = self.sessions.last() {
+            self.end_session(context, witness, agent);
+        }
+    }
+}
+
+impl Outgoing {
+    /// No frame depends on this step's writes: an attach's round is durable already. The reply to
+    /// an attach thus precedes the envelopes that the relay sends without waiting for a commit.
+    fn send_frames(&mut self, context: &mut Context) {
+        fn send_batches<T>(
+            context: &mut Context,
+            batches: &mut LinkBatches<LinkId, T>,
+            build_frame: fn(Vec<T>) -> SessionFrame,
+        ) {
+            batches
+                .drain()
+                .for_each(|(link, batch)| context.io.send_early(link, build_frame(batch)));
+        }
+        send_batches(context, &mut self.detached, SessionFrame::Detached);
+        send_batches(context, &mut self.replies, SessionFrame::LoginReplies);
+        send_batches(context, &mut self.notices, SessionFrame::Notices);
+        send_batches(context, &mut self.clones, SessionFrame::ClonesDetected);
     }
 }

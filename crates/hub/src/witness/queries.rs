@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
-use zoweave_protocol::{AgentId, Digest, HubId, Notice, Tip};
+use zoweave_protocol::{AgentId, HubId, Notice, OwnerTag, Tip};
 
 use super::replica::Replica;
 use super::{AgentEntry, Witness, evidence};
@@ -154,14 +154,14 @@ impl Witness {
 
     /// Lists the own group's agents above `after` whose registration has `owner_tag`, in ascending
     /// order.
-    pub fn list_registrations(
+    pub fn list_registered_agents(
         &self,
         context: &Context,
-        owner_tag: Digest,
+        owner_tag: OwnerTag,
         after: Option<AgentId>,
         limit: usize,
-    ) -> Vec<AgentEntry> {
-        self.own.replica.list_registrations(&context.io.store, owner_tag, after, limit)
+    ) -> Vec<AgentId> {
+        self.own.replica.list_registered_agents(&context.io.store, owner_tag, after, limit)
     }
 
     fn find_agent(&self, context: &Context, agent: AgentId) -> Option<(&Replica, AgentEntry)> {

@@ -1,17 +1,21 @@
 //! The state of one of the node's agents.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
-use zoweave_client::types::AgentState;
+use zoweave_client::types::{AgentState, EventData, RecoveryCause};
 use zoweave_protocol::key_log::AgentKeys;
 use zoweave_protocol::wire::session::LoginRefusal;
 use zoweave_protocol::{
-    AgentId, Epoch, HubId, Instant, KeyEvent, KeyState, Name, Notice, Registration, SigningKey,
-    StateVersion, Tip,
+    AgentId, Epoch, HubId, Instant, KeyEvent, KeyState, Name, Notice, Registration, RotationSecret,
+    SigningKey, StateVersion, Tip,
 };
-use zoweave_runtime::LinkId;
+use zoweave_runtime::{LinkId, Store};
 
+use super::tables;
 use crate::keyring::Change;
 use crate::links::SlotId;
+use crate::{Context, Event};
 
 pub struct Agent {
     pub(super) stored: StoredAgent,
@@ -28,6 +32,8 @@ pub struct Agent {
     pub(super) may_sign: bool,
     /// Whether the agent rotated while attached, and that link still awaits the verdict.
     pub(super) is_reattaching: bool,
+    /// How many cosigners are known to store the tip.
+    pub(super) cosigner_count: usize,
     /// Where the hub asked the next login's events to start.
     pub(super) first_requested_event: Option<u32>,
     pub(super) last_refusal: Option<LoginRefusal>,
@@ -53,8 +59,8 @@ pub(super) struct StoredAgent {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Mode {
     Active,
-    /// The hub listed the agent and the store lacked it. It recovers before it attaches.
-    Discovered,
+    /// The agent recovers first, although its hub might let it attach.
+    MustRecover(RecoveryCause),
     Conflict,
     Duplicitous,
 }
@@ -90,6 +96,8 @@ pub(super) struct Recovery {
     pub later_events: Vec<KeyEvent>,
     /// The state after `later_events`.
     pub key_state: KeyState,
+    /// Clear while the hub may have events after `later_events`.
+    pub is_log_complete: bool,
     /// When the hub first answered `in_use` for `key_state.tip`.
     pub contested_at: Option<Instant>,
     /// Whether an operator asked for it, so that it does not yield to an attached process.
@@ -97,19 +105,8 @@ pub(super) struct Recovery {
     pub needs_secret: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum RecoveryCause {
-    /// The hub had seen a later key, fence or state version.
-    Stale,
-    /// The hub could not rule out a restore.
-    Unconfirmed,
-    /// Another process had the mailbox.
-    Clone,
-    /// The agent rotated or moved while it was detached.
-    DetachedRotation,
-}
-
 /// A requested rotation whose last event is not yet signed.
+#[derive(Default)]
 pub(super) struct PendingRotation {
     pub is_emergency: bool,
     /// A change takes an ordinary event and then a second one.
@@ -143,6 +140,7 @@ impl Agent {
             has_recovered: false,
             may_sign: false,
             is_reattaching: false,
+            cosigner_count: 0,
             first_requested_event: None,
             last_refusal: None,
             recovery: None,
@@ -218,5 +216,117 @@ impl Agent {
     /// The hub that the agent's logins go to.
     pub(super) fn login_hub(&self) -> HubId {
         self.stored.departure.map_or(self.latest_key_state().home_hub, |departure| departure.hub)
+    }
+
+    /// Returns the agent's recovery. One that has begun keeps its cause.
+    pub(super) fn begin_recovery(&mut self, cause: RecoveryCause) -> &mut Recovery {
+        self.recovery.get_or_insert_with(|| {
+            Box::new(Recovery {
+                cause,
+                later_events: Vec::new(),
+                key_state: self.stored.key_state.clone(),
+                is_log_complete: true,
+                contested_at: None,
+                is_takeover: false,
+                needs_secret: false,
+            })
+        })
+    }
+
+    /// Whether the agent neither logs in nor signs.
+    pub(super) fn is_blocked(&self) -> bool {
+        matches!(self.stored.mode, Mode::Conflict | Mode::Duplicitous)
+    }
+
+    /// Whether an operator's command overrides any other process that has the mailbox.
+    pub(super) fn is_taking_over(&self) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.is_takeover)
+            || self.rotation.as_ref().is_some_and(|rotation| rotation.bypass_hub_at.is_some())
+    }
+
+    pub(super) fn has_made_change(&self, change: Change) -> bool {
+        match change {
+            Change::ReplaceSecret(tag) => self.stored.registration.owner_tag == tag,
+            Change::Move(hub) => self.latest_key_state().home_hub == hub,
+            Change::Retire => self.latest_key_state().is_retired(),
+        }
+    }
+
+    /// Returns the current epoch, if the agent is attached on `source`.
+    pub(super) fn get_epoch(&self, source: LinkId) -> Option<Epoch> {
+        let Session::Attached { link, epoch, .. } = self.session else { return None };
+        (link == source).then_some(epoch)
+    }
+
+    pub(super) fn is_awaiting_verdict(&self, source: LinkId, reply_number: u64) -> bool {
+        matches!(self.session, Session::LoggingIn { link, number } if (link, number) == (source, reply_number))
+    }
+
+    pub(super) fn can_attach_with(&self, notice: &Notice) -> bool {
+        (notice.agent, notice.tip, notice.home()) == (self.id(), self.tip(), self.hub())
+            && self.latest_key_state().tip == self.tip()
+    }
+
+    pub(super) fn confirm_version(&mut self, context: &mut Context, version: StateVersion) {
+        if self.confirmed_version < version && version <= self.version {
+            self.confirmed_version = version;
+            context.emit(Event::VersionConfirmed { agent: self.id(), version });
+        }
+    }
+
+    /// Returns the first `limit` events of `range`, including those that a recovery has verified.
+    pub(super) fn read_events(
+        &self,
+        store: &Store,
+        range: RangeInclusive<u32>,
+        limit: usize,
+    ) -> Vec<KeyEvent> {
+        let limit = range.clone().take(limit).count();
+        let stored = tables::read_log(store, self.id(), *range.start(), limit);
+        let later = self.recovery.iter().flat_map(|recovery| &recovery.later_events);
+        let later = later.filter(|event| range.contains(&event.sequence_number())).cloned();
+        stored.into_iter().chain(later).take(limit).collect()
+    }
+
+    /// Stores a verified `event` and switches to its keys. The caller saves the agent.
+    pub(super) fn append_event(
+        &mut self,
+        context: &mut Context,
+        event: &KeyEvent,
+        keys: AgentKeys,
+    ) {
+        let store = &mut context.io.store;
+        let old_key = std::mem::replace(&mut self.stored.keys, keys).decryption_key;
+        tables::write_old_key(
+            store,
+            (self.id(), self.tip().sequence_number),
+            &old_key,
+            context.io.now.wall,
+        );
+        tables::write_event(store, event);
+        self.stored.key_state =
+            KeyState { fence: self.fence(), ..KeyState::from_verified_event(event) };
+    }
+
+    pub(super) fn save(&self, store: &mut Store) {
+        store.put(&tables::AGENTS, &self.id(), &self.stored);
+    }
+
+    pub(super) fn publish_state(&self, context: &mut Context) {
+        let (agent, id, state) = (self.name().clone(), self.id(), self.state());
+        context.publish(EventData::AgentState { agent, id, state });
+    }
+}
+
+/// Registers the agent under `secret`, as of `event`.
+pub(super) fn build_registration(
+    secret: &RotationSecret,
+    name: &Name,
+    event: &KeyEvent,
+) -> Registration {
+    Registration {
+        sequence_number: event.sequence_number(),
+        owner_tag: secret.derive_owner_tag(),
+        encrypted_name: secret.encrypt_name(event.agent(), name),
     }
 }

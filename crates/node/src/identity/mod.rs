@@ -1,31 +1,93 @@
 //! The node's own agents: their keys, their attachment to their home hub, rotation and recovery.
-#![allow(dead_code)]
+//!
+//! Frames, commands and timers only record facts on an [`Agent`] and mark it as due. The flush then
+//! asks [`planner`] for each due agent's next action, and performs the actions in batches. No path
+//! therefore depends on the order in which the facts arrived, and an interrupted procedure resumes
+//! from the stored state. docs/protocol/sessions.md gives the rules.
 
 mod agent;
+mod commands;
+mod cosigners;
+mod creation;
+mod departure;
+mod login;
+mod notices;
+mod planner;
+mod recovery;
+mod rotation;
+mod secrets;
 mod tables;
+mod waiters;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{AgentId, DecryptionKey, KeyEvent, Name, StateVersion};
-use zoweave_runtime::Store;
+use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::LinkBatches;
+use zoweave_protocol::{
+    AgentId, DecryptionKey, Epoch, HubId, Instant, KeyEvent, Name, StateVersion,
+};
+use zoweave_runtime::{LinkId, RequestId, Store, Timers};
 
-pub use self::agent::{Agent, Attached, RecoveryCause};
+pub use self::agent::{Agent, Attached};
+use self::agent::{Mode, Session};
+use self::cosigners::Cosigners;
+use self::creation::{Creation, Discovery};
+use self::secrets::Secrets;
 pub use self::tables::{StoredKeys, read_stored_keys};
-use crate::Context;
+use self::waiters::Waiters;
+use crate::keyring::JournalEntry;
 use crate::links::Links;
+use crate::{Context, Event};
+pub use zoweave_client::types::RecoveryCause;
+
+/// Bounds a graceful stop's wait for the detach round. The hub has stored the final versions well
+/// before, so giving up loses them only if that hub is also restored.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// Old decryption keys are kept for over a week, so their deletion need not be prompt.
+const KEY_DELETION_INTERVAL: Duration = Duration::from_hours(1);
 
 pub struct Identity {
     agents: HashMap<AgentId, Agent>,
     ids_by_name: BTreeMap<Name, AgentId>,
-    links: Links,
+    pub(crate) links: Links,
+    /// The hub at which new agents are created.
+    default_hub: HubId,
+    secrets: Secrets,
+    cosigners: Cosigners,
+    creations: VecDeque<Creation>,
+    discovery: Discovery,
+    waiters: Waiters,
+    /// The agents whose next action must be planned. An agent may be in it more than once.
+    due_agents: VecDeque<AgentId>,
+    /// The agents whose move waits until the new hub has accepted the node's invitation.
+    agents_awaiting_hub: HashSet<AgentId>,
+    /// When the last batch of due agents ran. One batch per step lets its frames leave, and other
+    /// agents' messages pass, while the next batch is signed.
+    last_batch_at: Option<Instant>,
+    /// The agents whose version has advanced since their last report.
+    unreported_agents: HashSet<AgentId>,
+    timers: Timers<Timer>,
+    login_count: u64,
+    /// Set by a graceful stop: the links whose hub has yet to confirm the detach.
+    leaving_links: Option<HashSet<LinkId>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Timer {
+    /// Ends a delay before a login, or the wait for a verdict.
+    Login(AgentId),
+    BypassHub(AgentId),
+    Departure(AgentId),
+    Request(RequestId),
+    RefreshNotices,
+    DeleteOldKeys,
+    Stop,
 }
 
 impl Identity {
-    pub(crate) fn start(_context: &mut Context) -> Self {
-        Self { agents: HashMap::default(), ids_by_name: BTreeMap::new(), links: Links::default() }
-    }
-
     pub fn links(&self) -> &Links {
         &self.links
     }
@@ -73,15 +135,294 @@ impl Identity {
     }
 
     /// Stores the next state version of an attached agent in this step's commit. The hub hears of
-    /// it once that is durable, and [`Event::VersionConfirmed`](crate::Event) follows.
-    pub fn advance_version(&mut self, _context: &mut Context, _agent: AgentId) -> StateVersion {
-        todo!()
+    /// it once that is durable, and [`Event::VersionConfirmed`] follows.
+    pub fn advance_version(&mut self, context: &mut Context, id: AgentId) -> StateVersion {
+        let agent = &mut self.agents[&id];
+        if let Session::Attached { epoch, .. } = agent.session
+            && epoch > agent.version.epoch
+            && !mutation::is_removed(Rule::StateVersionIncludesEpoch)
+        {
+            agent.version = StateVersion { epoch, counter: 0 };
+        }
+        agent.version.counter += 1;
+        context.io.store.put(&tables::VERSIONS, &id, &agent.version);
+        self.unreported_agents.insert(id);
+        agent.version
     }
 
-    /// Dials the agent's link before those of agents without waiting work.
-    pub fn prioritize_attach(&mut self, agent: AgentId) {
-        if let Some(slot) = self.agents.get(&agent).and_then(|agent| agent.slot) {
-            self.links.prioritize_dial(slot);
+    /// Lets an agent with waiting work dial and log in before idle agents.
+    pub fn prioritize_attach(&mut self, id: AgentId) {
+        let Some(&Agent { slot: Some(slot), session: Session::Detached, .. }) =
+            self.agents.get(&id)
+        else {
+            return;
+        };
+        match self.links.get_joined_link(slot) {
+            Some(_) if self.due_agents.is_empty() => {}
+            Some(_) => self.due_agents.push_front(id),
+            None => self.links.prioritize_agent(id, slot),
+        }
+    }
+
+    pub(crate) fn start(context: &mut Context) -> Self {
+        let mut identity = Self {
+            agents: HashMap::default(),
+            ids_by_name: BTreeMap::new(),
+            links: Links::default(),
+            default_hub: context.config.invitation.hub,
+            secrets: Secrets::new(context.config.keyring.clone()),
+            cosigners: Cosigners::default(),
+            creations: VecDeque::new(),
+            discovery: Discovery::default(),
+            waiters: Waiters::default(),
+            due_agents: VecDeque::new(),
+            agents_awaiting_hub: HashSet::default(),
+            last_batch_at: None,
+            unreported_agents: HashSet::default(),
+            timers: Timers::new(),
+            login_count: 0,
+            leaving_links: None,
+        };
+        identity.load(context);
+        identity
+    }
+
+    pub(crate) fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        frame: SessionFrame,
+    ) {
+        match frame {
+            SessionFrame::Joined => self.handle_joined(context, link),
+            SessionFrame::LoginReplies(replies) => {
+                self.handle_login_replies(context, link, replies)
+            }
+            SessionFrame::ConfirmVersions(versions) => {
+                for (id, version) in versions {
+                    if let Some(agent) = self.agents.get_mut(&id)
+                        && agent.get_epoch(link).is_some()
+                    {
+                        agent.confirm_version(context, version);
+                    }
+                }
+            }
+            SessionFrame::Notices(notices) => self.handle_notices(context, link, notices),
+            SessionFrame::Detached(epochs) => {
+                for (id, epoch) in epochs {
+                    if self.is_current_epoch(id, link, epoch) {
+                        self.detach_agent(context, id);
+                    }
+                }
+            }
+            SessionFrame::Probe { number } => {
+                context.io.send(link, SessionFrame::ProbeReply { number });
+            }
+            SessionFrame::ClonesDetected(clones) => {
+                for (id, epoch, key) in clones {
+                    if self.is_current_epoch(id, link, epoch) {
+                        self.handle_clone(context, id, key);
+                    }
+                }
+            }
+            SessionFrame::MailWaiting(ids) => {
+                ids.into_iter().for_each(|id| self.prioritize_attach(id))
+            }
+            SessionFrame::Left => self.finish_leaving(link),
+            SessionFrame::Registrations { owner_tag, agents, next } => {
+                self.handle_registrations(context, link, owner_tag, agents, next);
+            }
+            SessionFrame::Join { .. }
+            | SessionFrame::Login(_)
+            | SessionFrame::ReportVersions(_)
+            | SessionFrame::RefreshNotices(_)
+            | SessionFrame::ProbeReply { .. }
+            | SessionFrame::Leave
+            | SessionFrame::ListRegistrations { .. } => context.io.close(link),
+        }
+    }
+
+    pub(crate) fn handle_link_closed(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        reason: String,
+    ) {
+        self.cosigners.handle_link_closed(link, context.io.now.monotonic);
+        self.discovery.handle_link_closed(link);
+        self.finish_leaving(link);
+        let Some(slot) = self.links.handle_link_closed(context, link, reason) else { return };
+        for id in self.links.list_agents(slot).collect::<Vec<_>>() {
+            self.agents[&id].is_reattaching = false;
+            self.detach_agent(context, id);
+        }
+    }
+
+    pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
+        match *event {
+            Event::StopRequested => self.begin_stop(context),
+            Event::PeerDuplicitous { agent } if self.agents.contains_key(&agent) => {
+                self.block_agent(context, agent, Mode::Duplicitous);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn flush(&mut self, context: &mut Context) {
+        let now = context.io.now.monotonic;
+        self.report_versions(context);
+        while let Some(timer) = self.timers.pop_due(now) {
+            self.handle_timer(context, timer);
+        }
+        if self.has_batch_work() && self.last_batch_at.replace(now) != Some(now) {
+            self.create_agents(context);
+            self.run_due_agents(context);
+        }
+        self.links.flush(context);
+        self.cosigners.flush(context, &self.agents);
+        self.secrets.unload();
+    }
+
+    pub(crate) fn next_timeout(&self) -> Option<Instant> {
+        let next_batch_at = self.last_batch_at.unwrap_or_default() + Duration::from_micros(1);
+        let timeouts = [
+            self.has_batch_work().then_some(next_batch_at),
+            self.timers.next(),
+            self.links.next_timeout(),
+            self.cosigners.next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.leaving_links.as_ref().is_some_and(HashSet::is_empty)
+    }
+
+    fn load(&mut self, context: &mut Context) {
+        let now = context.io.now.monotonic;
+        for entry in self.secrets.load_journal() {
+            match entry {
+                JournalEntry::Invitation(invitation) => self.links.set_invitation(invitation, now),
+                JournalEntry::DefaultHub(hub) => self.default_hub = hub,
+                JournalEntry::Event { .. } => {}
+            }
+        }
+        self.links.set_invitation(context.config.invitation.clone(), now);
+        self.links.keep_connected(self.default_hub);
+        let store = &context.io.store;
+        let agents = store.scan(&tables::AGENTS, .., usize::MAX);
+        let versions: HashMap<_, _> =
+            store.scan(&tables::VERSIONS, .., usize::MAX).into_iter().collect();
+        self.agents.reserve_exact(agents.len());
+        for (id, stored) in agents {
+            self.add_agent(
+                context,
+                Agent::new(stored, versions.get(&id).copied().unwrap_or_default()),
+            );
+            self.resume_rotation(context, id);
+        }
+        self.discover_agents(context);
+        self.schedule_notice_refresh(context);
+        self.timers.set(Timer::DeleteOldKeys, now);
+    }
+
+    fn add_agent(&mut self, context: &mut Context, mut agent: Agent) {
+        let id = agent.id();
+        if let Mode::MustRecover(cause) = agent.stored.mode {
+            agent.begin_recovery(cause).is_log_complete = false;
+        }
+        self.ids_by_name.insert(agent.name().clone(), id);
+        self.agents.insert(id, agent);
+        self.assign_slot(context, id);
+        self.due_agents.push_back(id);
+    }
+
+    /// Assigns the agent to a link to its login hub, unless it has one.
+    fn assign_slot(&mut self, context: &Context, id: AgentId) {
+        let agent = &mut self.agents[&id];
+        let hub = agent.login_hub();
+        if let Some(slot) = agent.slot {
+            if self.links.get_slot_hub(slot) == hub {
+                return;
+            }
+            self.links.remove_agent(id, slot);
+        }
+        agent.slot = self.links.assign_agent(id, hub, context.config.agents_per_link.get());
+    }
+
+    fn handle_joined(&mut self, context: &mut Context, link: LinkId) {
+        let Some(slot) = self.links.handle_joined(context, link) else { return };
+        self.due_agents.extend(self.links.take_prioritized_agents(slot));
+        self.due_agents.extend(self.links.list_agents(slot));
+        self.due_agents.extend(std::mem::take(&mut self.agents_awaiting_hub));
+        self.request_registrations(context);
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, timer: Timer) {
+        match timer {
+            Timer::Login(id) => self.detach_agent(context, id),
+            Timer::BypassHub(id) => self.due_agents.push_back(id),
+            Timer::Departure(id) => {
+                self.settle_departure(context, id, Some(RecoveryCause::DetachedRotation))
+            }
+            Timer::Request(request) => self.finish_request(context, request),
+            Timer::RefreshNotices => self.refresh_notices(context),
+            Timer::DeleteOldKeys => {
+                let has_more =
+                    tables::delete_expired_keys(&mut context.io.store, context.io.now.wall);
+                let delay = if has_more { Duration::from_secs(1) } else { KEY_DELETION_INTERVAL };
+                self.timers.set(timer, context.io.now.monotonic + delay);
+            }
+            Timer::Stop => self.leaving_links = Some(HashSet::default()),
+        }
+    }
+
+    fn has_batch_work(&self) -> bool {
+        self.leaving_links.is_none() && (!self.due_agents.is_empty() || self.can_create_agents())
+    }
+
+    fn is_current_epoch(&self, id: AgentId, link: LinkId, epoch: Epoch) -> bool {
+        self.agents.get(&id).and_then(|agent| agent.get_epoch(link)) == Some(epoch)
+    }
+
+    /// Ends the agent's epoch, login or delay, and plans its next action.
+    fn detach_agent(&mut self, context: &mut Context, id: AgentId) {
+        let session = std::mem::replace(&mut self.agents[&id].session, Session::Detached);
+        if let Session::Attached { .. } = session {
+            context.emit(Event::AgentDetached { agent: id });
+        }
+        self.timers.cancel(&Timer::Login(id));
+        self.due_agents.push_back(id);
+    }
+
+    /// An agent that has detached meanwhile presents its version in its next login instead.
+    fn report_versions(&mut self, context: &mut Context) {
+        let mut reports = LinkBatches::default();
+        for id in self.unreported_agents.drain(..) {
+            if let Agent { session: Session::Attached { link, .. }, version, .. } = self.agents[&id]
+            {
+                reports.push(link, (id, version));
+            }
+        }
+        for (link, batch) in reports.drain() {
+            context.io.send(link, SessionFrame::ReportVersions(batch));
+        }
+    }
+
+    fn begin_stop(&mut self, context: &mut Context) {
+        self.report_versions(context);
+        for id in self.agents.keys().copied().collect::<Vec<_>>() {
+            self.detach_agent(context, id);
+        }
+        self.links.stop_dialing();
+        let links = self.leaving_links.insert(self.links.list_joined_links().collect());
+        links.iter().for_each(|&link| context.io.send(link, SessionFrame::Leave));
+        self.timers.set_if_earlier(Timer::Stop, context.io.now.monotonic + STOP_TIMEOUT);
+    }
+
+    fn finish_leaving(&mut self, link: LinkId) {
+        if let Some(links) = &mut self.leaving_links {
+            links.swap_remove(&link);
         }
     }
 }

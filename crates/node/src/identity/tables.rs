@@ -38,8 +38,7 @@ pub fn read_stored_keys(store: &Store) -> Vec<StoredKeys> {
 }
 
 pub(super) fn read_log(store: &Store, agent: AgentId, first: u32, limit: usize) -> Vec<KeyEvent> {
-    let rows = store.scan(&LOGS, (agent, first)..=(agent, u32::MAX), limit);
-    rows.into_iter().map(|(_, event)| event).collect()
+    (first..=u32::MAX).take(limit).map_while(|number| read_event(store, agent, number)).collect()
 }
 
 pub(super) fn read_event(store: &Store, agent: AgentId, sequence_number: u32) -> Option<KeyEvent> {

@@ -76,9 +76,15 @@ impl Pins {
     }
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
-        if let Event::PrimaryLinkChanged { link } = *event {
-            self.watch_list.restart(context, link);
-            self.resolver.requeue_queries();
+        match event {
+            Event::PrimaryLinkChanged { link } => {
+                self.watch_list.restart(context, *link);
+                self.resolver.requeue_queries();
+            }
+            Event::OwnDuplicityFound { evidence } => {
+                self.report_evidence(context, evidence.clone())
+            }
+            _ => {}
         }
     }
 

@@ -4,9 +4,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::collections::HashMap;
 use crate::{
-    AgentId, Digest, Domain, Epoch, Evidence, Invitation, KeyEvent, Notice, ProcessId, PublicKey,
-    Registration, Signature, SigningKey, StateVersion, Tip,
+    AgentId, Digest, Domain, Epoch, Evidence, Invitation, KeyEvent, Notice, OwnerTag, ProcessId,
+    PublicKey, Registration, Signature, SigningKey, StateVersion, Tip,
 };
 
 /// The most entries in one frame. At about 1 KiB per notice or event, a frame then stays near the
@@ -56,13 +57,13 @@ pub enum SessionFrame {
     Left,
     /// Node to hub: lists the agents that a rotation secret registered, in identifier order.
     ListRegistrations {
-        owner_tag: Digest,
+        owner_tag: OwnerTag,
         after: Option<AgentId>,
         /// The agents that the node has under this tag. If the hub's are the same, it lists none.
         known_agents: AgentSetDigest,
     },
     Registrations {
-        owner_tag: Digest,
+        owner_tag: OwnerTag,
         agents: Vec<RegisteredAgent>,
         next: Option<AgentId>,
     },
@@ -70,7 +71,7 @@ pub enum SessionFrame {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Login {
-    /// Chosen by the node, and repeated in the reply.
+    /// Increases with each login of the process, and is repeated in the reply.
     pub number: u64,
     pub agent: AgentId,
     pub tip: Tip,
@@ -150,6 +151,8 @@ pub enum Verdict {
     NeedEvents {
         first_sequence_number: u32,
     },
+    /// The agent's state at the hub changed during the attach. The node logs in again.
+    Retry,
     Refused(LoginRefusal),
 }
 
@@ -193,5 +196,30 @@ impl FromIterator<AgentId> for AgentSetDigest {
         agents.into_iter().fold(Self::default(), |digest, agent| {
             Self(std::array::from_fn(|index| digest.0[index] ^ agent.0[index]))
         })
+    }
+}
+
+/// Groups frame entries by link, into batches of at most [`MAX_BATCH_LENGTH`].
+pub struct LinkBatches<L, T>(HashMap<L, Vec<Vec<T>>>);
+
+impl<L, T> Default for LinkBatches<L, T> {
+    fn default() -> Self {
+        Self(HashMap::default())
+    }
+}
+
+impl<L: Copy + Eq + std::hash::Hash, T> LinkBatches<L, T> {
+    pub fn push(&mut self, link: L, entry: T) {
+        let batches = self.0.entry(link).or_default();
+        match batches.last_mut() {
+            Some(batch) if batch.len() < MAX_BATCH_LENGTH => batch.push(entry),
+            _ => batches.push(vec![entry]),
+        }
+    }
+
+    /// Removes and returns the batches. Those of one link are in the order of their entries.
+    pub fn drain(&mut self) -> impl Iterator<Item = (L, Vec<T>)> + use<L, T> {
+        let links = std::mem::take(&mut self.0).into_iter();
+        links.flat_map(|(link, batches)| batches.into_iter().map(move |batch| (link, batch)))
     }
 }

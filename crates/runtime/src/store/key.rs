@@ -3,7 +3,7 @@
 //! No encoding is a prefix of another of the same type, so tuples are plain concatenations.
 
 use zoweave_protocol::{
-    AgentId, Digest, EnvelopeKey, EnvelopeKind, Epoch, HubId, MessageId, Name, ProcessId,
+    AgentId, Digest, EnvelopeKey, EnvelopeKind, Epoch, HubId, MessageId, Name, OwnerTag, ProcessId,
     PublicKey, StateVersion, TaskId, Timestamp,
 };
 
@@ -113,6 +113,7 @@ macro_rules! implement_struct_keys {
 implement_struct_keys! {
     AgentId { 0 }
     Digest { 0 }
+    OwnerTag { 0 }
     HubId { 0 }
     MessageId { 0 }
     ProcessId { 0 }

@@ -15,7 +15,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::key_log::{KeyEvent, KeyState};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::group::GroupCounters;
-use zoweave_protocol::{AgentId, AgentRecord, Digest, Group, HubId, Tip, parallel};
+use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, OwnerTag, Tip, parallel};
 use zoweave_runtime::{Store, Table};
 
 use self::buckets::BucketIndex;
@@ -31,7 +31,7 @@ const GROUPS: Table<HubId, GroupRow> = Table::new(10, "groups");
 const ENTRIES: Table<(GroupNumber, AgentId), AgentEntry> = Table::new(11, "agent_entries");
 const EVENTS: Table<(GroupNumber, AgentId, u32), KeyEvent> = Table::new(12, "key_events");
 /// The agents of the hub's own group, by the owner tag of their registration.
-const REGISTRATIONS: Table<(Digest, AgentId), ()> = Table::new(14, "registrations");
+const REGISTRATIONS: Table<(OwnerTag, AgentId), ()> = Table::new(14, "registrations");
 /// The agents that a group of this hub holds although their inception names another home hub.
 const MOVED_AGENTS: Table<AgentId, ()> = Table::new(15, "moved_agents");
 
@@ -153,18 +153,18 @@ impl Replica {
         rows.into_iter().map(|(_, entry)| entry)
     }
 
-    pub fn list_registrations(
+    pub fn list_registered_agents(
         &self,
         store: &Store,
-        owner_tag: Digest,
+        owner_tag: OwnerTag,
         after: Option<AgentId>,
         limit: usize,
-    ) -> Vec<AgentEntry> {
+    ) -> Vec<AgentId> {
         let start = after.map_or(Bound::Included(AgentId::MIN), Bound::Excluded);
         let range =
             (start.map(|agent| (owner_tag, agent)), Bound::Included((owner_tag, AgentId::MAX)));
         let rows = store.scan(&REGISTRATIONS, range, limit);
-        rows.into_iter().filter_map(|((_, agent), ())| self.get_entry(store, agent)).collect()
+        rows.into_iter().map(|((_, agent), ())| agent).collect()
     }
 
     /// Returns one page of events from sequence number `from` on.

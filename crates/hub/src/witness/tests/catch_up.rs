@@ -4,7 +4,8 @@ use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::mutation::Rule;
 use zoweave_protocol::wire::group::{GroupBody, GroupReply};
 use zoweave_protocol::{
-    AgentId, AgentRecord, AlertKind, Attachment, Digest, Registration, Settings, StateVersion,
+    AgentId, AgentRecord, AlertKind, Attachment, EncryptedName, OwnerTag, Registration, Settings,
+    StateVersion,
 };
 use zoweave_runtime::store::Snapshot;
 
@@ -107,9 +108,12 @@ fn wiped_home_hub_recovers_long_logs_and_registrations() {
         (0..600).for_each(|_| agent.append_event(RotationKind::Ordinary));
         network.show_events(0, &agent.log);
     }
-    for (sequence_number, owner_tag) in [(0, Digest::MAX), (1, Digest::MIN)] {
-        let registration =
-            Registration { sequence_number, owner_tag, encrypted_name: "name".into() };
+    for (sequence_number, owner_tag) in [(0, OwnerTag::MAX), (1, OwnerTag::MIN)] {
+        let registration = Registration {
+            sequence_number,
+            owner_tag,
+            encrypted_name: EncryptedName("name".into()),
+        };
         let record = AgentRecord { attachment: None, registration: Some(registration) };
         network
             .run_step(0, |witness, context| witness.propose_record(context, agents[0].id, record));
@@ -120,8 +124,8 @@ fn wiped_home_hub_recovers_long_logs_and_registrations() {
         }
         network.run_until_settled();
         let counts = network.run_step(0, |witness, context| {
-            [Digest::MAX, Digest::MIN]
-                .map(|tag| witness.list_registrations(context, tag, None, 9).len())
+            [OwnerTag::MAX, OwnerTag::MIN]
+                .map(|tag| witness.list_registered_agents(context, tag, None, 9).len())
         });
         assert_eq!(counts, [0, 1]);
     }

@@ -1,0 +1,293 @@
+//! The life of one epoch: its attach round, its versions and notices, and its detach round.
+
+use std::time::Duration;
+
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::{LoginReply, Verdict};
+use zoweave_protocol::{
+    AgentId, AgentRecord, Attachment, Epoch, Notice, Registration, StateVersion, Tip,
+};
+use zoweave_runtime::LinkId;
+
+use super::intake::PendingLogin;
+use super::verdict::PresentedState;
+use super::{Sessions, Timer};
+use crate::witness::{AgentEntry, Witness};
+use crate::{Context, Event};
+
+/// How long the same process can resume its epoch without a round. It covers a redial on a nearby
+/// network. A hub crash within it makes a crashed node `unconfirmed`, so it is kept short.
+const RESUME_WINDOW: Duration = Duration::from_millis(250);
+
+pub(super) struct Session {
+    /// The epoch's record, without a final version.
+    pub attachment: Attachment,
+    pub tip: Tip,
+    pub link: LinkId,
+    pub state: SessionState,
+    /// The login that started or last resumed the epoch.
+    pub login_number: u64,
+    last_version: StateVersion,
+    /// Whether `t` cosigners store the record.
+    is_recorded: bool,
+    is_notice_requested: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SessionState {
+    /// The round that writes the record is in progress.
+    Attaching,
+    Attached,
+    /// The link closed or the key is revoked, and the detach is not yet proposed.
+    Suspended,
+}
+
+impl Session {
+    fn to_final_attachment(&self) -> Attachment {
+        Attachment { final_version: Some(self.last_version), ..self.attachment }
+    }
+}
+
+impl Sessions {
+    /// Returns the agent's last epoch, with its last reported version if that is known.
+    pub(super) fn get_last_attachment(&self, entry: &AgentEntry) -> Option<Attachment> {
+        let served = self.sessions.get(&entry.key_state.agent).map(Session::to_final_attachment);
+        entry.record.attachment.into_iter().chain(served).max_by_key(|attachment| attachment.epoch)
+    }
+
+    /// Continues the epoch of the same process and key on the login's link, if there is one.
+    pub(super) fn try_resume_session(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        pending: &PendingLogin,
+        presented: PresentedState,
+    ) -> bool {
+        let (agent, link, login_number) = (pending.login.agent, pending.link, pending.login.number);
+        let Some(session) = self.sessions.get(&agent) else { return false };
+        let Attachment { epoch, process_id, fence, .. } = session.attachment;
+        if (process_id, fence, session.tip)
+            != (presented.process_id, presented.fence, pending.login.tip)
+        {
+            return false;
+        }
+        if session.is_recorded {
+            let Some(notice) = witness.get_notice(context, agent) else { return false };
+            self.witnessed_attaches.push((epoch, notice));
+        } else if session.state != SessionState::Attaching {
+            return false;
+        }
+        if let Some(session) = self.remove_session(context, agent) {
+            let last_version = session.last_version.max(presented.version);
+            let state = SessionState::Attaching;
+            self.insert_session(
+                agent,
+                Session { link, state, login_number, last_version, ..session },
+            );
+        }
+        self.complete_attaches(context);
+        true
+    }
+
+    /// Starts a new epoch. The reply waits until `t` cosigners store its record.
+    pub(super) fn start_session(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        (pending, entry): (&PendingLogin, &AgentEntry),
+        presented: PresentedState,
+        registration: &Registration,
+    ) {
+        let PresentedState { process_id, sequence_number, fence, version } = presented;
+        let (agent, tip) = (pending.login.agent, pending.login.tip);
+        let last = self.get_last_attachment(entry);
+        let start_number = witness.start_number().expect("only a current hub attaches");
+        let first_epoch =
+            Epoch { move_count: entry.key_state.move_count, start_number, counter: 0 };
+        let next_epoch =
+            last.map(|last| Epoch { counter: last.epoch.counter.saturating_add(1), ..last.epoch });
+        let epoch = first_epoch.max(next_epoch.unwrap_or_default());
+
+        let mut attachment =
+            Attachment { epoch, process_id, sequence_number, fence, final_version: None };
+        let mut last_version = version;
+        if mutation::is_removed(Rule::RecordHoldsFence) {
+            attachment.fence = 0;
+        }
+        if mutation::is_removed(Rule::FirstVersionIsPresentedVersion) {
+            last_version = StateVersion { epoch, counter: 0 };
+        }
+        if mutation::is_removed(Rule::RotationIsNewAttach)
+            && let Some(last) =
+                last.filter(|last| (last.process_id, last.fence) == (process_id, fence))
+        {
+            attachment.sequence_number = last.sequence_number;
+        }
+
+        // One registration per key, so that the thief of a signing key cannot hide the agent from
+        // its owner's list.
+        let registered = entry.record.registration.as_ref().map(|known| known.sequence_number);
+        let is_new_registration = Some(registration.sequence_number) > registered
+            && registration.sequence_number == sequence_number;
+        let record = AgentRecord {
+            attachment: (!mutation::is_removed(Rule::RoundWritesRecordAtAttach))
+                .then_some(attachment),
+            registration: is_new_registration.then(|| registration.clone()),
+        };
+        witness.record_login(context, agent, record);
+
+        if self.sessions.get(&agent).is_some_and(|previous| previous.link != pending.link) {
+            self.notify_node(agent);
+        }
+        self.remove_session(context, agent);
+        let session = Session {
+            attachment,
+            tip,
+            link: pending.link,
+            state: SessionState::Attaching,
+            login_number: pending.login.number,
+            last_version,
+            is_recorded: false,
+            is_notice_requested: false,
+        };
+        self.insert_session(agent, session);
+    }
+
+    pub(super) fn handle_witnessed_epoch(
+        &mut self,
+        agent: AgentId,
+        attachment: Option<Attachment>,
+        notice: Option<&Notice>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&agent) else { return };
+        let Some(notice) = notice.filter(|notice| notice.tip == session.tip) else { return };
+        let is_recorded = attachment
+            .is_some_and(|written| written.epoch >= session.attachment.epoch)
+            || mutation::is_removed(Rule::RoundWritesRecordAtAttach);
+        session.is_recorded |= is_recorded;
+        match session.state {
+            SessionState::Attaching if is_recorded => {
+                self.witnessed_attaches.push((session.attachment.epoch, notice.clone()));
+            }
+            SessionState::Attached if session.is_notice_requested => {
+                session.is_notice_requested = false;
+                self.outgoing.notices.push(session.link, notice.clone());
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn complete_attaches(&mut self, context: &mut Context) {
+        for (epoch, notice) in std::mem::take(&mut self.witnessed_attaches) {
+            let agent = notice.agent;
+            if let Some(session) = self.sessions.get_mut(&agent)
+                && session.state == SessionState::Attaching
+                && session.attachment.epoch == epoch
+            {
+                session.state = SessionState::Attached;
+                let (number, verdict) = (session.login_number, Verdict::Attached { epoch, notice });
+                self.outgoing.replies.push(session.link, LoginReply { number, agent, verdict });
+                context.emit(Event::AgentAttached { agent, link: session.link });
+                self.wake_logins(agent);
+            }
+        }
+    }
+
+    /// Reuses the report's vector for the confirmation. It signs and writes nothing.
+    pub(super) fn confirm_versions(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        mut versions: Vec<(AgentId, StateVersion)>,
+    ) {
+        versions.retain(|&(agent, version)| {
+            let Some(session) = self.get_attached_session(agent, link) else { return false };
+            session.last_version = session.last_version.max(version);
+            true
+        });
+        context.io.send_early(link, SessionFrame::ConfirmVersions(versions));
+    }
+
+    pub(super) fn refresh_notices(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        link: LinkId,
+        agents: Vec<AgentId>,
+    ) {
+        for agent in agents {
+            if let Some(session) = self.get_attached_session(agent, link) {
+                session.is_notice_requested = true;
+                witness.request_notice(context, agent);
+            }
+        }
+    }
+
+    /// Stops serving the epoch, tells the node, and schedules the detach round.
+    pub(super) fn suspend_session(&mut self, context: &mut Context, agent: AgentId) {
+        self.notify_node(agent);
+        let Some(session) = self.sessions.get_mut(&agent) else { return };
+        if std::mem::replace(&mut session.state, SessionState::Suspended) == SessionState::Attached
+        {
+            context.emit(Event::AgentDetached { agent });
+        }
+        self.timers.set_if_earlier(Timer::Detach(agent), context.io.now.monotonic + RESUME_WINDOW);
+        self.wake_logins(agent);
+    }
+
+    /// Proposes the epoch's final version. Nothing is confirmed in the epoch afterwards.
+    pub(super) fn end_session(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        agent: AgentId,
+    ) {
+        if let Some(session) = self.remove_session(context, agent) {
+            witness.propose_record(context, agent, session.to_final_attachment().into());
+            self.wake_logins(agent);
+        }
+    }
+
+    fn get_attached_session(&mut self, agent: AgentId, link: LinkId) -> Option<&mut Session> {
+        self.sessions
+            .get_mut(&agent)
+            .filter(|session| (session.link, session.state) == (link, SessionState::Attached))
+    }
+
+    /// Tells the agent's node that its session ends.
+    fn notify_node(&mut self, agent: AgentId) {
+        let Some(&Session { link, state, login_number: number, attachment, .. }) =
+            self.sessions.get(&agent)
+        else {
+            return;
+        };
+        match state {
+            _ if !self.nodes.contains_key(&link) => {}
+            SessionState::Attaching => {
+                self.outgoing
+                    .replies
+                    .push(link, LoginReply { number, agent, verdict: Verdict::Retry });
+            }
+            SessionState::Attached => self.outgoing.detached.push(link, (agent, attachment.epoch)),
+            SessionState::Suspended => {}
+        }
+    }
+
+    fn insert_session(&mut self, agent: AgentId, session: Session) {
+        self.nodes[&session.link].agents.insert(agent);
+        self.sessions.insert(agent, session);
+    }
+
+    fn remove_session(&mut self, context: &mut Context, agent: AgentId) -> Option<Session> {
+        let session = self.sessions.swap_remove(&agent)?;
+        self.timers.cancel(&Timer::Detach(agent));
+        if let Some(node) = self.nodes.get_mut(&session.link) {
+            node.agents.swap_remove(&agent);
+        }
+        if session.state == SessionState::Attached {
+            context.emit(Event::AgentDetached { agent });
+        }
+        Some(session)
+    }
+}

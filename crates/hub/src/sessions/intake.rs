@@ -1,0 +1,169 @@
+//! The first stage of a login: verifies its signature and merges its events, in parallel.
+//!
+//! Neither needs the hub to be current. After a restart, the public-key work for all logins
+//! therefore overlaps with the catch-up.
+
+use zoweave_protocol::key_log::MergeOutcome;
+use zoweave_protocol::wire::session::{Login, LoginRefusal, LoginReply, MAX_EVENT_COUNT, Verdict};
+use zoweave_protocol::{Digest, InvitationId, ProcessId, RotationReason, parallel};
+use zoweave_runtime::LinkId;
+
+use super::limits::Charge;
+use super::probes::Probe;
+use super::{MAX_BATCH_LOGIN_COUNT, Sessions};
+use crate::Context;
+use crate::witness::{LogSubmission, Witness};
+
+pub(super) struct PendingLogin {
+    pub login: Login,
+    pub link: LinkId,
+    pub process_id: ProcessId,
+    /// Where the node's events must continue if the hub lacks its tip.
+    pub next_event: Option<u32>,
+    pub probe: Option<Probe>,
+    /// Whether a round has stored the tip since the login arrived.
+    pub is_tip_witnessed: bool,
+    binding: Digest,
+    invitation: InvitationId,
+    _charge: Charge,
+}
+
+impl Sessions {
+    pub(super) fn enqueue_logins(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        logins: Vec<Login>,
+    ) {
+        for login in logins {
+            if login.events.len() > MAX_EVENT_COUNT {
+                return context
+                    .reject_link(link, format!("a login has more than {MAX_EVENT_COUNT} events"));
+            }
+            let Some(charge) = self.charge_link(context, link, 1 + login.events.len()) else {
+                return;
+            };
+            let node = &self.nodes[&link];
+            let pending = PendingLogin {
+                login,
+                link,
+                process_id: node.process_id,
+                next_event: None,
+                probe: None,
+                is_tip_witnessed: false,
+                binding: node.binding,
+                invitation: node.invitation,
+                _charge: charge,
+            };
+            if claims_emergency(&pending.login) {
+                self.unverified_logins.push_front(pending);
+            } else {
+                self.unverified_logins.push_back(pending);
+            }
+        }
+    }
+
+    pub(super) fn verify_logins(&mut self, context: &mut Context, witness: &mut Witness) {
+        let count = self.unverified_logins.len().min(MAX_BATCH_LOGIN_COUNT);
+        let mut batch: Vec<_> = self.unverified_logins.drain(..count).collect();
+        if self.unverified_logins.is_empty() {
+            self.unverified_logins.shrink_to(MAX_BATCH_LOGIN_COUNT);
+        }
+        batch.retain(|pending| self.accepts_logins(pending.link));
+        let validities = parallel::map(&batch, |PendingLogin { login, binding, .. }| {
+            login.proof.verify(*binding, login.agent, login.tip)
+        });
+        let (mut submitting_logins, mut submissions) = (Vec::new(), Vec::new());
+        for (mut pending, is_valid) in batch.into_iter().zip(validities) {
+            if !is_valid {
+                self.send_verdict(&pending, Verdict::Refused(LoginRefusal::InvalidProof));
+            } else if pending.login.events.is_empty() {
+                self.add_waiting_login(pending);
+            } else if let Err(refusal) = self.admit_events(context, witness, &pending) {
+                self.send_verdict(&pending, Verdict::Refused(refusal));
+            } else {
+                let (agent, events) =
+                    (pending.login.agent, std::mem::take(&mut pending.login.events));
+                pending.next_event =
+                    events.last().map(|event| event.sequence_number().saturating_add(1));
+                submissions.push(LogSubmission { agent, events, may_create: true });
+                submitting_logins.push(pending);
+            }
+        }
+        if submissions.is_empty() {
+            return;
+        }
+        for (mut pending, outcome) in
+            submitting_logins.into_iter().zip(witness.merge_logs(context, submissions))
+        {
+            match outcome {
+                Some(MergeOutcome::Invalid(_)) => {
+                    self.send_verdict(&pending, Verdict::Refused(LoginRefusal::InvalidEvents));
+                    continue;
+                }
+                Some(MergeOutcome::Gap { first_missing }) => {
+                    pending.next_event = Some(first_missing)
+                }
+                _ => {}
+            }
+            self.add_waiting_login(pending);
+        }
+    }
+
+    pub(super) fn send_verdict(&mut self, pending: &PendingLogin, verdict: Verdict) {
+        let Login { number, agent, .. } = pending.login;
+        self.outgoing.replies.push(pending.link, LoginReply { number, agent, verdict });
+    }
+
+    /// Applies the rate limits to the events that the hub does not have.
+    fn admit_events(
+        &mut self,
+        context: &Context,
+        witness: &Witness,
+        pending: &PendingLogin,
+    ) -> Result<(), LoginRefusal> {
+        let (login, now) = (&pending.login, context.io.now.monotonic);
+        let Some(entry) = witness.get_hosted_agent(context, login.agent) else {
+            if context.io.is_disk_full {
+                return Err(LoginRefusal::DiskFull);
+            }
+            return self.limiter.admit_creation(
+                context.config.session_limits,
+                now,
+                pending.invitation,
+            );
+        };
+        let stored = entry.key_state.tip.sequence_number;
+        let event_count =
+            login.events.iter().filter(|event| event.sequence_number() > stored).count();
+        if event_count == 0
+            || (event_count == 1
+                && claims_emergency(login)
+                && self.limiter.admit_emergency(now, login.agent))
+        {
+            return Ok(());
+        }
+        self.limiter.admit_rotations(
+            context.config.session_limits,
+            now,
+            pending.invitation,
+            event_count,
+        )
+    }
+
+    fn add_waiting_login(&mut self, pending: PendingLogin) {
+        self.due_agents.push_back(pending.login.agent);
+        let logins =
+            self.waiting_logins.entry(pending.login.agent).or_insert_with(|| Vec::with_capacity(1));
+        match logins.iter_mut().find(|known| known.link == pending.link) {
+            Some(known) if known.login.number > pending.login.number => {}
+            Some(known) => *known = pending,
+            None => logins.push(pending),
+        }
+    }
+}
+
+fn claims_emergency(login: &Login) -> bool {
+    let statement = login.events.last().and_then(|event| event.unverified_statement());
+    statement.is_some_and(|statement| statement.reason == RotationReason::Emergency)
+}

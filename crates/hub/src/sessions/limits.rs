@@ -1,0 +1,132 @@
+//! Bounds what the holder of one invitation can make the hub store and queue.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use zoweave_protocol::collections::{Cache, HashMap};
+use zoweave_protocol::wire::session::LoginRefusal;
+use zoweave_protocol::{AgentId, Instant, InvitationId};
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
+
+/// The most unanswered logins and events of one invitation, at about 500 bytes each. It is over
+/// twice what the 100,000 agents of the largest hub need when all rotate at once.
+pub(super) const MAX_PENDING_ENTRY_COUNT: usize = 500_000;
+
+/// Each agent may make ten emergency rotations at once and one a minute, whatever else its
+/// invitation does. Further ones count as routine.
+const EMERGENCY_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 10 * EMERGENCY_COST };
+const EMERGENCY_COST: u64 = 60;
+/// An agent that drops out of the cache gets a full allowance again.
+const EMERGENCY_BUCKET_CAPACITY: usize = 65_536;
+
+/// Rate limits per invitation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SessionLimits {
+    /// New agents, including those that move in.
+    pub creation_rate: Rate,
+    pub rotation_rate: Rate,
+}
+
+/// The bursts create a hub's 100,000 agents, and rotate them, more than twice without a delay.
+impl Default for SessionLimits {
+    fn default() -> Self {
+        Self {
+            creation_rate: Rate { tokens_per_second: 10, burst_tokens: 250_000 },
+            rotation_rate: Rate { tokens_per_second: 100, burst_tokens: 1_000_000 },
+        }
+    }
+}
+
+pub(super) struct Limiter {
+    /// Only the hub's operator can add a key, by issuing an invitation.
+    accounts: HashMap<InvitationId, Account>,
+    emergency_buckets: Cache<AgentId, TokenBucket>,
+}
+
+#[derive(Default)]
+struct Account {
+    creation_bucket: TokenBucket,
+    rotation_bucket: TokenBucket,
+    pending_entry_count: Arc<AtomicUsize>,
+}
+
+/// Counts towards an invitation's pending entries until it is dropped.
+pub(super) struct Charge {
+    entry_count: usize,
+    total: Arc<AtomicUsize>,
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.total.fetch_sub(self.entry_count, Relaxed);
+    }
+}
+
+impl Default for Limiter {
+    fn default() -> Self {
+        Self {
+            accounts: HashMap::default(),
+            emergency_buckets: Cache::new(EMERGENCY_BUCKET_CAPACITY),
+        }
+    }
+}
+
+impl Limiter {
+    pub fn charge_entries(
+        &mut self,
+        invitation: InvitationId,
+        entry_count: usize,
+    ) -> Option<Charge> {
+        let total = self.accounts.entry(invitation).or_default().pending_entry_count.clone();
+        let is_within_limit =
+            total.fetch_add(entry_count, Relaxed) + entry_count <= MAX_PENDING_ENTRY_COUNT;
+        is_within_limit.then_some(Charge { entry_count, total })
+    }
+
+    pub fn admit_creation(
+        &mut self,
+        limits: SessionLimits,
+        now: Instant,
+        invitation: InvitationId,
+    ) -> Result<(), LoginRefusal> {
+        let bucket = &mut self.accounts.entry(invitation).or_default().creation_bucket;
+        bucket
+            .try_take(limits.creation_rate, now, 1)
+            .then_some(())
+            .ok_or(LoginRefusal::CreationRateLimit)
+    }
+
+    pub fn admit_rotations(
+        &mut self,
+        limits: SessionLimits,
+        now: Instant,
+        invitation: InvitationId,
+        event_count: usize,
+    ) -> Result<(), LoginRefusal> {
+        let bucket = &mut self.accounts.entry(invitation).or_default().rotation_bucket;
+        let is_admitted = bucket.try_take(limits.rotation_rate, now, event_count as u64);
+        is_admitted.then_some(()).ok_or(LoginRefusal::RotationRateLimit)
+    }
+
+    pub fn admit_emergency(&mut self, now: Instant, agent: AgentId) -> bool {
+        let mut bucket = self.emergency_buckets.get(&agent).copied().unwrap_or_default();
+        let is_admitted = bucket.try_take(EMERGENCY_RATE, now, EMERGENCY_COST);
+        self.emergency_buckets.insert(agent, bucket);
+        is_admitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pending_entries_are_bounded_per_invitation_until_released() {
+        let mut limiter = Limiter::default();
+        let charge = limiter.charge_entries(InvitationId::MIN, MAX_PENDING_ENTRY_COUNT).unwrap();
+        assert!(limiter.charge_entries(InvitationId::MIN, 1).is_none());
+        assert!(limiter.charge_entries(InvitationId::MAX, 1).is_some());
+        drop(charge);
+        assert!(limiter.charge_entries(InvitationId::MIN, MAX_PENDING_ENTRY_COUNT).is_some());
+    }
+}

@@ -1,0 +1,182 @@
+//! The links of nodes: admission by invitation, revocation, and the end of a link.
+
+use std::time::Duration;
+
+use zoweave_protocol::collections::{Cache, HashMap, HashSet};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::{AgentId, Digest, Invitation, InvitationId, ProcessId};
+use zoweave_runtime::{LinkId, Table};
+
+use super::limits::{Charge, MAX_PENDING_ENTRY_COUNT};
+use super::{Sessions, Timer};
+use crate::Context;
+use crate::links::LinkRole;
+use crate::witness::Witness;
+
+/// A node with one link per agent presents one invitation thousands of times.
+const VERIFIED_INVITATION_CAPACITY: usize = 4096;
+
+/// Lets one pass over the waiting logins serve all links that close together.
+const DISCARD_DELAY: Duration = Duration::from_secs(1);
+
+/// Revocations since the configuration was read. The configuration is what survives a restore.
+const REVOKED_INVITATIONS: Table<[u8; 8], ()> = Table::new(30, "revoked_invitations");
+
+pub(super) struct Admission {
+    /// The TLS exporter values of the links that have not joined.
+    pub bindings: HashMap<LinkId, Digest>,
+    verified_invitations: Cache<Invitation, ()>,
+}
+
+pub(super) struct NodeLink {
+    pub binding: Digest,
+    pub invitation: InvitationId,
+    pub process_id: ProcessId,
+    /// The agents whose session is on this link.
+    pub agents: HashSet<AgentId>,
+    pub sent_probe: u64,
+    pub answered_probe: u64,
+    /// The agents with a login that waits for this link's probe reply.
+    pub probing_agents: HashSet<AgentId>,
+    /// After [`SessionFrame::Leave`], the number of agents whose detach round is incomplete.
+    leaving_agent_count: Option<usize>,
+}
+
+impl Default for Admission {
+    fn default() -> Self {
+        Self {
+            bindings: HashMap::default(),
+            verified_invitations: Cache::new(VERIFIED_INVITATION_CAPACITY),
+        }
+    }
+}
+
+impl Admission {
+    fn check_invitation(
+        &mut self,
+        context: &Context,
+        invitation: Invitation,
+    ) -> Result<(), String> {
+        let Invitation { hub, id, .. } = invitation;
+        if hub != context.hub_id {
+            return Err(format!("invitation {id} is for hub {hub}, not for {}", context.hub_id));
+        }
+        if context.config.revoked_invitations.contains(&id)
+            || context.io.store.contains(&REVOKED_INVITATIONS, &id.0)
+        {
+            return Err(format!(
+                "invitation {id} is revoked; ask the hub's operator for a new one"
+            ));
+        }
+        if self.verified_invitations.get(&invitation).is_none() {
+            invitation.verify_signature().map_err(|error| error.to_string())?;
+            self.verified_invitations.insert(invitation, ());
+        }
+        Ok(())
+    }
+}
+
+impl Sessions {
+    /// Refuses the invitation from now on, closes its links and returns their number.
+    pub(crate) fn revoke_invitation(&mut self, context: &mut Context, id: InvitationId) -> usize {
+        context.io.store.put(&REVOKED_INVITATIONS, &id.0, &());
+        let links: Vec<_> = self.nodes.iter().filter(|(_, node)| node.invitation == id).collect();
+        links.iter().for_each(|(link, _)| context.close_link(**link));
+        links.len()
+    }
+
+    pub(super) fn handle_join(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        invitation: Invitation,
+        process_id: ProcessId,
+    ) {
+        let (Some(binding), Some(LinkRole::Stranger)) =
+            (self.admission.bindings.swap_remove(&link), context.links.get_role(link))
+        else {
+            return context.reject_link(link, "this link has joined already, or is a hub's");
+        };
+        if self.is_stopping {
+            return context.close_link(link);
+        }
+        let node = NodeLink {
+            binding,
+            invitation: invitation.id,
+            process_id,
+            agents: HashSet::default(),
+            sent_probe: 0,
+            answered_probe: 0,
+            probing_agents: HashSet::default(),
+            leaving_agent_count: None,
+        };
+        if let Err(message) = self.admission.check_invitation(context, invitation) {
+            return context.reject_link(link, message);
+        }
+        self.nodes.insert(link, node);
+        context.admit_node(link);
+        context.io.send_early(link, SessionFrame::Joined);
+    }
+
+    pub(super) fn accepts_logins(&self, link: LinkId) -> bool {
+        self.nodes.get(&link).is_some_and(|node| node.leaving_agent_count.is_none())
+    }
+
+    /// Counts queued work against the link's invitation, or closes the link if that has too much.
+    pub(super) fn charge_link(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        entry_count: usize,
+    ) -> Option<Charge> {
+        let charge = self.limiter.charge_entries(self.nodes[&link].invitation, entry_count);
+        if charge.is_none() {
+            let message = format!(
+                "the invitation has over {MAX_PENDING_ENTRY_COUNT} unanswered logins and events"
+            );
+            context.reject_link(link, message);
+        }
+        charge
+    }
+
+    pub(super) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {
+        self.admission.bindings.swap_remove(&link);
+        let Some(node) = self.nodes.swap_remove(&link) else { return };
+        self.timers.cancel(&Timer::Probe(link));
+        self.due_agents.extend(node.probing_agents);
+        node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));
+        if !self.waiting_logins.is_empty() {
+            self.timers
+                .set_if_earlier(Timer::DiscardLogins, context.io.now.monotonic + DISCARD_DELAY);
+        }
+    }
+
+    pub(super) fn handle_leave(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        link: LinkId,
+    ) {
+        let node = &mut self.nodes[&link];
+        let agents = std::mem::take(&mut node.agents);
+        if *node.leaving_agent_count.get_or_insert(agents.len()) == 0 {
+            context.io.send(link, SessionFrame::Left);
+        }
+        for agent in agents {
+            self.leaving_agents.insert(agent, link);
+            self.end_session(context, witness, agent);
+        }
+    }
+
+    pub(super) fn handle_witnessed_detach(&mut self, context: &mut Context, agent: AgentId) {
+        if let Some(link) = self.leaving_agents.swap_remove(&agent)
+            && let Some(NodeLink { leaving_agent_count: Some(count), .. }) =
+                self.nodes.get_mut(&link)
+        {
+            *count -= 1;
+            if *count == 0 {
+                context.io.send(link, SessionFrame::Left);
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Tells a clone from a node that restarted before its old link timed out.
+//!
+//! The hub probes the attached process and the newcomer after it has heard from both. If both
+//! answer, they ran at the same time. The newcomer needs the probe too, because a login can outlive
+//! its process in a queue.
+
+use std::time::Duration;
+
+use zoweave_protocol::AlertKind;
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::CloneKey;
+use zoweave_runtime::LinkId;
+
+use super::epochs::SessionState;
+use super::intake::PendingLogin;
+use super::{Sessions, Timer};
+use crate::Context;
+use crate::witness::AgentEntry;
+
+/// A round trip, a step and a sync of a busy node fit many times. A link that misses it is closed.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The probe that a login waits for.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Probe {
+    attached_link: LinkId,
+    number: u64,
+}
+
+impl Sessions {
+    /// Returns whether another running process is attached with the current key, and alerts if so.
+    /// Returns `None` while that is not known.
+    pub(super) fn detect_clone(
+        &mut self,
+        context: &mut Context,
+        pending: &mut PendingLogin,
+        entry: &AgentEntry,
+        key: CloneKey,
+    ) -> Option<bool> {
+        let agent = pending.login.agent;
+        let Some(session) = self.sessions.get(&agent).filter(|session| {
+            session.attachment.process_id != pending.process_id
+                && session.tip == entry.key_state.tip
+                && session.state != SessionState::Suspended
+        }) else {
+            return Some(false);
+        };
+        if session.state == SessionState::Attaching {
+            return None;
+        }
+        let links = [session.link, pending.link];
+        pending.probe.take_if(|probe| probe.attached_link != session.link);
+        let probe = pending.probe.get_or_insert_with(|| {
+            self.unprobed_links.extend(links);
+            Probe { attached_link: session.link, number: self.probe_count + 1 }
+        });
+        if let Some(link) =
+            links.iter().find(|link| self.nodes[*link].answered_probe < probe.number)
+        {
+            self.nodes[link].probing_agents.insert(agent);
+            return None;
+        }
+        self.outgoing.clones.push(session.link, (agent, session.attachment.epoch, key));
+        let (newcomer, attached) = (pending.process_id, session.attachment.process_id);
+        let key_name = if key == CloneKey::Current { "the current key" } else { "a revoked key" };
+        let detail = format!(
+            "process {newcomer} logged in with {key_name} while process {attached} is attached"
+        );
+        context.raise_alert(AlertKind::Clone, Some(agent), detail);
+        Some(true)
+    }
+
+    pub(super) fn send_probes(&mut self, context: &mut Context) {
+        if self.unprobed_links.is_empty() {
+            return;
+        }
+        self.probe_count += 1;
+        for link in self.unprobed_links.drain(..) {
+            let Some(node) = self.nodes.get_mut(&link) else { continue };
+            node.sent_probe = self.probe_count;
+            context.io.send_early(link, SessionFrame::Probe { number: self.probe_count });
+            self.timers
+                .set_if_earlier(Timer::Probe(link), context.io.now.monotonic + PROBE_TIMEOUT);
+        }
+    }
+
+    pub(super) fn handle_probe_reply(&mut self, context: &Context, link: LinkId, number: u64) {
+        let node = &mut self.nodes[&link];
+        if number <= node.answered_probe || number > node.sent_probe {
+            return;
+        }
+        node.answered_probe = number;
+        self.due_agents.extend(std::mem::take(&mut node.probing_agents));
+        if number == node.sent_probe {
+            self.timers.cancel(&Timer::Probe(link));
+        } else {
+            self.timers.set(Timer::Probe(link), context.io.now.monotonic + PROBE_TIMEOUT);
+        }
+    }
+}

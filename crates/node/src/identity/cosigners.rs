@@ -1,0 +1,284 @@
+//! Shows an agent's tip directly to the cosigners of its group, without the home hub.
+//!
+//! This spreads an emergency rotation when the home hub is down or dishonest, and stores a move in
+//! the old group. The answers also replace an attach as the permission to sign the next event: `t`
+//! cosigners store the tip, and `r` current ones know no later event.
+
+use std::time::Duration;
+
+use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::LookupFrame;
+use zoweave_protocol::wire::lookup::{
+    MAX_PAGE_LENGTH, Submission, SubmissionOutcome, SubmissionResult,
+};
+use zoweave_protocol::{AgentId, Frame, HubId, Instant, Tip};
+use zoweave_runtime::{LinkId, Timers};
+
+use super::Identity;
+use super::agent::{Agent, Mode};
+use crate::{Context, links};
+
+/// Follows a failed dial, and an answer that a cosigner is recovering or over its rate limit.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A link that has carried no answer for this long is idle or dead, and is closed.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long, the home hub's acknowledgement ends the attempts to reach the cosigners.
+const MAX_REDUNDANT_DURATION: Duration = Duration::from_mins(1);
+
+#[derive(Default)]
+pub(super) struct Cosigners {
+    replications: HashMap<AgentId, Replication>,
+    peers: HashMap<HubId, Peer>,
+    timers: Timers<PeerTimer>,
+    tag_count: u64,
+}
+
+/// One tip on its way to a quorum.
+struct Replication {
+    home: HubId,
+    tip: Tip,
+    started_at: Instant,
+    storing_cosigners: HashSet<HubId>,
+    current_cosigners: HashSet<HubId>,
+}
+
+#[derive(Default)]
+struct Peer {
+    link: Option<LinkId>,
+    unsent: Vec<Request>,
+    unanswered: HashMap<u64, Request>,
+    delayed: Vec<Request>,
+}
+
+#[derive(Clone, Copy)]
+struct Request {
+    id: AgentId,
+    tip: Tip,
+    /// The sequence number of the first event to send.
+    first_event: u32,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum PeerTimer {
+    Retry(HubId),
+    Close(LinkId),
+}
+
+impl Cosigners {
+    /// Starts to show the agent's latest tip, unless that is under way.
+    pub fn show_tip(&mut self, context: &Context, agent: &Agent) {
+        let (id, home, tip) = (agent.id(), agent.login_hub(), agent.latest_key_state().tip);
+        let Some(group) = context.federation.get_group(home) else { return };
+        if self.replications.get(&id).is_some_and(|known| (known.home, known.tip) == (home, tip)) {
+            return;
+        }
+        let (storing_cosigners, current_cosigners) = Default::default();
+        let started_at = context.io.now.monotonic;
+        self.replications.insert(
+            id,
+            Replication { home, tip, started_at, storing_cosigners, current_cosigners },
+        );
+        for &cosigner in &group.cosigners {
+            let request = Request { id, tip, first_event: tip.sequence_number };
+            self.peers.entry(cosigner).or_default().unsent.push(request);
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
+        let Some(hub) = self.find_hub(link) else { return };
+        self.timers.cancel(&PeerTimer::Close(link));
+        let peer = &mut self.peers[&hub];
+        peer.link = None;
+        peer.delayed.extend(std::mem::take(&mut peer.unanswered).into_values());
+        self.timers.set_if_earlier(PeerTimer::Retry(hub), now + RETRY_DELAY);
+    }
+
+    pub fn flush(&mut self, context: &mut Context, agents: &HashMap<AgentId, Agent>) {
+        let now = context.io.now.monotonic;
+        while let Some(timer) = self.timers.pop_due(now) {
+            match timer {
+                PeerTimer::Retry(hub) => {
+                    let peer = &mut self.peers[&hub];
+                    peer.unsent.extend(std::mem::take(&mut peer.delayed));
+                }
+                PeerTimer::Close(link) => context.io.close(link),
+            }
+        }
+        for index in 0..self.peers.len() {
+            if !self.peers[index].unsent.is_empty() {
+                self.send_requests(context, agents, index);
+            }
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.timers.next()
+    }
+
+    fn find_hub(&self, link: LinkId) -> Option<HubId> {
+        self.peers.iter().find(|(_, peer)| peer.link == Some(link)).map(|(&hub, _)| hub)
+    }
+
+    fn send_requests(
+        &mut self,
+        context: &mut Context,
+        agents: &HashMap<AgentId, Agent>,
+        peer_index: usize,
+    ) {
+        let now = context.io.now.monotonic;
+        let (&hub, peer) = self.peers.get_index_mut(peer_index).expect("peer_index is in range");
+        let mut frames: Vec<Vec<Submission>> = Vec::new();
+        let mut event_count = 0;
+        for request @ Request { id, tip, first_event } in std::mem::take(&mut peer.unsent) {
+            let Some(replication) = self.replications.get(&id).filter(|known| known.tip == tip)
+            else {
+                continue;
+            };
+            let (agent, home) = (&agents[&id], replication.home);
+            let is_redundant =
+                agent.is_attached() && replication.started_at + MAX_REDUNDANT_DURATION <= now;
+            if is_redundant || agent.stored.mode == Mode::Duplicitous {
+                self.replications.swap_remove(&id);
+                continue;
+            }
+            let events = agent.read_events(
+                &context.io.store,
+                first_event..=tip.sequence_number,
+                MAX_PAGE_LENGTH,
+            );
+            self.tag_count += 1;
+            peer.unanswered.insert(self.tag_count, request);
+            event_count += events.len();
+            let submission = Submission { tag: self.tag_count, agent: id, home, events };
+            match frames.last_mut() {
+                Some(frame) if event_count <= MAX_PAGE_LENGTH => frame.push(submission),
+                _ => {
+                    event_count = submission.events.len();
+                    frames.push(vec![submission]);
+                }
+            }
+        }
+        for submissions in frames {
+            peer.link = peer.link.or_else(|| links::dial_hub(context, hub));
+            let Some(link) = peer.link else { return peer.unanswered.clear() };
+            context.io.send(link, LookupFrame::Show(submissions));
+            self.timers.set_if_earlier(PeerTimer::Close(link), now + SILENCE_TIMEOUT);
+        }
+    }
+
+    fn retry_request(&mut self, hub: HubId, request: Request, now: Instant) {
+        self.peers[&hub].delayed.push(request);
+        self.timers.set_if_earlier(PeerTimer::Retry(hub), now + RETRY_DELAY);
+    }
+}
+
+impl Identity {
+    pub(crate) fn handle_cosigner_frame(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        frame: Frame,
+    ) {
+        let (Some(hub), Frame::Lookup(LookupFrame::Shown(results))) =
+            (self.cosigners.find_hub(link), frame)
+        else {
+            return;
+        };
+        for result in results {
+            if let Some(request) = self.cosigners.peers[&hub].unanswered.swap_remove(&result.tag) {
+                self.handle_submission_result(context, hub, request, result);
+            }
+        }
+        self.cosigners
+            .timers
+            .set(PeerTimer::Close(link), context.io.now.monotonic + SILENCE_TIMEOUT);
+    }
+
+    fn handle_submission_result(
+        &mut self,
+        context: &mut Context,
+        hub: HubId,
+        request: Request,
+        result: SubmissionResult,
+    ) {
+        let Request { id, tip, first_event } = request;
+        let agent = &self.agents[&id];
+        let is_departing = agent.stored.departure.is_some();
+        let next_event = match (result.outcome, result.tip) {
+            (SubmissionOutcome::Duplicitous(evidence), _) => {
+                self.handle_evidence(context, id, evidence);
+                first_event
+            }
+            (SubmissionOutcome::Stored, Some(stored))
+                if stored.sequence_number < tip.sequence_number =>
+            {
+                stored.sequence_number + 1
+            }
+            // A departing agent learns of later events from its new hub.
+            (SubmissionOutcome::Stored, Some(stored)) if stored == tip || is_departing => {
+                self.count_cosigner(context, hub, request, result.is_current);
+                if result.is_current {
+                    return;
+                }
+                first_event
+            }
+            (SubmissionOutcome::Stored, Some(stored)) if !agent.is_blocked() => {
+                self.handle_later_events(context, id, &result.later_events, stored);
+                first_event
+            }
+            (SubmissionOutcome::Gap { first_missing }, _) => first_missing.min(tip.sequence_number),
+            _ => first_event,
+        };
+        // Paging goes back once and then only forward, so no answer can cause a tight loop.
+        let is_paging = next_event > first_event
+            || (next_event < first_event && first_event == tip.sequence_number);
+        let next_request = Request { first_event: next_event, ..request };
+        if is_paging {
+            self.cosigners.peers[&hub].unsent.push(next_request);
+        } else {
+            self.cosigners.retry_request(hub, next_request, context.io.now.monotonic);
+        }
+    }
+
+    fn count_cosigner(
+        &mut self,
+        context: &mut Context,
+        hub: HubId,
+        request: Request,
+        is_current: bool,
+    ) {
+        let Request { id, tip, .. } = request;
+        let Some(replication) =
+            self.cosigners.replications.get_mut(&id).filter(|known| known.tip == tip)
+        else {
+            return;
+        };
+        let home = replication.home;
+        let Some(group) =
+            context.federation.get_group(home).filter(|group| group.cosigners.contains(&hub))
+        else {
+            return;
+        };
+        replication.storing_cosigners.insert(hub);
+        replication.current_cosigners.extend(is_current.then_some(hub));
+        let cosigner_count = replication.storing_cosigners.len();
+        let has_quorum = cosigner_count >= group.threshold()
+            && replication.current_cosigners.len() >= group.read_quorum();
+        if has_quorum {
+            self.cosigners.replications.swap_remove(&id);
+        }
+        let agent = &mut self.agents[&id];
+        if (agent.login_hub(), agent.latest_key_state().tip) != (home, tip) {
+            return;
+        }
+        agent.cosigner_count = agent.cosigner_count.max(cosigner_count);
+        // A recovery that no operator forced must still ask the home hub whether the mailbox is in use.
+        let needs_inquiry =
+            agent.recovery.is_some() && agent.stored.departure.is_none() && !agent.is_taking_over();
+        if has_quorum && !needs_inquiry && !agent.is_blocked() {
+            agent.may_sign = true;
+            self.due_agents.push_front(id);
+            self.check_waiters(context, id);
+        }
+    }
+}
