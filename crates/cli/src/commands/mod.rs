@@ -5,6 +5,7 @@ mod hub;
 mod node;
 mod server;
 mod up;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -31,6 +32,12 @@ enum Command {
     /// Operate a hub, which relays envelopes and witnesses key logs
     #[command(subcommand)]
     Hub(hub::HubCommand),
+    /// Export and verify key logs
+    #[command(subcommand)]
+    Log(verify::LogCommand),
+    /// List, export and verify evidence of duplicity
+    #[command(subcommand)]
+    Evidence(verify::EvidenceCommand),
     /// Maintain the federation file
     #[command(subcommand)]
     Federation(federation::FederationCommand),
@@ -52,6 +59,12 @@ impl Command {
             Self::Up(command) => command.run(output).await?,
             Self::Node(command) => command.run(output).await?,
             Self::Hub(command) => command.run(output).await?,
+            Self::Log(verify::LogCommand::Verify { file }) => {
+                return verify::verify_log(&file, output);
+            }
+            Self::Evidence(verify::EvidenceCommand::Verify { file }) => {
+                return verify::verify_evidence(&file, output);
+            }
             Self::Federation(command) => command.run(output)?,
         }
         Ok(ExitCode::SUCCESS)
