@@ -12,6 +12,7 @@ pub mod identity;
 pub mod keyring;
 pub mod links;
 mod machine;
+mod messaging;
 pub mod pins;
 pub mod server;
 

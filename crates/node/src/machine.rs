@@ -7,6 +7,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 use crate::command::EventsCommand;
 use crate::context::SharedState;
 use crate::identity::Identity;
+use crate::messaging::{Messaging, MessagingInput};
 use crate::pins::Pins;
 use crate::{Command, Context, Event, NodeConfig, Reply};
 
@@ -19,9 +20,7 @@ pub struct Node {
 struct Components {
     identity: Identity,
     pins: Pins,
-    // api
-
-    // messaging
+    messaging: Messaging,
 }
 
 impl Machine for Node {
@@ -56,7 +55,7 @@ impl Machine for Node {
             self.components.identity.next_timeout(),
             self.components.pins.next_timeout(),
             self.shared.event_log.next_timeout(),
-            // messaging
+            self.components.messaging.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -72,10 +71,7 @@ impl Components {
 
         let pins = Pins::start(context);
 
-        // api
-
-        // messaging
-        Self { identity, pins }
+        Self { identity, pins, messaging: Messaging::start(context) }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
@@ -91,6 +87,7 @@ impl Components {
             Input::CommandCancelled { request } => {
                 self.identity.finish_request(context, request);
                 context.event_log.cancel_poll(request);
+                self.pass_to_messaging(context, MessagingInput::CommandCancelled(request));
             }
             Input::Stop => context.emit(Event::StopRequested),
         }
@@ -112,7 +109,9 @@ impl Components {
             }
             Frame::Lookup(_) => context.io.close(link),
 
-            Frame::Relay(frame) => {}
+            Frame::Relay(frame) => {
+                self.pass_to_messaging(context, MessagingInput::Frame(link, frame))
+            }
 
             Frame::Group(_) => context.io.close(link),
         }
@@ -126,7 +125,15 @@ impl Components {
                 self.pins.handle_command(context, &self.identity, request, command)
             }
 
-            Command::Outbox(_) | Command::Inbox(_) | Command::Tasks(_) => {}
+            Command::Outbox(command) => {
+                self.pass_to_messaging(context, MessagingInput::Outbox(request, command))
+            }
+            Command::Inbox(command) => {
+                self.pass_to_messaging(context, MessagingInput::Inbox(request, command))
+            }
+            Command::Tasks(command) => {
+                self.pass_to_messaging(context, MessagingInput::Tasks(request, command))
+            }
 
             Command::Contacts(command) => {
                 crate::contacts::handle_command(context, &self.identity, request, command);
@@ -137,27 +144,26 @@ impl Components {
         }
     }
 
+    fn pass_to_messaging(&mut self, context: &mut Context, input: MessagingInput) {
+        self.messaging.handle_input(context, &mut self.identity, &mut self.pins, input);
+    }
+
     /// Returns whether there was an event.
     fn dispatch_events(&mut self, context: &mut Context) -> bool {
         let has_events = !context.events.is_empty();
         while let Some(event) = context.events.pop_front() {
             self.identity.handle_event(context, &event);
             self.pins.handle_event(context, &event);
-
-            // api
-
-            // messaging
+            self.pass_to_messaging(context, MessagingInput::Event(&event));
         }
         has_events
     }
 
     fn flush(&mut self, context: &mut Context) {
+        self.messaging.flush(context, &mut self.identity, &mut self.pins);
         self.pins.flush(context);
-
-        // messaging
-
         self.identity.flush(context);
-
+        self.messaging.send_transfers(context);
         context.event_log.flush(context.io, context.alerts);
     }
 }

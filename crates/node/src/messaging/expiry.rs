@@ -1,0 +1,95 @@
+//! Wall-clock deadlines in the store, for state that is too large to keep timers in memory.
+
+use std::time::Duration;
+
+use zoweave_protocol::{Instant, Now, Timestamp};
+use zoweave_runtime::store::Key;
+use zoweave_runtime::{Store, Table};
+
+/// Deadlines are handled in batches this far apart, so that steady traffic costs few scans.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds how long a step of the wall clock goes unnoticed.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Keeps a step short when many deadlines pass at once.
+const MAX_BATCH_SIZE: usize = 2048;
+
+/// Entries are never cancelled. The owner checks its own row when a deadline passes.
+pub(super) struct ExpiryIndex<K: 'static> {
+    table: &'static Table<(Timestamp, K), ()>,
+    min_key: K,
+    earliest_deadline: Option<Timestamp>,
+    next_scan_at: Instant,
+    /// The clocks at the last [`ExpiryIndex::pop_due`], which convert a deadline to a timeout.
+    last_check: Now,
+}
+
+impl<K: Key + Copy> ExpiryIndex<K> {
+    pub fn load(store: &Store, table: &'static Table<(Timestamp, K), ()>, min_key: K) -> Self {
+        let earliest_deadline =
+            store.scan(table, .., 1).first().map(|((deadline, _), ())| *deadline);
+        let (next_scan_at, last_check) = Default::default();
+        Self { table, min_key, earliest_deadline, next_scan_at, last_check }
+    }
+
+    pub fn insert(&mut self, store: &mut Store, deadline: Timestamp, key: K) {
+        store.put(self.table, &(deadline, key), &());
+        self.earliest_deadline = Some(self.earliest_deadline.unwrap_or(deadline).min(deadline));
+    }
+
+    /// Removes and returns a batch of keys whose deadline has passed. Each flush must call it.
+    pub fn pop_due(&mut self, store: &mut Store, now: Now) -> Vec<K> {
+        self.last_check = now;
+        let Some(earliest_deadline) = self.earliest_deadline else { return Vec::new() };
+        if earliest_deadline > now.wall || self.next_scan_at > now.monotonic {
+            return Vec::new();
+        }
+        let start = (earliest_deadline, self.min_key);
+        let end = (now.wall + Duration::from_millis(1), self.min_key);
+        let rows = store.scan(self.table, start..end, MAX_BATCH_SIZE);
+        let next_row = if rows.len() == MAX_BATCH_SIZE {
+            rows.last().copied()
+        } else {
+            self.next_scan_at = now.monotonic + MIN_CHECK_INTERVAL;
+            store.scan(self.table, end.., 1).pop()
+        };
+        self.earliest_deadline = next_row.map(|((deadline, _), ())| deadline);
+        for (row_key, ()) in &rows {
+            store.delete(self.table, row_key);
+        }
+        rows.into_iter().map(|((_, key), ())| key).collect()
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let delay = self.earliest_deadline?.duration_since(self.last_check.wall);
+        Some(self.next_scan_at.max(self.last_check.monotonic + delay.min(MAX_CHECK_INTERVAL)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DEADLINES: Table<(Timestamp, u32), ()> = Table::new(1, "deadlines");
+
+    fn create_now(milliseconds: u64) -> Now {
+        Now { monotonic: Instant(milliseconds * 1000), wall: Timestamp(milliseconds) }
+    }
+
+    #[test]
+    fn returns_each_due_key_once_across_batches_and_restarts() {
+        let store = &mut Store::in_memory();
+        let mut index = ExpiryIndex::load(store, &DEADLINES, 0);
+        let last_key = MAX_BATCH_SIZE as u32;
+        (0..=last_key).for_each(|key| index.insert(store, Timestamp(500), key));
+        index.insert(store, Timestamp(9000), 7);
+
+        assert!(index.pop_due(store, create_now(499)).is_empty());
+        assert_eq!(index.next_timeout(), Some(create_now(500).monotonic));
+        assert_eq!(index.pop_due(store, create_now(500)).len(), MAX_BATCH_SIZE);
+        assert_eq!(index.pop_due(store, create_now(500)), [last_key]);
+
+        let mut index = ExpiryIndex::load(store, &DEADLINES, 0);
+        assert_eq!(index.pop_due(store, create_now(9000)), [7]);
+        assert_eq!(index.next_timeout(), None);
+    }
+}

@@ -1,0 +1,55 @@
+//! Leaves a slow consumer's backlog in its mailbox at the hub.
+//!
+//! There it costs the node's other agents nothing, and a restore of the node cannot lose it.
+
+use zoweave_protocol::AgentId;
+use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::wire::relay::Refusal;
+
+use super::Inbox;
+use crate::messaging::services::{Services, Usage};
+
+/// Above the most claims that one consumer may hold, so that a fast consumer never runs dry.
+const PAUSE_USAGE: Usage = Usage { message_count: 32_768, byte_count: 256 << 20 };
+const RESUME_USAGE: Usage = Usage { message_count: 16_384, byte_count: 128 << 20 };
+/// Bounds the disk space of an agent that cannot pause, because a consumer has nothing to claim.
+const MAX_USAGE: Usage = Usage { message_count: 2 << 20, byte_count: 8 << 30 };
+
+impl Inbox {
+    /// Refuses an agent's messages while its inbox is full.
+    pub fn check_capacity(&mut self, services: &Services, agent: AgentId) -> Result<(), Refusal> {
+        if self.paused_agents.contains(&agent) || self.is_full(services, agent, PAUSE_USAGE) {
+            self.paused_agents.insert(agent);
+            return Err(Refusal::InboxFull);
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_at_limit(&self, agent: AgentId) -> bool {
+        self.usage.get(&agent).is_some_and(|usage| usage.has_reached(MAX_USAGE))
+    }
+
+    pub(super) fn resume_paused_agents(&mut self, services: &mut Services) {
+        let mut paused_agents = std::mem::take(&mut self.paused_agents);
+        paused_agents.retain(|&agent| {
+            let is_full = self.is_full(services, agent, RESUME_USAGE);
+            if !is_full && let Some(attached) = services.identity.get_attached(agent) {
+                services
+                    .context
+                    .io
+                    .send(attached.link, RelayFrame::ResumeDelivery { recipient: agent });
+            }
+            is_full
+        });
+        self.paused_agents = paused_agents;
+    }
+
+    /// An inbox is not full while a consumer's queue has no ready message: what that consumer
+    /// needs, such as a lost predecessor, may be anywhere in the mailbox.
+    fn is_full(&self, services: &Services, agent: AgentId, threshold: Usage) -> bool {
+        let has_ready_message = |queue| self.get_first_ready(agent, queue).is_some();
+        services.context.io.is_disk_full
+            || (self.usage.get(&agent).is_some_and(|usage| usage.has_reached(threshold))
+                && self.consumers.iter_subscribed_queues(agent).all(has_ready_message))
+    }
+}

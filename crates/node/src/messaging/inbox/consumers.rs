@@ -1,0 +1,331 @@
+//! What this process knows about each consumer: its demand, its claims and its lease.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zoweave_protocol::collections::{Entry, HashMap, HashSet};
+use zoweave_protocol::{AgentId, Instant, Name, StateVersion};
+use zoweave_runtime::{RequestId, Timers};
+
+use super::settle::CONFIRMATION_TIMEOUT;
+use super::tables::{InboxKey, Lease};
+
+/// A consumer that has not polled for this long loses the claims that it has not seen. If it has no
+/// others, it is forgotten.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The node must run this long past a lease's end, so that a call which arrived while the node was
+/// paused is read before the consumer counts as dead.
+const LEASE_GRACE_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Consumers {
+    consumers: HashMap<Name, Consumer>,
+    /// Each subscribed consumer and its queue, by agent. `None` stands for all agents.
+    subscribers: HashMap<Option<AgentId>, VecDeque<(Name, Option<Name>)>>,
+    /// The consumer of each open poll.
+    polls: HashMap<RequestId, Name>,
+    /// The consumers that the next flush serves.
+    scheduled: HashSet<Name>,
+    timers: Timers<Name>,
+}
+
+#[derive(Default)]
+pub(super) struct Consumer {
+    pub lease: Lease,
+    /// Absent until the consumer's first poll to this process.
+    pub subscription: Option<Subscription>,
+    pub poll: Option<OpenPoll>,
+    /// The cursor of the latest poll response.
+    pub cursor: Option<String>,
+    /// By the message's position.
+    pub claims: BTreeMap<u64, InboxKey>,
+    /// The claims that the next response will hold, by position.
+    pub offers: BTreeMap<u64, Offer>,
+    claim_counts: HashMap<AgentId, usize>,
+    /// The agents that may have a message for this consumer, in the order of their turns.
+    candidates: VecDeque<AgentId>,
+    candidate_set: HashSet<AgentId>,
+    last_call_at: Instant,
+    lease_deadline: Instant,
+    is_in_grace_period: bool,
+}
+
+pub(super) struct Subscription {
+    /// As in the request, which lets an unchanged subscription be recognized cheaply.
+    pub agent_names: Option<Vec<Name>>,
+    /// `None` stands for all agents.
+    pub agents: HashSet<Option<AgentId>>,
+    pub queue: Option<Name>,
+    pub max_in_flight_per_agent: Option<usize>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct OpenPoll {
+    pub request: RequestId,
+    pub max_in_flight: usize,
+    pub deadline: Instant,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Offer {
+    pub key: InboxKey,
+    /// The version of a claim that this process made and has put in no response. `None` if the
+    /// consumer may have seen the message.
+    pub unseen_version: Option<StateVersion>,
+}
+
+impl Consumers {
+    pub fn len(&self) -> usize {
+        self.consumers.len()
+    }
+
+    pub fn get(&self, name: &Name) -> Option<&Consumer> {
+        self.consumers.get(name)
+    }
+
+    pub fn get_mut(&mut self, name: &Name) -> Option<&mut Consumer> {
+        self.consumers.get_mut(name)
+    }
+
+    /// Gives the consumers of the claims in the store a full lease in which to return.
+    pub fn start_leases(&mut self, now: Instant) {
+        self.consumers.values_mut().for_each(|consumer| consumer.renew_lease(now));
+        self.schedule_all();
+    }
+
+    pub fn remove(&mut self, name: &Name) {
+        self.unsubscribe(name);
+        self.consumers.swap_remove(name);
+        self.scheduled.swap_remove(name);
+        self.timers.cancel(name);
+    }
+
+    /// Creates the consumer if needed. `candidates` must include each agent with a ready message.
+    pub fn subscribe(&mut self, name: &Name, subscription: Subscription, candidates: Vec<AgentId>) {
+        self.unsubscribe(name);
+        for agent in &subscription.agents {
+            let subscriber = (name.clone(), subscription.queue.clone());
+            self.subscribers.entry(*agent).or_default().push_back(subscriber);
+        }
+        let consumer = self.consumers.entry(name.clone()).or_default();
+        consumer.offers.retain(|_, offer| subscription.covers(offer.key.agent));
+        consumer.subscription = Some(subscription);
+        consumer.candidate_set = candidates.iter().copied().collect();
+        consumer.candidates = candidates.into();
+    }
+
+    fn unsubscribe(&mut self, name: &Name) {
+        let subscription =
+            self.consumers.get_mut(name).and_then(|consumer| consumer.subscription.take());
+        for agent in subscription.into_iter().flat_map(|subscription| subscription.agents) {
+            if let Entry::Occupied(mut subscribers) = self.subscribers.entry(agent) {
+                subscribers.get_mut().retain(|(subscriber, _)| subscriber != name);
+                if subscribers.get().is_empty() {
+                    subscribers.swap_remove();
+                }
+            }
+        }
+    }
+
+    pub fn open_poll(&mut self, name: &Name, poll: OpenPoll) -> &mut Consumer {
+        self.polls.insert(poll.request, name.clone());
+        self.scheduled.insert(name.clone());
+        let consumer = self.consumers.entry(name.clone()).or_default();
+        consumer.poll = Some(poll);
+        consumer
+    }
+
+    pub fn close_poll(&mut self, name: &Name, now: Instant) -> Option<RequestId> {
+        let consumer = self.consumers.get_mut(name)?;
+        let request = consumer.poll.take()?.request;
+        consumer.renew_lease(now);
+        self.polls.swap_remove(&request);
+        self.scheduled.insert(name.clone());
+        Some(request)
+    }
+
+    pub fn find_poll_consumer(&self, request: RequestId) -> Option<Name> {
+        self.polls.get(&request).cloned()
+    }
+
+    pub fn add_claim(&mut self, name: &Name, lease: Lease, key: InboxKey, position: u64) {
+        let consumer = self.consumers.entry(name.clone()).or_default();
+        consumer.lease = lease;
+        consumer.claims.insert(position, key);
+        *consumer.claim_counts.entry(key.agent).or_default() += 1;
+    }
+
+    pub fn remove_claim(&mut self, name: &Name, position: u64) {
+        let Some(consumer) = self.consumers.get_mut(name) else { return };
+        let Some(key) = consumer.claims.remove(&position) else { return };
+        consumer.offers.remove(&position);
+        if consumer.compute_agent_demand(key.agent) == 0 && consumer.covers(key.agent) {
+            consumer.add_candidate(key.agent);
+        }
+        if let Entry::Occupied(mut count) = consumer.claim_counts.entry(key.agent) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.swap_remove();
+            }
+        }
+        self.scheduled.insert(name.clone());
+    }
+
+    fn iter_subscribers(&self, agent: AgentId) -> impl Iterator<Item = &(Name, Option<Name>)> {
+        [Some(agent), None].into_iter().filter_map(|key| self.subscribers.get(&key)).flatten()
+    }
+
+    pub fn list_subscribers(&self, agent: AgentId) -> Vec<Name> {
+        self.iter_subscribers(agent).map(|(name, _)| name.clone()).collect()
+    }
+
+    /// Returns the consumers of this queue that have offers but no open poll.
+    pub fn list_absent_subscribers(&self, agent: AgentId, queue: &Option<Name>) -> Vec<Name> {
+        let is_absent =
+            |consumer: &Consumer| consumer.poll.is_none() && !consumer.offers.is_empty();
+        self.iter_subscribers(agent)
+            .filter(|(name, subscribed)| {
+                subscribed == queue && self.get(name).is_some_and(is_absent)
+            })
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
+    pub fn iter_subscribed_queues(&self, agent: AgentId) -> impl Iterator<Item = &Option<Name>> {
+        self.iter_subscribers(agent).map(|(_, queue)| queue)
+    }
+
+    /// Tells the consumers of the matching queues of `agent` that it may have a ready message.
+    /// Their order rotates, so that competing consumers share the load.
+    pub fn notify_subscribers(&mut self, agent: AgentId, is_match: impl Fn(&Option<Name>) -> bool) {
+        for key in [Some(agent), None] {
+            let Some(subscribers) = self.subscribers.get_mut(&key) else { continue };
+            subscribers.rotate_left(1);
+            for (name, _) in subscribers.iter().filter(|(_, queue)| is_match(queue)) {
+                if self
+                    .consumers
+                    .get_mut(name)
+                    .is_some_and(|consumer| consumer.add_candidate(agent))
+                {
+                    self.scheduled.insert(name.clone());
+                }
+            }
+        }
+    }
+
+    pub fn schedule_subscribers(&mut self, agent: AgentId) {
+        let subscribers =
+            [Some(agent), None].into_iter().filter_map(|key| self.subscribers.get(&key));
+        for (name, _) in subscribers.flatten() {
+            if self.consumers.get(name).is_some_and(|consumer| !consumer.offers.is_empty()) {
+                self.scheduled.insert(name.clone());
+            }
+        }
+    }
+
+    pub fn schedule_all(&mut self) {
+        self.scheduled.extend(self.consumers.keys().cloned());
+    }
+
+    /// Returns the consumers whose state changed or whose timer is due.
+    pub fn take_scheduled(&mut self, now: Instant) -> Vec<Name> {
+        self.scheduled.extend(std::iter::from_fn(|| self.timers.pop_due(now)));
+        self.scheduled.drain(..).collect()
+    }
+
+    /// Sets when a consumer that was just served is served again if nothing else happens.
+    pub fn set_timer(&mut self, name: &Name, deadline: Instant) {
+        self.scheduled.swap_remove(name);
+        self.timers.set(name.clone(), deadline);
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        if self.scheduled.is_empty() { self.timers.next() } else { Some(Instant::default()) }
+    }
+}
+
+impl Subscription {
+    fn covers(&self, agent: AgentId) -> bool {
+        self.agents.contains(&None) || self.agents.contains(&Some(agent))
+    }
+}
+
+impl Consumer {
+    fn covers(&self, agent: AgentId) -> bool {
+        self.subscription.as_ref().is_some_and(|subscription| subscription.covers(agent))
+    }
+
+    /// Returns how many more messages the consumer asks for now.
+    pub fn compute_demand(&self) -> usize {
+        self.poll.map_or(0, |poll| poll.max_in_flight.saturating_sub(self.claims.len()))
+    }
+
+    fn compute_agent_demand(&self, agent: AgentId) -> usize {
+        let limit = self
+            .subscription
+            .as_ref()
+            .and_then(|subscription| subscription.max_in_flight_per_agent);
+        let Some(limit) = limit else { return usize::MAX };
+        limit.saturating_sub(self.claim_counts.get(&agent).copied().unwrap_or(0))
+    }
+
+    /// Returns whether `agent` was not yet a candidate.
+    pub fn add_candidate(&mut self, agent: AgentId) -> bool {
+        let is_new = self.candidate_set.insert(agent);
+        if is_new {
+            self.candidates.push_back(agent);
+        }
+        is_new
+    }
+
+    /// Returns the agent whose turn it is, and its share of the demand.
+    pub fn pop_candidate(&mut self) -> Option<(AgentId, usize)> {
+        let demand = Some(self.compute_demand()).filter(|demand| *demand > 0)?;
+        let agent = self.candidates.pop_front()?;
+        self.candidate_set.swap_remove(&agent);
+        let share = demand.div_ceil(self.candidates.len() + 1);
+        Some((agent, share.min(self.compute_agent_demand(agent))))
+    }
+
+    /// Offers every claim again. A poll's token may cover only the agents that it subscribes to.
+    pub fn repeat_offers(&mut self) {
+        for (&position, &key) in &self.claims {
+            if self.covers(key.agent) {
+                self.offers.entry(position).or_insert(Offer { key, unseen_version: None });
+            }
+        }
+    }
+
+    pub fn renew_lease(&mut self, now: Instant) {
+        self.last_call_at = now;
+        self.lease_deadline = now + Duration::from_millis(self.lease.duration_ms);
+        self.is_in_grace_period = false;
+    }
+
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.poll.is_none() && now >= self.last_call_at + IDLE_TIMEOUT
+    }
+
+    /// Returns whether the consumer, which has no open poll, counts as dead.
+    pub fn check_lease_expired(&mut self, now: Instant) -> bool {
+        if now < self.lease_deadline {
+            return false;
+        }
+        if now > self.lease_deadline + LEASE_GRACE_PERIOD {
+            // The timer fired late, so the node was not running and could not be called.
+            self.renew_lease(now);
+            return false;
+        }
+        self.lease_deadline = now + LEASE_GRACE_PERIOD;
+        std::mem::replace(&mut self.is_in_grace_period, true)
+    }
+
+    pub fn compute_deadline(&self, now: Instant) -> Instant {
+        match self.poll {
+            Some(poll) if self.offers.is_empty() => poll.deadline,
+            Some(poll) => poll.deadline + CONFIRMATION_TIMEOUT,
+            None if self.is_idle(now) => self.lease_deadline,
+            None => self.last_call_at + IDLE_TIMEOUT,
+        }
+    }
+}

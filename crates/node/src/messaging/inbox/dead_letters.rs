@@ -1,0 +1,175 @@
+//! Messages that a handler may have processed without an acknowledgement. Only an operator, who can
+//! find out what the handler did, has them offered again.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
+use zoweave_client::types::{
+    ApiError, BatchResults, DeadLetter, DeliveryKey, ErrorCode, ListQuery, Page,
+};
+use zoweave_protocol::{AgentId, Failure, FailureReason};
+use zoweave_runtime::Store;
+
+use super::Inbox;
+use super::poll::build_received_message;
+use super::tables::{
+    BODIES, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredDeadLetter, UNFINISHED,
+};
+use crate::messaging::services::{PagedScan, Services};
+
+/// Long enough for an operator's absence. It bounds the disk space of unattended dead letters.
+const RETENTION: Duration = Duration::from_hours(30 * 24);
+
+impl Inbox {
+    /// Moves all of the agent's unfinished messages to the dead letters. Another state of the node,
+    /// which this one does not remember, may have processed them.
+    pub fn abandon_messages(&mut self, services: &mut Services, agent: AgentId) {
+        let mut scan = PagedScan::new(InboxKey::first_of(agent)..=InboxKey::last_of(agent));
+        while self.usage.contains_key(&agent)
+            && let Some(rows) = scan.read_page(services.store(), &UNFINISHED)
+        {
+            for (key, mut message) in rows {
+                // No later message waits for this one or for its predecessor.
+                self.remove_from_indexes(key, &mut message);
+                message.successors.clear();
+                self.move_to_dead_letters(services, key, message, FailureReason::OutcomeUnknown);
+            }
+        }
+    }
+
+    pub(super) fn move_to_dead_letters(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        mut message: InboxMessage,
+        reason: FailureReason,
+    ) {
+        let failure = Failure { reason, may_have_been_processed: true };
+        self.record_outcome(services, key, &mut message, Err(failure));
+        let failed_at = services.now().wall;
+        let store = services.store_mut();
+        // A sender may use an id again after its first message has expired.
+        if let Some(earlier) = store.get(&DEAD_LETTERS, &key) {
+            delete_dead_letter(store, key, &earlier);
+        }
+        store.put(&DEAD_LETTERS, &key, &StoredDeadLetter { reason, failed_at, message });
+        self.dead_letter_expiry.insert(store, failed_at + RETENTION, key);
+    }
+
+    pub(super) fn retry_dead_letters(
+        &mut self,
+        services: &mut Services,
+        keys: Vec<DeliveryKey>,
+    ) -> BatchResults<DeliveryKey> {
+        keys.into_iter().map(|key| self.retry_dead_letter(services, &key).map(|()| key)).collect()
+    }
+
+    pub(super) fn prune_dead_letters(&mut self, services: &mut Services) {
+        let now = services.now();
+        let store = services.store_mut();
+        for key in self.dead_letter_expiry.pop_due(store, now) {
+            if let Some(dead_letter) = store.get(&DEAD_LETTERS, &key)
+                && dead_letter.failed_at + RETENTION <= now.wall
+            {
+                delete_dead_letter(store, key, &dead_letter);
+            }
+        }
+    }
+
+    /// Puts the message at the end of its queue. The outcome that its sender learned stays final.
+    fn retry_dead_letter(
+        &mut self,
+        services: &mut Services,
+        delivery_key: &DeliveryKey,
+    ) -> Result<(), ApiError> {
+        let (key, StoredDeadLetter { reason, mut message, .. }) =
+            find_dead_letter(services, delivery_key)?;
+        if let Some(part) = message.copy.task {
+            let task = part.compute_task_id(key.sender, key.id);
+            let message = format!("the failure of message {} has ended its task {task}", key.id);
+            return Err(ApiError::new(ErrorCode::TaskEnded, message));
+        }
+        if self.get_unfinished(services.store(), key).is_some() {
+            let message = format!("a later message with the id {} is still in the inbox", key.id);
+            return Err(ApiError::new(ErrorCode::InvalidState, message));
+        }
+        message.position = None;
+        message.is_redelivered = true;
+        message.dead_letter_reason.get_or_insert(reason);
+        services.store_mut().delete(&DEAD_LETTERS, &key);
+        self.add_usage(key, &message);
+        self.set_state(services.store_mut(), key, &mut message, State::Ready);
+        Ok(())
+    }
+}
+
+pub(super) fn list_dead_letters(
+    services: &Services,
+    query: &ListQuery,
+) -> Result<Page<DeadLetter>, ApiError> {
+    let agent = query.agent.as_ref().map(|name| services.find_agent(name)).transpose()?;
+    let first = InboxKey::first_of(agent.unwrap_or(AgentId::MIN));
+    let last = InboxKey::last_of(agent.unwrap_or(AgentId::MAX));
+    let start = match query.after.as_deref().map(parse_page_key) {
+        None => Bound::Included(first),
+        Some(key) => {
+            Bound::Excluded(key.filter(|key| *key >= first).ok_or_else(ApiError::invalid_after)?)
+        }
+    };
+    let rows = services.store().scan(&DEAD_LETTERS, (start, Bound::Included(last)), query.limit);
+    let (mut items, mut byte_count) = (Vec::new(), 0);
+    for (key, StoredDeadLetter { reason, failed_at, message }) in rows {
+        byte_count += message.copy.size_bytes as usize;
+        let message = build_received_message(services, key, &message);
+        items.extend(message.map(|message| DeadLetter { reason, failed_at, message }));
+        if items.len() == query.limit || byte_count >= TARGET_RESPONSE_BYTES {
+            return Ok(Page {
+                items,
+                next: Some(format!("{}.{}.{}", key.agent, key.sender, key.id)),
+            });
+        }
+    }
+    Ok(Page { items, next: None })
+}
+
+pub(super) fn delete_dead_letters(
+    services: &mut Services,
+    keys: Vec<DeliveryKey>,
+) -> BatchResults<DeliveryKey> {
+    let delete_one = |delivery_key| {
+        let (key, dead_letter) = find_dead_letter(services, &delivery_key)?;
+        delete_dead_letter(services.store_mut(), key, &dead_letter);
+        Ok(delivery_key)
+    };
+    keys.into_iter().map(delete_one).collect()
+}
+
+fn parse_page_key(text: &str) -> Option<InboxKey> {
+    let (agent, remainder) = text.split_once('.')?;
+    let (sender, id) = remainder.split_once('.')?;
+    Some(InboxKey {
+        agent: agent.parse().ok()?,
+        sender: sender.parse().ok()?,
+        id: id.parse().ok()?,
+    })
+}
+
+fn find_dead_letter(
+    services: &Services,
+    DeliveryKey { agent, sender, id }: &DeliveryKey,
+) -> Result<(InboxKey, StoredDeadLetter), ApiError> {
+    let key = InboxKey { agent: services.find_agent(agent)?, sender: *sender, id: *id };
+    let dead_letter = services.store().get(&DEAD_LETTERS, &key).ok_or_else(|| {
+        ApiError::new(
+            ErrorCode::NotFound,
+            format!("agent {agent} has no dead letter {id} from {sender}"),
+        )
+    })?;
+    Ok((key, dead_letter))
+}
+
+fn delete_dead_letter(store: &mut Store, key: InboxKey, dead_letter: &StoredDeadLetter) {
+    store.delete(&DEAD_LETTERS, &key);
+    store.delete(&BODIES, &dead_letter.message.body_number);
+}

@@ -1,0 +1,211 @@
+//! Ends claims: by a consumer's acknowledgement, release or rejection, or by its death.
+//!
+//! A consumer forgets a message once its call is answered with `confirmed` or `not_claimed`. Both
+//! answers therefore wait for the hub to confirm a state version in which the claim has ended.
+//! Otherwise an undetected restore could bring the claim back, and the handler would run again.
+
+use std::time::Duration;
+
+use zoweave_client::types::{SettleRequest, SettleStatus, Settlement};
+use zoweave_protocol::collections::{Entry, HashMap};
+use zoweave_protocol::content::Disposition;
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::{AgentId, FailureReason, Instant, Name, StateVersion};
+use zoweave_runtime::{RequestId, Timers};
+
+use super::tables::{FINISHED, InboxKey, State};
+use super::{Inbox, queue_receipt};
+use crate::Context;
+use crate::identity::Agent;
+use crate::messaging::services::Services;
+
+/// How long a call waits for the hub. It covers a rotation or a quick restart of the hub.
+pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Settlements {
+    calls: HashMap<RequestId, Call>,
+    parts: HashMap<AgentId, Vec<CallPart>>,
+    timers: Timers<RequestId>,
+}
+
+struct Call {
+    statuses: Vec<SettleStatus>,
+    agents: Vec<AgentId>,
+    unconfirmed_part_count: usize,
+}
+
+/// The messages of one call that belong to one agent.
+struct CallPart {
+    request: RequestId,
+    consumer: Name,
+    settlement: Settlement,
+    /// Each message's index in the call, its key, and the status to report after the confirmation.
+    items: Vec<(usize, InboxKey, SettleStatus)>,
+    /// Absent until the agent is attached and the part is applied.
+    version: Option<StateVersion>,
+}
+
+impl Settlements {
+    pub fn answer_timed_out(&mut self, context: &mut Context) {
+        while let Some(request) = self.timers.pop_due(context.io.now.monotonic) {
+            let Some(call) = self.calls.swap_remove(&request) else { continue };
+            for agent in call.agents {
+                if let Entry::Occupied(mut parts) = self.parts.entry(agent) {
+                    parts.get_mut().retain(|part| part.request != request);
+                    if parts.get().is_empty() {
+                        parts.swap_remove();
+                    }
+                }
+            }
+            context.io.reply(request, call.statuses.into());
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.timers.next()
+    }
+
+    fn finish_part(&mut self, context: &mut Context, part: CallPart) {
+        let Entry::Occupied(mut entry) = self.calls.entry(part.request) else { return };
+        let call = entry.get_mut();
+        part.items.into_iter().for_each(|(index, _, status)| call.statuses[index] = status);
+        call.unconfirmed_part_count -= 1;
+        if call.unconfirmed_part_count > 0 {
+            return;
+        }
+        self.timers.cancel(&part.request);
+        let reply = entry.swap_remove().statuses.into();
+        if mutation::is_removed(Rule::ConsumerKeepsIdUntilConfirmed) {
+            return context.io.reply(part.request, reply);
+        }
+        context.io.reply_early(part.request, reply);
+    }
+}
+
+impl Inbox {
+    pub(super) fn start_settlement(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        settlement: Settlement,
+        SettleRequest { consumer, messages }: SettleRequest,
+    ) {
+        let now = services.now().monotonic;
+        if let Some(consumer) = self.consumers.get_mut(&consumer) {
+            consumer.renew_lease(now);
+        }
+        let mut statuses = vec![SettleStatus::NotClaimed; messages.len()];
+        let mut items_by_agent = HashMap::<_, Vec<_>>::default();
+        for (index, key) in messages.into_iter().enumerate() {
+            // An agent in a terminal state has no claims, and can attach only through a recovery.
+            let agent = services.identity.find_agent(&key.agent);
+            if let Some(agent) =
+                agent.filter(|agent| services.get_terminal_reason(*agent).is_none())
+            {
+                statuses[index] = SettleStatus::Unconfirmed;
+                let key = InboxKey { agent, sender: key.sender, id: key.id };
+                items_by_agent.entry(agent).or_default().push((index, key, statuses[index]));
+            }
+        }
+        if items_by_agent.is_empty() {
+            return services.context.io.reply(request, statuses.into());
+        }
+        let agents: Vec<_> = items_by_agent.keys().copied().collect();
+        let call = Call { statuses, unconfirmed_part_count: agents.len(), agents };
+        self.settlements.calls.insert(request, call);
+        self.settlements.timers.set(request, now + CONFIRMATION_TIMEOUT);
+        for (agent, items) in items_by_agent {
+            let part =
+                CallPart { request, consumer: consumer.clone(), settlement, items, version: None };
+            self.settlements.parts.entry(agent).or_default().push(part);
+            self.advance_settlements(services, agent);
+        }
+    }
+
+    /// Applies the agent's waiting settlements if it is attached, and answers the confirmed ones.
+    pub(super) fn advance_settlements(&mut self, services: &mut Services, agent: AgentId) {
+        if !services.is_attached(agent) {
+            return services.identity.prioritize_attach(agent);
+        }
+        let Some(mut parts) = self.settlements.parts.swap_remove(&agent) else { return };
+        for part in parts.iter_mut().filter(|part| part.version.is_none()) {
+            for (_, key, status) in &mut part.items {
+                *status = self.settle_message(services, *key, &part.consumer, part.settlement);
+            }
+            part.version = Some(services.identity.advance_version(services.context, agent));
+        }
+        let confirmed_version = services.identity.get_agent(agent).map(Agent::confirmed_version);
+        let is_confirmed = |part: &mut CallPart| {
+            part.version <= confirmed_version
+                || mutation::is_removed(Rule::ConsumerKeepsIdUntilConfirmed)
+        };
+        for part in parts.extract_if(.., is_confirmed) {
+            self.settlements.finish_part(services.context, part);
+        }
+        if !parts.is_empty() {
+            self.settlements.parts.insert(agent, parts);
+        }
+    }
+
+    /// Forgets an idle consumer that has no claims or whose lease has expired.
+    pub(super) fn remove_if_dead(&mut self, services: &mut Services, name: &Name) {
+        let Some(consumer) = self.consumers.get_mut(name) else { return };
+        if !consumer.claims.is_empty() && !consumer.check_lease_expired(services.now().monotonic) {
+            return;
+        }
+        for key in consumer.claims.values().copied().collect::<Vec<_>>() {
+            let Some(mut message) = self.get_unfinished(services.store(), key) else { continue };
+            if matches!(message.state, State::Claimed { lease, .. } if lease.redeliver) {
+                message.is_redelivered = true;
+                self.set_state(services.store_mut(), key, &mut message, State::Ready);
+            } else {
+                self.move_to_dead_letters(services, key, message, FailureReason::OutcomeUnknown);
+            }
+        }
+        self.consumers.remove(name);
+    }
+
+    fn settle_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        name: &Name,
+        settlement: Settlement,
+    ) -> SettleStatus {
+        let Some(mut message) = self.get_unfinished(services.store(), key) else {
+            return repeat_settlement(services, key, settlement);
+        };
+        if !matches!(&message.state, State::Claimed { consumer, .. } if consumer == name) {
+            return SettleStatus::NotClaimed;
+        }
+        match settlement {
+            Settlement::Acknowledge => self.finish_message(services, key, message, Ok(())),
+            Settlement::Release => {
+                self.set_state(services.store_mut(), key, &mut message, State::Ready)
+            }
+            Settlement::Reject => {
+                self.move_to_dead_letters(services, key, message, FailureReason::Rejected)
+            }
+        }
+        SettleStatus::Confirmed
+    }
+}
+
+/// A call is repeated after a crash of the node, which may have lost the receipt too.
+fn repeat_settlement(
+    services: &mut Services,
+    key: InboxKey,
+    settlement: Settlement,
+) -> SettleStatus {
+    let Some(finished) = services.store().get(&FINISHED, &key) else {
+        return SettleStatus::NotClaimed;
+    };
+    queue_receipt(services, key, finished.expires_at, Disposition::Finished(finished.result));
+    match (settlement, finished.result.map_err(|failure| failure.reason)) {
+        (Settlement::Acknowledge, Ok(())) | (Settlement::Reject, Err(FailureReason::Rejected)) => {
+            SettleStatus::Confirmed
+        }
+        _ => SettleStatus::NotClaimed,
+    }
+}

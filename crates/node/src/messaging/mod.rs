@@ -1,0 +1,223 @@
+//! Exactly-once messages and tasks. `docs/protocol/messages.md` states the rules.
+//!
+//! ```text
+//! send ──▶ outbox ──▶ transmitter ──▶ hubs ──▶ receiver ──▶ inbox ──▶ poll
+//! outcome ◀─ outbox ◀── receiver ◀── hubs ◀── transmitter ◀── receipts ◀── acknowledge
+//! ```
+//!
+//! Inputs only queue work, and [`Messaging::flush`] does it in the order of this diagram. A message
+//! is therefore stored and transmitted in one commit at its sender, and recorded and claimed in one
+//! commit at its recipient.
+
+mod expiry;
+mod inbox;
+mod outbox;
+mod services;
+mod tasks;
+mod transport;
+
+use zoweave_client::types::AgentState;
+use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, Instant};
+use zoweave_runtime::{LinkId, RequestId};
+
+use self::inbox::Inbox;
+use self::outbox::Outbox;
+use self::services::Services;
+use self::tasks::{TaskCommands, Tasks};
+use self::transport::{ReceiptQueue, Receiver, Transmitter};
+use crate::command::{InboxCommand, OutboxCommand, TasksCommand};
+use crate::identity::Identity;
+use crate::pins::Pins;
+use crate::{Context, Event};
+
+/// The node's outbox, inbox and tasks, and the transport that connects them to the home hub.
+pub(crate) struct Messaging {
+    tasks: Tasks,
+    receipts: ReceiptQueue,
+    pipeline: Pipeline,
+}
+
+/// The parts that call [`Services`].
+struct Pipeline {
+    outbox: Outbox,
+    inbox: Inbox,
+    task_commands: TaskCommands,
+    transmitter: Transmitter,
+    receiver: Receiver,
+}
+
+/// What the node's machine passes to [`Messaging::handle_input`].
+pub(crate) enum MessagingInput<'a> {
+    Frame(LinkId, RelayFrame),
+    Outbox(RequestId, OutboxCommand),
+    Inbox(RequestId, InboxCommand),
+    Tasks(RequestId, TasksCommand),
+    CommandCancelled(RequestId),
+    Event(&'a Event),
+}
+
+impl Messaging {
+    pub(crate) fn start(context: &mut Context) -> Self {
+        let pipeline = Pipeline {
+            outbox: Outbox::load(&context.io.store),
+            inbox: Inbox::load(&context.io.store, context.io.now.monotonic),
+            task_commands: TaskCommands::default(),
+            transmitter: Transmitter::default(),
+            receiver: Receiver::default(),
+        };
+        Self { tasks: Tasks::load(&context.io.store), receipts: ReceiptQueue::default(), pipeline }
+    }
+
+    pub(crate) fn handle_input(
+        &mut self,
+        context: &mut Context,
+        identity: &mut Identity,
+        pins: &mut Pins,
+        input: MessagingInput,
+    ) {
+        let Self { tasks, receipts, pipeline } = self;
+        let services = &mut Services { context, identity, pins, tasks, receipts };
+        match input {
+            MessagingInput::Frame(link, frame) => pipeline.handle_frame(services, link, frame),
+            MessagingInput::Outbox(request, command) => {
+                pipeline.outbox.handle_command(services, &pipeline.transmitter, request, command);
+            }
+            MessagingInput::Inbox(request, command) => {
+                pipeline.inbox.handle_command(services, request, command);
+            }
+            MessagingInput::Tasks(request, command) => {
+                let Pipeline { task_commands, outbox, .. } = pipeline;
+                task_commands.handle_command(services, outbox, request, command);
+            }
+            MessagingInput::CommandCancelled(request) => {
+                pipeline.outbox.cancel_command(request);
+                pipeline.inbox.cancel_command(services, request);
+                services.tasks.cancel_command(request);
+            }
+            MessagingInput::Event(event) => pipeline.handle_event(services, event),
+        }
+    }
+
+    pub(crate) fn flush(
+        &mut self,
+        context: &mut Context,
+        identity: &mut Identity,
+        pins: &mut Pins,
+    ) {
+        let Self { tasks, receipts, pipeline } = self;
+        let Pipeline { outbox, inbox, task_commands, transmitter, receiver } = pipeline;
+        let services = &mut Services { context, identity, pins, tasks, receipts };
+        services.tasks.flush(services.context);
+        receiver.flush(services, inbox, outbox, transmitter);
+        task_commands.flush(services, outbox);
+        inbox.flush(services);
+        transport::transmit_receipts(services, transmitter);
+        outbox.flush(services, transmitter);
+        transmitter.seal_queued(services);
+    }
+
+    /// Sends what [`Messaging::flush`] sealed. The machine calls it after the identity component
+    /// has sent this step's version reports, so a hub never has an envelope without its version.
+    pub(crate) fn send_transfers(&mut self, context: &mut Context) {
+        self.pipeline.transmitter.send_sealed(context);
+    }
+
+    pub(crate) fn next_timeout(&self) -> Option<Instant> {
+        let Pipeline { outbox, inbox, task_commands, transmitter, .. } = &self.pipeline;
+        let has_work = outbox.has_scheduled_streams() || self.receipts.has_scheduled_receipts();
+        let timeouts = [
+            (has_work && transmitter.has_capacity()).then(Instant::default),
+            outbox.next_timeout(),
+            inbox.next_timeout(),
+            self.tasks.next_timeout(),
+            task_commands.next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+}
+
+impl Pipeline {
+    fn handle_frame(&mut self, services: &mut Services, link: LinkId, frame: RelayFrame) {
+        match frame {
+            RelayFrame::Transfer(transfers) => {
+                self.receiver.queue_transfers(services.context, link, transfers);
+            }
+            RelayFrame::Acknowledge(acknowledgements) => {
+                for acknowledgement in acknowledgements {
+                    if let Some(key) = self.transmitter.finish_transfer(link, acknowledgement.tag)
+                        && let Err(refusal) = acknowledgement.result
+                    {
+                        self.outbox.handle_refusal(services, key, refusal);
+                    }
+                }
+            }
+            RelayFrame::HubRestarted { hub } => self.outbox.handle_hub_restart(hub),
+            RelayFrame::Bounced { key, refusal } if key.kind == EnvelopeKind::Message => {
+                self.outbox.handle_refusal(services, (key.sender, key.message_id), refusal);
+            }
+            // A bounced receipt is sent again when the message's sender resends.
+            RelayFrame::Bounced { .. } | RelayFrame::ResumeDelivery { .. } => {}
+        }
+    }
+
+    fn handle_event(&mut self, services: &mut Services, event: &Event) {
+        match *event {
+            Event::LinkDown { link } => {
+                self.receiver.discard_link(link);
+                self.transmitter.discard_link(services.receipts, link);
+            }
+            Event::AgentAttached { agent } => {
+                services.receipts.resume_agent(agent);
+                self.outbox.resend_from_agent(agent);
+                self.inbox.handle_attach(services, agent);
+            }
+            Event::AgentDetached { agent } => self.inbox.handle_detach(services, agent),
+            Event::VersionConfirmed { agent, .. } => {
+                self.inbox.handle_confirmation(services, agent)
+            }
+            Event::AgentRecovered { agent, .. } => {
+                self.end_tasks(services, agent, FailureReason::Restored);
+                self.inbox.abandon_messages(services, agent);
+                self.outbox.record_recovery(services, agent);
+            }
+            Event::AgentBlocked { agent } => self.handle_blocked_agent(services, agent),
+            Event::NoticeRenewed { agent } => self.outbox.renew_notices(services, agent),
+            Event::LookupFinished { agent } => {
+                self.receiver.resume_sender(agent);
+                self.outbox.schedule_recipient(agent);
+            }
+            Event::PinAdvanced { agent, fence, .. } => {
+                services.tasks.handle_peer_fence(services.context, agent, fence);
+                self.outbox.resend_to_recipient(agent);
+            }
+            Event::PeerDuplicitous { agent } => {
+                services.tasks.handle_duplicitous_peer(services.context, agent);
+                self.outbox.resend_to_recipient(agent);
+            }
+            Event::PinsSynchronized => {
+                services.receipts.resume_all();
+                self.outbox.schedule_all();
+                self.inbox.schedule_all_consumers();
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_blocked_agent(&mut self, services: &mut Services, agent: AgentId) {
+        let reason = services.get_terminal_reason(agent);
+        self.end_tasks(services, agent, reason.unwrap_or(FailureReason::Restored));
+        let Some(reason) = reason else { return };
+        self.inbox.abandon_messages(services, agent);
+        // An operator can end a conflict, and the outbox is then resent.
+        if services.get_agent_state(agent) != Some(AgentState::Conflict) {
+            self.outbox.fail_all_messages(services, agent, reason);
+        }
+    }
+
+    fn end_tasks(&mut self, services: &mut Services, agent: AgentId, reason: FailureReason) {
+        if services.tasks.fail_agent_tasks(services.context, agent, reason) > 0 {
+            self.outbox.fail_messages_of_failed_tasks(services, agent);
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! Handles receipts, and decides when a stream transmits again.
+//!
+//! An event that can lose a whole queue rewinds the affected streams at once. A complaint about one
+//! copy resends after a delay that doubles, since the new copy may meet the same complaint.
+//! Silence only sends probes, at a limited rate for the whole node: its usual cause is an absent or
+//! overloaded recipient, and a full resend would add to the load that caused it.
+
+use std::time::Duration;
+
+use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION};
+use zoweave_protocol::wire::relay::Refusal;
+use zoweave_protocol::{
+    AgentId, EnvelopeHeader, Failure, FailureReason, HubId, Instant, MessageId,
+};
+
+use super::Outbox;
+use super::stream::{Diagnosis, Stream, StreamKey};
+use super::tables::{OutboxKey, PENDING, PendingMessage};
+use crate::messaging::services::Services;
+use crate::messaging::transport::Transmitter;
+
+/// Several times the longest round trip through two hubs.
+const MIN_RESEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// A recipient that is absent for a day costs each of its streams a few hundred probes.
+const MAX_RESEND_TIMEOUT: Duration = Duration::from_mins(5);
+/// Lets the complaints about one batch arrive before the resend.
+const MIN_RESEND_DELAY: Duration = Duration::from_millis(5);
+const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
+
+/// Timeouts resend at most 500 messages a second, a few percent of what a node can send.
+const TIMER_RESEND_INTERVAL: Duration = Duration::from_millis(2);
+/// This many payload bytes count as one more message towards that rate.
+const TIMER_RESEND_BYTES: u64 = 16 << 10;
+/// How much unused rate accumulates, and how long one large resend may hold back other streams.
+const TIMER_RESEND_BURST: Duration = Duration::from_secs(1);
+const MAX_TIMER_RESEND_COST: Duration = Duration::from_secs(5);
+
+impl Outbox {
+    /// After an attach: the home hub may have restarted, a report of another hub's restart may
+    /// have been missed, and a rotation has revoked the key of the earlier copies.
+    pub fn resend_from_agent(&mut self, agent: AgentId) {
+        self.rewind_streams(self.streams.list_from_agent(agent));
+    }
+
+    /// After a change of the recipient's keys: it may have recovered or moved.
+    pub fn resend_to_recipient(&mut self, recipient: AgentId) {
+        self.rewind_streams(self.streams.list_to_recipient(recipient));
+    }
+
+    pub fn handle_hub_restart(&mut self, hub: HubId) {
+        self.restarted_hubs.insert(hub);
+    }
+
+    /// Replaces the queued copies whose notice could expire before the agent's next renewals.
+    pub fn renew_notices(&mut self, services: &Services, agent: AgentId) {
+        let settings = &services.context.config.settings;
+        let margin = 2 * settings.notice_refresh_interval();
+        let threshold = services.now().wall - settings.max_notice_age().saturating_sub(margin);
+        let mut keys = self.streams.list_from_agent(agent);
+        keys.retain(|key| {
+            let issued_at = self.streams.get(key).and_then(|stream| stream.notice_issued_at);
+            issued_at.is_some_and(|issued_at| issued_at <= threshold)
+        });
+        self.rewind_streams(keys);
+    }
+
+    pub fn schedule_recipient(&mut self, recipient: AgentId) {
+        for key in self.streams.list_to_recipient(recipient) {
+            self.streams.schedule(&key);
+        }
+    }
+
+    pub fn schedule_all(&mut self) {
+        for key in self.streams.list_matching(Stream::has_work) {
+            self.streams.schedule(&key);
+        }
+    }
+
+    pub fn handle_receipt(
+        &mut self,
+        services: &mut Services,
+        header: &EnvelopeHeader,
+        disposition: Disposition,
+    ) {
+        let Some((key, message)) = find_answered_message(services, header) else { return };
+        let (agent, id) = key;
+        let stream_key = message.build_stream_key(agent);
+        let Some(stream) = self.streams.get_mut(&stream_key) else { return };
+        let was_probe = stream.remove_probe(id);
+        match disposition {
+            // It answers a copy from before this node's restore. The retried copy lives longer.
+            Disposition::Finished(Err(Failure { reason: FailureReason::Expired, .. }))
+                if header.expires_at < message.expires_at + RECEIPT_EXPIRY_EXTENSION => {}
+            Disposition::Finished(result) => {
+                stream.record_progress(services.now().monotonic, was_probe);
+                self.finish_message(services, key, &message, result);
+            }
+            Disposition::Queued => {
+                if !matches!(stream.diagnosis, Some(Diagnosis::Claimed(other)) if other != id) {
+                    stream.diagnosis = Some(Diagnosis::QueuedAtRecipient);
+                }
+            }
+            Disposition::Claimed => stream.diagnosis = Some(Diagnosis::Claimed(id)),
+            // In both remaining cases, a copy that is still to be transmitted settles the complaint.
+            _ if !stream.has_passed(&message) => {}
+            Disposition::UnknownPredecessor(predecessor) => {
+                if services.store().contains(&PENDING, &(agent, predecessor)) {
+                    stream.rewind();
+                } else {
+                    stream.resend_message(id);
+                }
+                self.delay_stream(services, stream_key);
+            }
+            Disposition::Rejected { sender_sequence_number, rejection } => {
+                let tip = services.identity.get_agent(agent).map(|agent| agent.tip());
+                // The attach after a rotation has already replaced the copies of earlier tips.
+                if tip.is_some_and(|tip| tip.sequence_number == sender_sequence_number) {
+                    stream.diagnosis = Some(Diagnosis::Rejected(rejection));
+                    stream.resend_message(id);
+                    self.delay_stream(services, stream_key);
+                }
+            }
+        }
+    }
+
+    /// Asks for a new receipt, which the recipient signs with its current key.
+    pub fn handle_rejected_receipt(&mut self, services: &Services, header: &EnvelopeHeader) {
+        let Some(((agent, id), message)) = find_answered_message(services, header) else { return };
+        let stream_key = message.build_stream_key(agent);
+        if let Some(stream) = self.streams.get_mut(&stream_key)
+            && stream.has_passed(&message)
+        {
+            stream.diagnosis = Some(Diagnosis::ReceiptRejected);
+            stream.resend_message(id);
+            self.delay_stream(services, stream_key);
+        }
+    }
+
+    pub fn handle_refusal(&mut self, services: &Services, key: OutboxKey, refusal: Refusal) {
+        let Some(message) = services.store().get(&PENDING, &key) else { return };
+        let (agent, id) = key;
+        let stream_key = message.build_stream_key(agent);
+        if let Some(stream) = self.streams.get_mut(&stream_key) {
+            stream.diagnosis = Some(Diagnosis::Refused(refusal));
+            stream.rewind_to(id, &message);
+            self.delay_stream(services, stream_key);
+        }
+    }
+
+    pub(super) fn start_due_resends(&mut self, now: Instant, transmitter: &Transmitter) {
+        if !self.restarted_hubs.is_empty() {
+            let hubs = std::mem::take(&mut self.restarted_hubs);
+            let is_affected = |stream: &Stream| stream.hub.is_some_and(|hub| hubs.contains(&hub));
+            self.rewind_streams(self.streams.list_matching(is_affected));
+        }
+        while let Some(key) = self.delay_timers.pop_due(now) {
+            if let Some(stream) = self.streams.get_mut(&key) {
+                stream.is_delayed = false;
+                self.streams.schedule(&key);
+            }
+        }
+        while self.next_timer_resend_at <= now
+            && let Some(key) = self.resend_timers.pop_due(now)
+        {
+            self.handle_resend_timer(now, transmitter, key);
+        }
+    }
+
+    fn handle_resend_timer(&mut self, now: Instant, transmitter: &Transmitter, key: StreamKey) {
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        // After a rewind, the next transmission starts the timer again.
+        let Some(progressed_at) = stream.progressed_at else { return };
+        let deadline = progressed_at + stream.compute_resend_timeout();
+        if now < deadline {
+            return self.resend_timers.set(key, deadline);
+        }
+        let is_in_transit =
+            stream.first_transfer.is_some_and(|transfer| transmitter.is_unanswered(transfer));
+        if !is_in_transit {
+            let cost = stream.resend_after_timeout();
+            self.next_timer_resend_at =
+                self.next_timer_resend_at.max(now - TIMER_RESEND_BURST) + cost;
+        }
+        self.resend_timers.set(key.clone(), now + stream.compute_resend_timeout());
+        self.streams.schedule(&key);
+    }
+
+    fn rewind_streams(&mut self, keys: Vec<StreamKey>) {
+        for key in keys {
+            if let Some(stream) = self.streams.get_mut(&key) {
+                stream.rewind();
+                (stream.timeout_count, stream.delay_count, stream.is_delayed) = (0, 0, false);
+                self.delay_timers.cancel(&key);
+                self.streams.schedule(&key);
+            }
+        }
+    }
+
+    fn delay_stream(&mut self, services: &Services, key: StreamKey) {
+        if let Some(stream) = self.streams.get_mut(&key)
+            && !std::mem::replace(&mut stream.is_delayed, true)
+        {
+            let delay = compute_backoff(MIN_RESEND_DELAY, MAX_RESEND_DELAY, stream.delay_count);
+            stream.delay_count += 1;
+            self.delay_timers.set(key, services.now().monotonic + delay);
+        }
+    }
+}
+
+impl Stream {
+    pub(super) fn compute_resend_timeout(&self) -> Duration {
+        compute_backoff(MIN_RESEND_TIMEOUT, MAX_RESEND_TIMEOUT, self.timeout_count)
+    }
+
+    fn remove_probe(&mut self, id: MessageId) -> bool {
+        self.probes.extract_if(.., |probe| *probe == id).count() > 0
+    }
+
+    fn record_progress(&mut self, now: Instant, was_probe: bool) {
+        self.progressed_at = self.progressed_at.map(|_| now);
+        (self.timeout_count, self.delay_count, self.diagnosis) = (0, 0, None);
+        self.is_loss_suspected = was_probe;
+    }
+
+    /// Resends the head, whose loss blocks all others, and the tail, which makes the recipient
+    /// report a gap before it. Returns the share of the node's resend rate that this takes.
+    fn resend_after_timeout(&mut self) -> Duration {
+        self.timeout_count += 1;
+        let message_count = if self.is_loss_suspected {
+            self.rewind();
+            self.usage.message_count
+        } else {
+            let tail = self.tail.filter(|_| !self.has_work() && self.tail != self.head);
+            let head = self.head.filter(|_| self.has_passed_head());
+            head.into_iter().chain(tail).for_each(|id| self.resend_message(id));
+            self.probes = head.into_iter().chain(tail).collect();
+            self.probes.len() as u64
+        };
+        let mean_size_bytes = self.usage.byte_count / self.usage.message_count.max(1);
+        let weight = message_count * (1 + mean_size_bytes / TIMER_RESEND_BYTES);
+        let cost = TIMER_RESEND_INTERVAL.saturating_mul(weight.try_into().unwrap_or(u32::MAX));
+        cost.min(MAX_TIMER_RESEND_COST)
+    }
+}
+
+fn compute_backoff(minimum: Duration, maximum: Duration, attempt_count: u32) -> Duration {
+    minimum.saturating_mul(2u32.saturating_pow(attempt_count)).min(maximum)
+}
+
+/// Returns the pending message that a receipt answers. Only its recipient may answer it.
+fn find_answered_message(
+    services: &Services,
+    header: &EnvelopeHeader,
+) -> Option<(OutboxKey, PendingMessage)> {
+    let key = (header.recipient, header.message_id);
+    let message = services.store().get(&PENDING, &key)?;
+    (message.recipient == header.sender).then_some((key, message))
+}

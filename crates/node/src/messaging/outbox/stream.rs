@@ -1,0 +1,317 @@
+//! A stream is the pending messages from one agent to one queue of one recipient, in order.
+//!
+//! The messages form a doubly linked list in the store. Memory holds only the list's ends and a
+//! cursor, so a backlog costs no memory, and resending it is one assignment to the cursor.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use zoweave_protocol::content::Rejection;
+use zoweave_protocol::wire::relay::Refusal;
+use zoweave_protocol::{AgentId, HubId, Instant, MessageId, Name, Timestamp};
+use zoweave_runtime::Store;
+
+use super::tables::{OutboxKey, PENDING, PendingMessage};
+use crate::messaging::services::Usage;
+use crate::messaging::transport::TransferId;
+
+/// Bounds the memory of a stream. Beyond it, the whole stream is resent.
+const MAX_SINGLE_RESEND_COUNT: u64 = 4096;
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct StreamKey {
+    pub agent: AgentId,
+    pub recipient: AgentId,
+    pub queue: Option<Name>,
+}
+
+/// The latest reason that this process has seen for a stream's lack of progress.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Diagnosis {
+    Refused(Refusal),
+    Rejected(Rejection),
+    ReceiptRejected,
+    QueuedAtRecipient,
+    Claimed(MessageId),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Stream {
+    pub head: Option<MessageId>,
+    pub tail: Option<MessageId>,
+    pub usage: Usage,
+    /// The next message to transmit. All later ones follow it.
+    cursor: Option<MessageId>,
+    /// The cursor has passed the messages up to this position.
+    passed_position: u64,
+    /// Messages before the cursor to transmit again.
+    single_resends: VecDeque<MessageId>,
+    is_scheduled: bool,
+    /// The stream transmits nothing until its delay timer fires.
+    pub is_delayed: bool,
+    /// The recipient's hub at the last transmission, or else the hint in its address.
+    pub hub: Option<HubId>,
+    /// The first transmission since the last rewind.
+    pub first_transfer: Option<TransferId>,
+    /// The oldest notice among the latest copies of the messages before the cursor, or older.
+    pub notice_issued_at: Option<Timestamp>,
+    /// The last receipt of an outcome, or else the first transmission since the last rewind.
+    pub progressed_at: Option<Instant>,
+    /// Timeouts and delayed resends since the last receipt of an outcome. Each doubles its interval.
+    pub timeout_count: u32,
+    pub delay_count: u32,
+    /// The messages that the last timeout resent, and that the recipient has not yet answered.
+    pub probes: Vec<MessageId>,
+    /// Only probes have finished since the last timeout, so the other copies are probably lost.
+    pub is_loss_suspected: bool,
+    pub diagnosis: Option<Diagnosis>,
+}
+
+impl Stream {
+    pub fn get_previous(&self, id: MessageId, message: &PendingMessage) -> Option<MessageId> {
+        message.previous.filter(|_| self.head != Some(id))
+    }
+
+    fn get_next(&self, id: MessageId, message: &PendingMessage) -> Option<MessageId> {
+        message.next.filter(|_| self.tail != Some(id))
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.cursor.is_some() || !self.single_resends.is_empty()
+    }
+
+    pub fn has_passed(&self, message: &PendingMessage) -> bool {
+        message.position <= self.passed_position
+    }
+
+    pub fn has_passed_head(&self) -> bool {
+        self.cursor != self.head
+    }
+
+    /// Counts a message of the stream that is new or was loaded from the store.
+    pub fn register_message(&mut self, message: &PendingMessage) {
+        self.usage.add_message(message.size_bytes);
+        self.hub = self.hub.or(message.hub_hint);
+    }
+
+    /// Stores `message` as the stream's tail.
+    pub fn append(&mut self, store: &mut Store, key: OutboxKey, mut message: PendingMessage) {
+        let (agent, id) = key;
+        message.previous = self.tail.replace(id);
+        if let Some(previous) = message.previous {
+            update_message(store, (agent, previous), |previous| previous.next = Some(id));
+        }
+        self.head.get_or_insert(id);
+        self.cursor.get_or_insert(id);
+        self.register_message(&message);
+        store.put(&PENDING, &key, &message);
+    }
+
+    /// Deletes `message`, which must be the row as it is stored now.
+    pub fn remove(&mut self, store: &mut Store, key: OutboxKey, message: &PendingMessage) {
+        let (agent, id) = key;
+        let (previous, next) = (self.get_previous(id, message), self.get_next(id, message));
+        if let (Some(previous_id), Some(next_id)) = (previous, next) {
+            update_message(store, (agent, previous_id), |message| message.next = next);
+            update_message(store, (agent, next_id), |message| message.previous = previous);
+        }
+        if previous.is_none() {
+            self.head = next;
+        }
+        if next.is_none() {
+            self.tail = previous;
+        }
+        if self.cursor == Some(id) {
+            self.cursor = next;
+        }
+        self.usage.remove_message(message.size_bytes);
+        store.delete(&PENDING, &key);
+    }
+
+    /// Returns the next message to transmit, and moves past it.
+    pub fn pop_next(
+        &mut self,
+        store: &Store,
+        agent: AgentId,
+    ) -> Option<(MessageId, PendingMessage)> {
+        while let Some(id) = self.single_resends.pop_front() {
+            if let Some(message) = store.get(&PENDING, &(agent, id)) {
+                return Some((id, message));
+            }
+        }
+        let id = self.cursor.take()?;
+        let message = store.get(&PENDING, &(agent, id))?;
+        self.cursor = self.get_next(id, &message);
+        self.passed_position = message.position;
+        Some((id, message))
+    }
+
+    /// Resends every message.
+    pub fn rewind(&mut self) {
+        self.cursor = self.head;
+        self.passed_position = 0;
+        self.single_resends.clear();
+        self.probes.clear();
+        self.is_loss_suspected = false;
+        self.notice_issued_at = None;
+        self.progressed_at = None;
+    }
+
+    /// Resends `message` and all later ones.
+    pub fn rewind_to(&mut self, id: MessageId, message: &PendingMessage) {
+        if self.has_passed(message) {
+            self.cursor = Some(id);
+            self.passed_position = message.position - 1;
+        }
+    }
+
+    /// Resends one message that the cursor has passed.
+    pub fn resend_message(&mut self, id: MessageId) {
+        if self.single_resends.len() as u64 >= self.usage.message_count.min(MAX_SINGLE_RESEND_COUNT)
+        {
+            self.rewind();
+        } else {
+            self.single_resends.push_back(id);
+        }
+    }
+}
+
+fn update_message(store: &mut Store, key: OutboxKey, update: impl FnOnce(&mut PendingMessage)) {
+    if let Some(mut message) = store.get(&PENDING, &key) {
+        update(&mut message);
+        store.put(&PENDING, &key, &message);
+    }
+}
+
+/// The streams that have a pending message, and the order in which they transmit.
+#[derive(Default)]
+pub(super) struct Streams {
+    by_key: BTreeMap<StreamKey, Box<Stream>>,
+    /// Each key as its recipient, agent and queue.
+    by_recipient: BTreeSet<(AgentId, AgentId, Option<Name>)>,
+    scheduled: VecDeque<StreamKey>,
+}
+
+impl Streams {
+    pub fn len(&self) -> usize {
+        self.by_key.len()
+    }
+
+    pub fn scheduled_count(&self) -> usize {
+        self.scheduled.len()
+    }
+
+    pub fn get(&self, key: &StreamKey) -> Option<&Stream> {
+        self.by_key.get(key).map(Box::as_ref)
+    }
+
+    pub fn get_mut(&mut self, key: &StreamKey) -> Option<&mut Stream> {
+        self.by_key.get_mut(key).map(Box::as_mut)
+    }
+
+    pub fn get_or_create(&mut self, key: &StreamKey) -> &mut Stream {
+        self.by_key.entry(key.clone()).or_insert_with(|| {
+            self.by_recipient.insert((key.recipient, key.agent, key.queue.clone()));
+            Box::default()
+        })
+    }
+
+    pub fn remove(&mut self, key: &StreamKey) {
+        self.by_key.remove(key);
+        self.by_recipient.remove(&(key.recipient, key.agent, key.queue.clone()));
+    }
+
+    /// Gives the stream a turn to transmit, if it has anything to transmit.
+    pub fn schedule(&mut self, key: &StreamKey) {
+        if let Some(stream) = self.by_key.get_mut(key)
+            && stream.has_work()
+            && !stream.is_delayed
+            && !std::mem::replace(&mut stream.is_scheduled, true)
+        {
+            self.scheduled.push_back(key.clone());
+        }
+    }
+
+    pub fn pop_scheduled(&mut self) -> Option<StreamKey> {
+        let key = self.scheduled.pop_front()?;
+        if let Some(stream) = self.by_key.get_mut(&key) {
+            stream.is_scheduled = false;
+        }
+        Some(key)
+    }
+
+    pub fn list_matching(&self, is_match: impl Fn(&Stream) -> bool) -> Vec<StreamKey> {
+        let matches = self.by_key.iter().filter(|(_, stream)| is_match(stream));
+        matches.map(|(key, _)| key.clone()).collect()
+    }
+
+    pub fn list_from_agent(&self, agent: AgentId) -> Vec<StreamKey> {
+        let first = StreamKey { agent, recipient: AgentId::MIN, queue: None };
+        let keys = self.by_key.range(first..).map(|(key, _)| key);
+        keys.take_while(|key| key.agent == agent).cloned().collect()
+    }
+
+    pub fn list_to_recipient(&self, recipient: AgentId) -> Vec<StreamKey> {
+        self.by_recipient
+            .range((recipient, AgentId::MIN, None)..)
+            .take_while(|(key_recipient, ..)| *key_recipient == recipient)
+            .map(|(_, agent, queue)| StreamKey { agent: *agent, recipient, queue: queue.clone() })
+            .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::sample::Index;
+
+    use super::*;
+
+    const AGENT: AgentId = AgentId::MIN;
+
+    fn create_message(position: u64) -> PendingMessage {
+        PendingMessage {
+            position,
+            recipient: AgentId::MAX,
+            hub_hint: None,
+            queue: None,
+            expires_at: Timestamp(0),
+            size_bytes: 1,
+            fingerprint: 0,
+            previous: None,
+            next: None,
+            recipient_sequence_number: None,
+            is_retry: false,
+            task: None,
+        }
+    }
+
+    proptest! {
+        /// `None` appends a message, and `Some` removes one.
+        #[test]
+        fn predecessor_is_the_latest_earlier_pending_message(
+            operations in prop::collection::vec(prop::option::weighted(0.4, any::<Index>()), 1..40),
+        ) {
+            let (store, mut stream) = (&mut Store::in_memory(), Stream::default());
+            let mut expected = Vec::new();
+            for (position, operation) in (1..).zip(operations) {
+                if let Some(index) = operation.filter(|_| !expected.is_empty()) {
+                    let key = (AGENT, expected.remove(index.index(expected.len())));
+                    let message = store.get(&PENDING, &key).unwrap();
+                    stream.remove(store, key, &message);
+                } else {
+                    let id = MessageId([position; 16]);
+                    stream.append(store, (AGENT, id), create_message(position.into()));
+                    expected.push(id);
+                }
+
+                stream.rewind();
+                let mut actual = Vec::new();
+                while let Some((id, message)) = stream.pop_next(store, AGENT) {
+                    prop_assert_eq!(stream.get_previous(id, &message), actual.last().copied());
+                    actual.push(id);
+                }
+                prop_assert_eq!(&actual, &expected);
+            }
+        }
+    }
+}

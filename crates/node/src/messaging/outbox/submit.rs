@@ -1,0 +1,197 @@
+//! Admits new messages to the outbox: idempotency keys and backpressure.
+
+use std::time::Duration;
+
+use zoweave_client::types::{ApiError, BatchResults, ErrorCode, ForAgent, Outcome, SendRequest};
+use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
+
+use super::stream::StreamKey;
+use super::tables::{BODIES, FINISHED, PENDING, PendingMessage};
+use super::{EXPIRY_GRACE_PERIOD, Outbox};
+use crate::messaging::services::{Services, Usage};
+use crate::{Context, contacts};
+
+/// Bounds the disk space of the node's pending messages.
+const MAX_NODE_USAGE: Usage = Usage { message_count: 8 << 20, byte_count: 32 << 30 };
+/// One absent recipient cannot take more than a quarter of the node's limit.
+const MAX_STREAM_USAGE: Usage = Usage { message_count: 2 << 20, byte_count: 8 << 30 };
+/// Bounds the outbox's memory, at under 1 KiB per stream.
+const MAX_STREAM_COUNT: usize = 262_144;
+
+/// A burst that the link absorbs within this time meets no backpressure.
+const MAX_CONGESTION_TIME: Duration = Duration::from_millis(500);
+/// While the link is congested, streams below this backlog still take messages.
+const MAX_CONGESTED_STREAM_USAGE: Usage = Usage { message_count: 1024, byte_count: 256 << 20 };
+/// While the link is congested and this many streams wait for it, no stream takes messages.
+const MAX_CONGESTED_STREAM_COUNT: usize = 1024;
+
+/// A message that an application or a task asks to send.
+pub struct Submission {
+    pub agent: AgentId,
+    pub agent_name: Name,
+    pub id: MessageId,
+    pub has_idempotency_key: bool,
+    pub is_retry: bool,
+    pub recipient: AgentId,
+    pub hub_hint: Option<HubId>,
+    pub queue: Option<Name>,
+    pub expires_at: Timestamp,
+    pub task: Option<TaskPart>,
+    pub body: MessageBody,
+}
+
+impl Submission {
+    /// Covers what a repeated call must not change. It catches mistakes, and is no security measure.
+    fn compute_fingerprint(&self) -> u32 {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&self.recipient.0);
+        if let Some(part) = self.task {
+            hasher.update(&part.compute_task_id(self.agent, self.id).0);
+        }
+        hasher.update(&self.body.payload.bytes);
+        hasher.finalize()
+    }
+}
+
+pub fn create_message_id(context: &mut Context, idempotency_key: Option<&str>) -> MessageId {
+    idempotency_key
+        .map_or_else(|| MessageId(context.io.generate_bytes()), MessageId::from_idempotency_key)
+}
+
+impl Outbox {
+    pub(super) fn send_messages(
+        &mut self,
+        services: &mut Services,
+        items: Vec<ForAgent<SendRequest>>,
+    ) -> BatchResults<Outcome> {
+        items.into_iter().map(|item| self.send_message(services, item)).collect()
+    }
+
+    fn send_message(
+        &mut self,
+        services: &mut Services,
+        ForAgent { agent: agent_name, request }: ForAgent<SendRequest>,
+    ) -> Result<Outcome, ApiError> {
+        let SendRequest { to, payload, idempotency_key, queue, reply_queue, reply_to, .. } =
+            request;
+        let agent = services.find_agent(&agent_name)?;
+        let (recipient, hub_hint) =
+            contacts::resolve_address(services.context, services.identity, &to)?;
+        let default_ttl = services.context.config.settings.message_ttl;
+        let ttl = request.ttl_ms.map_or(default_ttl, Duration::from_millis);
+        let submission = Submission {
+            agent,
+            agent_name,
+            id: create_message_id(services.context, idempotency_key.as_deref()),
+            has_idempotency_key: idempotency_key.is_some(),
+            is_retry: request.retry,
+            recipient,
+            hub_hint,
+            queue,
+            expires_at: services.now().wall + ttl,
+            task: None,
+            body: MessageBody { reply_queue, reply_to, payload },
+        };
+        match self.find_earlier_outcome(services, &submission)? {
+            Some(outcome) => Ok(outcome),
+            None => self.submit(services, submission),
+        }
+    }
+
+    /// Returns the state of the message that an earlier call with the same idempotency key created.
+    pub fn find_earlier_outcome(
+        &self,
+        services: &Services,
+        submission: &Submission,
+    ) -> Result<Option<Outcome>, ApiError> {
+        if !submission.has_idempotency_key {
+            return Ok(None);
+        }
+        let Submission { agent, id, ref agent_name, .. } = *submission;
+        let store = services.store();
+        let (fingerprint, outcome) = if let Some(message) = store.get(&PENDING, &(agent, id)) {
+            (message.fingerprint, Outcome::pending(agent_name.clone(), id))
+        } else if let Some(message) = store.get(&FINISHED, &(agent, id)) {
+            (message.fingerprint, Outcome::from_result(agent_name.clone(), id, message.result))
+        } else {
+            return Ok(None);
+        };
+        if fingerprint != submission.compute_fingerprint() {
+            let message = format!(
+                "idempotency_key was already used for message {id}, whose recipient, task or payload differs"
+            );
+            return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
+        }
+        Ok(Some(outcome))
+    }
+
+    /// Stores a message for which [`Outbox::find_earlier_outcome`] found nothing.
+    pub fn submit(
+        &mut self,
+        services: &mut Services,
+        submission: Submission,
+    ) -> Result<Outcome, ApiError> {
+        let Submission { agent, id, recipient, expires_at, .. } = submission;
+        if let Some(state) = services.get_terminal_reason(agent) {
+            let message =
+                format!("agent {} cannot send in the state {state}", submission.agent_name);
+            return Err(ApiError::new(ErrorCode::InvalidState, message));
+        }
+        let stream_key = StreamKey { agent, recipient, queue: submission.queue.clone() };
+        self.check_capacity(services, &stream_key)
+            .map_err(|message| ApiError::new(ErrorCode::Backpressure, message))?;
+
+        let message = PendingMessage {
+            position: self.next_position,
+            recipient,
+            hub_hint: submission.hub_hint,
+            expires_at,
+            size_bytes: submission.body.payload.bytes.len() as u32,
+            fingerprint: submission.compute_fingerprint(),
+            queue: submission.queue,
+            previous: None,
+            next: None,
+            recipient_sequence_number: None,
+            is_retry: submission.is_retry,
+            task: submission.task,
+        };
+        self.next_position += 1;
+        self.usage.add_message(message.size_bytes);
+        let store = services.store_mut();
+        store.put(&BODIES, &message.position, &submission.body);
+        self.expiry.insert(store, expires_at + EXPIRY_GRACE_PERIOD, (agent, id));
+        self.streams.get_or_create(&stream_key).append(store, (agent, id), message);
+        self.streams.schedule(&stream_key);
+        Ok(Outcome::pending(submission.agent_name, id))
+    }
+
+    /// No condition depends on the new message, and none ends while a command is handled. So a
+    /// refusal extends to the stream's later messages in the batch, and a retry keeps their order.
+    fn check_capacity(&self, services: &Services, key: &StreamKey) -> Result<(), String> {
+        let stream = self.streams.get(key);
+        let usage = stream.map(|stream| stream.usage).unwrap_or_default();
+        let is_congested = self
+            .congested_since
+            .is_some_and(|since| services.now().monotonic >= since + MAX_CONGESTION_TIME);
+        let is_backlogged = self.streams.scheduled_count() >= MAX_CONGESTED_STREAM_COUNT
+            || (stream.is_some_and(|stream| stream.has_work())
+                && usage.has_reached(MAX_CONGESTED_STREAM_USAGE));
+
+        if services.context.io.is_disk_full {
+            Err("the node's disk is full".into())
+        } else if self.usage.has_reached(MAX_NODE_USAGE) {
+            Err(format!("the outbox is at its limit with {}", self.usage))
+        } else if usage.has_reached(MAX_STREAM_USAGE) {
+            Err(format!("{usage} are pending for recipient {}, which is the limit", key.recipient))
+        } else if stream.is_none() && self.streams.len() >= MAX_STREAM_COUNT {
+            Err(format!(
+                "{MAX_STREAM_COUNT} pairs of agents have pending messages, which is the limit"
+            ))
+        } else if is_congested && is_backlogged {
+            Err("messages are sent faster than the home hub takes them".into())
+        } else {
+            Ok(())
+        }
+    }
+}

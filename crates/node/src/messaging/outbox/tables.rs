@@ -1,0 +1,62 @@
+//! The outbox's rows.
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::{AgentId, Failure, HubId, MessageId, Name, TaskId, Timestamp};
+use zoweave_runtime::Table;
+
+use super::stream::StreamKey;
+use crate::messaging::tasks::TaskKey;
+
+/// A message's sender and id.
+pub type OutboxKey = (AgentId, MessageId);
+
+pub(super) const PENDING: Table<OutboxKey, PendingMessage> = Table::new(70, "outbox_pending");
+/// By [`PendingMessage::position`].
+pub(super) const BODIES: Table<u64, MessageBody> = Table::new(71, "outbox_bodies");
+pub(super) const FINISHED: Table<OutboxKey, FinishedMessage> = Table::new(72, "outbox_finished");
+pub(super) const EXPIRY: Table<(Timestamp, OutboxKey), ()> = Table::new(73, "outbox_expiry");
+/// When each agent last recovered.
+pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(74, "outbox_recoveries");
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct PendingMessage {
+    /// Increases in the order of sending, among the node's pending messages. It is at least 1.
+    pub position: u64,
+    pub recipient: AgentId,
+    pub hub_hint: Option<HubId>,
+    pub queue: Option<Name>,
+    pub expires_at: Timestamp,
+    pub size_bytes: u32,
+    /// Detects an idempotency key that is used again for a different message.
+    pub fingerprint: u32,
+    /// The neighbours in the stream. Read them through [`super::stream::Stream`], since the
+    /// `previous` of its head and the `next` of its tail are not kept up to date.
+    pub previous: Option<MessageId>,
+    pub next: Option<MessageId>,
+    /// Set in the commit of the first transmission, with the sequence numbers in `task`.
+    pub recipient_sequence_number: Option<u32>,
+    /// The application said that an earlier call may have reached the node.
+    pub is_retry: bool,
+    pub task: Option<TaskPart>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct FinishedMessage {
+    pub result: Result<(), Failure>,
+    pub recipient: AgentId,
+    pub expires_at: Timestamp,
+    pub finished_at: Timestamp,
+    pub fingerprint: u32,
+    pub task: Option<TaskId>,
+}
+
+impl PendingMessage {
+    pub fn build_stream_key(&self, agent: AgentId) -> StreamKey {
+        StreamKey { agent, recipient: self.recipient, queue: self.queue.clone() }
+    }
+
+    pub fn compute_task_key(&self, (agent, id): OutboxKey) -> Option<TaskKey> {
+        self.task.map(|part| (agent, part.compute_task_id(agent, id)))
+    }
+}

@@ -1,0 +1,173 @@
+//! Turns pending messages into transmissions. Streams take turns, so a backlog delays no other.
+//!
+//! The first transmission fixes the recipient's sequence number, in the commit that precedes it.
+//! A recipient that was restored after processing any copy has a fence above that number, and
+//! every further copy has the `redelivered` flag, so the recipient does not process it again.
+
+use zoweave_protocol::content::{MessageContent, TaskPart};
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::{AgentId, FailureReason, codec};
+
+use super::stream::StreamKey;
+use super::tables::{BODIES, OutboxKey, PENDING, PendingMessage, RECOVERIES};
+use super::{Outbox, get_task_failure};
+use crate::identity::Agent;
+use crate::messaging::services::Services;
+use crate::messaging::transport::{Transmission, Transmitter};
+use crate::pins::{Peer, Resolution, ResolveError};
+
+/// How many messages a stream transmits before the next stream's turn.
+const MAX_MESSAGES_PER_TURN: usize = 32;
+/// Keeps a step short when messages fail instead of filling the transmitter's batch.
+const MAX_MESSAGES_PER_FLUSH: usize = 4096;
+
+impl Outbox {
+    pub fn record_recovery(&mut self, services: &mut Services, agent: AgentId) {
+        let now = services.now().wall;
+        services.store_mut().put(&RECOVERIES, &agent, &now);
+    }
+
+    /// Returns whether a restore may have erased the first call of a send that is being retried.
+    /// The stored time covers a restart between the recovery and the retry.
+    pub fn may_have_lost_sends(&self, services: &Services, agent: AgentId) -> bool {
+        let message_ttl = services.context.config.settings.message_ttl;
+        let is_recent = |recovered_at| services.now().wall < recovered_at + message_ttl;
+        services.identity.get_agent(agent).is_some_and(Agent::has_recovered_since_start)
+            || services.store().get(&RECOVERIES, &agent).is_some_and(is_recent)
+    }
+
+    pub(super) fn transmit_scheduled(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+    ) {
+        let mut message_count = 0;
+        while message_count < MAX_MESSAGES_PER_FLUSH
+            && transmitter.has_capacity()
+            && let Some(key) = self.streams.pop_scheduled()
+        {
+            message_count += self.run_turn(services, transmitter, &key);
+        }
+        let since = self.congested_since.unwrap_or(services.now().monotonic);
+        self.congested_since = self.has_scheduled_streams().then_some(since);
+    }
+
+    /// Returns how many messages the stream transmitted or failed. A stream that must wait for an
+    /// attach or a lookup is scheduled again by that event.
+    fn run_turn(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+        stream_key: &StreamKey,
+    ) -> usize {
+        let StreamKey { agent, recipient, .. } = *stream_key;
+        let stream = self.streams.get(stream_key);
+        let Some(stream) = stream.filter(|stream| !stream.is_delayed) else { return 0 };
+        if !services.is_active(agent) {
+            services.identity.prioritize_attach(agent);
+            return 0;
+        }
+        let peer = match services.pins.resolve(services.context, recipient, stream.hub) {
+            Resolution::Pending => return 0,
+            Resolution::Ready(peer) => Ok(peer),
+            Resolution::Failed(ResolveError::Duplicitous) => Err(FailureReason::Duplicitous),
+            Resolution::Failed(ResolveError::Retired) => Err(FailureReason::Retired),
+            Resolution::Failed(ResolveError::Unknown) => Err(FailureReason::UnknownRecipient),
+        };
+        let mut message_count = 0;
+        while message_count < MAX_MESSAGES_PER_TURN && transmitter.has_capacity() {
+            let stream = self.streams.get_mut(stream_key);
+            let next = stream.and_then(|stream| stream.pop_next(services.store(), agent));
+            let Some((id, message)) = next else { return message_count };
+            message_count += 1;
+            let key = (agent, id);
+            match get_task_failure(services, key, &message).map_or(peer, Err) {
+                Err(reason) => self.fail_message(services, key, &message, reason),
+                // Hubs would refuse it. A receipt can still arrive within the grace period.
+                Ok(_) if message.expires_at <= services.now().wall => {
+                    self.get_unexpired(services, key);
+                }
+                Ok(peer) => self.transmit_message(services, transmitter, key, message, peer),
+            }
+        }
+        self.streams.schedule(stream_key);
+        message_count
+    }
+
+    fn transmit_message(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+        key: OutboxKey,
+        mut message: PendingMessage,
+        peer: Peer,
+    ) {
+        let (agent, id) = key;
+        let is_first_copy = message.recipient_sequence_number.is_none()
+            && message.position >= self.first_own_position
+            && !(message.is_retry && self.may_have_lost_sends(services, agent));
+        let stream_key = message.build_stream_key(agent);
+        let (Some(stream), Some(attached), Some(body)) = (
+            self.streams.get_mut(&stream_key),
+            services.identity.get_attached(agent),
+            services.store().get(&BODIES, &message.position),
+        ) else {
+            return;
+        };
+        let (link, sender_fence) = (attached.link, attached.fence);
+        let (own_number, peer_number) = (attached.tip.sequence_number, peer.tip.sequence_number);
+        stream.notice_issued_at.get_or_insert(attached.notice.issued_at());
+
+        if message.recipient_sequence_number.is_none() {
+            message.recipient_sequence_number = Some(if is_first_copy { peer_number } else { 0 });
+            fix_task_sequence_numbers(services, key, &mut message, own_number, peer_number);
+            services.store_mut().put(&PENDING, &key, &message);
+        }
+        let recipient_sequence_number = message
+            .recipient_sequence_number
+            .filter(|_| !mutation::is_removed(Rule::RecipientSequenceNumberIsFixed))
+            .unwrap_or(peer_number);
+        let content = MessageContent {
+            sender_fence,
+            recipient_sequence_number,
+            predecessor: stream.get_previous(id, &message),
+            queue: message.queue,
+            task: message.task,
+            body,
+        };
+        let transmission = Transmission {
+            link,
+            agent,
+            recipient: message.recipient,
+            peer,
+            message_id: id,
+            expires_at: message.expires_at,
+            redelivered: !is_first_copy,
+            content: codec::encode(&content),
+            receipt: None,
+        };
+        stream.hub = Some(peer.home);
+        let transfer = transmitter.queue(services, transmission);
+        if stream.progressed_at.is_none() {
+            let now = services.now().monotonic;
+            (stream.progressed_at, stream.first_transfer) = (Some(now), Some(transfer));
+            self.resend_timers.set(stream_key, now + stream.compute_resend_timeout());
+        }
+    }
+}
+
+fn fix_task_sequence_numbers(
+    services: &mut Services,
+    key: OutboxKey,
+    message: &mut PendingMessage,
+    requester_sequence_number: u32,
+    worker_sequence_number: u32,
+) {
+    if let Some(TaskPart::Request { deadline, .. }) = message.task
+        && let Some(task_key) = message.compute_task_key(key)
+    {
+        message.task =
+            Some(TaskPart::Request { deadline, requester_sequence_number, worker_sequence_number });
+        services.tasks.set_peer_sequence_number(services.context, task_key, worker_sequence_number);
+    }
+}

@@ -1,0 +1,252 @@
+//! Applications' calls on tasks. Each change and the message that tells the peer commit together.
+
+use std::ops::Bound;
+use std::time::Duration;
+
+use zoweave_client::types::{
+    AgentState, ApiError, BatchResults, ErrorCode, ForAgent, ListQuery, OpenTaskRequest, Outcome,
+    Page, TaskChange, TaskInfo, TaskRole, TaskUpdate,
+};
+use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::{AgentId, FailureReason, Instant, Name, TaskId, TaskState, Timestamp};
+use zoweave_runtime::RequestId;
+
+use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, may_set_state};
+use crate::command::TasksCommand;
+use crate::contacts;
+use crate::messaging::outbox::{Outbox, Submission, create_message_id};
+use crate::messaging::services::Services;
+
+/// Long enough for a rotation or a hub's restart. After it, the caller gets `unavailable`.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Holds updates while their agent attaches: until the hub's verdict, the node cannot know whether
+/// it was restored, and so whether the task may continue.
+#[derive(Default)]
+pub struct TaskCommands {
+    /// In the order of their deadlines.
+    deferred: Vec<DeferredUpdates>,
+}
+
+struct DeferredUpdates {
+    request: RequestId,
+    updates: Vec<TaskUpdate>,
+    deadline: Instant,
+}
+
+impl TaskCommands {
+    pub fn handle_command(
+        &mut self,
+        services: &mut Services,
+        outbox: &mut Outbox,
+        request: RequestId,
+        command: TasksCommand,
+    ) {
+        let now = services.now().monotonic;
+        let reply = match command {
+            TasksCommand::Open(items) => {
+                let results = items.into_iter().map(|item| open_task(services, outbox, item));
+                results.collect::<BatchResults<_>>().into()
+            }
+            TasksCommand::Update(updates) => {
+                let deadline = now + ATTACH_TIMEOUT;
+                return self.deferred.push(DeferredUpdates { request, updates, deadline });
+            }
+            TasksCommand::Get { agent, task: id, wait } => match find_task(services, &agent, id) {
+                Ok((key, task)) if !task.state.is_terminal() && !wait.is_zero() => {
+                    return services.tasks.add_waiter(request, key, now + wait);
+                }
+                result => result.map(|(_, task)| task.to_info(id)).into(),
+            },
+            TasksCommand::List(query) => list_tasks(services, &query).into(),
+        };
+        services.context.io.reply(request, reply);
+    }
+
+    pub fn flush(&mut self, services: &mut Services, outbox: &mut Outbox) {
+        for command in std::mem::take(&mut self.deferred) {
+            let attaching_agent = command.updates.iter().find_map(|update| {
+                let agent = services.identity.find_agent(&update.agent)?;
+                (services.get_agent_state(agent)? == AgentState::Attaching).then_some(agent)
+            });
+            if let Some(agent) = attaching_agent
+                && services.now().monotonic < command.deadline
+            {
+                services.identity.prioritize_attach(agent);
+                self.deferred.push(command);
+                continue;
+            }
+            let updates = command.updates.into_iter();
+            let results: BatchResults<_> =
+                updates.map(|update| update_task(services, outbox, update)).collect();
+            services.context.io.reply(command.request, results.into());
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.deferred.first().map(|command| command.deadline)
+    }
+}
+
+fn open_task(
+    services: &mut Services,
+    outbox: &mut Outbox,
+    ForAgent { agent: agent_name, request }: ForAgent<OpenTaskRequest>,
+) -> Result<TaskChange, ApiError> {
+    let OpenTaskRequest { to, payload, idempotency_key, queue, reply_queue, .. } = request;
+    let agent = services.find_agent(&agent_name)?;
+    let (peer, peer_hub) = contacts::resolve_address(services.context, services.identity, &to)?;
+    if peer == agent {
+        return Err(ApiError::invalid_request(format!("to = {to} is the task's own requester")));
+    }
+    let default_timeout = services.context.config.settings.message_ttl;
+    let timeout = request.timeout_ms.map_or(default_timeout, Duration::from_millis);
+    let deadline = services.now().wall + timeout;
+    let submission = Submission {
+        agent,
+        agent_name: agent_name.clone(),
+        id: create_message_id(services.context, idempotency_key.as_deref()),
+        has_idempotency_key: idempotency_key.is_some(),
+        is_retry: request.retry,
+        recipient: peer,
+        hub_hint: peer_hub,
+        queue: queue.clone(),
+        expires_at: compute_expiry(services, deadline),
+        // The first transmission sets both numbers.
+        task: Some(TaskPart::Request {
+            deadline,
+            requester_sequence_number: 0,
+            worker_sequence_number: 0,
+        }),
+        body: MessageBody { reply_queue, reply_to: None, payload },
+    };
+    let id = TaskId::from_request(agent, submission.id);
+    if let Some(message) = outbox.find_earlier_outcome(services, &submission)? {
+        return build_change(services, id, message);
+    }
+    if services.store().contains(&TASKS, &(agent, id)) {
+        let message = format!("idempotency_key was already used for task {id}");
+        return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
+    }
+    if !services.tasks.has_capacity() {
+        let message = format!("the node has {MAX_OPEN_TASK_COUNT} open tasks, which is the limit");
+        return Err(ApiError::new(ErrorCode::Backpressure, message));
+    }
+    let message = outbox.submit(services, submission)?;
+    let task = Task {
+        agent_name,
+        role: TaskRole::Requester,
+        peer,
+        peer_hub,
+        peer_queue: queue,
+        peer_sequence_number: None,
+        state: TaskState::Submitted,
+        reason: None,
+        deadline,
+    };
+    services.tasks.open_task(services.context, (agent, id), task);
+    // The first call may have opened this task before the restore, and then the worker has ended it.
+    if request.retry && outbox.may_have_lost_sends(services, agent) {
+        services.tasks.fail_task(services.context, (agent, id), FailureReason::Restored);
+    }
+    build_change(services, id, message)
+}
+
+fn update_task(
+    services: &mut Services,
+    outbox: &mut Outbox,
+    TaskUpdate { agent: agent_name, task: id, request }: TaskUpdate,
+) -> Result<TaskChange, ApiError> {
+    let (key, task) = find_task(services, &agent_name, id)?;
+    let (agent, state) = (key.0, request.state);
+    let submission = Submission {
+        agent,
+        agent_name,
+        id: create_message_id(services.context, request.idempotency_key.as_deref()),
+        has_idempotency_key: request.idempotency_key.is_some(),
+        is_retry: request.retry,
+        recipient: task.peer,
+        hub_hint: task.peer_hub,
+        queue: task.peer_queue.clone(),
+        expires_at: compute_expiry(services, task.deadline),
+        task: Some(TaskPart::Update { task: id, state }),
+        body: MessageBody { payload: request.payload, ..MessageBody::default() },
+    };
+    if let Some(message) = outbox.find_earlier_outcome(services, &submission)? {
+        return build_change(services, id, message);
+    }
+    check_update(services, key, &task, state)?;
+    let message = outbox.submit(services, submission)?;
+    services.identity.advance_version(services.context, agent);
+    if let Some(state) = state {
+        services.tasks.set_state(services.context, key, state, None);
+    }
+    build_change(services, id, message)
+}
+
+fn check_update(
+    services: &Services,
+    (agent, id): TaskKey,
+    task: &Task,
+    state: Option<TaskState>,
+) -> Result<(), ApiError> {
+    if task.state.is_terminal() {
+        let reason = task.reason.map(|reason| format!(": {reason}")).unwrap_or_default();
+        let message = format!("task {id} has ended as {}{reason}", task.state);
+        return Err(ApiError::new(ErrorCode::TaskEnded, message));
+    }
+    if let Some(state) = state.filter(|_| !may_set_state(task.role, state)) {
+        return Err(ApiError::invalid_request(format!(
+            "a {} cannot set state = {state}",
+            task.role
+        )));
+    }
+    if !services.is_attached(agent) {
+        let message = format!("agent {} is not attached to its home hub", task.agent_name);
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
+    }
+    Ok(())
+}
+
+fn compute_expiry(services: &Services, deadline: Timestamp) -> Timestamp {
+    deadline.min(services.now().wall + services.context.config.settings.message_ttl)
+}
+
+fn build_change(
+    services: &mut Services,
+    id: TaskId,
+    message: Outcome,
+) -> Result<TaskChange, ApiError> {
+    let (_, task) = find_task(services, &message.agent, id)?;
+    Ok(TaskChange { task: task.to_info(id), message })
+}
+
+fn find_task(
+    services: &mut Services,
+    agent_name: &Name,
+    id: TaskId,
+) -> Result<(TaskKey, Task), ApiError> {
+    let key = (services.find_agent(agent_name)?, id);
+    services.tasks.enforce_deadline(services.context, key);
+    let task = services.tasks.get_task(services.store(), key).ok_or_else(|| {
+        ApiError::new(ErrorCode::NotFound, format!("agent {agent_name} has no record of task {id}"))
+    })?;
+    Ok((key, task))
+}
+
+fn list_tasks(services: &Services, query: &ListQuery) -> Result<Page<TaskInfo>, ApiError> {
+    let agent = query.agent.as_ref().map(|name| services.find_agent(name)).transpose()?;
+    let first = (agent.unwrap_or(AgentId::MIN), TaskId::MIN);
+    let last = (agent.unwrap_or(AgentId::MAX), TaskId::MAX);
+    let parse_key = |text: &str| {
+        let (name, id) = text.split_once('/')?;
+        Some((services.identity.find_agent(name)?, id.parse().ok()?)).filter(|key| *key >= first)
+    };
+    let start = match query.after.as_deref().map(parse_key) {
+        None => Bound::Included(first),
+        Some(key) => Bound::Excluded(key.ok_or_else(ApiError::invalid_after)?),
+    };
+    let rows = services.store().scan(&TASKS, (start, Bound::Included(last)), query.limit);
+    let tasks = rows.into_iter().map(|((_, id), task)| task.to_info(id));
+    Ok(query.collect_page(tasks, |task| format!("{}/{}", task.agent, task.id)))
+}

@@ -1,0 +1,76 @@
+//! Chooses what an envelope carries for the recipient's check of its sender.
+
+use bytes::Bytes;
+use zoweave_protocol::collections::Cache;
+use zoweave_protocol::{AgentId, Credentials, Timestamp, Tip};
+use zoweave_runtime::Store;
+
+use crate::identity::{Attached, Identity};
+
+/// About 2 KiB each. A miss costs a read of the agent's last events.
+const AGENT_CACHE_CAPACITY: usize = 4096;
+/// About 100 bytes each. A miss makes one envelope a few hundred bytes larger.
+const PEER_CACHE_CAPACITY: usize = 32_768;
+
+pub(super) struct CredentialCache {
+    encodings: Cache<AgentId, Encodings>,
+    /// For an agent and a peer, the agent's sequence number to which the peer last sealed.
+    peer_sequence_numbers: Cache<(AgentId, AgentId), u32>,
+}
+
+struct Encodings {
+    tip: Tip,
+    notice_issued_at: Timestamp,
+    notice_only: Bytes,
+    with_events: Bytes,
+}
+
+impl Default for CredentialCache {
+    fn default() -> Self {
+        Self {
+            encodings: Cache::new(AGENT_CACHE_CAPACITY),
+            peer_sequence_numbers: Cache::new(PEER_CACHE_CAPACITY),
+        }
+    }
+}
+
+impl CredentialCache {
+    pub fn record_peer_pin(&mut self, agent: AgentId, peer: AgentId, sequence_number: u32) {
+        self.peer_sequence_numbers.insert((agent, peer), sequence_number);
+    }
+
+    /// Returns the notice, with key events unless `peer` is known to hold the agent's tip.
+    pub fn get_credentials(
+        &mut self,
+        store: &Store,
+        identity: &Identity,
+        attached: &Attached,
+        peer: AgentId,
+    ) -> Bytes {
+        let Attached { tip, notice, .. } = *attached;
+        let (agent, notice_issued_at) = (notice.agent, notice.issued_at());
+        let has_tip = self.peer_sequence_numbers.get(&(agent, peer)) == Some(&tip.sequence_number);
+        let select_encoding = |encodings: &Encodings| {
+            if has_tip { encodings.notice_only.clone() } else { encodings.with_events.clone() }
+        };
+        if let Some(encodings) = self.encodings.get(&agent)
+            && (encodings.tip, encodings.notice_issued_at) == (tip, notice_issued_at)
+        {
+            return select_encoding(encodings);
+        }
+        // A short log saves a stranger the lookup. Of a long log, the last event is enough for a
+        // peer that the latest rotation's broadcast has not yet reached.
+        let is_short = (tip.sequence_number as usize) < Credentials::MAX_EVENT_COUNT;
+        let first = if is_short { 0 } else { tip.sequence_number };
+        let events = identity.read_log(store, agent, first, Credentials::MAX_EVENT_COUNT);
+        let encodings = Encodings {
+            tip,
+            notice_issued_at,
+            notice_only: Credentials::encode(notice, &[]),
+            with_events: Credentials::encode(notice, &events),
+        };
+        let credentials = select_encoding(&encodings);
+        self.encodings.insert(agent, encodings);
+        credentials
+    }
+}

@@ -1,0 +1,13 @@
+//! Moves envelopes between the home hub's links and the outbox and inbox.
+//!
+//! Nothing here is durable. The outbox sends a message again until it has a receipt, the inbox
+//! answers each duplicate with a new receipt, and the hub keeps an envelope until it is answered.
+
+mod credentials;
+mod receipts;
+mod receiver;
+mod transmitter;
+
+pub(super) use self::receipts::{Receipt, ReceiptQueue, transmit_receipts};
+pub(super) use self::receiver::{AcceptedMessage, Receiver};
+pub(super) use self::transmitter::{TransferId, Transmission, Transmitter};

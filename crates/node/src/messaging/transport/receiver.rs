@@ -1,0 +1,240 @@
+//! Checks and opens arriving envelopes, and answers the hub once their effects are durable.
+//!
+//! A copy whose `redelivered` flag is clear never takes effect after another copy: an envelope is
+//! accepted only on the link where its recipient is attached now, and the envelopes of one sender
+//! stay in order while its log is looked up.
+
+use bytes::Bytes;
+use zoweave_client::types::EventData;
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rejection};
+use zoweave_protocol::sealing::{OpenRequest, Opener};
+use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::wire::relay::{Refusal, Transfer, TransferAck, WINDOW_BYTES};
+use zoweave_protocol::{AgentId, DecryptionKey, EnvelopeHeader, EnvelopeKind, codec};
+use zoweave_runtime::LinkId;
+
+use super::{Receipt, Transmitter};
+use crate::Context;
+use crate::messaging::inbox::Inbox;
+use crate::messaging::outbox::Outbox;
+use crate::messaging::services::Services;
+use crate::pins::{SenderCheck, VerifiedSender};
+
+/// The full windows of several links. A link whose transfers exceed it is closed.
+const MAX_UNANSWERED_BYTES: usize = 8 * WINDOW_BYTES;
+
+/// A copy of a message that passed every key, notice and signature check.
+pub struct AcceptedMessage {
+    pub header: EnvelopeHeader,
+    pub redelivered: bool,
+    pub sender: VerifiedSender,
+    pub content: MessageContent,
+}
+
+struct Arrival {
+    link: LinkId,
+    transfer: Transfer,
+}
+
+struct CheckedArrival {
+    arrival: Arrival,
+    sender: VerifiedSender,
+    decryption_key: DecryptionKey,
+}
+
+#[derive(Default)]
+pub struct Receiver {
+    opener: Opener,
+    arrivals: Vec<Arrival>,
+    /// By sender, the arrivals that wait for a lookup of its log.
+    deferred: HashMap<AgentId, Vec<Arrival>>,
+    unanswered_bytes: usize,
+    answers: HashMap<LinkId, Vec<TransferAck>>,
+}
+
+impl Receiver {
+    pub fn queue_transfers(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        transfers: Vec<Transfer>,
+    ) {
+        if self.unanswered_bytes > MAX_UNANSWERED_BYTES {
+            tracing::warn!(%link, self.unanswered_bytes, "closing a link that exceeds its window");
+            return context.io.close(link);
+        }
+        for transfer in transfers {
+            self.unanswered_bytes += transfer.envelope.size_bytes();
+            self.arrivals.push(Arrival { link, transfer });
+        }
+    }
+
+    /// Checks the sender's deferred arrivals again, before any later ones.
+    pub fn resume_sender(&mut self, sender: AgentId) {
+        if let Some(deferred) = self.deferred.swap_remove(&sender) {
+            self.arrivals.splice(..0, deferred);
+        }
+    }
+
+    /// Drops a closed link's arrivals. The hub still has them.
+    pub fn discard_link(&mut self, link: LinkId) {
+        for arrivals in self.deferred.values_mut().chain([&mut self.arrivals]) {
+            for arrival in arrivals.extract_if(.., |arrival| arrival.link == link) {
+                self.unanswered_bytes -= arrival.transfer.envelope.size_bytes();
+            }
+        }
+        self.deferred.retain(|_, arrivals| !arrivals.is_empty());
+    }
+
+    pub fn flush(
+        &mut self,
+        services: &mut Services,
+        inbox: &mut Inbox,
+        outbox: &mut Outbox,
+        transmitter: &mut Transmitter,
+    ) {
+        if self.arrivals.is_empty() || !services.pins.is_synchronized() {
+            return;
+        }
+        let checked: Vec<_> = std::mem::take(&mut self.arrivals)
+            .into_iter()
+            .filter_map(|arrival| self.check_arrival(services, inbox, outbox, arrival))
+            .collect();
+        let requests = checked.iter().map(|checked| OpenRequest {
+            envelope: &checked.arrival.transfer.envelope,
+            decryption_key: checked.decryption_key.clone(),
+            sender_key: checked.sender.signing_key,
+        });
+        let results = self.opener.open_batch(&requests.collect::<Vec<_>>());
+        for (CheckedArrival { arrival, sender, .. }, result) in checked.into_iter().zip(results) {
+            let header = &arrival.transfer.envelope.header;
+            let result = result.map_err(|error| error.to_string()).and_then(|content| {
+                transmitter.record_peer_pin(header);
+                dispatch_content(services, inbox, outbox, &arrival.transfer, sender, &content)
+                    .map_err(|error| format!("the content has a {error}"))
+            });
+            if let Err(reason) = result {
+                reject_envelope(services, outbox, header, Rejection::Unreadable, reason);
+            }
+            self.answer_arrival(&arrival, Ok(()));
+        }
+        for (link, answers) in self.answers.drain(..) {
+            services.context.io.send(link, RelayFrame::Acknowledge(answers));
+        }
+    }
+
+    /// Returns the arrival if it is ready to be opened, and otherwise answers or defers it.
+    fn check_arrival(
+        &mut self,
+        services: &mut Services,
+        inbox: &mut Inbox,
+        outbox: &mut Outbox,
+        arrival: Arrival,
+    ) -> Option<CheckedArrival> {
+        let envelope = &arrival.transfer.envelope;
+        let header = &envelope.header;
+        if let Err(refusal) = check_recipient(services, inbox, arrival.link, header) {
+            self.answer_arrival(&arrival, Err(refusal));
+            return None;
+        }
+        let check = if self.deferred.contains_key(&header.sender) {
+            SenderCheck::Pending
+        } else {
+            services.pins.check_sender(services.context, envelope)
+        };
+        let (rejection, reason) = match check {
+            SenderCheck::Pending => {
+                self.deferred.entry(header.sender).or_default().push(arrival);
+                return None;
+            }
+            SenderCheck::Reject(error) => (Rejection::SenderNotVerified, error.to_string()),
+            SenderCheck::Accept(sender) => {
+                let (store, number) = (services.store(), header.encryption_sequence_number);
+                let key = services.identity.get_decryption_key(store, header.recipient, number);
+                if let Some(decryption_key) = key {
+                    return Some(CheckedArrival { arrival, sender, decryption_key });
+                }
+                (Rejection::Unreadable, format!("no key for encryption_sequence_number {number}"))
+            }
+        };
+        reject_envelope(services, outbox, header, rejection, reason);
+        self.answer_arrival(&arrival, Ok(()));
+        None
+    }
+
+    fn answer_arrival(&mut self, arrival: &Arrival, result: Result<(), Refusal>) {
+        self.unanswered_bytes -= arrival.transfer.envelope.size_bytes();
+        let answer = TransferAck { tag: arrival.transfer.tag, result };
+        self.answers.entry(arrival.link).or_default().push(answer);
+    }
+}
+
+fn check_recipient(
+    services: &Services,
+    inbox: &mut Inbox,
+    link: LinkId,
+    header: &EnvelopeHeader,
+) -> Result<(), Refusal> {
+    let attached = services.identity.get_attached(header.recipient);
+    if attached.is_none_or(|attached| attached.link != link) {
+        return Err(Refusal::RecipientNotAttached);
+    }
+    match header.kind {
+        EnvelopeKind::Message => inbox.check_capacity(services, header.recipient),
+        EnvelopeKind::Receipt => Ok(()),
+    }
+}
+
+fn dispatch_content(
+    services: &mut Services,
+    inbox: &mut Inbox,
+    outbox: &mut Outbox,
+    transfer: &Transfer,
+    sender: VerifiedSender,
+    content: &Bytes,
+) -> Result<(), codec::DecodeError> {
+    let (header, redelivered) = (transfer.envelope.header, transfer.redelivered);
+    match header.kind {
+        EnvelopeKind::Message => {
+            let content: MessageContent = codec::decode(content)?;
+            services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
+            inbox
+                .record_message(services, AcceptedMessage { header, redelivered, sender, content });
+        }
+        EnvelopeKind::Receipt => {
+            let content: ReceiptContent = codec::decode(content)?;
+            services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
+            outbox.handle_receipt(services, &header, content.disposition);
+        }
+    }
+    Ok(())
+}
+
+/// A rejection is not a message's outcome. It makes the message's sender seal the message again.
+fn reject_envelope(
+    services: &mut Services,
+    outbox: &mut Outbox,
+    header: &EnvelopeHeader,
+    rejection: Rejection,
+    reason: String,
+) {
+    let EnvelopeHeader { sender, recipient, message_id, .. } = *header;
+    match header.kind {
+        EnvelopeKind::Message => services.receipts.push(Receipt {
+            agent: recipient,
+            peer: sender,
+            message_id,
+            message_expires_at: header.expires_at,
+            disposition: Disposition::Rejected {
+                sender_sequence_number: header.sender_tip.sequence_number,
+                rejection,
+            },
+        }),
+        EnvelopeKind::Receipt => outbox.handle_rejected_receipt(services, header),
+    }
+    if let Some(agent) = services.get_agent_name(recipient) {
+        let event = EventData::EnvelopeRejected { agent, sender, id: message_id, reason };
+        services.context.publish(event);
+    }
+}

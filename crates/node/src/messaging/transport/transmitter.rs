@@ -1,0 +1,168 @@
+//! Seals each step's messages and receipts as one batch, and keeps them within the link's window.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::limits::TARGET_BATCH_BYTES;
+use zoweave_protocol::sealing::{SealRequest, Sealer};
+use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::wire::relay::{Transfer, WINDOW_BYTES};
+use zoweave_protocol::{AgentId, Credentials, EnvelopeHeader, EnvelopeKind, MessageId, Timestamp};
+use zoweave_runtime::LinkId;
+
+use super::credentials::CredentialCache;
+use super::{Receipt, ReceiptQueue};
+use crate::Context;
+use crate::messaging::outbox::OutboxKey;
+use crate::messaging::services::Services;
+use crate::pins::Peer;
+
+/// Keeps a step short, so that a large resend does not delay polls and key traffic.
+const MAX_BATCH_SIZE: usize = 1024;
+/// An upper bound of what sealing adds to the content. The window counts it until then.
+const MAX_OVERHEAD_BYTES: usize = Credentials::MAX_BYTES + 1024;
+
+/// A transfer's link and tag.
+pub type TransferId = (LinkId, u64);
+
+/// One copy of a message or receipt, before sealing.
+pub struct Transmission {
+    /// The link on which `agent` is attached.
+    pub link: LinkId,
+    pub agent: AgentId,
+    pub recipient: AgentId,
+    pub peer: Peer,
+    pub message_id: MessageId,
+    pub expires_at: Timestamp,
+    pub redelivered: bool,
+    pub content: Vec<u8>,
+    /// `None` for a message.
+    pub receipt: Option<Receipt>,
+}
+
+struct UnansweredTransfer {
+    key: OutboxKey,
+    receipt: Option<Box<Receipt>>,
+    size_bytes: usize,
+}
+
+/// All links share one window, so memory does not grow with the link count.
+#[derive(Default)]
+pub struct Transmitter {
+    sealer: Sealer,
+    credentials: CredentialCache,
+    last_tag: u64,
+    queued: Vec<(u64, Transmission)>,
+    queued_bytes: usize,
+    sealed: HashMap<LinkId, Vec<Transfer>>,
+    unanswered: BTreeMap<TransferId, UnansweredTransfer>,
+    unanswered_bytes: usize,
+}
+
+impl Transmitter {
+    pub fn has_capacity(&self) -> bool {
+        self.queued.len() < MAX_BATCH_SIZE
+            && self.unanswered_bytes + self.queued_bytes < WINDOW_BYTES
+    }
+
+    pub fn is_unanswered(&self, transfer: TransferId) -> bool {
+        self.unanswered.contains_key(&transfer)
+    }
+
+    /// Notes which of the recipient's keys an authenticated envelope was sealed to.
+    pub(super) fn record_peer_pin(&mut self, header: &EnvelopeHeader) {
+        let EnvelopeHeader { recipient, sender, encryption_sequence_number, .. } = *header;
+        self.credentials.record_peer_pin(recipient, sender, encryption_sequence_number);
+    }
+
+    /// Adds a copy to this flush's batch. It has an outside effect, so the state version advances.
+    pub fn queue(&mut self, services: &mut Services, transmission: Transmission) -> TransferId {
+        services.identity.advance_version(services.context, transmission.agent);
+        self.last_tag += 1;
+        let transfer = (transmission.link, self.last_tag);
+        self.queued_bytes += transmission.content.len() + MAX_OVERHEAD_BYTES;
+        self.queued.push((self.last_tag, transmission));
+        transfer
+    }
+
+    pub fn seal_queued(&mut self, services: &mut Services) {
+        if self.queued.is_empty() {
+            return;
+        }
+        let (io, identity) = (&mut *services.context.io, &*services.identity);
+        let requests = self.queued.iter_mut().map(|(_, transmission)| {
+            let Transmission { agent, recipient, ref peer, .. } = *transmission;
+            let attached = identity.get_attached(agent).expect("no agent detaches within a flush");
+            let header = EnvelopeHeader {
+                kind: transmission.receipt.map_or(EnvelopeKind::Message, |_| EnvelopeKind::Receipt),
+                sender: agent,
+                sender_hub: attached.hub,
+                sender_tip: attached.tip,
+                recipient,
+                recipient_hub: peer.home,
+                encryption_sequence_number: peer.tip.sequence_number,
+                message_id: transmission.message_id,
+                expires_at: transmission.expires_at,
+            };
+            let credentials =
+                self.credentials.get_credentials(&io.store, identity, &attached, recipient);
+            SealRequest {
+                header,
+                credentials,
+                signing_key: attached.signing_key,
+                encryption_key: peer.encryption_key,
+                content: std::mem::take(&mut transmission.content),
+            }
+        });
+        let results = self.sealer.seal_batch(io.now.monotonic, &mut io.rng, requests.collect());
+        self.queued_bytes = 0;
+        for ((tag, transmission), result) in
+            std::mem::take(&mut self.queued).into_iter().zip(results)
+        {
+            let Transmission { link, agent, recipient, message_id, redelivered, .. } = transmission;
+            // A recipient that published an unusable key gets nothing, and its messages expire.
+            let Ok(envelope) =
+                result.inspect_err(|error| tracing::debug!(%recipient, %error, "cannot seal"))
+            else {
+                continue;
+            };
+            let (size_bytes, receipt) = (envelope.size_bytes(), transmission.receipt.map(Box::new));
+            let unanswered = UnansweredTransfer { key: (agent, message_id), receipt, size_bytes };
+            self.unanswered_bytes += size_bytes;
+            self.unanswered.insert((link, tag), unanswered);
+            self.sealed.entry(link).or_default().push(Transfer { tag, redelivered, envelope });
+        }
+    }
+
+    pub fn send_sealed(&mut self, context: &mut Context) {
+        for (link, transfers) in self.sealed.drain(..) {
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            for transfer in transfers {
+                if batch_bytes >= TARGET_BATCH_BYTES {
+                    context.io.send(link, RelayFrame::Transfer(std::mem::take(&mut batch)));
+                    batch_bytes = 0;
+                }
+                batch_bytes += transfer.envelope.size_bytes();
+                batch.push(transfer);
+            }
+            context.io.send(link, RelayFrame::Transfer(batch));
+        }
+    }
+
+    /// Frees an answered transfer's share of the window. Returns its key if it was a message.
+    pub fn finish_transfer(&mut self, link: LinkId, tag: u64) -> Option<OutboxKey> {
+        let transfer = self.unanswered.remove(&(link, tag))?;
+        self.unanswered_bytes -= transfer.size_bytes;
+        transfer.receipt.is_none().then_some(transfer.key)
+    }
+
+    /// Queues a closed link's unanswered receipts again. The next attach resends its messages.
+    pub fn discard_link(&mut self, receipts: &mut ReceiptQueue, link: LinkId) {
+        for (_, transfer) in self.unanswered.extract_if((link, 0)..=(link, u64::MAX), |_, _| true) {
+            self.unanswered_bytes -= transfer.size_bytes;
+            if let Some(receipt) = transfer.receipt {
+                receipts.push(*receipt);
+            }
+        }
+    }
+}
