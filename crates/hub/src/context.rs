@@ -10,6 +10,7 @@ use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::machine::{Io, LinkId};
 
 use crate::links::Links;
+use crate::relay::Quotas;
 use crate::sessions::SessionLimits;
 use crate::{Event, Reply};
 
@@ -24,6 +25,7 @@ pub struct HubConfig {
     pub peer_addresses: BTreeMap<String, String>,
     pub session_limits: SessionLimits,
     pub revoked_invitations: BTreeSet<InvitationId>,
+    pub quotas: Quotas,
 }
 
 impl HubConfig {
@@ -36,6 +38,7 @@ impl HubConfig {
             peer_addresses: BTreeMap::new(),
             session_limits: SessionLimits::default(),
             revoked_invitations: BTreeSet::new(),
+            quotas: Quotas::default(),
         }
     }
 }

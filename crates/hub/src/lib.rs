@@ -9,6 +9,7 @@ mod event;
 pub mod links;
 mod lookup;
 mod machine;
+pub mod relay;
 pub mod server;
 pub mod sessions;
 pub mod status;

@@ -6,6 +6,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 use crate::broadcast::Broadcast;
 use crate::context::SharedState;
 use crate::lookup::Lookup;
+use crate::relay::{Relay, Routes};
 use crate::sessions::Sessions;
 use crate::status::HubStatus;
 use crate::witness::Witness;
@@ -24,7 +25,7 @@ struct Components {
 
     lookup: Lookup,
     sessions: Sessions,
-    // relay
+    relay: Relay,
 }
 
 impl Machine for Hub {
@@ -63,7 +64,7 @@ impl Machine for Hub {
             self.components.broadcast.next_timeout(),
             self.components.lookup.next_timeout(),
             self.components.sessions.next_timeout(&self.components.witness),
-            // relay
+            self.components.relay.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -83,8 +84,8 @@ impl Components {
 
         let sessions = Sessions::default();
 
-        // relay
-        Self { witness, broadcast, lookup, sessions }
+        let relay = Relay::start(context);
+        Self { witness, broadcast, lookup, sessions, relay }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
@@ -121,7 +122,15 @@ impl Components {
                 self.sessions.handle_frame(context, &mut self.witness, link, frame)
             }
 
-            Frame::Relay(frame) => {}
+            Frame::Relay(frame) => {
+                let Self { witness, broadcast, sessions, relay, .. } = self;
+                relay.handle_frame(
+                    context,
+                    &mut Routes { witness, broadcast, sessions },
+                    link,
+                    frame,
+                );
+            }
         }
     }
 
@@ -149,7 +158,7 @@ impl Components {
 
             self.sessions.handle_event(context, &mut self.witness, &event);
 
-            // relay
+            self.relay.handle_event(context, &event);
         }
         has_events
     }
@@ -163,6 +172,7 @@ impl Components {
 
         self.broadcast.flush(context, &mut self.witness);
 
-        // relay
+        let Self { witness, broadcast, sessions, relay, .. } = self;
+        relay.flush(context, &mut Routes { witness, broadcast, sessions });
     }
 }

@@ -10,6 +10,7 @@ use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};
 use zoweave_runtime::files;
 
 use crate::HubConfig;
+use crate::relay::Quotas;
 
 const KEY_FILE: &str = "hub.key";
 const ADMIN_TOKEN_FILE: &str = "admin.token";
@@ -30,6 +31,7 @@ pub struct NewHub {
 pub struct HubDirectory {
     pub listen: SocketAddr,
     pub admin_listen: SocketAddr,
+    pub quotas: Quotas,
     pub common: CommonConfig,
 }
 
@@ -63,6 +65,7 @@ impl HubDirectory {
         let directory = Self {
             listen: file.take_required("listen")?,
             admin_listen: file.take_required("admin_listen")?,
+            quotas: file.take_optional("quotas")?.unwrap_or_default(),
             common: CommonConfig::take_from(&mut file)?,
         };
         file.reject_unknown_keys()?;
@@ -76,6 +79,7 @@ impl HubDirectory {
         Ok(HubConfig {
             settings: self.common.settings,
             peer_addresses: self.common.peer_addresses.clone(),
+            quotas: self.quotas,
             ..HubConfig::new(key, federation)
         })
     }

@@ -1,0 +1,62 @@
+//! Decides whether the hub takes an envelope from a link. Links are authenticated, so this needs no
+//! public-key operation.
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
+use zoweave_protocol::wire::relay::Refusal;
+use zoweave_protocol::{Envelope, HubId};
+use zoweave_runtime::LinkId;
+
+use crate::Context;
+use crate::links::LinkRole;
+use crate::sessions::Sessions;
+
+pub(super) fn check_envelope(
+    context: &Context,
+    sessions: &Sessions,
+    (link, role): (LinkId, LinkRole),
+    envelope: &Envelope,
+) -> Result<(), Refusal> {
+    let header = &envelope.header;
+    let (is_authorized, is_routable) = match role {
+        LinkRole::InboundHub(peer) => {
+            (header.sender_hub == peer, header.recipient_hub == context.hub_id)
+        }
+        _ => (
+            header.sender_hub == context.hub_id
+                && sessions.get_attached_link(header.sender) == Some(link),
+            context.federation.get_hub(header.recipient_hub).is_some(),
+        ),
+    };
+    let (now, skew) = (context.io.now.wall, context.config.settings.max_clock_skew);
+    if !is_authorized {
+        Err(Refusal::SenderNotAuthorized)
+    } else if !is_routable {
+        Err(Refusal::UnknownHub)
+    } else if envelope.size_bytes() > MAX_ENVELOPE_BYTES {
+        Err(Refusal::TooLarge)
+    } else if !(now - skew..=now + MAX_MESSAGE_TTL + skew).contains(&header.expires_at) {
+        Err(Refusal::InvalidExpiry)
+    } else {
+        Ok(())
+    }
+}
+
+/// Keeps a copy whose `redelivered` flag is clear from arriving after a copy on a newer link.
+///
+/// A hub sends no envelope on a link before the receiver's hello, so the receiver has numbered
+/// each link that carries envelopes before the sender dials the next one.
+#[derive(Default)]
+pub(super) struct LinkOrder {
+    newest_links: HashMap<HubId, LinkId>,
+}
+
+impl LinkOrder {
+    /// Records a read from `link`, and returns whether a newer link of `peer` was read before.
+    pub fn record_read(&mut self, peer: HubId, link: LinkId) -> bool {
+        let newest_link = self.newest_links.entry(peer).or_insert(link);
+        *newest_link = link.max(*newest_link);
+        link < *newest_link
+    }
+}

@@ -1,0 +1,171 @@
+//! Counts stored envelopes per mailbox, sender and peer hub, and enforces the quotas.
+//!
+//! A quota refuses new envelopes and never evicts one. The default for a sender is below that for
+//! a peer hub, which is below that for a mailbox. So one sender cannot use up its hub's share, and
+//! one hub cannot fill a mailbox.
+
+use bytesize::ByteSize;
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::relay::Refusal;
+use zoweave_protocol::{AgentId, HubId};
+use zoweave_runtime::{Store, Table};
+
+use super::backlog::EnvelopeSummary;
+
+/// The kind of account, then the agent and the hub that it belongs to (`MIN` where it has none).
+type Account = (u8, AgentId, HubId);
+
+const TOTAL_ACCOUNT: Account = (0, AgentId::MIN, HubId::MIN);
+const MAILBOX: u8 = 1;
+const SENDER: u8 = 2;
+const FROM_PEER: u8 = 3;
+const TO_PEER: u8 = 4;
+
+const USAGE: Table<Account, Usage> = Table::new(8, "relay_usage");
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Quotas {
+    pub sender_messages: u64,
+    pub sender_bytes: ByteSize,
+    /// Applies separately to the envelopes from a peer hub and to those for it.
+    pub peer_messages: u64,
+    pub peer_bytes: ByteSize,
+    pub mailbox_messages: u64,
+    pub mailbox_bytes: ByteSize,
+}
+
+impl Default for Quotas {
+    /// One sender can queue a million 1 KiB messages for an offline recipient.
+    fn default() -> Self {
+        Self {
+            sender_messages: 1_500_000,
+            sender_bytes: ByteSize::gib(4),
+            peer_messages: 3_000_000,
+            peer_bytes: ByteSize::gib(8),
+            mailbox_messages: 4_500_000,
+            mailbox_bytes: ByteSize::gib(12),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub envelope_count: u64,
+    pub byte_count: u64,
+}
+
+pub(super) struct Accounts {
+    own_hub: HubId,
+    quotas: Quotas,
+    /// The accounts read in this step. [`Self::flush`] writes each of them once.
+    cached: HashMap<Account, Usage>,
+}
+
+impl Accounts {
+    pub fn new(own_hub: HubId, quotas: Quotas) -> Self {
+        Self { own_hub, quotas, cached: HashMap::default() }
+    }
+
+    pub fn check_quotas(
+        &mut self,
+        store: &Store,
+        summary: &EnvelopeSummary,
+    ) -> Result<(), Refusal> {
+        let quotas = self.quotas;
+        for account in self.list_accounts(summary) {
+            let (max_count, max_bytes, refusal) = match account.0 {
+                MAILBOX => (quotas.mailbox_messages, quotas.mailbox_bytes, Refusal::MailboxQuota),
+                SENDER => (quotas.sender_messages, quotas.sender_bytes, Refusal::SenderQuota),
+                FROM_PEER | TO_PEER => {
+                    (quotas.peer_messages, quotas.peer_bytes, Refusal::PeerQuota)
+                }
+                _ => continue,
+            };
+            let usage = self.load_usage(store, account);
+            if usage.envelope_count >= max_count
+                || usage.byte_count + summary.size_bytes > max_bytes.0
+            {
+                return Err(refusal);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn charge_envelope(&mut self, store: &Store, summary: &EnvelopeSummary) {
+        for account in self.list_accounts(summary) {
+            let usage = self.load_usage(store, account);
+            usage.envelope_count += 1;
+            usage.byte_count += summary.size_bytes;
+        }
+    }
+
+    pub fn release_envelope(&mut self, store: &Store, summary: &EnvelopeSummary) {
+        for account in self.list_accounts(summary) {
+            let usage = self.load_usage(store, account);
+            usage.envelope_count = usage.envelope_count.saturating_sub(1);
+            usage.byte_count = usage.byte_count.saturating_sub(summary.size_bytes);
+        }
+    }
+
+    pub fn flush(&mut self, store: &mut Store) {
+        for (account, usage) in self.cached.drain(..) {
+            if usage.envelope_count == 0 {
+                store.delete(&USAGE, &account);
+            } else {
+                store.put(&USAGE, &account, &usage);
+            }
+        }
+    }
+
+    fn load_usage(&mut self, store: &Store, account: Account) -> &mut Usage {
+        self.cached
+            .entry(account)
+            .or_insert_with(|| store.get(&USAGE, &account).unwrap_or_default())
+    }
+
+    /// A sender's account includes its hub, which cannot therefore charge another hub's agent.
+    fn list_accounts(&self, summary: &EnvelopeSummary) -> impl Iterator<Item = Account> + use<> {
+        let destination = if summary.recipient_hub == self.own_hub {
+            (MAILBOX, summary.key.recipient, HubId::MIN)
+        } else {
+            (TO_PEER, AgentId::MIN, summary.recipient_hub)
+        };
+        let source = (summary.sender_hub != self.own_hub).then_some((
+            FROM_PEER,
+            AgentId::MIN,
+            summary.sender_hub,
+        ));
+        [(SENDER, summary.key.sender, summary.sender_hub)]
+            .into_iter()
+            .chain(source)
+            .chain([destination, TOTAL_ACCOUNT])
+    }
+}
+
+/// What is stored, for operators.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BacklogUsage {
+    pub total: Usage,
+    /// Largest first.
+    pub largest_mailboxes: Vec<(AgentId, Usage)>,
+    pub queued_for_peers: Vec<(HubId, Usage)>,
+}
+
+impl BacklogUsage {
+    pub fn read(store: &Store, max_mailbox_count: usize) -> Self {
+        let scan_accounts = |kind: u8| store.scan_prefix(&USAGE, &kind, usize::MAX).into_iter();
+        let mut largest_mailboxes: Vec<_> =
+            scan_accounts(MAILBOX).map(|(account, usage)| (account.1, usage)).collect();
+        largest_mailboxes.sort_by_key(|(_, usage)| std::cmp::Reverse(usage.byte_count));
+        largest_mailboxes.truncate(max_mailbox_count);
+        Self {
+            total: store.get(&USAGE, &TOTAL_ACCOUNT).unwrap_or_default(),
+            largest_mailboxes,
+            queued_for_peers: scan_accounts(TO_PEER)
+                .map(|(account, usage)| (account.2, usage))
+                .collect(),
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Batches outgoing transfers and acknowledgements, and tracks what each link has not answered.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::limits::TARGET_BATCH_BYTES;
+use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer, TransferAck};
+use zoweave_protocol::{Envelope, Instant};
+use zoweave_runtime::{Io, LinkId};
+
+use super::backlog::Position;
+use super::queue::QueueId;
+use crate::Reply;
+
+/// How long the previous hop waits for the next one before this hub stores the envelope and
+/// acknowledges it itself. It is above the round trip between continents.
+const CUT_THROUGH_TIMEOUT: Duration = Duration::from_secs(1);
+/// An eighth of the previous hop's window, so that a paused receiver does not stall that hop.
+const MAX_CUT_THROUGH_BYTES_PER_LINK: usize = 4 << 20;
+/// Bounds the memory of all envelopes that are in transit and not stored.
+const MAX_CUT_THROUGH_BYTES: usize = 64 << 20;
+
+/// Identifies one transfer on one link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TransferId {
+    pub link: LinkId,
+    pub tag: u64,
+}
+
+/// A transfer that the next hop has not answered.
+pub(super) struct InFlight {
+    pub queue: QueueId,
+    pub position: Position,
+    size_bytes: usize,
+    /// Present while the envelope is not in the backlog.
+    pub cut_through: Option<Box<CutThrough>>,
+}
+
+/// An envelope that was forwarded without being stored. The previous hop still owns it.
+pub(super) struct CutThrough {
+    pub source: TransferId,
+    pub envelope: Envelope,
+    pub received_at: Instant,
+}
+
+#[derive(Default)]
+struct Window {
+    in_flight: BTreeMap<u64, InFlight>,
+    in_flight_bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Transmitter {
+    next_tag: u64,
+    windows: HashMap<LinkId, Window>,
+    cut_through_bytes: usize,
+    cut_through_deadlines: VecDeque<(Instant, TransferId)>,
+    transfers: HashMap<LinkId, Vec<Transfer>>,
+    /// Acknowledgements that depend on no write of this hub.
+    early_acks: HashMap<LinkId, Vec<TransferAck>>,
+    durable_acks: HashMap<LinkId, Vec<TransferAck>>,
+}
+
+impl Transmitter {
+    pub fn get_in_flight_bytes(&self, link: LinkId) -> usize {
+        self.windows.get(&link).map_or(0, |window| window.in_flight_bytes)
+    }
+
+    pub fn can_cut_through(&self, link: LinkId) -> bool {
+        self.cut_through_bytes < MAX_CUT_THROUGH_BYTES
+            && self.get_in_flight_bytes(link) < MAX_CUT_THROUGH_BYTES_PER_LINK
+    }
+
+    /// Sends `envelope` at the end of the step.
+    pub fn send_envelope(
+        &mut self,
+        link: LinkId,
+        (queue, position): (QueueId, Position),
+        envelope: Envelope,
+        redelivered: bool,
+        cut_through: Option<CutThrough>,
+    ) {
+        let (tag, size_bytes) = (self.next_tag, envelope.size_bytes());
+        self.next_tag += 1;
+        if let Some(CutThrough { received_at, .. }) = cut_through {
+            self.cut_through_bytes += size_bytes;
+            self.cut_through_deadlines
+                .push_back((received_at + CUT_THROUGH_TIMEOUT, TransferId { link, tag }));
+        }
+        let window = self.windows.entry(link).or_default();
+        window.in_flight_bytes += size_bytes;
+        window.in_flight.insert(
+            tag,
+            InFlight { queue, position, size_bytes, cut_through: cut_through.map(Box::new) },
+        );
+        self.transfers.entry(link).or_default().push(Transfer { tag, redelivered, envelope });
+    }
+
+    /// Answers `source` without waiting for this hub's writes.
+    pub fn acknowledge_early(&mut self, source: TransferId, result: Result<(), Refusal>) {
+        self.early_acks
+            .entry(source.link)
+            .or_default()
+            .push(TransferAck { tag: source.tag, result });
+    }
+
+    /// Answers `source` once this step's writes are durable.
+    pub fn acknowledge(&mut self, source: TransferId, result: Result<(), Refusal>) {
+        self.durable_acks
+            .entry(source.link)
+            .or_default()
+            .push(TransferAck { tag: source.tag, result });
+    }
+
+    pub fn remove_transfer(&mut self, id: TransferId) -> Option<InFlight> {
+        let window = self.windows.get_mut(&id.link)?;
+        let in_flight = window.in_flight.remove(&id.tag)?;
+        window.in_flight_bytes -= in_flight.size_bytes;
+        if in_flight.cut_through.is_some() {
+            self.cut_through_bytes -= in_flight.size_bytes;
+        }
+        Some(in_flight)
+    }
+
+    /// Removes the link's unanswered transfers from the selected queues, in transmission order.
+    pub fn remove_transfers(
+        &mut self,
+        link: LinkId,
+        is_selected: impl Fn(QueueId) -> bool,
+    ) -> Vec<InFlight> {
+        let transfers = self.windows.get(&link).into_iter().flat_map(|window| &window.in_flight);
+        let tags: Vec<u64> = transfers
+            .filter(|(_, transfer)| is_selected(transfer.queue))
+            .map(|(tag, _)| *tag)
+            .collect();
+        tags.into_iter().filter_map(|tag| self.remove_transfer(TransferId { link, tag })).collect()
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) -> Vec<InFlight> {
+        let transfers = self.remove_transfers(link, |_| true);
+        self.windows.swap_remove(&link);
+        transfers
+    }
+
+    /// Takes the next envelope that has waited too long in memory. Its transfer stays in flight.
+    pub fn pop_timed_out(&mut self, now: Instant) -> Option<(QueueId, Position, CutThrough)> {
+        while let Some(&(deadline, TransferId { link, tag })) = self.cut_through_deadlines.front() {
+            let in_flight =
+                self.windows.get_mut(&link).and_then(|window| window.in_flight.get_mut(&tag));
+            if in_flight.is_some() && now < deadline {
+                break;
+            }
+            self.cut_through_deadlines.pop_front();
+            if let Some(in_flight) = in_flight
+                && let Some(cut_through) = in_flight.cut_through.take()
+            {
+                self.cut_through_bytes -= in_flight.size_bytes;
+                return Some((in_flight.queue, in_flight.position, *cut_through));
+            }
+        }
+        None
+    }
+
+    pub fn flush(&mut self, io: &mut Io<Reply>) {
+        for (link, transfers) in self.transfers.drain(..) {
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            let mut transfers = transfers.into_iter().peekable();
+            while let Some(transfer) = transfers.next() {
+                batch_bytes += transfer.envelope.size_bytes();
+                batch.push(transfer);
+                if batch_bytes >= TARGET_BATCH_BYTES || transfers.peek().is_none() {
+                    io.send_early(link, RelayFrame::Transfer(std::mem::take(&mut batch)));
+                    batch_bytes = 0;
+                }
+            }
+        }
+        for (link, acks) in self.early_acks.drain(..) {
+            io.send_early(link, RelayFrame::Acknowledge(acks));
+        }
+        for (link, acks) in self.durable_acks.drain(..) {
+            io.send(link, RelayFrame::Acknowledge(acks));
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.cut_through_deadlines.front().map(|(deadline, _)| *deadline)
+    }
+}
