@@ -1,0 +1,67 @@
+//! Malformed, oversized and unauthorized input gets an error, and traffic continues.
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use zoweave_protocol::wire::LinkError;
+use zoweave_protocol::{Frame, HubEntry, SigningKey};
+use zoweave_runtime::network::{ClientLink, MAX_UNAUTHENTICATED_FRAME_BYTES};
+
+use crate::support::{TestFederation, deliver_text, run_with_timeout};
+
+/// Sends `request`, and returns all that the server sends before it closes the connection.
+async fn exchange_bytes(address: std::net::SocketAddr, request: &str) -> Vec<u8> {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = Vec::new();
+    let _ = run_with_timeout(socket.read_to_end(&mut response)).await;
+    response
+}
+
+/// Sends `frame`, and returns the message of the hub's error frame.
+async fn provoke_link_error(hub: &HubEntry, key: Option<SigningKey>, frame: Frame) -> String {
+    let mut link = ClientLink::connect(&hub.address, hub.id.public_key(), key).await.unwrap();
+    link.send(frame);
+    loop {
+        if let Frame::Error(error) = run_with_timeout(link.receive()).await.unwrap() {
+            return error.message;
+        }
+    }
+}
+
+#[tokio::test]
+async fn bad_input_on_links_and_apis_is_refused() {
+    let federation = TestFederation::start(2, 2).await;
+    let (alice, bob) = (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
+    let (hub, node) = (&federation.hubs[0].directory, &federation.nodes[0].directory);
+
+    const TLS_ALERT_RECORD: u8 = 21;
+    assert_eq!(exchange_bytes(hub.listen, "GET / HTTP/1.1\r\n\r\n").await[0], TLS_ALERT_RECORD);
+    let build_frame = |length| Frame::from(LinkError { message: "x".repeat(length) });
+    for (key, frame, expected_message) in [
+        (None, build_frame(2 * MAX_UNAUTHENTICATED_FRAME_BYTES), "a frame exceeds"),
+        (Some(SigningKey::from_seed([1; 32])), build_frame(1), "federation"),
+    ] {
+        let message = provoke_link_error(&federation.federation.hubs()[0], key, frame).await;
+        assert!(message.contains(expected_message), "{message}");
+    }
+
+    let node_token = &*node.open_tokens().read_default_token().unwrap();
+    let admin_token = &*hub.read_admin_token().unwrap();
+    for (address, target, token, body, expected_status) in [
+        (hub.admin_listen, "GET /readyz", "", "", 200),
+        (hub.admin_listen, "GET /v1/alerts", admin_token, "", 200),
+        (hub.admin_listen, "GET /v1/alerts", "", "", 401),
+        (hub.admin_listen, "GET /v1/status", node_token, "", 401),
+        (node.listen, "POST /v1/agents", admin_token, r#"{"name":"mallory"}"#, 401),
+        (node.listen, "POST /v1/agents", node_token, r#"{"name":"../mallory"}"#, 400),
+        (node.listen, "POST /v1/agents", node_token, r#"{"name":"#, 400),
+    ] {
+        let headers = format!("Connection: close\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
+        let response = exchange_bytes(address, &format!("{target} HTTP/1.1\r\n{headers}\r\n\r\n{body}")).await;
+        let response = String::from_utf8(response).unwrap();
+        assert!(response.starts_with(&format!("HTTP/1.1 {expected_status}")), "{target}: {response}");
+    }
+
+    assert_eq!(alice.client().list_agents().await.unwrap().len(), 1);
+    deliver_text(&alice, &bob, "still working").await;
+}

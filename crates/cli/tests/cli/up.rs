@@ -1,0 +1,73 @@
+use std::fs::File;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+use zoweave::local::retry_until_ok;
+use zoweave_client::types::{OpenTaskRequest, TaskState};
+use zoweave_client::{Agent, Consumer, ConsumerOptions};
+use zoweave_hub::server::HubDirectory;
+use zoweave_node::server::NodeDirectory;
+use zoweave_runtime::network::bind_listener;
+
+use crate::support::{assert_command_fails, build_command, deliver_text, list_node_alerts, run_with_timeout};
+
+async fn start_up(directory: &Path) -> Child {
+    let mut command = Command::from(build_command(directory, "up . --hubs 3 --nodes 2 --json"));
+    let mut child = command.stdout(Stdio::piped()).process_group(0).kill_on_drop(true).spawn().unwrap();
+    let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap();
+    assert!(line.is_some(), "`zoweave up` ended before it was ready");
+    child
+}
+
+async fn open_agent(directory: &Path, node: &str, name: &str) -> Agent {
+    let client = NodeDirectory::load(&directory.join(node)).unwrap().create_client().unwrap();
+    client.open_agent(name).await.unwrap()
+}
+
+/// Each process holds a lock on its data directory until it ends.
+fn check_children_ended(directory: &Path) -> anyhow::Result<()> {
+    for name in ["hub-0", "hub-1", "hub-2", "node-0", "node-1"] {
+        File::open(directory.join(name).join("data"))?.try_lock()?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn state_survives_ctrl_c_and_a_taken_port_without_a_restore_report() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let mut up = start_up(directory).await;
+    assert_command_fails(directory, "up .", "another `zoweave up` is using");
+    let alice = open_agent(directory, "node-0", "alice").await;
+    let bob = open_agent(directory, "node-1", "bob").await;
+    deliver_text(&alice, &bob, "before").await;
+    let request = OpenTaskRequest::new(bob.address().clone(), "unread");
+    let task = alice.client().open_task(alice.name(), &request).await.unwrap().task.id;
+
+    kill_process_group(Pid::from_raw(up.id().unwrap().cast_signed()).unwrap(), Signal::INT).unwrap();
+    assert!(up.wait().await.unwrap().success());
+    check_children_ended(directory).unwrap();
+    let _other_program = bind_listener(HubDirectory::load(&directory.join("hub-0")).unwrap().listen);
+    let mut up = start_up(directory).await;
+
+    let alice = open_agent(directory, "node-0", "alice").await;
+    let bob = open_agent(directory, "node-1", "bob").await;
+    let mut consumer = Consumer::start(bob.client().clone(), ConsumerOptions::default());
+    let message = run_with_timeout(consumer.receive_delivery()).await.unwrap().acknowledge();
+    assert_eq!(message.payload.as_text(), Some("unread"));
+    deliver_text(&bob, &alice, "after").await;
+    for agent in [&alice, &bob] {
+        let (client, name) = (agent.client(), agent.name());
+        assert_eq!(list_node_alerts(client).await, []);
+        assert_eq!(client.get_agent(name).await.unwrap().tip.sequence_number, 0);
+        assert_eq!(client.get_task(name, task, Duration::ZERO).await.unwrap().state, TaskState::Submitted);
+    }
+
+    assert!(check_children_ended(directory).is_err());
+    up.kill().await.unwrap();
+    retry_until_ok(async || check_children_ended(directory)).await.unwrap();
+}
