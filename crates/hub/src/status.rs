@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::{HubId, ProcessId};
 
 use crate::Context;
+use crate::broadcast::{Broadcast, BroadcastStatus};
 use crate::witness::{GroupStatus, Witness, WitnessStatus};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -19,6 +20,7 @@ pub struct HubStatus {
     pub groups: Vec<GroupStatus>,
     /// The hubs that this process has dialed or heard from, by name.
     pub peers: Vec<PeerInfo>,
+    pub broadcast: BroadcastStatus,
     pub alert_count: u64,
     pub is_disk_full: bool,
 }
@@ -34,7 +36,7 @@ pub struct PeerInfo {
 }
 
 impl HubStatus {
-    pub(crate) fn collect(context: &Context, witness: &Witness) -> Self {
+    pub(crate) fn collect(context: &Context, witness: &Witness, broadcast: &Broadcast) -> Self {
         let federation = &*context.federation;
         let get_name = |hub| {
             federation.get_hub(hub).map_or_else(|| hub.to_string(), |entry| entry.name.clone())
@@ -59,14 +61,15 @@ impl HubStatus {
             state: witness.status(),
             groups: witness.list_groups(),
             peers,
+            broadcast: broadcast.get_status(),
             alert_count: context.alerts.next_number(),
             is_disk_full: context.io.is_disk_full,
         }
     }
 
-    /// Whether the hub attaches agents and signs notices.
+    /// Whether the hub attaches agents, signs notices and delivers envelopes.
     pub fn is_ready(&self) -> bool {
-        self.state == WitnessStatus::Current
+        self.state == WitnessStatus::Current && self.broadcast.is_synchronized
     }
 
     /// Whether the hub also counts as a cosigner again, so that another hub can be restarted.
@@ -78,6 +81,7 @@ impl HubStatus {
         let state = match self.state {
             WitnessStatus::Recovering => "recovering",
             WitnessStatus::Unverifiable => "unverifiable",
+            WitnessStatus::Current if !self.is_ready() => "fetching recent rotations",
             WitnessStatus::Current => "current",
         };
         let current_count = self.groups.iter().filter(|group| group.is_current).count();

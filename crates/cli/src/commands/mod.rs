@@ -1,5 +1,6 @@
 //! The command list. Each command has its own module.
 
+mod demo;
 mod federation;
 mod hub;
 mod node;
@@ -24,6 +25,8 @@ pub struct Cli {
 
 #[derive(Debug, clap::Subcommand)]
 enum Command {
+    /// Show messaging, revocation, restores and fork detection on a temporary federation
+    Demo(demo::DemoCommand),
     /// Run a local federation until Ctrl-C, keeping its data between runs
     Up(up::UpCommand),
     /// Operate a node, which holds agents' keys and messages
@@ -56,6 +59,7 @@ impl Cli {
 impl Command {
     async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
+            Self::Demo(command) => command.run(output).await?,
             Self::Up(command) => command.run(output).await?,
             Self::Node(command) => command.run(output).await?,
             Self::Hub(command) => command.run(output).await?,

@@ -31,7 +31,8 @@ async fn provoke_link_error(hub: &HubEntry, key: Option<SigningKey>, frame: Fram
 #[tokio::test]
 async fn bad_input_on_links_and_apis_is_refused() {
     let federation = TestFederation::start(2, 2).await;
-    let (alice, bob) = (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
+    let (alice, bob) =
+        (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
     let (hub, node) = (&federation.hubs[0].directory, &federation.nodes[0].directory);
 
     const TLS_ALERT_RECORD: u8 = 21;
@@ -56,10 +57,17 @@ async fn bad_input_on_links_and_apis_is_refused() {
         (node.listen, "POST /v1/agents", node_token, r#"{"name":"../mallory"}"#, 400),
         (node.listen, "POST /v1/agents", node_token, r#"{"name":"#, 400),
     ] {
-        let headers = format!("Connection: close\r\nAuthorization: Bearer {token}\r\nContent-Length: {}", body.len());
-        let response = exchange_bytes(address, &format!("{target} HTTP/1.1\r\n{headers}\r\n\r\n{body}")).await;
+        let headers = format!(
+            "Connection: close\r\nAuthorization: Bearer {token}\r\nContent-Length: {}",
+            body.len()
+        );
+        let response =
+            exchange_bytes(address, &format!("{target} HTTP/1.1\r\n{headers}\r\n\r\n{body}")).await;
         let response = String::from_utf8(response).unwrap();
-        assert!(response.starts_with(&format!("HTTP/1.1 {expected_status}")), "{target}: {response}");
+        assert!(
+            response.starts_with(&format!("HTTP/1.1 {expected_status}")),
+            "{target}: {response}"
+        );
     }
 
     assert_eq!(alice.client().list_agents().await.unwrap().len(), 1);

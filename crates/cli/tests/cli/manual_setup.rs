@@ -25,9 +25,14 @@ fn create_federation(directory: &Path) -> ReservedPorts {
     }
     run_command(directory, "federation sign federation.json --maintainer-key maintainer.key");
     for hub in HUBS {
-        std::fs::copy(directory.join("federation.json"), directory.join(hub).join("federation.json")).unwrap();
+        std::fs::copy(
+            directory.join("federation.json"),
+            directory.join(hub).join("federation.json"),
+        )
+        .unwrap();
         let invitation = run_command(directory, &format!("hub invite {hub}"));
-        std::fs::write(directory.join("invitation.txt"), format!("\u{feff}{invitation}\r\n")).unwrap();
+        std::fs::write(directory.join("invitation.txt"), format!("\u{feff}{invitation}\r\n"))
+            .unwrap();
         let files = "--federation federation.json --invitation-file invitation.txt";
         let listen = ports.reserve_free_address().unwrap();
         run_command(directory, &format!("node init {hub}-node {files} --listen {listen}"));
@@ -41,7 +46,8 @@ async fn assembled_federation_delivers_and_keeps_its_secrets() {
     let (directory, executable) = (directory.path(), Path::new(EXECUTABLE));
     let _ports = create_federation(directory);
     let mut hubs = HUBS.map(|hub| LocalHub::open(executable, &directory.join(hub)).unwrap());
-    let mut nodes = HUBS.map(|hub| LocalNode::open(executable, &directory.join(format!("{hub}-node"))).unwrap());
+    let mut nodes = HUBS
+        .map(|hub| LocalNode::open(executable, &directory.join(format!("{hub}-node"))).unwrap());
     let ([north, south], [north_node, south_node]) = (&mut hubs, &mut nodes);
     tokio::try_join!(north_node.start(), south_node.start(), north.start(), south.start()).unwrap();
 
@@ -71,9 +77,12 @@ fn setup_mistakes_are_named() {
     create_hub(directory, "west", &mut ports);
     let federation = std::fs::read_to_string(directory.join("federation.json")).unwrap();
     std::fs::write(directory.join("west/federation.json"), &federation).unwrap();
-    std::fs::write(directory.join("south/federation.json"), federation.replace("north", "east")).unwrap();
-    std::fs::write(directory.join("invitation.txt"), run_command(directory, "hub invite west")).unwrap();
-    std::fs::write(directory.join("north-node/node.toml"), "listen = '127.0.0.1:1'\nlisen = 1").unwrap();
+    std::fs::write(directory.join("south/federation.json"), federation.replace("north", "east"))
+        .unwrap();
+    std::fs::write(directory.join("invitation.txt"), run_command(directory, "hub invite west"))
+        .unwrap();
+    std::fs::write(directory.join("north-node/node.toml"), "listen = '127.0.0.1:1'\nlisen = 1")
+        .unwrap();
 
     for (arguments, expected_message) in [
         ("hub init north --name a --operator a --listen 127.0.0.1:1", "already exists"),
@@ -82,13 +91,22 @@ fn setup_mistakes_are_named() {
         ("hub run south", "0 valid maintainer signatures"),
         ("hub status north", "start it with `zoweave hub run`"),
         ("node run north-node", "unknown key \"lisen\""),
-        ("node init new --federation federation.json --invitation-file invitation.txt", "not in the federation"),
+        (
+            "node init new --federation federation.json --invitation-file invitation.txt",
+            "not in the federation",
+        ),
         ("federation init federation.json --maintainer-key maintainer.key", "already exists"),
-        ("federation sign federation.json --maintainer-key west/secrets/hub.key", "not a maintainer key"),
+        (
+            "federation sign federation.json --maintainer-key west/secrets/hub.key",
+            "not a maintainer key",
+        ),
     ] {
         assert_command_fails(directory, arguments, expected_message);
     }
 
-    let output = build_command(directory, "hub run north").env("ZOWEAVE_NOTICE_TTL", "soon").output().unwrap();
+    let output = build_command(directory, "hub run north")
+        .env("ZOWEAVE_NOTICE_TTL", "soon")
+        .output()
+        .unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("notice_ttl in ZOWEAVE_NOTICE_TTL"));
 }

@@ -57,7 +57,11 @@ impl Drop for TestFederation {
         if std::thread::panicking() {
             let hubs = self.hubs.iter().map(|hub| hub.process.log_path());
             for path in hubs.chain(self.nodes.iter().map(|node| node.process.log_path())) {
-                eprintln!("{}:\n{}", path.display(), std::fs::read_to_string(&path).unwrap_or_default());
+                eprintln!(
+                    "{}:\n{}",
+                    path.display(),
+                    std::fs::read_to_string(&path).unwrap_or_default()
+                );
             }
         }
     }
@@ -93,7 +97,8 @@ pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
 
 /// Sends `text`, checks that it is the recipient's next message, and waits for `delivered`.
 pub async fn deliver_text(sender: &Agent, recipient: &Agent, text: &str) {
-    let options = ConsumerOptions { agents: Some(vec![recipient.name().clone()]), ..Default::default() };
+    let options =
+        ConsumerOptions { agents: Some(vec![recipient.name().clone()]), ..Default::default() };
     let mut consumer = Consumer::start(recipient.client().clone(), options);
     let send = sender.send(SendRequest::new(recipient.address().clone(), text));
     let receive = async { Ok(consumer.receive_delivery().await?.acknowledge()) };

@@ -13,11 +13,14 @@ use zoweave_hub::server::HubDirectory;
 use zoweave_node::server::NodeDirectory;
 use zoweave_runtime::network::bind_listener;
 
-use crate::support::{assert_command_fails, build_command, deliver_text, list_node_alerts, run_with_timeout};
+use crate::support::{
+    assert_command_fails, build_command, deliver_text, list_node_alerts, run_with_timeout,
+};
 
 async fn start_up(directory: &Path) -> Child {
     let mut command = Command::from(build_command(directory, "up . --hubs 3 --nodes 2 --json"));
-    let mut child = command.stdout(Stdio::piped()).process_group(0).kill_on_drop(true).spawn().unwrap();
+    let mut child =
+        command.stdout(Stdio::piped()).process_group(0).kill_on_drop(true).spawn().unwrap();
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap();
     assert!(line.is_some(), "`zoweave up` ended before it was ready");
     child
@@ -48,10 +51,12 @@ async fn state_survives_ctrl_c_and_a_taken_port_without_a_restore_report() {
     let request = OpenTaskRequest::new(bob.address().clone(), "unread");
     let task = alice.client().open_task(alice.name(), &request).await.unwrap().task.id;
 
-    kill_process_group(Pid::from_raw(up.id().unwrap().cast_signed()).unwrap(), Signal::INT).unwrap();
+    kill_process_group(Pid::from_raw(up.id().unwrap().cast_signed()).unwrap(), Signal::INT)
+        .unwrap();
     assert!(up.wait().await.unwrap().success());
     check_children_ended(directory).unwrap();
-    let _other_program = bind_listener(HubDirectory::load(&directory.join("hub-0")).unwrap().listen);
+    let _other_program =
+        bind_listener(HubDirectory::load(&directory.join("hub-0")).unwrap().listen);
     let mut up = start_up(directory).await;
 
     let alice = open_agent(directory, "node-0", "alice").await;
@@ -64,7 +69,10 @@ async fn state_survives_ctrl_c_and_a_taken_port_without_a_restore_report() {
         let (client, name) = (agent.client(), agent.name());
         assert_eq!(list_node_alerts(client).await, []);
         assert_eq!(client.get_agent(name).await.unwrap().tip.sequence_number, 0);
-        assert_eq!(client.get_task(name, task, Duration::ZERO).await.unwrap().state, TaskState::Submitted);
+        assert_eq!(
+            client.get_task(name, task, Duration::ZERO).await.unwrap().state,
+            TaskState::Submitted
+        );
     }
 
     assert!(check_children_ended(directory).is_err());

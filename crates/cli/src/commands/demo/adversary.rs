@@ -84,27 +84,43 @@ impl StolenIdentity {
             RotationKind::ReplaceSecret(&RotationSecret::from_bytes(rand::random())),
             Statement { fence: 0, reason: RotationReason::Routine },
         )?;
-        let submission = Submission { tag: 0, agent: self.agent.id, home: self.home, events: vec![inception, fork] };
+        let submission = Submission {
+            tag: 0,
+            agent: self.agent.id,
+            home: self.home,
+            events: vec![inception, fork],
+        };
         exchange_frames(hub, None, [LookupFrame::Show(vec![submission]).into()]).await.map(drop)
     }
 }
 
 /// Gives `envelope` to `hub` in the name of the sender's home hub, whose key is `hub_key`.
-pub async fn inject_envelope(hub: &HubEntry, hub_key: SigningKey, process_id: ProcessId, envelope: Envelope) -> Result<()> {
+pub async fn inject_envelope(
+    hub: &HubEntry,
+    hub_key: SigningKey,
+    process_id: ProcessId,
+    envelope: Envelope,
+) -> Result<()> {
     let hello = Hello { process_id, federation_version: 1, sent_at: SystemTime::now().into() };
     let transfer = RelayFrame::Transfer(vec![Transfer { tag: 0, redelivered: false, envelope }]);
     match exchange_frames(hub, Some(hub_key), [hello.into(), transfer.into()]).await? {
-        Frame::Relay(RelayFrame::Acknowledge(acks)) if acks.iter().all(|ack| ack.result.is_ok()) => Ok(()),
+        Frame::Relay(RelayFrame::Acknowledge(acks))
+            if acks.iter().all(|ack| ack.result.is_ok()) =>
+        {
+            Ok(())
+        }
         reply => bail!("{} did not queue the envelope: {reply:?}", hub.name),
     }
 }
 
 /// Asks `hub` about `agent`, as anyone may, and expects evidence from the hub's own store.
 pub async fn query_evidence(hub: &HubEntry, agent: AgentId, home: HubId) -> Result<Evidence> {
-    let query = Query { tag: 0, agent, home, known_tip: None, mode: QueryMode::Log { member: hub.id } };
+    let query =
+        Query { tag: 0, agent, home, known_tip: None, mode: QueryMode::Log { member: hub.id } };
     let reply = exchange_frames(hub, None, [LookupFrame::Query(vec![query]).into()]).await?;
     if let Frame::Lookup(LookupFrame::Answer(answers)) = &reply
-        && let Some(AnswerStatus::Duplicitous(evidence)) = answers.first().map(|answer| &answer.status)
+        && let Some(AnswerStatus::Duplicitous(evidence)) =
+            answers.first().map(|answer| &answer.status)
     {
         return Ok(evidence.clone());
     }

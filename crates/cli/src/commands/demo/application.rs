@@ -4,12 +4,12 @@
 
 use anyhow::{Context, Result, ensure};
 use zoweave_client::Client;
+use zoweave_client::EventStream;
 use zoweave_client::types::{
     AgentInfo, EventData, EventsRequest, FailureReason, MessageState, Name, Outcome,
     OutcomesRequest, PollRequest, ReceivedMessage, RotateRequest, SendRequest, SettleRequest,
     SettleStatus, Settlement, TaskId, TaskState, WaitCondition,
 };
-use zoweave_client::EventStream;
 
 use crate::local::{LocalNode, WAIT_TIMEOUT, retry_until_ok};
 
@@ -47,7 +47,8 @@ impl Application {
 
     pub async fn wait_until_delivered(&self, messages: &[Outcome]) -> Result<()> {
         let messages = messages.iter().map(Outcome::key).collect();
-        let request = OutcomesRequest { messages, wait_ms: WAIT_MS, until: WaitCondition::AllFinal };
+        let request =
+            OutcomesRequest { messages, wait_ms: WAIT_MS, until: WaitCondition::AllFinal };
         for outcome in self.client.wait_for_outcomes(&request).await? {
             ensure!(outcome.state == MessageState::Delivered, "not delivered: {outcome:?}");
         }
@@ -56,10 +57,15 @@ impl Application {
 
     /// Claims the next message and records that its handler ran.
     pub async fn receive_text(&mut self, expected_text: &str) -> Result<ReceivedMessage> {
-        let request = PollRequest { cursor: self.cursor.take(), wait_ms: WAIT_MS, ..PollRequest::new(self.name().clone()) };
+        let request = PollRequest {
+            cursor: self.cursor.take(),
+            wait_ms: WAIT_MS,
+            ..PollRequest::new(self.name().clone())
+        };
         let mut response = self.client.poll_inbox(&request).await?;
         self.cursor = Some(response.cursor);
-        let message = response.messages.pop().with_context(|| format!("{expected_text:?} did not arrive"))?;
+        let message =
+            response.messages.pop().with_context(|| format!("{expected_text:?} did not arrive"))?;
         let text = message.payload.as_text().unwrap_or_default();
         ensure!(text == expected_text, "{} received {text:?}, not {expected_text:?}", self.name());
         self.processed_texts.push(text.to_owned());
@@ -67,7 +73,8 @@ impl Application {
     }
 
     pub async fn acknowledge_message(&self, message: &ReceivedMessage) -> Result<()> {
-        let request = SettleRequest { consumer: self.name().clone(), messages: vec![message.key()] };
+        let request =
+            SettleRequest { consumer: self.name().clone(), messages: vec![message.key()] };
         retry_until_ok(async || {
             let statuses = self.client.settle_messages(Settlement::Acknowledge, &request).await?;
             ensure!(statuses == [SettleStatus::Confirmed], "the acknowledgement is {statuses:?}");
@@ -106,5 +113,7 @@ pub async fn wait_for_event<T>(
             }
         }
     };
-    tokio::time::timeout(WAIT_TIMEOUT, search).await.with_context(|| format!("no event reported {description}"))?
+    tokio::time::timeout(WAIT_TIMEOUT, search)
+        .await
+        .with_context(|| format!("no event reported {description}"))?
 }

@@ -25,14 +25,16 @@ impl DemoCommand {
     pub async fn run(self, output: Output) -> Result<()> {
         let interruption = listen_for_interruption()?;
         let directory = tempfile::Builder::new().prefix("zoweave-demo-").tempdir()?;
-        let mut local = LocalFederation::open(&std::env::current_exe()?, directory.path(), TOPOLOGY)?;
+        let mut local =
+            LocalFederation::open(&std::env::current_exe()?, directory.path(), TOPOLOGY)?;
         let result = tokio::select! {
             result = run_steps(&mut local, directory.path(), Report::new(output)) => Some(result),
             () = interruption => None,
         };
         let stop_result = local.stop().await;
-        (result.context("interrupted")?.and(stop_result))
-            .with_context(|| format!("the demo failed (its logs are in {})", directory.keep().display()))
+        (result.context("interrupted")?.and(stop_result)).with_context(|| {
+            format!("the demo failed (its logs are in {})", directory.keep().display())
+        })
     }
 }
 

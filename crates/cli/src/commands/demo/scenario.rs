@@ -27,11 +27,17 @@ pub struct Scenario<'a> {
 }
 
 impl<'a> Scenario<'a> {
-    pub async fn start(local: &'a mut LocalFederation, directory: &'a Path, mut report: Report) -> Result<Self> {
+    pub async fn start(
+        local: &'a mut LocalFederation,
+        directory: &'a Path,
+        mut report: Report,
+    ) -> Result<Self> {
         report.print_heading("A federation on this machine")?;
         local.start().await?;
         let (hub_count, node_count) = (local.hubs.len(), local.nodes.len());
-        report.print_result(format!("{hub_count} hubs and {node_count} nodes run as separate processes, linked by TLS"))?;
+        report.print_result(format!(
+            "{hub_count} hubs and {node_count} nodes run as separate processes, linked by TLS"
+        ))?;
         let (alice, bob, carol) = tokio::try_join!(
             Application::create_agent(&local.nodes[ALICE], "alice"),
             Application::create_agent(&local.nodes[BOB], "bob"),
@@ -46,7 +52,8 @@ impl<'a> Scenario<'a> {
         let sent = self.alice.send_text(&self.bob, "hello").await?;
         let message = self.bob.receive_text("hello").await?;
         ensure!(message.sender_tip == self.alice.agent.tip, "unexpected sender: {message:?}");
-        self.report.print_result(format!("bob processed \"hello\" from {}", message.sender_address()))?;
+        self.report
+            .print_result(format!("bob processed \"hello\" from {}", message.sender_address()))?;
         self.bob.acknowledge_message(&message).await?;
         self.alice.wait_until_delivered(&[sent]).await?;
         self.report.print_result("alice saw: delivered")?;
@@ -65,11 +72,16 @@ impl<'a> Scenario<'a> {
         self.report.print_result("alice went offline")?;
         self.local.hubs[ALICE].process.replace_data_with(&backup).await?;
         self.local.hubs[ALICE].process.start()?;
-        self.report.print_result("hub-0 was killed, overwritten with the backup and started; it was not told")?;
+        self.report.print_result(
+            "hub-0 was killed, overwritten with the backup and started; it was not told",
+        )?;
 
         let tip = resolve_keys(&self.carol, &self.alice).await?.tip;
         ensure!(tip == self.alice.agent.tip, "carol resolved the revoked tip {tip}");
-        self.report.print_result(format!("carol, who never met alice, resolved key {}", tip.sequence_number))?;
+        self.report.print_result(format!(
+            "carol, who never met alice, resolved key {}",
+            tip.sequence_number
+        ))?;
         self.send_forgery_to_carol(genuine).await?;
         self.local.nodes[ALICE].start().await?;
         self.report.print_result("alice is back online")
@@ -77,9 +89,14 @@ impl<'a> Scenario<'a> {
 
     async fn send_forgery_to_carol(&mut self, genuine: &ReceivedMessage) -> Result<()> {
         let hubs = self.local.federation.hubs();
-        let thief = StolenIdentity::read_from_node(&self.local.nodes[ALICE], &self.alice.agent, hubs[ALICE].id)?;
+        let thief = StolenIdentity::read_from_node(
+            &self.local.nodes[ALICE],
+            &self.alice.agent,
+            hubs[ALICE].id,
+        )?;
         let carol_keys = resolve_keys(&self.bob, &self.carol).await?;
-        let envelope = thief.forge_envelope(genuine, (self.carol.agent.id, hubs[CAROL].id), &carol_keys)?;
+        let envelope =
+            thief.forge_envelope(genuine, (self.carol.agent.id, hubs[CAROL].id), &carol_keys)?;
         let forged_id = envelope.header.message_id;
 
         let mut events = self.carol.follow_events().await?;
@@ -107,7 +124,9 @@ impl<'a> Scenario<'a> {
         self.local.nodes[BOB].process.copy_data_to(&backup)?;
         self.bob.acknowledge_message(&payment).await?;
         self.alice.wait_until_delivered(&[sent]).await?;
-        self.report.print_result("bob processed \"payment\"; a backup of his node still holds it as unfinished")?;
+        self.report.print_result(
+            "bob processed \"payment\"; a backup of his node still holds it as unfinished",
+        )?;
 
         self.local.nodes[BOB].process.replace_data_with(&backup).await?;
         let queued_texts = ["queued-1", "queued-2", "queued-3"];
@@ -115,18 +134,32 @@ impl<'a> Scenario<'a> {
         for text in queued_texts {
             queued.push(self.alice.send_text(&self.bob, text).await?);
         }
-        self.report.print_result("his node was killed and overwritten with that backup; alice sent 3 more messages")?;
+        self.report.print_result(
+            "his node was killed and overwritten with that backup; alice sent 3 more messages",
+        )?;
 
         self.local.nodes[BOB].start().await?;
-        let alert = wait_for_event(&mut self.bob.follow_events().await?, "the restore", |event| match event {
-            EventData::Alert { alert } if alert.kind == AlertKind::Restored => Some(alert),
-            _ => None,
-        })
-        .await?;
-        self.report.print_result(format!("at its first hub contact the node raised the alert: {}", alert.kind.as_str()))?;
-        let (bob_reason, alice_reason) =
-            tokio::try_join!(self.bob.wait_for_task_failure(task), self.alice.wait_for_task_failure(task))?;
-        self.report.print_result(format!("the task failed for bob ({bob_reason}) and for alice ({alice_reason})"))?;
+        let alert =
+            wait_for_event(
+                &mut self.bob.follow_events().await?,
+                "the restore",
+                |event| match event {
+                    EventData::Alert { alert } if alert.kind == AlertKind::Restored => Some(alert),
+                    _ => None,
+                },
+            )
+            .await?;
+        self.report.print_result(format!(
+            "at its first hub contact the node raised the alert: {}",
+            alert.kind.as_str()
+        ))?;
+        let (bob_reason, alice_reason) = tokio::try_join!(
+            self.bob.wait_for_task_failure(task),
+            self.alice.wait_for_task_failure(task)
+        )?;
+        self.report.print_result(format!(
+            "the task failed for bob ({bob_reason}) and for alice ({alice_reason})"
+        ))?;
 
         // Messages arrive in order, so a second offer of "payment" would come first.
         for text in queued_texts {
@@ -134,25 +167,38 @@ impl<'a> Scenario<'a> {
         }
         self.alice.wait_until_delivered(&queued).await?;
         let processed = self.bob.processed_texts.join(", ");
-        self.report.print_result(format!("all were delivered, and bob processed each once: {processed}"))
+        self.report
+            .print_result(format!("all were delivered, and bob processed each once: {processed}"))
     }
 
     pub async fn fork_log(&mut self) -> Result<()> {
         self.report.print_heading("4. A key log is forked")?;
         let hubs = self.local.federation.hubs();
         self.carol.rotate_keys(RotateRequest::default()).await?;
-        StolenIdentity::read_from_node(&self.local.nodes[CAROL], &self.carol.agent, hubs[CAROL].id)?
-            .show_fork(&hubs[5])
-            .await?;
-        self.report.print_result("carol rotated; a thief with her rotation secret showed hub-5 a different rotation")?;
+        StolenIdentity::read_from_node(
+            &self.local.nodes[CAROL],
+            &self.carol.agent,
+            hubs[CAROL].id,
+        )?
+        .show_fork(&hubs[5])
+        .await?;
+        self.report.print_result(
+            "carol rotated; a thief with her rotation secret showed hub-5 a different rotation",
+        )?;
 
         let path = self.directory.join("evidence.cesr");
         for hub in hubs {
-            let evidence = retry_until_ok(async || query_evidence(hub, self.carol.agent.id, hubs[CAROL].id).await).await?;
+            let evidence = retry_until_ok(async || {
+                query_evidence(hub, self.carol.agent.id, hubs[CAROL].id).await
+            })
+            .await?;
             evidence.verify()?;
             std::fs::write(&path, evidence.to_cesr())?;
         }
-        self.report.print_result(format!("all {} hubs answer \"duplicitous\", with the evidence", hubs.len()))?;
+        self.report.print_result(format!(
+            "all {} hubs answer \"duplicitous\", with the evidence",
+            hubs.len()
+        ))?;
 
         self.local.stop().await?;
         self.report.print_result("every hub and node stopped")?;
