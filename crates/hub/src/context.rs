@@ -7,6 +7,7 @@ use zoweave_protocol::{
     AgentId, AlertKind, Federation, Frame, HubId, InvitationId, ProcessId, Settings, SigningKey,
 };
 use zoweave_runtime::alerts::AlertLog;
+use zoweave_runtime::federation::load_federation;
 use zoweave_runtime::machine::{Io, LinkId};
 
 use crate::links::Links;
@@ -71,7 +72,7 @@ impl SharedState {
         Self {
             hub_id: config.key.public_key().into(),
             process_id: ProcessId(io.generate_bytes()),
-            federation: config.federation.clone(),
+            federation: load_federation(&mut io.store, &config.federation),
             links: Links::default(),
             alerts: AlertLog::load(&io.store),
             events: VecDeque::new(),

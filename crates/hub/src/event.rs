@@ -29,6 +29,14 @@ pub enum Event {
         link: LinkId,
     },
 
+    // From federation updates.
+    /// `context.federation` has advanced by one version.
+    FederationChanged,
+    /// `hub` has applied a new version, and may have ignored requests that needed it.
+    PeerAppliedFederation {
+        hub: HubId,
+    },
+
     // From the witness.
     /// The hub has caught up and replicated its start number, so it may attach agents.
     WitnessCurrent,

@@ -6,6 +6,7 @@ pub mod broadcast;
 pub mod command;
 mod context;
 mod event;
+mod federation;
 pub mod links;
 mod lookup;
 mod machine;

@@ -84,6 +84,10 @@ impl Links {
         self.roles.get(&link).copied()
     }
 
+    pub(crate) fn list_links(&self) -> Vec<(LinkId, LinkRole)> {
+        self.roles.iter().map(|(&link, &role)| (link, role)).collect()
+    }
+
     /// Returns the link that this hub dialed to `hub`, if it is open.
     pub fn get_outbound_link(&self, hub: HubId) -> Option<LinkId> {
         match self.peers.get(&hub)?.state {

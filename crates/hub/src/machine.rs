@@ -5,6 +5,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::broadcast::Broadcast;
 use crate::context::SharedState;
+use crate::federation::FederationUpdates;
 use crate::lookup::Lookup;
 use crate::relay::{Relay, Routes};
 use crate::sessions::Sessions;
@@ -26,6 +27,7 @@ struct Components {
     lookup: Lookup,
     sessions: Sessions,
     relay: Relay,
+    federation: FederationUpdates,
 }
 
 impl Machine for Hub {
@@ -65,6 +67,7 @@ impl Machine for Hub {
             self.components.lookup.next_timeout(),
             self.components.sessions.next_timeout(&self.components.witness),
             self.components.relay.next_timeout(),
+            self.components.federation.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -85,7 +88,14 @@ impl Components {
         let sessions = Sessions::default();
 
         let relay = Relay::start(context);
-        Self { witness, broadcast, lookup, sessions, relay }
+        Self {
+            witness,
+            broadcast,
+            lookup,
+            sessions,
+            relay,
+            federation: FederationUpdates::default(),
+        }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
@@ -105,7 +115,13 @@ impl Components {
 
     fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: Frame) {
         match frame {
-            Frame::Hello(hello) => context.handle_hello(link, hello),
+            Frame::Hello(hello) => {
+                context.handle_hello(link, hello);
+                self.federation.handle_peer_version(context, link, hello.federation_version);
+            }
+            Frame::Federation(frame) => {
+                self.federation.handle_frame(context, &self.witness, link, frame)
+            }
             Frame::Error(error) => tracing::debug!(?link, ?error, "peer reported an error"),
 
             Frame::Group(frame) => self.witness.handle_frame(context, link, frame),
@@ -152,6 +168,7 @@ impl Components {
     fn dispatch_events(&mut self, context: &mut Context) -> bool {
         let has_events = !context.events.is_empty();
         while let Some(event) = context.events.pop_front() {
+            self.federation.handle_event(&event);
             self.witness.handle_event(context, &event);
 
             self.broadcast.handle_event(context, &self.witness, &event);
@@ -166,6 +183,7 @@ impl Components {
     }
 
     fn flush(&mut self, context: &mut Context) {
+        self.federation.flush(context);
         self.sessions.flush(context, &mut self.witness);
 
         self.lookup.flush(context, &mut self.witness, &mut self.broadcast);

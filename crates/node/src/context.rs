@@ -7,6 +7,7 @@ use std::sync::Arc;
 use zoweave_client::types::EventData;
 use zoweave_protocol::{AgentId, AlertKind, Federation, Invitation, ProcessId, Settings};
 use zoweave_runtime::alerts::AlertLog;
+use zoweave_runtime::federation::load_federation;
 use zoweave_runtime::machine::Io;
 
 use crate::contacts::AccessRules;
@@ -76,7 +77,7 @@ impl SharedState {
         Self {
             process_id,
             event_log: EventLog::new(process_id),
-            federation: config.federation.clone(),
+            federation: load_federation(&mut io.store, &config.federation),
             access_rules: AccessRules::load(&io.store),
             alerts: AlertLog::load(&io.store),
             events: VecDeque::new(),

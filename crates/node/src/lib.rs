@@ -8,6 +8,7 @@ mod contacts;
 mod context;
 mod event;
 mod event_log;
+mod federation;
 pub mod identity;
 pub mod keyring;
 pub mod links;

@@ -6,6 +6,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::command::EventsCommand;
 use crate::context::SharedState;
+use crate::federation::FederationUpdates;
 use crate::identity::Identity;
 use crate::messaging::{Messaging, MessagingInput};
 use crate::pins::Pins;
@@ -21,6 +22,7 @@ struct Components {
     identity: Identity,
     pins: Pins,
     messaging: Messaging,
+    federation: FederationUpdates,
 }
 
 impl Machine for Node {
@@ -56,6 +58,7 @@ impl Machine for Node {
             self.components.pins.next_timeout(),
             self.shared.event_log.next_timeout(),
             self.components.messaging.next_timeout(),
+            self.components.federation.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -71,7 +74,12 @@ impl Components {
 
         let pins = Pins::start(context);
 
-        Self { identity, pins, messaging: Messaging::start(context) }
+        Self {
+            identity,
+            pins,
+            messaging: Messaging::start(context),
+            federation: FederationUpdates::start(context),
+        }
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
@@ -80,6 +88,7 @@ impl Components {
                 self.identity.links.handle_link_opened(link, binding)
             }
             Input::LinkClosed { link, reason } => {
+                self.federation.handle_link_closed(link);
                 self.identity.handle_link_closed(context, link, reason)
             }
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
@@ -94,11 +103,15 @@ impl Components {
     }
 
     fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: Frame) {
-        // Only a home hub may speak to the other components.
-        if self.identity.links.get_hub(link).is_none() {
-            return self.identity.handle_cosigner_frame(context, link, frame);
+        if let Frame::Hello(hello) = frame {
+            self.federation.handle_hello(context, link, hello);
         }
         match frame {
+            Frame::Federation(frame) => self.federation.handle_frame(context, link, frame),
+            // Only a home hub may speak to the other components.
+            _ if self.identity.links.get_hub(link).is_none() => {
+                self.identity.handle_cosigner_frame(context, link, frame);
+            }
             Frame::Hello(hello) => self.identity.links.handle_hello(link, hello),
             Frame::Error(error) => self.identity.links.handle_error(link, error),
             Frame::Session(frame) => self.identity.handle_frame(context, link, frame),
@@ -152,6 +165,7 @@ impl Components {
     fn dispatch_events(&mut self, context: &mut Context) -> bool {
         let has_events = !context.events.is_empty();
         while let Some(event) = context.events.pop_front() {
+            self.federation.handle_event(context, &event);
             self.identity.handle_event(context, &event);
             self.pins.handle_event(context, &event);
             self.pass_to_messaging(context, MessagingInput::Event(&event));
@@ -160,6 +174,7 @@ impl Components {
     }
 
     fn flush(&mut self, context: &mut Context) {
+        self.federation.flush(context);
         self.messaging.flush(context, &mut self.identity, &mut self.pins);
         self.pins.flush(context);
         self.identity.flush(context);

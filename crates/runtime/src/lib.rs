@@ -3,6 +3,7 @@
 pub mod alerts;
 pub mod config;
 pub mod driver;
+pub mod federation;
 pub mod files;
 pub mod http;
 pub mod machine;

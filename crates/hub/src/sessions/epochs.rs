@@ -31,7 +31,7 @@ pub(super) struct Session {
     last_version: StateVersion,
     /// Whether `t` cosigners store the record.
     is_recorded: bool,
-    is_notice_requested: bool,
+    pub is_notice_requested: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

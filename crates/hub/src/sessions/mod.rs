@@ -159,6 +159,10 @@ impl Sessions {
         match event {
             Event::LinkClosed { link } => self.handle_link_closed(context, *link),
             Event::WitnessCurrent => self.due_agents.extend(self.waiting_logins.keys()),
+            // The witness renews any notice that the new version invalidates.
+            Event::FederationChanged => {
+                self.sessions.values_mut().for_each(|session| session.is_notice_requested = true);
+            }
             Event::LoginsRequired => {
                 for agent in self.sessions.keys().copied().collect::<Vec<_>>() {
                     self.suspend_session(context, agent);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::wire::group::GroupRequest;
-use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_protocol::{AgentId, Group, HubId, Instant};
 
 use super::LogSource;
 use super::frames::{REQUEST_TIMEOUT, send_request};
@@ -37,7 +37,7 @@ impl Downloads {
     pub fn request_logs(
         &mut self,
         context: &mut Context,
-        home: HubId,
+        group: &Group,
         peer: HubId,
         source: LogSource,
         logs: &[(AgentId, u32)],
@@ -46,7 +46,7 @@ impl Downloads {
             self.last_request_id += 1;
             let request = GroupRequest::ReadLogs(logs.to_vec());
             let is_sent = self.count_requests(peer, source) < MAX_REQUEST_COUNT
-                && send_request(context, home, peer, self.last_request_id, request);
+                && send_request(context, group, peer, self.last_request_id, request);
             if is_sent {
                 let deadline = context.io.now.monotonic + REQUEST_TIMEOUT;
                 self.requests.insert(self.last_request_id, Download { peer, source, deadline });

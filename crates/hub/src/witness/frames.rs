@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply, GroupRequest};
-use zoweave_protocol::{HubId, codec};
+use zoweave_protocol::{Group, HubId, codec};
 use zoweave_runtime::LinkId;
 
 use crate::Context;
@@ -32,6 +32,7 @@ pub(super) struct Requester {
     pub peer: HubId,
     link: LinkId,
     home: HubId,
+    federation_version: u32,
     request_id: u64,
 }
 
@@ -44,7 +45,7 @@ pub(super) struct FrameQueue {
 /// Sends `request` to `peer` if the link to it is open, and returns whether it is.
 pub(super) fn send_request(
     context: &mut Context,
-    home: HubId,
+    group: &Group,
     peer: HubId,
     request_id: u64,
     request: GroupRequest,
@@ -52,7 +53,7 @@ pub(super) fn send_request(
     let Some(link) = context.links.get_outbound_link(peer) else { return false };
     // These two state that the sender stores their tips. The others only read.
     let needs_durability = matches!(request, GroupRequest::Propose(_) | GroupRequest::Confirm(_));
-    let federation_version = context.federation.version();
+    let (home, federation_version) = (group.home, group.version);
     let frame = GroupFrame { home, federation_version, request_id, body: request.into() };
     match needs_durability {
         true => context.io.send(link, frame),
@@ -75,16 +76,15 @@ impl InboundFrame {
     }
 
     pub fn requester(&self) -> Requester {
-        let GroupFrame { home, request_id, .. } = self.frame;
-        Requester { peer: self.peer, link: self.link, home, request_id }
+        let GroupFrame { home, federation_version, request_id, .. } = self.frame;
+        Requester { peer: self.peer, link: self.link, home, federation_version, request_id }
     }
 }
 
 impl Requester {
     /// Sends `reply` once everything that it describes is durable.
     pub fn send_reply(self, context: &mut Context, reply: GroupReply) {
-        let Self { link, home, request_id, .. } = self;
-        let federation_version = context.federation.version();
+        let Self { link, home, federation_version, request_id, .. } = self;
         context
             .io
             .send(link, GroupFrame { home, federation_version, request_id, body: reply.into() });

@@ -14,7 +14,7 @@ use crate::Context;
 
 /// A member's part in rounds.
 pub(super) trait Role {
-    /// The member has caught up, and may sign from now on.
+    /// The member has caught up, after its start or after a change of the group. It may sign.
     fn handle_caught_up(&mut self, context: &mut Context, replica: &mut Replica, quorum: Quorum);
 
     /// Handles a frame of a round. The updates in it are merged already.
@@ -22,6 +22,9 @@ pub(super) trait Role {
 
     /// The link to `peer` has opened, and nothing sent earlier is known to have arrived.
     fn handle_connect(&mut self, context: &mut Context, replica: &Replica, peer: HubId);
+
+    /// The cosigners have changed, and the open rounds can no longer complete.
+    fn handle_group_change(&mut self, context: &Context);
 
     fn handle_log_changes(
         &mut self,
@@ -48,37 +51,53 @@ pub(super) struct Member<R: ?Sized> {
 
 impl<R: Role> Member<R> {
     pub fn start(context: &mut Context, group: Group, role: R) -> Self {
-        // A round after a quiet period must not wait for handshakes.
-        group.members().for_each(|member| context.keep_hub_connected(member));
-        Self {
+        let mut member = Self {
             replica: Replica::load(context, group),
             frames: FrameQueue::default(),
             catch_up: CatchUp::new(context),
             downloads: Downloads::default(),
             due_at: Instant::default(),
             role,
-        }
+        };
+        member.contact_peers(context);
+        member
     }
 }
 
 impl<R: Role + ?Sized> Member<R> {
     pub fn is_current(&self) -> bool {
-        self.catch_up.is_current()
+        self.catch_up.state().is_current()
     }
 
     pub fn get_status(&self) -> GroupStatus {
         GroupStatus {
             home: self.replica.group.home,
             is_current: self.is_current(),
-            agent_count: self.replica.count_agents(),
+            is_settled: self.replica.is_settled(),
+            agent_count: self.replica.resident_count(),
             merged_members: self.catch_up.list_merged_members(),
             pending_bucket_count: self.catch_up.count_pending_buckets(),
             recovered_event_count: self.replica.recovered_event_count(),
         }
     }
 
+    /// Applies a new federation version, in which the group may be the same.
+    pub fn update_group(&mut self, context: &mut Context, group: Group) {
+        if group != self.replica.group {
+            self.replica.group = group;
+            self.frames = FrameQueue::default();
+            self.downloads = Downloads::default();
+            self.catch_up.handle_group_change();
+            self.role.handle_group_change(context);
+            self.contact_peers(context);
+        }
+    }
+
+    /// Ignores a frame for another version of the group. Whichever side has the older version is
+    /// already fetching the newer one, after which the requester sends its requests again.
     pub fn enqueue_frame(&mut self, inbound: InboundFrame) {
-        if self.replica.group.contains(inbound.peer) {
+        let group = &self.replica.group;
+        if group.contains(inbound.peer) && group.version == inbound.frame.federation_version {
             self.frames.push(inbound);
             self.request_flush();
         }
@@ -152,6 +171,14 @@ impl<R: Role + ?Sized> Member<R> {
         self.due_at = timeouts.into_iter().flatten().fold(catch_up.next_timeout(), Instant::min);
     }
 
+    fn contact_peers(&mut self, context: &mut Context) {
+        for peer in self.replica.group.clone().members() {
+            // A round after a quiet period must not wait for handshakes.
+            context.keep_hub_connected(peer);
+            self.handle_connect(context, peer);
+        }
+    }
+
     fn process_frame(&mut self, context: &mut Context, budget: &mut Budget, inbound: InboundFrame) {
         let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
         match &inbound.frame.body {
@@ -191,7 +218,7 @@ impl<R: Role + ?Sized> Member<R> {
                 self.replica.merge_counters(&mut context.io.store, summary.counters);
                 self.catch_up.handle_summary(context, &self.replica, peer, request_id, summary);
             }
-            GroupBody::Reply(GroupReply::BecameCurrent) => {
+            GroupBody::Reply(GroupReply::CaughtUp) => {
                 self.catch_up.restart_pull(context, &self.replica, peer);
             }
             GroupBody::Reply(GroupReply::Fetched { updates, next_agent }) => {
@@ -233,8 +260,8 @@ impl<R: Role + ?Sized> Member<R> {
     ) {
         budget.charge_updates(updates);
         let missing_logs = self.replica.merge_updates(context, updates, source);
-        let home = self.replica.group.home;
-        let is_requested = self.downloads.request_logs(context, home, peer, source, &missing_logs);
+        let group = &self.replica.group;
+        let is_requested = self.downloads.request_logs(context, group, peer, source, &missing_logs);
         if !is_requested && source == LogSource::CatchUp {
             // Without those events the pull must not count as complete.
             self.catch_up.restart_pull(context, &self.replica, peer);

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use zoweave_protocol::key_log::{Evidence, KeyEvent, MergeOutcome};
 use zoweave_protocol::wire::GroupFrame;
-use zoweave_protocol::{AgentId, AgentRecord, Instant};
+use zoweave_protocol::{AgentId, AgentRecord, Group, Instant};
 use zoweave_runtime::LinkId;
 
 use self::budget::Budget;
@@ -80,14 +80,12 @@ struct GracefulStop {
 
 impl Witness {
     pub(crate) fn start(context: &mut Context) -> Self {
-        let (federation, hub) = (context.federation.clone(), context.hub_id);
-        let own_group = federation.get_group(hub).expect("the configuration lists this hub");
         let home = Home::new(context);
-        let own = Member::start(context, own_group.clone(), home);
-        let cosigned = (federation.groups().filter(|group| group.cosigners.contains(&hub)))
-            .map(|group| Member::start(context, group.clone(), Cosigner::default()))
-            .collect();
-        Self { own, cosigned, budget: Budget::new(context.io.now.monotonic), stop: None }
+        let own = Member::start(context, get_own_group(context), home);
+        let budget = Budget::new(context.io.now.monotonic);
+        let mut witness = Self { own, cosigned: Vec::new(), budget, stop: None };
+        witness.update_groups(context);
+        witness
     }
 
     /// Verifies and stores events, and returns one outcome per submission: `None` if no group of
@@ -166,7 +164,8 @@ impl Witness {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match *event {
-            Event::PeerConnected { hub } => {
+            Event::FederationChanged => self.update_groups(context),
+            Event::PeerConnected { hub } | Event::PeerAppliedFederation { hub } => {
                 self.members_mut().for_each(|member| member.handle_connect(context, hub));
             }
             Event::PeerDisconnected { hub } => {
@@ -217,6 +216,23 @@ impl Witness {
             .is_some_and(|stop| has_passed(stop.deadline) || (is_idle && has_passed(stop.idle_at)))
     }
 
+    /// Joins, changes and leaves groups as the federation version in force says. The replica of a
+    /// group that the hub leaves stays in the store, and is a valid starting point if it rejoins.
+    fn update_groups(&mut self, context: &mut Context) {
+        self.own.update_group(context, get_own_group(context));
+        let (federation, hub) = (context.federation.clone(), context.hub_id);
+        let mut former_members = std::mem::take(&mut self.cosigned);
+        for group in federation.groups().filter(|group| group.cosigners.contains(&hub)) {
+            let former = former_members
+                .extract_if(.., |member| member.replica.group.home == group.home)
+                .next();
+            let mut member = former
+                .unwrap_or_else(|| Member::start(context, group.clone(), Cosigner::default()));
+            member.update_group(context, group.clone());
+            self.cosigned.push(member);
+        }
+    }
+
     fn propose_entry(
         &mut self,
         context: &mut Context,
@@ -261,4 +277,13 @@ impl Witness {
         std::iter::once(&mut self.own as _)
             .chain(self.cosigned.iter_mut().map(|member| member as _))
     }
+}
+
+/// A hub that was removed from the federation has no cosigners, so none of its rounds completes.
+fn get_own_group(context: &Context) -> Group {
+    let (home, version) = (context.hub_id, context.federation.version());
+    context.federation.get_group(home).cloned().unwrap_or_else(|| {
+        tracing::warn!(version, "this hub is no longer in the federation, and signs no notices");
+        Group { home, cosigners: Vec::new(), version, previous_cosigner_count: None }
+    })
 }

@@ -41,6 +41,9 @@ pub enum AgentStatus {
 pub struct GroupStatus {
     pub home: HubId,
     pub is_current: bool,
+    /// Whether `t` cosigners have caught up since the group's last change.
+    pub is_settled: bool,
+    /// The agents that have their home in the group, and are neither retired nor duplicitous.
     pub agent_count: u64,
     /// The members whose state this process has merged.
     pub merged_members: Vec<HubId>,

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::assignment::assign_cosigners;
-use crate::{Domain, HubId, PublicKey, Signature, SigningKey, Timestamp};
+use super::assignment::Assignment;
+use crate::{Digest, Domain, HubId, PublicKey, Signature, SigningKey, Timestamp, codec};
 
 /// Bounds the size of a notice and the cost of checking it.
 const MAX_COSIGNER_COUNT: usize = 15;
@@ -50,6 +50,22 @@ pub struct HubEntry {
     pub address: String,
     /// Names of other hubs.
     pub cosigners: Vec<String>,
+    /// The version that last changed `cosigners`.
+    pub group_version: u32,
+    /// The previous group, and any earlier one whose notices may still be valid, oldest first.
+    /// With them the latest file alone verifies every notice.
+    pub former_groups: Vec<FormerGroup>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FormerGroup {
+    /// The version that introduced the group.
+    pub version: u32,
+    /// Keys, since a former cosigner may have left the federation.
+    pub cosigners: Vec<HubId>,
+    /// The `issued_at` of the version that changed the group.
+    pub replaced_at: Timestamp,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -74,6 +90,24 @@ pub enum FederationError {
         "federation version {version} has {signature_count} valid maintainer signatures and needs {threshold}"
     )]
     TooFewSignatures { version: u32, signature_count: usize, threshold: usize },
+    #[error("address {address:?} of hub {name:?} must have the form HOST:PORT")]
+    InvalidAddress { name: String, address: String },
+    #[error(
+        "version {version} must directly follow version {previous_version}, with no earlier issued_at"
+    )]
+    NotSuccessor { version: u32, previous_version: u32 },
+    #[error("version {version} changes more than one cosigner of hub {name:?}")]
+    UnsafeGroupChange { name: String, version: u32 },
+    #[error(
+        "group_version or former_groups of hub {name:?} does not follow from the previous version"
+    )]
+    InvalidGroupHistory { name: String },
+    #[error("the federation has no hub named {name:?}")]
+    UnknownHub { name: String },
+    #[error("hub {cosigner:?} is not a cosigner of hub {name:?}")]
+    NotCosigner { name: String, cosigner: String },
+    #[error("every other hub already cosigns for hub {name:?}; add a hub first")]
+    NoReplacement { name: String },
 }
 
 impl FederationFile {
@@ -107,7 +141,9 @@ impl FederationFile {
     pub fn add_founding_hubs(&mut self, hubs: Vec<HubDescriptor>) {
         self.hubs.extend(hubs.into_iter().map(HubEntry::from));
         self.hubs.iter_mut().for_each(|hub| hub.cosigners.clear());
-        assign_cosigners(&mut self.hubs);
+        let homes = 0..self.hubs.len();
+        let mut assignment = Assignment::new(&mut self.hubs);
+        homes.for_each(|home| assignment.fill_group(home));
         self.signatures.clear();
     }
 
@@ -116,10 +152,13 @@ impl FederationFile {
         self.signatures.insert(maintainer_key.public_key(), signature);
     }
 
-    pub(super) fn verify_signatures(
-        &self,
-        maintainers: &Maintainers,
-    ) -> Result<(), FederationError> {
+    /// Hashes what the maintainers sign. Copies that differ only in signatures have equal digests.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_bytes(&codec::encode(&self.signed_fields()))
+    }
+
+    /// Checks that a threshold of `maintainers` signed this version.
+    pub fn verify_signatures(&self, maintainers: &Maintainers) -> Result<(), FederationError> {
         let signature_count = (self.signatures.iter())
             .filter(|(key, _)| maintainers.keys.contains(key))
             .filter(|(key, signature)| {
@@ -144,6 +183,14 @@ impl FederationFile {
         let (mut names, mut ids) = (BTreeSet::new(), BTreeSet::new());
         for hub in &self.hubs {
             HubDescriptor::validate_name(&hub.name)?;
+            let port = hub.address.rsplit_once(':').filter(|(host, _)| !host.is_empty());
+            if port.is_none_or(|(_, port)| port.parse::<u16>().is_err()) {
+                let (name, address) = (hub.name.clone(), hub.address.clone());
+                return Err(FederationError::InvalidAddress { name, address });
+            }
+            if hub.group_version > self.version {
+                return Err(FederationError::InvalidGroupHistory { name: hub.name.clone() });
+            }
             if !names.insert(&hub.name) || !ids.insert(hub.id) {
                 return Err(FederationError::DuplicateHub { name: hub.name.clone() });
             }
@@ -181,6 +228,14 @@ impl HubDescriptor {
 
 impl From<HubDescriptor> for HubEntry {
     fn from(HubDescriptor { name, id, operator, address }: HubDescriptor) -> Self {
-        Self { name, id, operator, address, cosigners: Vec::new() }
+        Self {
+            name,
+            id,
+            operator,
+            address,
+            cosigners: Vec::new(),
+            group_version: 1,
+            former_groups: Vec::new(),
+        }
     }
 }

@@ -2,12 +2,17 @@
 
 mod assignment;
 mod file;
+mod planning;
+mod succession;
 
 use std::sync::Arc;
 
-pub use self::file::{FederationError, FederationFile, HubDescriptor, HubEntry, Maintainers};
-use crate::HubId;
+pub use self::file::{
+    FederationError, FederationFile, FormerGroup, HubDescriptor, HubEntry, Maintainers,
+};
+pub use self::planning::FederationChange;
 use crate::collections::HashMap;
+use crate::{HubId, Timestamp};
 
 /// A validated federation file, indexed for lookups. Cloning is cheap.
 #[derive(Debug, Clone)]
@@ -26,6 +31,18 @@ struct Indexed {
 pub struct Group {
     pub home: HubId,
     pub cosigners: Vec<HubId>,
+    /// The federation version that last changed `cosigners`. Rounds and notices name it.
+    pub version: u32,
+    /// The size of the group before that change. Absent if the group has never changed.
+    pub previous_cosigner_count: Option<usize>,
+}
+
+/// The cosigners that a hub had in some version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SigningGroup<'a> {
+    pub cosigners: &'a [HubId],
+    /// The date of the later version that changed the group, if there is one.
+    pub replaced_at: Option<Timestamp>,
 }
 
 impl Federation {
@@ -35,16 +52,25 @@ impl Federation {
         file.verify_signatures(&file.maintainers)?;
         let indexes_by_name: HashMap<String, usize> =
             file.hubs.iter().enumerate().map(|(index, hub)| (hub.name.clone(), index)).collect();
-        let build_group = |hub: &HubEntry| Group {
-            home: hub.id,
-            cosigners: hub
-                .cosigners
-                .iter()
-                .map(|name| file.hubs[indexes_by_name[name]].id)
-                .collect(),
-        };
-        let groups = file.hubs.iter().map(|hub| (hub.id, build_group(hub))).collect();
+        let groups = (file.resolve_cosigners().into_iter().zip(&file.hubs))
+            .map(|((home, cosigners), hub)| {
+                let previous_cosigner_count =
+                    hub.former_groups.last().map(|group| group.cosigners.len());
+                (
+                    home,
+                    Group { home, cosigners, version: hub.group_version, previous_cosigner_count },
+                )
+            })
+            .collect();
         Ok(Self(Arc::new(Indexed { file, groups, indexes_by_name })))
+    }
+
+    /// Checks that `file` is a safe next version, signed by a threshold of this version's
+    /// maintainers and by a threshold of its own.
+    pub fn verify_successor(&self, file: FederationFile) -> Result<Self, FederationError> {
+        file.verify_signatures(&self.file().maintainers)?;
+        file.validate_succession(self.file())?;
+        Self::new(file)
     }
 
     pub fn file(&self) -> &FederationFile {
@@ -79,6 +105,17 @@ impl Federation {
         self.0.groups.get(&home)
     }
 
+    /// Returns the group that `home` had in `version`, unless its notices have all expired.
+    pub fn get_signing_group(&self, home: HubId, version: u32) -> Option<SigningGroup<'_>> {
+        let (index, _, group) = self.0.groups.get_full(&home)?;
+        if version >= group.version {
+            return Some(SigningGroup { cosigners: &group.cosigners, replaced_at: None });
+        }
+        let former =
+            self.hubs()[index].former_groups.iter().rfind(|group| group.version <= version)?;
+        Some(SigningGroup { cosigners: &former.cosigners, replaced_at: Some(former.replaced_at) })
+    }
+
     pub fn groups(&self) -> impl Iterator<Item = &Group> {
         self.0.groups.values()
     }
@@ -87,12 +124,18 @@ impl Federation {
 impl Group {
     /// `t`: how many cosignatures a notice needs. Any two such sets share a cosigner.
     pub fn threshold(&self) -> usize {
-        self.cosigners.len() / 2 + 1
+        compute_threshold(self.cosigners.len())
     }
 
     /// `r`: any set of this many cosigners shares one with the signers of every notice.
     pub fn read_quorum(&self) -> usize {
-        self.cosigners.len() + 1 - self.threshold()
+        compute_read_quorum(self.cosigners.len())
+    }
+
+    /// The larger of `r` before and after the group's last change. It applies until `t` cosigners
+    /// have caught up under the new version.
+    pub fn transitional_read_quorum(&self) -> usize {
+        self.previous_cosigner_count.map_or(0, compute_read_quorum).max(self.read_quorum())
     }
 
     /// The home hub, then the cosigners.
@@ -107,3 +150,17 @@ impl Group {
 
 #[cfg(test)]
 mod tests;
+
+impl SigningGroup<'_> {
+    pub fn threshold(&self) -> usize {
+        compute_threshold(self.cosigners.len())
+    }
+}
+
+fn compute_threshold(cosigner_count: usize) -> usize {
+    cosigner_count / 2 + 1
+}
+
+fn compute_read_quorum(cosigner_count: usize) -> usize {
+    cosigner_count + 1 - compute_threshold(cosigner_count)
+}

@@ -7,18 +7,18 @@ fn create_maintainer_key() -> SigningKey {
     SigningKey::from_seed([9; 32])
 }
 
-fn create_file(hub_count: usize, operator_count: usize) -> FederationFile {
-    let build_descriptor = |index: usize| HubDescriptor {
+fn build_descriptor(index: usize, operator_count: usize) -> HubDescriptor {
+    HubDescriptor {
         name: format!("hub{index}"),
         id: HubId(Digest::hash_bytes(&index.to_le_bytes()).0),
         operator: format!("operator{}", index % operator_count),
         address: format!("hub{index}.example:7400"),
-    };
-    FederationFile::create_signed(
-        (0..hub_count).map(build_descriptor).collect(),
-        &create_maintainer_key(),
-        Timestamp(1),
-    )
+    }
+}
+
+fn create_file(hub_count: usize, operator_count: usize) -> FederationFile {
+    let hubs = (0..hub_count).map(|index| build_descriptor(index, operator_count)).collect();
+    FederationFile::create_signed(hubs, &create_maintainer_key(), Timestamp(1))
 }
 
 #[test]
@@ -76,5 +76,119 @@ fn signed_file_with_an_invalid_structure_is_rejected() {
         file.sign(&create_maintainer_key());
         let message = Federation::new(file).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
+    }
+}
+
+/// Plans, signs and verifies `change`, and returns each version after `file`.
+fn apply_change(file: &FederationFile, change: FederationChange) -> Vec<Federation> {
+    let mut federation = Federation::new(file.clone()).unwrap();
+    let versions = file.plan_change(change, Timestamp(2)).unwrap().into_iter().map(|mut file| {
+        file.sign(&create_maintainer_key());
+        federation = federation.verify_successor(file).unwrap();
+        federation.clone()
+    });
+    versions.collect()
+}
+
+fn build_replacement(cosigner: &str) -> FederationChange {
+    FederationChange::ReplaceCosigner {
+        hub: "HUB0".into(),
+        cosigner: cosigner.into(),
+        replacement: None,
+    }
+}
+
+#[test]
+fn small_groups_grow_by_one_cosigner_per_version() {
+    let change =
+        FederationChange::AddHubs((2..7).map(|index| build_descriptor(index, 7)).collect());
+    let list_group_sizes =
+        |federation: &Federation| federation.groups().map(|group| group.cosigners.len()).collect();
+    let sizes: Vec<Vec<_>> =
+        apply_change(&create_file(2, 7), change).iter().map(list_group_sizes).collect();
+    assert_eq!(sizes, [2, 3, 4, 5].map(|size| [size, size, 5, 5, 5, 5, 5]));
+}
+
+#[test]
+fn new_hub_changes_no_full_group() {
+    let change = FederationChange::AddHubs(vec![build_descriptor(6, 7)]);
+    let [federation] = apply_change(&create_file(6, 7), change).try_into().unwrap();
+    let versions: Vec<_> = federation.groups().map(|group| group.version).collect();
+    assert_eq!(versions, [1, 1, 1, 1, 1, 1, 2]);
+}
+
+#[test]
+fn removed_hubs_are_replaced_one_at_a_time_and_never_by_each_other() {
+    let change = FederationChange::RemoveHubs(vec!["hub1".into(), "hub6".into()]);
+    let [first, second] = apply_change(&create_file(9, 9), change).try_into().unwrap();
+    assert!(!first.hubs()[0].cosigners.contains(&"hub6".to_owned()));
+    assert_eq!(second.hubs().len(), 7);
+    assert!(second.groups().all(|group| group.cosigners.len() == 5));
+}
+
+#[test]
+fn impossible_changes_are_refused() {
+    for (change, expected) in [
+        (FederationChange::RemoveHubs(vec!["hub0".into(), "hub1".into()]), "at least 2 hubs"),
+        (FederationChange::RemoveHubs(vec!["hub9".into()]), "no hub named"),
+        (FederationChange::AddHubs(vec![build_descriptor(1, 3)]), "same name or key"),
+        (FederationChange::SetAddress { hub: "hub0".into(), address: "host".into() }, "HOST:PORT"),
+        (build_replacement("hub0"), "not a cosigner"),
+        (build_replacement("hub1"), "add a hub first"),
+    ] {
+        let message = create_file(3, 3).plan_change(change, Timestamp(2)).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn signed_but_unsafe_successor_is_rejected() {
+    type Edit = fn(&mut FederationFile);
+    let cases: [(Edit, &str); 5] = [
+        (|file| file.version = 3, "must directly follow"),
+        (|file| file.issued_at = Timestamp(0), "must directly follow"),
+        (|file| file.hubs[0].cosigners.truncate(3), "more than one cosigner"),
+        (|file| file.hubs[0].former_groups.clear(), "former_groups"),
+        (|file| file.hubs[1].cosigners.reverse(), "group_version"),
+    ];
+    let federation = Federation::new(create_file(8, 8)).unwrap();
+    for (edit_file, expected) in cases {
+        let mut file = federation
+            .file()
+            .plan_change(build_replacement("hub1"), Timestamp(2))
+            .unwrap()
+            .remove(0);
+        edit_file(&mut file);
+        file.sign(&create_maintainer_key());
+        let message = federation.verify_successor(file).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[test]
+fn change_of_maintainers_needs_the_old_and_the_new_threshold() {
+    let federation = Federation::new(create_file(2, 2)).unwrap();
+    let keys =
+        [create_maintainer_key(), SigningKey::from_seed([1; 32]), SigningKey::from_seed([2; 32])];
+    let maintainers =
+        Maintainers { keys: keys[1..].iter().map(SigningKey::public_key).collect(), threshold: 2 };
+    let change = FederationChange::SetMaintainers(maintainers);
+    let draft = federation.file().plan_change(change, Timestamp(2)).unwrap().remove(0);
+    for (signers, is_valid) in [(0..2, false), (1..3, false), (0..3, true)] {
+        let mut file = draft.clone();
+        keys[signers].iter().for_each(|key| file.sign(key));
+        assert_eq!(federation.verify_successor(file).is_ok(), is_valid);
+    }
+}
+
+#[test]
+fn former_groups_are_kept_while_their_notices_can_be_valid() {
+    let retention = crate::settings::MAX_NOTICE_TTL * 2;
+    let second =
+        create_file(8, 8).plan_change(build_replacement("hub1"), Timestamp(2)).unwrap().remove(0);
+    for (delay, expected_count) in [(Timestamp(2), 2), (Timestamp(3), 1)] {
+        let third =
+            second.plan_change(build_replacement("hub2"), delay + retention).unwrap().remove(0);
+        assert_eq!(third.hubs[0].former_groups.len(), expected_count);
     }
 }

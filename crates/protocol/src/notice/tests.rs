@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::federation::FederationFile;
+use crate::federation::{FederationChange, FederationFile};
 use crate::{Federation, HubDescriptor, Settings, SigningKey, codec};
 
 const ISSUED_AT: Timestamp = Timestamp(1_800_000_000_000);
@@ -185,5 +185,25 @@ fn proof_for_another_tip_or_of_excessive_length_is_rejected() {
     let long_proof = Notice { proof: vec![Digest::MIN; 9].into(), ..notice };
     for notice in [other_tip, long_proof] {
         assert_eq!(fixture.find_error(&notice), Some(NoticeError::InvalidProof { index: 2 }));
+    }
+}
+
+#[test]
+fn former_cosigners_count_only_until_notice_ttl_after_their_removal() {
+    let latest_removal = ISSUED_AT - Settings::default().notice_ttl;
+    for (replaced_at, is_valid) in [(latest_removal, true), (latest_removal - MILLISECOND, false)] {
+        let mut fixture = Fixture::new();
+        let tree = build_tree(1);
+        let notice = tree.build_notice(0, fixture.sign_with_quorum(&tree).into());
+        assert_eq!(fixture.find_error(&notice), None);
+
+        let signers =
+            FederationChange::RemoveHubs(["hub1", "hub3", "hub5"].map(String::from).into());
+        for mut file in fixture.federation.file().plan_change(signers, replaced_at).unwrap() {
+            file.sign(&fixture.keys[0]);
+            fixture.federation = fixture.federation.verify_successor(file).unwrap();
+        }
+        let expected = (!is_valid).then_some(NoticeError::FormerGroup { version: 1, replaced_at });
+        assert_eq!(fixture.find_error(&notice), expected);
     }
 }

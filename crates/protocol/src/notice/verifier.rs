@@ -8,7 +8,8 @@ use humantime::format_duration;
 use super::merkle::verify_proof;
 use super::{Notice, RoundCertificate};
 use crate::collections::Cache;
-use crate::{AgentId, Federation, Group, HubId, Settings, Timestamp, Tip};
+use crate::federation::SigningGroup;
+use crate::{AgentId, Federation, HubId, Settings, Timestamp, Tip};
 
 /// A cached certificate takes about 550 bytes, so a full cache takes about 2 MiB.
 const CERTIFICATE_CACHE_CAPACITY: usize = 4096;
@@ -53,8 +54,12 @@ pub enum NoticeError {
     IssuedInFuture { offset: Duration, max_clock_skew: Duration },
     #[error("notice names federation version {version}, but the latest known is {known_version}")]
     UnknownFederationVersion { version: u32, known_version: u32 },
-    #[error("hub {home} is not in federation version {version}")]
+    #[error("the federation file has no group of hub {home} for version {version}")]
     UnknownHome { home: HubId, version: u32 },
+    #[error(
+        "notice was issued over notice_ttl after {replaced_at}, when its group of version {version} was replaced"
+    )]
+    FormerGroup { version: u32, replaced_at: Timestamp },
     #[error("notice proof for entry index {index} does not lead to the signed root")]
     InvalidProof { index: u8 },
     #[error("the home hub's signature excludes entry index {index}")]
@@ -81,6 +86,7 @@ impl NoticeVerifier {
     ) -> Result<VerifiedNotice, NoticeError> {
         expected.check_subject(notice)?;
         notice.check_age(settings, now)?;
+        notice.check_group(federation, settings)?;
         let certificate = self.verify_signatures(notice, federation)?;
         Ok(VerifiedNotice(Notice { certificate, ..notice.clone() }))
     }
@@ -110,6 +116,20 @@ impl Default for NoticeVerifier {
 }
 
 impl Notice {
+    /// Checks that the notice's group was in force at `issued_at`, or within `notice_ttl` before.
+    pub fn check_group(
+        &self,
+        federation: &Federation,
+        settings: &Settings,
+    ) -> Result<(), NoticeError> {
+        match find_group(self, federation)?.replaced_at {
+            Some(replaced_at) if self.issued_at() > replaced_at + settings.notice_ttl => {
+                Err(NoticeError::FormerGroup { version: self.federation_version(), replaced_at })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Checks that the notice is neither too old nor too far in the future at `now`.
     pub fn check_age(&self, settings: &Settings, now: Timestamp) -> Result<(), NoticeError> {
         check_notice_age(self.issued_at(), settings, now)
@@ -162,17 +182,20 @@ impl std::ops::Deref for VerifiedNotice {
     }
 }
 
-fn find_group<'a>(notice: &Notice, federation: &'a Federation) -> Result<&'a Group, NoticeError> {
+fn find_group<'a>(
+    notice: &Notice,
+    federation: &'a Federation,
+) -> Result<SigningGroup<'a>, NoticeError> {
     let (home, version) = (notice.home(), notice.federation_version());
     let known_version = federation.version();
     if version > known_version {
         return Err(NoticeError::UnknownFederationVersion { version, known_version });
     }
-    federation.get_group(home).ok_or(NoticeError::UnknownHome { home, version })
+    federation.get_signing_group(home, version).ok_or(NoticeError::UnknownHome { home, version })
 }
 
 /// Checks that the entry is in the round, and that the home hub and `t` cosigners include it.
-fn check_coverage(notice: &Notice, group: &Group) -> Result<(), NoticeError> {
+fn check_coverage(notice: &Notice, group: SigningGroup) -> Result<(), NoticeError> {
     let (index, certificate) = (notice.index, &notice.certificate);
     if !verify_proof(notice) {
         return Err(NoticeError::InvalidProof { index });
@@ -189,7 +212,10 @@ fn check_coverage(notice: &Notice, group: &Group) -> Result<(), NoticeError> {
     Ok(())
 }
 
-fn verify_certificate(certificate: &RoundCertificate, group: &Group) -> Result<(), NoticeError> {
+fn verify_certificate(
+    certificate: &RoundCertificate,
+    group: SigningGroup,
+) -> Result<(), NoticeError> {
     let header = &certificate.header;
     if !header.verify_home_signature(&certificate.home_signature) {
         return Err(NoticeError::InvalidHomeSignature { home: header.home });

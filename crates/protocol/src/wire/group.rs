@@ -12,7 +12,7 @@ use crate::{AgentId, AgentRecord, HubId, Timestamp, Tip};
 pub struct GroupFrame {
     /// Names the group.
     pub home: HubId,
-    /// The sender's version. In a proposal it is also the version that the round signs.
+    /// The version that last changed the group. A receiver with another one ignores the frame.
     pub federation_version: u32,
     /// Chosen by the requester, separately for each kind of request. Replies repeat it.
     pub request_id: u64,
@@ -56,8 +56,8 @@ pub enum GroupReply {
     /// The sender holds a longer log, or evidence, for entries of a `Propose` or a `Confirm`.
     Corrections(Vec<AgentUpdate>),
     Summary(Summary),
-    /// Follows a `Summary` whose `is_current` was false.
-    BecameCurrent,
+    /// Follows a `Summary` with another state once the sender is [`MemberState::CaughtUp`].
+    CaughtUp,
     /// If `next_agent` is present, the reply was full, and the fetch must continue there.
     Fetched {
         updates: Vec<AgentUpdate>,
@@ -82,6 +82,8 @@ pub struct GroupCounters {
     pub start_number: u64,
     /// Raised when the home hub cannot rule out that the whole group lost an event.
     pub cold_start_number: u64,
+    /// The latest group version under which `t` cosigners are known to have caught up.
+    pub settled_version: u32,
 }
 
 /// One member's replicated state for one agent.
@@ -115,10 +117,20 @@ pub struct Bucket(pub u16);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    pub is_current: bool,
+    pub state: MemberState,
     pub counters: GroupCounters,
     /// The sender's non-empty buckets, or none if its root equals the requester's.
     pub buckets: Vec<BucketSummary>,
+}
+
+/// The last two states both count as current.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum MemberState {
+    /// The member has not caught up since its start, and signs nothing.
+    Recovering,
+    /// The member caught up before the group's last change, and is doing so again.
+    Transitioning,
+    CaughtUp,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +164,13 @@ impl AgentUpdate {
     pub fn new(agent: AgentId, tip: Tip) -> Self {
         let record = AgentRecord::default();
         Self { agent, tip, events: Vec::new(), record, login_marker: 0, evidence: None }
+    }
+}
+
+impl MemberState {
+    /// Whether the member has lost nothing that it signed.
+    pub fn is_current(self) -> bool {
+        self != Self::Recovering
     }
 }
 

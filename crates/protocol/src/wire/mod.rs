@@ -4,6 +4,7 @@
 //! hub only on a link that it dialed, and replies on the link that carried the request.
 
 pub mod broadcast;
+pub mod federation;
 pub mod group;
 pub mod lookup;
 pub mod relay;
@@ -12,6 +13,7 @@ pub mod session;
 use serde::{Deserialize, Serialize};
 
 pub use self::broadcast::BroadcastFrame;
+pub use self::federation::FederationFrame;
 pub use self::group::GroupFrame;
 pub use self::lookup::LookupFrame;
 pub use self::relay::RelayFrame;
@@ -43,6 +45,7 @@ define_frame! {
     Lookup(LookupFrame),
     Broadcast(BroadcastFrame),
     Relay(RelayFrame),
+    Federation(FederationFrame),
 }
 
 /// Each lane of a link is FIFO. A control frame may overtake a bulk frame, never the reverse.

@@ -4,6 +4,9 @@
 //! and so ends up with everything that the peer held when it answered. [`quorum`] says which
 //! completed pulls make the member current. A pull runs on one link, so it never spans a restart of
 //! the peer, and its only cursor is an agent identifier, which a restore cannot reuse.
+//!
+//! After a change of the group every member catches up again, while it keeps signing. Once `t`
+//! cosigners have, the change is settled: `t` members of the new group hold every earlier fact.
 
 mod pull;
 mod quorum;
@@ -12,14 +15,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
-use zoweave_protocol::wire::group::{Fetch, Fingerprint, GroupReply, Summary};
+use zoweave_protocol::wire::group::{
+    Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
+};
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::Store;
 
 pub(super) use self::pull::AGENTS_PER_FETCH;
 use self::pull::{Claims, Pull};
 pub(super) use self::quorum::Quorum;
-use self::quorum::{MergedPeers, find_quorum};
+use self::quorum::{MergedMembers, find_quorum};
 use super::LogSource;
 use super::budget::Budget;
 use super::downloads::Downloads;
@@ -32,12 +37,12 @@ use crate::Context;
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(20);
 
 pub(super) struct CatchUp {
-    is_current: bool,
-    merged_peers: MergedPeers,
+    member: HubId,
+    merged: MergedMembers,
     pulls: BTreeMap<HubId, Pull>,
     pull_count: u32,
     claims: Claims,
-    /// The peers that were told that this member is recovering.
+    /// The peers that were told that this member has not caught up.
     subscribers: BTreeMap<HubId, Requester>,
     reconcile_at: Instant,
 }
@@ -45,8 +50,8 @@ pub(super) struct CatchUp {
 impl CatchUp {
     pub fn new(context: &mut Context) -> Self {
         Self {
-            is_current: false,
-            merged_peers: MergedPeers::new(),
+            member: context.hub_id,
+            merged: [(context.hub_id, MemberState::Recovering)].into(),
             pulls: BTreeMap::new(),
             pull_count: 0,
             claims: Claims::new(),
@@ -55,12 +60,20 @@ impl CatchUp {
         }
     }
 
-    pub fn is_current(&self) -> bool {
-        self.is_current
+    pub fn state(&self) -> MemberState {
+        self.merged[&self.member]
+    }
+
+    /// Forgets all that was merged under the group's previous version.
+    pub fn handle_group_change(&mut self) {
+        self.merged = [(self.member, self.state().min(MemberState::Transitioning))].into();
+        self.pulls.clear();
+        self.claims.clear();
+        self.subscribers.clear();
     }
 
     pub fn list_merged_members(&self) -> Vec<HubId> {
-        self.merged_peers.keys().copied().collect()
+        self.merged.keys().copied().filter(|member| *member != self.member).collect()
     }
 
     pub fn count_pending_buckets(&self) -> usize {
@@ -70,8 +83,9 @@ impl CatchUp {
     /// Discards any pull from `peer`, and starts a new one if catch-up can still use it.
     pub fn restart_pull(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
         self.cancel_pull(peer);
-        let is_merged = self.merged_peers.get(&peer).is_some_and(|merged| merged.was_current);
-        if !self.is_current && !is_merged {
+        let is_caught_up = |member| self.merged.get(&member) == Some(&MemberState::CaughtUp);
+        let is_finished = is_caught_up(self.member) && replica.is_settled();
+        if !is_finished && !is_caught_up(peer) {
             self.start_pull(context, replica, peer);
         }
     }
@@ -89,13 +103,12 @@ impl CatchUp {
         requester: Requester,
         root: Option<Fingerprint>,
     ) {
-        if !self.is_current {
+        if self.state() != MemberState::CaughtUp {
             self.subscribers.insert(requester.peer, requester);
         }
         let is_equal = root.is_some() && root == replica.compute_root();
         let buckets = if is_equal { Vec::new() } else { replica.list_buckets() };
-        let summary =
-            Summary { is_current: self.is_current, counters: replica.counters(), buckets };
+        let summary = Summary { state: self.state(), counters: replica.counters(), buckets };
         requester.send_reply(context, GroupReply::Summary(summary));
     }
 
@@ -107,16 +120,17 @@ impl CatchUp {
         request_id: u64,
         summary: &Summary,
     ) {
-        if self.is_current && !summary.is_current {
+        let is_caught_up = self.state() == MemberState::CaughtUp;
+        if is_caught_up && !summary.state.is_current() {
             // A recovering peer is busy, and mostly differs by what it lacks.
             return self.cancel_pull(peer);
         }
         // Rounds are changing a peer's dirty buckets, so the background can leave those for later.
         let differing_buckets = (summary.buckets.iter())
-            .filter(|bucket| !self.is_current || bucket.fingerprint.is_some())
+            .filter(|bucket| !is_caught_up || bucket.fingerprint.is_some())
             .filter(|bucket| !replica.matches_bucket(bucket));
         if let Some(pull) = self.pulls.get_mut(&peer) {
-            pull.handle_summary(context, request_id, summary.is_current, differing_buckets);
+            pull.handle_summary(context, request_id, summary.state, differing_buckets);
         }
     }
 
@@ -139,7 +153,7 @@ impl CatchUp {
         self.claims.retain(|_, expires_at| *expires_at > now);
     }
 
-    /// Advances the pulls. Returns the quorum if this call made the member current.
+    /// Advances the pulls. Returns the quorum if the member has caught up in this call.
     pub fn flush(
         &mut self,
         context: &mut Context,
@@ -158,24 +172,47 @@ impl CatchUp {
         }
         self.pulls.retain(|&peer, pull| {
             let has_downloads = downloads.count_requests(peer, LogSource::CatchUp) > 0;
-            let merged = pull.get_result().filter(|_| !has_downloads);
-            self.merged_peers.extend(merged.map(|merged| (peer, merged)));
-            merged.is_none()
+            let Some(state) = pull.get_result().filter(|_| !has_downloads) else { return true };
+            let merged_state = self.merged.entry(peer).or_insert(state);
+            *merged_state = state.max(*merged_state);
+            false
         });
-        if self.is_current {
-            return None;
-        }
-        let quorum = find_quorum(&replica.group, context.hub_id, &self.merged_peers)?;
-        self.is_current = true;
-        for subscriber in std::mem::take(&mut self.subscribers).into_values() {
-            subscriber.send_reply(context, GroupReply::BecameCurrent);
-        }
-        Some(quorum)
+        let quorum = self.finish_catch_up(context, replica);
+        self.record_settlement(&mut context.io.store, replica);
+        quorum
     }
 
     pub fn next_timeout(&self) -> Instant {
         let deadlines = self.pulls.values().filter_map(Pull::deadline);
         deadlines.chain(self.claims.values().copied()).fold(self.reconcile_at, Instant::min)
+    }
+
+    fn finish_catch_up(&mut self, context: &mut Context, replica: &Replica) -> Option<Quorum> {
+        if self.state() == MemberState::CaughtUp {
+            return None;
+        }
+        let read_quorum = match replica.is_settled() {
+            true => replica.group.read_quorum(),
+            false => replica.group.transitional_read_quorum(),
+        };
+        let quorum = find_quorum(&replica.group, read_quorum, self.member, &self.merged)?;
+        self.merged.insert(self.member, MemberState::CaughtUp);
+        for subscriber in std::mem::take(&mut self.subscribers).into_values() {
+            subscriber.send_reply(context, GroupReply::CaughtUp);
+        }
+        Some(quorum)
+    }
+
+    fn record_settlement(&self, store: &mut Store, replica: &mut Replica) {
+        let states =
+            replica.group.cosigners.iter().filter_map(|cosigner| self.merged.get(cosigner));
+        if !replica.is_settled()
+            && states.filter(|state| **state == MemberState::CaughtUp).count()
+                >= replica.group.threshold()
+        {
+            let settled_version = replica.group.version;
+            replica.merge_counters(store, GroupCounters { settled_version, ..replica.counters() });
+        }
     }
 
     fn handle_timeouts(&mut self, context: &mut Context, replica: &Replica) {
@@ -193,7 +230,7 @@ impl CatchUp {
             .filter(|peer| context.links.get_outbound_link(*peer).is_some())
             .filter(|peer| !self.pulls.contains_key(peer))
             .collect();
-        if self.is_current && !peers.is_empty() {
+        if self.state() == MemberState::CaughtUp && !peers.is_empty() {
             let peer = peers[context.io.rng.random_range(..peers.len())];
             self.start_pull(context, replica, peer);
         }

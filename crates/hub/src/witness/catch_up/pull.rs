@@ -8,10 +8,9 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use zoweave_protocol::wire::group::{Bucket, BucketSummary, Fetch, GroupRequest};
+use zoweave_protocol::wire::group::{Bucket, BucketSummary, Fetch, GroupRequest, MemberState};
 use zoweave_protocol::{AgentId, HubId, Instant};
 
-use super::quorum::MergedPeer;
 use crate::Context;
 use crate::witness::budget::Budget;
 use crate::witness::frames::{REQUEST_TIMEOUT, send_request};
@@ -35,7 +34,7 @@ pub(super) struct Pull {
     progress_at: Instant,
     claim_duration: Duration,
     /// Absent until the peer's summary arrives.
-    result: Option<MergedPeer>,
+    result: Option<MemberState>,
     /// The peer's buckets that have neither been requested nor found equal.
     pending_buckets: BTreeMap<Bucket, BucketSummary>,
     /// The buckets of each outstanding fetch.
@@ -52,7 +51,7 @@ impl Pull {
     ) -> Option<Self> {
         let last_request_id = u64::from(number) << 32;
         let request = GroupRequest::Compare { root: replica.compute_root() };
-        send_request(context, replica.group.home, peer, last_request_id, request).then(|| Self {
+        send_request(context, &replica.group, peer, last_request_id, request).then(|| Self {
             peer,
             last_request_id,
             progress_at: context.io.now.monotonic,
@@ -64,7 +63,7 @@ impl Pull {
     }
 
     /// Returns the peer's state once every fetch has been answered.
-    pub fn get_result(&self) -> Option<MergedPeer> {
+    pub fn get_result(&self) -> Option<MemberState> {
         self.result.filter(|_| self.pending_buckets.is_empty() && self.fetches.is_empty())
     }
 
@@ -85,7 +84,7 @@ impl Pull {
         &mut self,
         context: &Context,
         request_id: u64,
-        was_current: bool,
+        state: MemberState,
         differing_buckets: impl Iterator<Item = &'a BucketSummary>,
     ) {
         if self.result.is_some() || request_id != self.last_request_id {
@@ -93,7 +92,7 @@ impl Pull {
         }
         let now = context.io.now.monotonic;
         self.claim_duration += 3 * now.duration_since(self.progress_at);
-        self.result = Some(MergedPeer { was_current });
+        self.result = Some(state);
         self.pending_buckets = differing_buckets
             .take(Bucket::COUNT)
             .map(|summary| (summary.bucket, *summary))
@@ -182,6 +181,6 @@ impl Pull {
         self.fetches.insert(self.last_request_id, fetch.buckets.clone());
         claims.extend(fetch.buckets.iter().map(|&bucket| (bucket, now + self.claim_duration)));
         let request = GroupRequest::Fetch(fetch);
-        send_request(context, replica.group.home, self.peer, self.last_request_id, request);
+        send_request(context, &replica.group, self.peer, self.last_request_id, request);
     }
 }

@@ -6,16 +6,12 @@
 use std::collections::BTreeMap;
 
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::group::MemberState;
 use zoweave_protocol::{Group, HubId};
 
-/// The peers from which a pull has completed since this process started.
-pub(super) type MergedPeers = BTreeMap<HubId, MergedPeer>;
-
-#[derive(Debug, Clone, Copy)]
-pub(super) struct MergedPeer {
-    /// The peer's state when the pull began.
-    pub was_current: bool,
-}
+/// The members whose replica this process has merged under the group's version, each with its state
+/// when the pull began. The member itself is always included.
+pub(super) type MergedMembers = BTreeMap<HubId, MemberState>;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(in crate::witness) enum Quorum {
@@ -25,22 +21,33 @@ pub(in crate::witness) enum Quorum {
     ColdStart,
 }
 
-pub(super) fn find_quorum(group: &Group, member: HubId, merged: &MergedPeers) -> Option<Quorum> {
-    let counts_recovering = mutation::is_removed(Rule::ReadQuorumExcludesRecoveringMembers);
-    let cosigners = || group.cosigners.iter().filter_map(|cosigner| merged.get(cosigner));
-    let current_count = cosigners().filter(|peer| peer.was_current || counts_recovering).count();
+pub(super) fn find_quorum(
+    group: &Group,
+    read_quorum: usize,
+    member: HubId,
+    merged: &MergedMembers,
+) -> Option<Quorum> {
+    let is_current = |hub| merged.get(hub).is_some_and(|state| state.is_current());
+    let other_cosigners = || group.cosigners.iter().filter(|cosigner| **cosigner != member);
+    let merged_count = other_cosigners().filter(|cosigner| merged.contains_key(cosigner)).count();
+    let current_count = match mutation::is_removed(Rule::ReadQuorumExcludesRecoveringMembers) {
+        true => merged_count,
+        false => group.cosigners.iter().filter(|cosigner| is_current(cosigner)).count(),
+    };
     let rule = if member == group.home { Rule::HomeHubCatchesUp } else { Rule::CosignerCatchesUp };
-    if current_count >= group.read_quorum() || mutation::is_removed(rule) {
+    if current_count >= read_quorum || mutation::is_removed(rule) {
         return Some(Quorum::Complete);
     }
-    let (merged_count, cosigner_count) = (cosigners().count(), group.cosigners.len());
-    if member == group.home {
-        return (merged_count == cosigner_count).then_some(Quorum::ColdStart);
+    match (member == group.home, is_current(&group.home)) {
+        // A current home hub signed every fact, so a change of cosigners leaves it nothing to learn.
+        (true, true) => Some(Quorum::Complete),
+        (true, false) => (merged_count == group.cosigners.len()).then_some(Quorum::ColdStart),
+        // The other cosigners keep a dishonest home hub from hiding an event from this one.
+        (false, true) => {
+            (merged_count >= read_quorum.min(other_cosigners().count())).then_some(Quorum::Complete)
+        }
+        (false, false) => None,
     }
-    // The other cosigners keep a dishonest home hub from hiding an event from this one.
-    let has_current_home = merged.get(&group.home).is_some_and(|home| home.was_current);
-    let has_other_cosigners = merged_count >= group.read_quorum().min(cosigner_count - 1);
-    (has_current_home && has_other_cosigners).then_some(Quorum::Complete)
 }
 
 #[cfg(test)]
@@ -48,16 +55,22 @@ mod tests {
     use super::Quorum::{ColdStart, Complete};
     use super::*;
 
-    /// Each character is a member, the home hub first: `*` the member itself, `C` merged while
-    /// current, `r` merged while recovering, `-` not merged.
+    /// Each character is a member, the home hub first. The member itself is `*` if recovering and
+    /// `T` if transitioning. A peer is `C` if merged while current, `r` if merged while recovering,
+    /// and `-` if not merged.
     fn find_quorum_for(states: &str) -> Option<Quorum> {
         let members = || (0..).map(|index| HubId([index; 32])).zip(states.chars());
         let cosigners = members().skip(1).map(|(hub, _)| hub).collect();
-        let group = Group { home: HubId([0; 32]), cosigners };
-        let (member, _) = members().find(|(_, state)| *state == '*').unwrap();
-        let merged = (members().filter(|(_, state)| matches!(state, 'C' | 'r')))
-            .map(|(hub, state)| (hub, MergedPeer { was_current: state == 'C' }));
-        find_quorum(&group, member, &merged.collect())
+        let group =
+            Group { home: HubId::MIN, cosigners, version: 1, previous_cosigner_count: None };
+        let (member, _) = members().find(|(_, state)| matches!(state, '*' | 'T')).unwrap();
+        let merged = members().filter_map(|(hub, state)| match state {
+            '*' | 'r' => Some((hub, MemberState::Recovering)),
+            'T' => Some((hub, MemberState::Transitioning)),
+            'C' => Some((hub, MemberState::CaughtUp)),
+            _ => None,
+        });
+        find_quorum(&group, group.read_quorum(), member, &merged.collect())
     }
 
     #[test]
@@ -71,6 +84,9 @@ mod tests {
             ("r*CCrr", None),
             ("C*rrr-", Some(Complete)),
             ("C*CC--", None),
+            ("-TCC--", Some(Complete)),
+            ("CTC---", None),
+            ("T-----", Some(Complete)),
             ("*CC--", Some(Complete)),
             ("*C-", Some(Complete)),
             ("*r-", None),

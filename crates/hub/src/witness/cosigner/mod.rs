@@ -20,7 +20,7 @@ use zoweave_protocol::collections::Cache;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::notice::{EntrySet, MerkleTree, RoundHeader};
 use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest, Proposal, RoundEntry};
-use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_protocol::{AgentId, Group, HubId, Instant};
 
 use self::tip_check::TipCheck;
 use super::budget::Budget;
@@ -120,9 +120,13 @@ impl Role for Cosigner {
         if peer != replica.group.home {
             for (&round_id, round) in &self.rounds {
                 let unconfirmed = round.requested.difference(round.confirmed);
-                round.request_confirmation(context, round_id, peer, unconfirmed);
+                round.request_confirmation(context, &replica.group, round_id, peer, unconfirmed);
             }
         }
+    }
+
+    fn handle_group_change(&mut self, _: &Context) {
+        *self = Self { is_current: self.is_current, ..Self::default() };
     }
 
     fn handle_log_changes(
@@ -230,7 +234,7 @@ impl PendingRound {
         let unrequested = self.check.latest.difference(self.requested).difference(self.confirmed);
         self.requested = self.check.latest;
         for &cosigner in &replica.group.cosigners {
-            self.request_confirmation(context, round_id, cosigner, unrequested);
+            self.request_confirmation(context, &replica.group, round_id, cosigner, unrequested);
         }
         self.confirmed != previously_confirmed
     }
@@ -238,19 +242,14 @@ impl PendingRound {
     fn request_confirmation(
         &self,
         context: &mut Context,
+        group: &Group,
         round_id: u64,
         peer: HubId,
         indexes: EntrySet,
     ) {
         if !indexes.is_empty() && peer != context.hub_id {
             let entries = indexes.iter().map(|index| self.check.entries[usize::from(index)]);
-            send_request(
-                context,
-                self.header.home,
-                peer,
-                round_id,
-                GroupRequest::Confirm(entries.collect()),
-            );
+            send_request(context, group, peer, round_id, GroupRequest::Confirm(entries.collect()));
         }
     }
 

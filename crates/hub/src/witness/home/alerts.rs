@@ -119,10 +119,8 @@ impl AgentScan {
         let timeout = format_duration(context.config.settings.recovery_timeout);
         for entry in entries {
             self.cursor = Bound::Excluded(entry.key_state.agent);
-            let is_in_use = entry.record.attachment.is_some()
-                && entry.key_state.home_hub == context.hub_id
-                && !entry.key_state.is_retired()
-                && !entry.is_duplicitous;
+            let is_in_use =
+                entry.record.attachment.is_some() && entry.is_resident_at(context.hub_id);
             if is_in_use && !replica.is_valid_login_marker(entry.login_marker) {
                 let detail = format!("no login within recovery_timeout {timeout} of a cold start");
                 context.raise_alert(AlertKind::Unverifiable, Some(entry.key_state.agent), detail);

@@ -112,8 +112,7 @@ impl Home {
                 continue;
             }
             witnessed.insert(index);
-            let has_left =
-                entry.key_state.is_retired() || entry.key_state.home_hub != context.hub_id;
+            let has_left = !entry.is_resident_at(context.hub_id);
             if !has_left && replica.is_valid_login_marker(update.login_marker) {
                 notified.insert(index);
             }
@@ -140,7 +139,7 @@ impl Home {
         tracing::info!(
             elapsed_ms =
                 context.io.now.monotonic.duration_since(self.started_at).as_millis() as u64,
-            agent_count = replica.count_agents(),
+            agent_count = replica.resident_count(),
             recovered_event_count = replica.recovered_event_count(),
             "hub is current"
         );
@@ -149,6 +148,9 @@ impl Home {
 
 impl Role for Home {
     fn handle_caught_up(&mut self, context: &mut Context, replica: &mut Replica, quorum: Quorum) {
+        if self.counters.is_some() {
+            return;
+        }
         if quorum == Quorum::ColdStart {
             raise_cold_start_number(context, replica);
             tracing::info!("cold start: each agent's notice is withheld until it logs in");
@@ -187,8 +189,20 @@ impl Role for Home {
         }
     }
 
-    fn handle_connect(&mut self, context: &mut Context, _: &Replica, peer: HubId) {
-        self.rounds.resend_proposals(context, peer);
+    fn handle_connect(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
+        self.rounds.resend_proposals(context, &replica.group, peer);
+    }
+
+    fn handle_group_change(&mut self, context: &Context) {
+        self.rounds.expire_rounds(Instant(u64::MAX));
+        // A version that is published long after its date invalidates the latest notices.
+        self.notices.retain(|&agent, notice| {
+            let is_valid = notice.check_group(context.federation, &context.config.settings).is_ok();
+            if !is_valid {
+                self.rounds.enqueue_agent(agent, NO_EVENTS);
+            }
+            is_valid
+        });
     }
 
     fn handle_log_changes(&mut self, _: &mut Context, _: &Replica, changes: &LogChanges) {

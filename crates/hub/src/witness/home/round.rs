@@ -6,11 +6,12 @@ use std::sync::Arc;
 use zoweave_protocol::notice::{
     Cosignature, EntrySet, MerkleTree, RoundCertificate, RoundHeader, RoundSignature,
 };
-use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters, GroupRequest, Proposal};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupRequest, Proposal};
 use zoweave_protocol::{Group, HubId, Instant, Notice};
 
 use crate::Context;
 use crate::witness::frames::send_request;
+use crate::witness::replica::Replica;
 
 pub(super) struct Round {
     pub started_at: Instant,
@@ -26,10 +27,10 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub fn new(context: &Context, counters: GroupCounters, updates: Vec<AgentUpdate>) -> Self {
+    pub fn new(context: &Context, replica: &Replica, updates: Vec<AgentUpdate>) -> Self {
         let tree =
             MerkleTree::new(updates.iter().map(|update| (update.agent, update.tip)).collect());
-        let (issued_at, federation_version) = (context.io.now.wall, context.federation.version());
+        let (issued_at, federation_version) = (context.io.now.wall, replica.group.version);
         Self {
             started_at: context.io.now.monotonic,
             open: EntrySet::with_first(updates.len()),
@@ -40,7 +41,7 @@ impl Round {
                 issued_at,
                 root: tree.root(),
             },
-            proposal: Proposal { issued_at, counters, updates: updates.into() },
+            proposal: Proposal { issued_at, counters: replica.counters(), updates: updates.into() },
             tree,
             cosignatures: BTreeMap::new(),
         }
@@ -54,9 +55,15 @@ impl Round {
         &self.proposal.updates[usize::from(index)]
     }
 
-    pub fn send_proposal(&self, context: &mut Context, round_id: u64, cosigner: HubId) {
+    pub fn send_proposal(
+        &self,
+        context: &mut Context,
+        group: &Group,
+        round_id: u64,
+        cosigner: HubId,
+    ) {
         let request = GroupRequest::Propose(self.proposal.clone());
-        send_request(context, self.header.home, cosigner, round_id, request);
+        send_request(context, group, cosigner, round_id, request);
     }
 
     pub fn add_cosignature(&mut self, group: &Group, cosigner: HubId, signature: RoundSignature) {

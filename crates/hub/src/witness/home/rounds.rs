@@ -120,9 +120,9 @@ impl Rounds {
         }
     }
 
-    pub fn resend_proposals(&self, context: &mut Context, cosigner: HubId) {
+    pub fn resend_proposals(&self, context: &mut Context, group: &Group, cosigner: HubId) {
         for (&round_id, round) in &self.rounds {
-            round.send_proposal(context, round_id, cosigner);
+            round.send_proposal(context, group, round_id, cosigner);
         }
     }
 
@@ -214,9 +214,9 @@ impl Rounds {
         let entries = updates.iter().zip(0..=u8::MAX);
         self.open_entries.extend(entries.map(|(update, index)| (update.agent, round_id, index)));
         self.deadlines.set(round_id, self.last_started_at + REQUEST_TIMEOUT);
-        let round = Round::new(context, replica.counters(), updates);
+        let round = Round::new(context, replica, updates);
         for &cosigner in &replica.group.cosigners {
-            round.send_proposal(context, round_id, cosigner);
+            round.send_proposal(context, &replica.group, round_id, cosigner);
         }
         self.rounds.entry(round_id).or_insert(round)
     }

@@ -45,10 +45,6 @@ impl BucketIndex {
 }
 
 impl Replica {
-    pub fn count_agents(&self) -> u64 {
-        self.buckets.summaries.values().map(|summary| u64::from(summary.agent_count)).sum()
-    }
-
     pub fn list_buckets(&self) -> Vec<BucketSummary> {
         self.buckets.summaries.values().copied().collect()
     }
@@ -121,20 +117,20 @@ impl Replica {
         self.buckets.rehash_at
     }
 
-    /// Marks the bucket of `agent` as dirty, and returns its summary.
     pub(super) fn invalidate_bucket(
         &mut self,
         store: &mut Store,
         agent: AgentId,
-    ) -> &mut BucketSummary {
+        is_new_agent: bool,
+    ) {
         let bucket = Bucket::from_agent(agent);
         let empty = BucketSummary { bucket, agent_count: 0, fingerprint: None };
         let summary = self.buckets.summaries.entry(bucket).or_insert(empty);
+        summary.agent_count += u32::from(is_new_agent);
         if self.buckets.dirty.insert(bucket) {
             summary.fingerprint = None;
             store.put(&BUCKETS, &(self.row.number, bucket.0), summary);
         }
-        summary
     }
 }
 

@@ -73,13 +73,13 @@ impl Replica {
     pub fn merge_record(
         &mut self,
         store: &mut Store,
-        mut entry: AgentEntry,
+        stored: AgentEntry,
         record: &AgentRecord,
         login_marker: u64,
     ) {
-        if self.apply_record(store, &mut entry, record, login_marker) {
-            self.put_entry(store, &entry);
-        }
+        let mut entry = stored.clone();
+        self.apply_record(store, &mut entry, record, login_marker);
+        self.put_entry(store, Some(&stored), &entry);
     }
 
     /// If this replica holds `agent`, merges the log that another group of this hub holds for it.
@@ -105,7 +105,11 @@ impl Replica {
     pub fn mark_duplicitous(&mut self, store: &mut Store, agent: AgentId) {
         if let Some(entry) = self.get_entry(store, agent).filter(|entry| !entry.is_duplicitous) {
             self.record_log_change(agent, entry.log_length(), LogSource::Local);
-            self.put_entry(store, &AgentEntry { is_duplicitous: true, ..entry });
+            self.put_entry(
+                store,
+                Some(&entry),
+                &AgentEntry { is_duplicitous: true, ..entry.clone() },
+            );
         }
     }
 
@@ -151,8 +155,8 @@ impl Replica {
             let mut entry = stored.clone();
             let outcome = self.merge_events(context, log, &mut entry, source);
             finish(self, &mut context.io.store, index, entry.as_mut(), outcome);
-            if let Some(entry) = entry.filter(|entry| Some(entry) != stored.as_ref()) {
-                self.put_entry(&mut context.io.store, &entry);
+            if let Some(entry) = entry {
+                self.put_entry(&mut context.io.store, stored.as_ref(), &entry);
             }
         }
     }
@@ -186,7 +190,6 @@ impl Replica {
         match (entry.as_mut(), state) {
             (Some(entry), Some(key_state)) => entry.key_state = key_state,
             (None, Some(key_state)) => {
-                self.invalidate_bucket(store, agent).agent_count += 1;
                 if appended[0].home_hub() != self.group.home {
                     store.put(&MOVED_AGENTS, &agent, &());
                 }
@@ -221,35 +224,33 @@ impl Replica {
         outcome
     }
 
-    /// Returns whether `entry` changed, in which case the caller stores it.
+    /// Updates `entry` for the caller to store.
     fn apply_record(
         &mut self,
         store: &mut Store,
         entry: &mut AgentEntry,
         record: &AgentRecord,
         login_marker: u64,
-    ) -> bool {
+    ) {
         if entry.is_duplicitous {
-            return false;
+            return;
         }
         let agent = entry.key_state.agent;
         let get_index_key =
             |record: &AgentRecord| Some((record.registration.as_ref()?.owner_tag, agent));
         let old_key = get_index_key(&entry.record);
-        let has_later_record = entry.record.merge(record);
+        entry.record.merge(record);
         let new_key = get_index_key(&entry.record);
         if self.is_own_group && new_key != old_key {
             old_key.inspect(|key| store.delete(&REGISTRATIONS, key));
             new_key.inspect(|key| store.put(&REGISTRATIONS, key, &()));
         }
-        let has_later_login = login_marker > entry.login_marker;
-        if has_later_login {
+        if login_marker > entry.login_marker {
             entry.login_marker = login_marker;
             // A marker proves that a cold start with its number took place.
             let counters = GroupCounters { cold_start_number: login_marker, ..self.counters() };
             self.merge_counters(store, counters);
         }
-        has_later_record || has_later_login
     }
 
     fn record_log_change(&mut self, agent: AgentId, first_sequence_number: u32, source: LogSource) {

@@ -65,6 +65,7 @@ pub(super) struct Replica {
 struct GroupRow {
     number: GroupNumber,
     counters: GroupCounters,
+    resident_count: u64,
 }
 
 /// The logs that got new events or attachments, or turned out to be duplicitous.
@@ -87,7 +88,7 @@ impl Replica {
         let row = store.get(&GROUPS, &group.home).unwrap_or_else(|| {
             let rows = store.scan(&GROUPS, .., GroupNumber::MAX.into());
             let number = rows.iter().map(|(_, row)| row.number + 1).max().unwrap_or(0);
-            let row = GroupRow { number, counters: GroupCounters::default() };
+            let row = GroupRow { number, counters: GroupCounters::default(), resident_count: 0 };
             store.put(&GROUPS, &group.home, &row);
             row
         });
@@ -111,6 +112,17 @@ impl Replica {
         self.initial_counters
     }
 
+    /// How many agents have their home in the group, and are neither retired nor duplicitous.
+    pub fn resident_count(&self) -> u64 {
+        self.row.resident_count
+    }
+
+    /// Whether `t` cosigners are known to have caught up since the group's last change.
+    pub fn is_settled(&self) -> bool {
+        self.group.previous_cosigner_count.is_none()
+            || self.counters().settled_version >= self.group.version
+    }
+
     pub fn recovered_event_count(&self) -> u64 {
         self.recovered_event_count
     }
@@ -119,6 +131,10 @@ impl Replica {
         let counters = GroupCounters {
             start_number: self.counters().start_number.max(other.start_number),
             cold_start_number: self.counters().cold_start_number.max(other.cold_start_number),
+            settled_version: self
+                .counters()
+                .settled_version
+                .max(other.settled_version.min(self.group.version)),
         };
         if counters != self.counters() {
             self.row.counters = counters;
@@ -219,16 +235,30 @@ impl Replica {
         store.put(&EVENTS, &(self.row.number, event.agent(), event.sequence_number()), event);
     }
 
-    /// Stores an entry whose replicated state has changed.
-    fn put_entry(&mut self, store: &mut Store, entry: &AgentEntry) {
+    /// Stores `entry` if it differs from `stored`, the agent's entry in the store.
+    fn put_entry(&mut self, store: &mut Store, stored: Option<&AgentEntry>, entry: &AgentEntry) {
+        if stored == Some(entry) {
+            return;
+        }
         store.put(&ENTRIES, &(self.row.number, entry.key_state.agent), entry);
-        self.invalidate_bucket(store, entry.key_state.agent);
+        self.invalidate_bucket(store, entry.key_state.agent, stored.is_none());
+        let was_resident = stored.is_some_and(|stored| stored.is_resident_at(self.group.home));
+        if was_resident != entry.is_resident_at(self.group.home) {
+            self.row.resident_count =
+                self.row.resident_count.saturating_add_signed(if was_resident { -1 } else { 1 });
+            store.put(&GROUPS, &self.group.home, &self.row);
+        }
     }
 }
 
 impl AgentEntry {
     pub(super) fn log_length(&self) -> u32 {
         self.key_state.tip.sequence_number + 1
+    }
+
+    /// Whether `home` can issue notices for the agent.
+    pub(super) fn is_resident_at(&self, home: HubId) -> bool {
+        self.key_state.home_hub == home && !self.key_state.is_retired() && !self.is_duplicitous
     }
 
     /// Whether a member that holds this entry may sign `tip`.

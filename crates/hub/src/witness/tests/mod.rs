@@ -5,6 +5,7 @@ mod catch_up;
 mod cluster;
 mod cold_start;
 mod duplicity;
+mod group_changes;
 mod network;
 mod rounds;
 

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use zoweave_protocol::federation::FederationFile;
+use zoweave_protocol::wire::FederationFrame;
 use zoweave_protocol::wire::group::GroupBody;
 use zoweave_protocol::{Frame, HubId, Instant, Now, Timestamp, codec};
 use zoweave_runtime::store::{MemoryDisk, Snapshot};
 use zoweave_runtime::{Io, LinkId, Output};
 
 use crate::context::SharedState;
+use crate::federation::FederationUpdates;
 use crate::witness::Witness;
 use crate::{Context, Event, HubConfig, Reply};
 
@@ -45,6 +48,7 @@ struct Process {
     io: Io<Reply>,
     shared: SharedState,
     witness: Witness,
+    updates: FederationUpdates,
 }
 
 enum Delivery {
@@ -98,7 +102,7 @@ impl Network {
         let mut io = Io::new(now, hub.disk.open_store(), seed);
         let mut shared = SharedState::new(hub.config.clone(), &mut io);
         let witness = Witness::start(&mut shared.create_context(&mut io));
-        hub.process = Some(Process { io, shared, witness });
+        hub.process = Some(Process { io, shared, witness, updates: FederationUpdates::default() });
         hub.events.clear();
         hub.transferred_bytes = 0;
         self.run_step(index, |_, _| {});
@@ -149,18 +153,37 @@ impl Network {
         hub: usize,
         action: impl FnOnce(&mut Witness, &mut Context) -> R,
     ) -> R {
+        self.run_components(hub, |witness, _, context| action(witness, context))
+    }
+
+    /// Gives `hub` the next version of the federation file, as a maintainer does.
+    pub fn publish_version(&mut self, hub: usize, file: &FederationFile) {
+        let frame = FederationFrame::File(file.clone().into());
+        self.run_components(hub, |witness, updates, context| {
+            updates.handle_frame(context, witness, LinkId(0), frame)
+        });
+    }
+
+    fn run_components<R>(
+        &mut self,
+        hub: usize,
+        action: impl FnOnce(&mut Witness, &mut FederationUpdates, &mut Context) -> R,
+    ) -> R {
         let now = self.get_time(hub);
         let TestHub { process, events, disk, .. } = &mut self.hubs[hub];
-        let Process { io, shared, witness } = process.as_mut().expect("the hub is running");
+        let Process { io, shared, witness, updates } =
+            process.as_mut().expect("the hub is running");
         io.now = now;
         let context = &mut shared.create_context(io);
-        let result = action(witness, context);
+        let result = action(witness, updates, context);
         context.handle_link_timeouts();
         loop {
             while let Some(event) = context.events.pop_front() {
+                updates.handle_event(&event);
                 witness.handle_event(context, &event);
                 events.push(event);
             }
+            updates.flush(context);
             witness.flush(context);
             if context.events.is_empty() {
                 break;
@@ -177,7 +200,11 @@ impl Network {
         loop {
             let timeouts = self.hubs.iter().enumerate().flat_map(|(index, hub)| {
                 let timeouts = (hub.process.iter()).flat_map(|process| {
-                    [process.witness.next_timeout(), process.shared.links.next_timeout()]
+                    [
+                        process.witness.next_timeout(),
+                        process.updates.next_timeout(),
+                        process.shared.links.next_timeout(),
+                    ]
                 });
                 timeouts.flatten().map(move |timeout| (timeout, Some(index)))
             });
@@ -197,14 +224,18 @@ impl Network {
 
     fn deliver_next(&mut self) {
         let (_, (hub, link), delivery) = self.in_transit.pop_front().expect("a delivery is due");
-        self.run_step(hub, |witness, context| match delivery {
+        self.run_components(hub, |witness, updates, context| match delivery {
             Delivery::Opened(peer) => context.handle_link_opened(link, Some(peer.public_key())),
             Delivery::Closed => context.handle_link_closed(link),
             Delivery::Frame(_) if context.links.get_role(link).is_none() => {}
             Delivery::Frame(frame) => match *frame {
-                Frame::Hello(hello) => context.handle_hello(link, hello),
+                Frame::Hello(hello) => {
+                    context.handle_hello(link, hello);
+                    updates.handle_peer_version(context, link, hello.federation_version);
+                }
+                Frame::Federation(frame) => updates.handle_frame(context, witness, link, frame),
                 Frame::Group(frame) => witness.handle_frame(context, link, frame),
-                other => panic!("hub {hub} received an unexpected frame: {other:?}"),
+                _ => {}
             },
         });
     }

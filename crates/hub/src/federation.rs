@@ -1,0 +1,103 @@
+//! Receives new versions of the federation file, and passes them on to hubs and nodes.
+
+use zoweave_protocol::Instant;
+use zoweave_protocol::federation::FederationFile;
+use zoweave_protocol::wire::federation::{FederationFrame, FederationReport, GroupReport};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::federation::{FederationUpdater, read_version};
+
+use crate::links::LinkRole;
+use crate::witness::{GroupStatus, Witness};
+use crate::{Context, Event};
+
+#[derive(Default)]
+pub(crate) struct FederationUpdates {
+    updater: FederationUpdater,
+}
+
+impl FederationUpdates {
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        link: LinkId,
+        frame: FederationFrame,
+    ) {
+        match frame {
+            FederationFrame::Announce { version } => {
+                self.handle_peer_version(context, link, version);
+                if let Some(LinkRole::OutboundHub(hub)) = context.links.get_role(link) {
+                    context.emit(Event::PeerAppliedFederation { hub });
+                }
+            }
+            FederationFrame::Request { version } => {
+                let file = read_version(&context.io.store, version).map(Box::new);
+                context.io.send_early(
+                    link,
+                    file.map_or(FederationFrame::Missing { version }, FederationFrame::File),
+                );
+            }
+            FederationFrame::File(file) => self.apply_file(context, link, *file),
+            FederationFrame::Missing { .. } => self.updater.remove_source(link),
+            FederationFrame::RequestReport => {
+                context.io.send(link, FederationFrame::Report(build_report(context, witness)));
+            }
+            FederationFrame::Report(_) => {
+                context.reject_link(link, "a hub requests no federation report")
+            }
+        }
+    }
+
+    /// Only hubs count as sources, so that strangers cannot delay an update by not answering.
+    pub fn handle_peer_version(&mut self, context: &Context, link: LinkId, version: u32) {
+        if let Some(LinkRole::InboundHub(_) | LinkRole::OutboundHub(_)) =
+            context.links.get_role(link)
+        {
+            self.updater.handle_announcement(context.federation, link, version);
+        }
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        if let Event::LinkClosed { link } = *event {
+            self.updater.remove_source(link);
+        }
+    }
+
+    pub fn flush(&mut self, context: &mut Context) {
+        self.updater.flush(context.io, context.federation);
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.updater.next_timeout()
+    }
+
+    fn apply_file(&mut self, context: &mut Context, link: LinkId, file: FederationFile) {
+        let version = file.version;
+        match self.updater.apply_file(&mut context.io.store, context.federation, file) {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(error) => return context.reject_link(link, error.to_string()),
+        }
+        for (link, role) in context.links.list_links() {
+            context.io.send_early(link, FederationFrame::Announce { version });
+            if let LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub) = role
+                && context.federation.get_hub(hub).is_none()
+            {
+                context.close_link(link);
+            }
+        }
+        context.emit(Event::FederationChanged);
+    }
+}
+
+fn build_report(context: &Context, witness: &Witness) -> FederationReport {
+    let groups = (witness.list_groups().into_iter().filter(|group| group.is_current))
+        .map(|GroupStatus { home, is_settled, agent_count, .. }| GroupReport {
+            home,
+            is_settled,
+            has_agents: agent_count > 0,
+        })
+        .collect();
+    let file = context.federation.file();
+    FederationReport { version: file.version, digest: file.compute_digest(), groups }
+}

@@ -1,0 +1,87 @@
+//! Receives new versions of the federation file from hubs.
+//!
+//! The home hub normally supplies them. While it is unreachable, perhaps because its address has
+//! changed, the node asks another hub from time to time.
+
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use zoweave_protocol::Instant;
+use zoweave_protocol::wire::{FederationFrame, Hello};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::federation::FederationUpdater;
+
+use crate::links::dial_hub;
+use crate::{Context, Event};
+
+/// Longer than a restart of the home hub, during which no node needs to ask.
+const POLL_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(crate) struct FederationUpdates {
+    updater: FederationUpdater,
+    /// Set while the node has no link to a home hub.
+    poll_at: Option<Instant>,
+    /// A link to another hub, whose hello names its version.
+    poll_link: Option<LinkId>,
+}
+
+impl FederationUpdates {
+    pub fn start(context: &Context) -> Self {
+        let poll_at = Some(context.io.now.monotonic + POLL_INTERVAL);
+        Self { updater: FederationUpdater::default(), poll_at, poll_link: None }
+    }
+
+    pub fn handle_hello(&mut self, context: &Context, link: LinkId, hello: Hello) {
+        self.updater.handle_announcement(context.federation, link, hello.federation_version);
+    }
+
+    pub fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: FederationFrame) {
+        match frame {
+            FederationFrame::Announce { version } => {
+                self.updater.handle_announcement(context.federation, link, version);
+            }
+            FederationFrame::File(file) => {
+                if let Err(error) =
+                    self.updater.apply_file(&mut context.io.store, context.federation, *file)
+                {
+                    tracing::warn!(%link, %error, "a hub sent an invalid federation version");
+                    self.updater.remove_source(link);
+                }
+            }
+            _ => self.updater.remove_source(link),
+        }
+    }
+
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        self.updater.remove_source(link);
+        self.poll_link.take_if(|poll_link| *poll_link == link);
+    }
+
+    pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
+        if let Event::PrimaryLinkChanged { link } = event {
+            self.poll_at = link.is_none().then(|| context.io.now.monotonic + POLL_INTERVAL);
+            self.close_poll_link(context);
+        }
+    }
+
+    pub fn flush(&mut self, context: &mut Context) {
+        let now = context.io.now.monotonic;
+        if self.poll_at.is_some_and(|poll_at| poll_at <= now) {
+            self.poll_at = Some(now + POLL_INTERVAL);
+            self.close_poll_link(context);
+            let hub = context.federation.hubs().choose(&mut context.io.rng).map(|hub| hub.id);
+            self.poll_link = hub.and_then(|hub| dial_hub(context, hub));
+        }
+        self.updater.flush(context.io, context.federation);
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.poll_at.into_iter().chain(self.updater.next_timeout()).min()
+    }
+
+    fn close_poll_link(&mut self, context: &mut Context) {
+        if let Some(link) = self.poll_link.take() {
+            context.io.close(link);
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Turns a maintainer's request into a series of versions, each a safe step from the one before.
+
+use super::assignment::Assignment;
+use super::{FederationError, FederationFile, HubDescriptor, HubEntry, Maintainers};
+use crate::Timestamp;
+
+/// Hubs are named in any letter case.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum FederationChange {
+    /// Existing groups change only if they have fewer than five cosigners.
+    AddHubs(Vec<HubDescriptor>),
+    /// Also replaces these hubs in every group that they cosign for, where another hub is available.
+    RemoveHubs(Vec<String>),
+    SetAddress {
+        hub: String,
+        address: String,
+    },
+    /// Without a `replacement`, the best available hub is chosen.
+    ReplaceCosigner {
+        hub: String,
+        cosigner: String,
+        replacement: Option<String>,
+    },
+    SetMaintainers(Maintainers),
+}
+
+/// Unsigned versions that follow `base`.
+struct Plan<'a> {
+    base: &'a FederationFile,
+    versions: Vec<FederationFile>,
+    issued_at: Timestamp,
+}
+
+impl FederationFile {
+    /// Returns the unsigned versions that carry out `change`, in the order of publication.
+    pub fn plan_change(
+        &self,
+        change: FederationChange,
+        issued_at: Timestamp,
+    ) -> Result<Vec<Self>, FederationError> {
+        let mut plan =
+            Plan { base: self, versions: Vec::new(), issued_at: issued_at.max(self.issued_at) };
+        match change {
+            FederationChange::AddHubs(descriptors) => plan.add_hubs(descriptors)?,
+            FederationChange::RemoveHubs(names) => plan.remove_hubs(&names)?,
+            FederationChange::SetAddress { hub, address } => {
+                let mut draft = self.clone();
+                draft.hubs[self.find_index(&hub)?].address = address;
+                plan.push_version(draft)?;
+            }
+            FederationChange::ReplaceCosigner { hub, cosigner, replacement } => {
+                plan.push_version(self.replace_cosigner(
+                    &hub,
+                    &cosigner,
+                    replacement.as_deref(),
+                )?)?;
+            }
+            FederationChange::SetMaintainers(maintainers) => {
+                plan.push_version(Self { maintainers, ..self.clone() })?;
+            }
+        }
+        Ok(plan.versions)
+    }
+
+    fn replace_cosigner(
+        &self,
+        hub: &str,
+        cosigner: &str,
+        replacement: Option<&str>,
+    ) -> Result<Self, FederationError> {
+        let (home, cosigner) = (self.find_index(hub)?, self.find_name(cosigner)?);
+        let name = self.hubs[home].name.clone();
+        if !self.hubs[home].cosigners.contains(&cosigner) {
+            return Err(FederationError::NotCosigner { name, cosigner });
+        }
+        let mut draft = self.clone();
+        draft.hubs[home].cosigners.retain(|name| *name != cosigner);
+        if let Some(replacement) = replacement {
+            draft.hubs[home].cosigners.push(self.find_name(replacement)?);
+        } else if !Assignment::new(&mut draft.hubs).add_cosigner(home, &[cosigner]) {
+            return Err(FederationError::NoReplacement { name });
+        }
+        Ok(draft)
+    }
+
+    fn find_index(&self, name: &str) -> Result<usize, FederationError> {
+        (self.hubs.iter().position(|hub| hub.name.eq_ignore_ascii_case(name)))
+            .ok_or_else(|| FederationError::UnknownHub { name: name.to_owned() })
+    }
+
+    fn find_name(&self, name: &str) -> Result<String, FederationError> {
+        Ok(self.hubs[self.find_index(name)?].name.clone())
+    }
+}
+
+impl Plan<'_> {
+    /// New groups start at their full size. Existing ones grow by one cosigner per version.
+    fn add_hubs(&mut self, descriptors: Vec<HubDescriptor>) -> Result<(), FederationError> {
+        let old_hub_count = self.base.hubs.len();
+        let grow_old_groups = |draft: &mut FederationFile| {
+            let mut assignment = Assignment::new(&mut draft.hubs);
+            (0..old_hub_count).filter(|&home| assignment.grow_group(home)).count()
+        };
+        let mut draft = self.create_draft();
+        draft.hubs.extend(descriptors.into_iter().map(HubEntry::from));
+        let new_hubs = old_hub_count..draft.hubs.len();
+        let mut assignment = Assignment::new(&mut draft.hubs);
+        new_hubs.for_each(|home| assignment.fill_group(home));
+        grow_old_groups(&mut draft);
+        loop {
+            self.push_version(draft)?;
+            draft = self.create_draft();
+            if grow_old_groups(&mut draft) == 0 {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Removes one hub per version, since several of them may cosign for one group.
+    fn remove_hubs(&mut self, names: &[String]) -> Result<(), FederationError> {
+        let names: Vec<String> =
+            names.iter().map(|name| self.base.find_name(name)).collect::<Result<_, _>>()?;
+        for name in &names {
+            let mut draft = self.create_draft();
+            draft.hubs.remove(draft.find_index(name)?);
+            let affected_groups: Vec<usize> = (0..draft.hubs.len())
+                .filter(|&home| draft.hubs[home].cosigners.contains(name))
+                .collect();
+            draft.hubs.iter_mut().for_each(|hub| hub.cosigners.retain(|cosigner| cosigner != name));
+            let mut assignment = Assignment::new(&mut draft.hubs);
+            for home in affected_groups {
+                assignment.add_cosigner(home, &names);
+            }
+            self.push_version(draft)?;
+        }
+        Ok(())
+    }
+
+    fn create_draft(&self) -> FederationFile {
+        self.versions.last().unwrap_or(self.base).clone()
+    }
+
+    fn push_version(&mut self, mut draft: FederationFile) -> Result<(), FederationError> {
+        let previous = self.versions.last().unwrap_or(self.base);
+        draft.version = previous.version.saturating_add(1);
+        draft.issued_at = self.issued_at;
+        draft.signatures.clear();
+        draft.derive_group_histories(previous);
+        draft.validate_succession(previous)?;
+        self.versions.push(draft);
+        Ok(())
+    }
+}
