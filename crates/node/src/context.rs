@@ -16,6 +16,9 @@ use crate::event_log::EventLog;
 use crate::keyring::KeyringStorage;
 use crate::{Event, Reply};
 
+/// Above the most claims that one consumer may hold, so that a fast consumer never waits for the hub.
+const DEFAULT_INBOX_CAPACITY: u64 = 32_768;
+
 /// What a node's state machine is started with. None of it comes from the data directory.
 #[derive(Debug, Clone)]
 pub struct NodeConfig {
@@ -28,6 +31,8 @@ pub struct NodeConfig {
     pub invitation: Invitation,
     pub keyring: Arc<dyn KeyringStorage>,
     pub agents_per_link: NonZeroUsize,
+    /// How many unfinished messages an agent's inbox takes before it leaves the rest at the hub.
+    pub inbox_capacity: u64,
 }
 
 impl NodeConfig {
@@ -44,6 +49,7 @@ impl NodeConfig {
             invitation,
             keyring,
             agents_per_link: NonZeroUsize::MAX,
+            inbox_capacity: DEFAULT_INBOX_CAPACITY,
         }
     }
 }

@@ -9,16 +9,15 @@ use zoweave_protocol::wire::relay::Refusal;
 use super::Inbox;
 use crate::messaging::services::{Services, Usage};
 
-/// Above the most claims that one consumer may hold, so that a fast consumer never runs dry.
-const PAUSE_USAGE: Usage = Usage { message_count: 32_768, byte_count: 256 << 20 };
-const RESUME_USAGE: Usage = Usage { message_count: 16_384, byte_count: 128 << 20 };
+/// The counterpart of `inbox_capacity` for large payloads.
+const CAPACITY_BYTES: u64 = 256 << 20;
 /// Bounds the disk space of an agent that cannot pause, because a consumer has nothing to claim.
 const MAX_USAGE: Usage = Usage { message_count: 2 << 20, byte_count: 8 << 30 };
 
 impl Inbox {
     /// Refuses an agent's messages while its inbox is full.
     pub fn check_capacity(&mut self, services: &Services, agent: AgentId) -> Result<(), Refusal> {
-        if self.paused_agents.contains(&agent) || self.is_full(services, agent, PAUSE_USAGE) {
+        if self.paused_agents.contains(&agent) || self.is_full(services, agent, 100) {
             self.paused_agents.insert(agent);
             return Err(Refusal::InboxFull);
         }
@@ -32,7 +31,7 @@ impl Inbox {
     pub(super) fn resume_paused_agents(&mut self, services: &mut Services) {
         let mut paused_agents = std::mem::take(&mut self.paused_agents);
         paused_agents.retain(|&agent| {
-            let is_full = self.is_full(services, agent, RESUME_USAGE);
+            let is_full = self.is_full(services, agent, 50);
             if !is_full && let Some(attached) = services.identity.get_attached(agent) {
                 services
                     .context
@@ -46,7 +45,11 @@ impl Inbox {
 
     /// An inbox is not full while a consumer's queue has no ready message: what that consumer
     /// needs, such as a lost predecessor, may be anywhere in the mailbox.
-    fn is_full(&self, services: &Services, agent: AgentId, threshold: Usage) -> bool {
+    fn is_full(&self, services: &Services, agent: AgentId, capacity_percent: u64) -> bool {
+        let threshold = Usage {
+            message_count: services.context.config.inbox_capacity * capacity_percent / 100,
+            byte_count: CAPACITY_BYTES * capacity_percent / 100,
+        };
         let has_ready_message = |queue| self.get_first_ready(agent, queue).is_some();
         services.context.io.is_disk_full
             || (self.usage.get(&agent).is_some_and(|usage| usage.has_reached(threshold))

@@ -1,0 +1,85 @@
+//! A node that cannot take more leaves the work with its hub or its application.
+
+use zoweave_client::types::{ErrorCode, PollRequest, PollResponse};
+use zoweave_protocol::wire::relay::Refusal;
+use zoweave_sim::ConsumerMode;
+
+use super::*;
+
+#[test]
+fn full_disk_refuses_sends_until_space_is_freed() {
+    let (mut simulation, alice, bob) = start_pair();
+    let request = SendRequest::new(bob.address, "payload");
+    simulation.set_disk_full(ALICE_NODE, true);
+    let error = call_send(&mut simulation, &alice, request.clone()).unwrap_err();
+    assert_eq!(
+        (error.code, error.message.as_str()),
+        (ErrorCode::Backpressure, "the node's disk is full")
+    );
+    simulation.set_disk_full(ALICE_NODE, false);
+    assert!(call_send(&mut simulation, &alice, request).is_ok());
+}
+
+#[test]
+fn full_disk_leaves_messages_in_the_mailbox_until_space_is_freed() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_disk_full(BOB_NODE, true);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 5);
+    simulation.run_for(Duration::from_secs(20));
+    assert!(list_handled_payloads(&simulation, 1).is_empty());
+
+    simulation.set_disk_full(BOB_NODE, false);
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(2));
+}
+
+/// Returns a simulation in which bob's inbox has refused some of the numbered messages.
+fn start_with_full_inbox() -> (Simulation, Agent, Agent, Vec<MessageIndex>) {
+    let mut simulation = Simulation::new(Options::default());
+    simulation.node_config_mut(1).inbox_capacity = 8;
+    simulation.start_stopped_hosts();
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let has_refused = Rc::new(Cell::new(false));
+    let filter_flag = has_refused.clone();
+    simulation.set_frame_filter(move |_, _, frame| {
+        if let Frame::Relay(RelayFrame::Acknowledge(answers)) = frame
+            && answers.iter().any(|answer| answer.result == Err(Refusal::InboxFull))
+        {
+            filter_flag.set(true);
+        }
+        FrameAction::Deliver
+    });
+    let messages = (0..40).map(|number| {
+        simulation.run_for(Duration::from_millis(20));
+        simulation.send_message(&alice, &bob, number.to_string())
+    });
+    let messages = messages.collect();
+    assert!(has_refused.get());
+    (simulation, alice, bob, messages)
+}
+
+#[test]
+fn full_inbox_resumes_in_order() {
+    let (mut simulation, _, _, messages) = start_with_full_inbox();
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+}
+
+#[test]
+fn full_inbox_delays_neither_another_agent_nor_another_queue() {
+    let (mut simulation, alice, bob, _) = start_with_full_inbox();
+    let carol = simulation.create_agent(1, "carol");
+    for (recipient, queue) in [(carol, None), (bob, Some("replies".parse().unwrap()))] {
+        let request =
+            SendRequest { queue: queue.clone(), ..SendRequest::new(recipient.address, "urgent") };
+        call_send(&mut simulation, &alice, request).unwrap();
+        let poll = PollRequest {
+            agents: Some(vec![recipient.name.clone()]),
+            queue,
+            wait_ms: SETTLE_TIME.as_millis() as u64,
+            ..PollRequest::new(recipient.name)
+        };
+        let response: PollResponse = simulation.call_node(1, InboxCommand::Poll(poll));
+        assert_eq!(response.messages[0].payload.as_text(), Some("urgent"));
+    }
+}

@@ -1,0 +1,207 @@
+//! Claims, leases and dead letters, with consumers that the tests drive call by call.
+
+use zoweave_client::types::{
+    DeliveryKey, PollRequest, PollResponse, ReceivedMessage, SettleRequest, SettleStatus,
+    Settlement,
+};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_sim::{ConsumerMode, StopKind};
+
+use super::*;
+
+const LEASE: Duration = Duration::from_secs(5);
+
+/// Returns a simulation in which `count` numbered messages wait in bob's inbox.
+fn start_with_backlog(count: usize) -> (Simulation, Vec<MessageIndex>) {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let messages = send_numbered(&mut simulation, &alice, &bob, count);
+    simulation.run_for(SETTLE_TIME);
+    (simulation, messages)
+}
+
+fn create_consumer(name: &str, max_in_flight: usize) -> PollRequest {
+    let lease_ms = LEASE.as_millis() as u64;
+    PollRequest { max_in_flight, lease_ms, ..PollRequest::new(name.parse().unwrap()) }
+}
+
+fn poll_inbox(simulation: &mut Simulation, consumer: &mut PollRequest) -> Vec<ReceivedMessage> {
+    let response: PollResponse = simulation.call_node(1, InboxCommand::Poll(consumer.clone()));
+    consumer.cursor = Some(response.cursor);
+    response.messages
+}
+
+fn poll_payloads(simulation: &mut Simulation, consumer: &mut PollRequest) -> String {
+    let messages = poll_inbox(simulation, consumer);
+    messages.iter().map(|message| message.payload.as_text().unwrap()).collect()
+}
+
+fn settle_message(
+    simulation: &mut Simulation,
+    consumer: &PollRequest,
+    settlement: Settlement,
+    message: &ReceivedMessage,
+) -> SettleStatus {
+    let request =
+        SettleRequest { consumer: consumer.consumer.clone(), messages: vec![message.key()] };
+    simulation.call_node::<Vec<SettleStatus>>(1, InboxCommand::Settle { settlement, request })[0]
+}
+
+fn hold_version_reports(simulation: &mut Simulation) {
+    simulation.set_frame_filter(|sender, _, frame| match frame {
+        Frame::Session(SessionFrame::ReportVersions(_)) if sender == BOB_NODE => FrameAction::Hold,
+        _ => FrameAction::Deliver,
+    });
+}
+
+#[test]
+fn claims_follow_the_consumers_demand() {
+    let (mut simulation, _) = start_with_backlog(5);
+    let mut first = create_consumer("first", 2);
+    let mut second =
+        PollRequest { max_in_flight_per_agent: Some(1), ..create_consumer("second", 9) };
+
+    assert_eq!(poll_payloads(&mut simulation, &mut first), "01");
+    assert_eq!(poll_payloads(&mut simulation, &mut first), "");
+    let claimed = poll_inbox(&mut simulation, &mut second);
+    assert_eq!(poll_payloads(&mut simulation, &mut second), "");
+    settle_message(&mut simulation, &second, Settlement::Acknowledge, &claimed[0]);
+    assert_eq!(poll_payloads(&mut simulation, &mut second), "3");
+}
+
+#[test]
+fn claim_is_offered_again_only_to_its_consumer() {
+    let (mut simulation, messages) = start_with_backlog(2);
+    let (mut owner, mut other) = (create_consumer("owner", 2), create_consumer("other", 2));
+    let lost_response = poll_inbox(&mut simulation, &mut owner.clone());
+    assert_eq!(poll_payloads(&mut simulation, &mut owner), "01");
+
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.run_for(2 * SETTLE_TIME);
+    assert_eq!(poll_payloads(&mut simulation, &mut other), "");
+    assert_eq!(poll_payloads(&mut simulation, &mut owner), "01");
+    for (consumer, expected) in [
+        (&other, SettleStatus::NotClaimed),
+        (&owner, SettleStatus::Confirmed),
+        (&owner, SettleStatus::Confirmed),
+    ] {
+        assert_eq!(
+            settle_message(&mut simulation, consumer, Settlement::Acknowledge, &lost_response[0]),
+            expected
+        );
+    }
+    assert_eq!(simulation.wait_for_outcome(messages[0]).failure, None);
+}
+
+#[test]
+fn poll_for_another_agent_does_not_reveal_the_consumers_claims() {
+    let (mut simulation, _) = start_with_backlog(1);
+    let carol = simulation.create_agent(1, "carol");
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("shared", 9)), "0");
+    let mut narrowed =
+        PollRequest { agents: Some(vec![carol.name]), ..create_consumer("shared", 9) };
+    assert_eq!(poll_payloads(&mut simulation, &mut narrowed), "");
+}
+
+#[test]
+fn claim_and_acknowledgement_wait_for_the_hubs_confirmation() {
+    let (mut simulation, _) = start_with_backlog(1);
+    let mut consumer = create_consumer("consumer", 1);
+    hold_version_reports(&mut simulation);
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer), "");
+    simulation.clear_frame_filter();
+    let message = poll_inbox(&mut simulation, &mut consumer).remove(0);
+
+    hold_version_reports(&mut simulation);
+    for _ in 0..2 {
+        let status = settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &message);
+        assert_eq!(status, SettleStatus::Unconfirmed);
+    }
+    simulation.clear_frame_filter();
+    let status = settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &message);
+    assert_eq!(status, SettleStatus::Confirmed);
+}
+
+#[test]
+fn claim_that_its_consumer_never_saw_goes_to_the_next_consumer_first() {
+    let (mut simulation, _) = start_with_backlog(2);
+    hold_version_reports(&mut simulation);
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("gone", 1)), "");
+    simulation.clear_frame_filter();
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("next", 2)), "01");
+}
+
+#[test]
+fn released_messages_keep_their_positions() {
+    let (mut simulation, _) = start_with_backlog(3);
+    let mut consumer = create_consumer("first", 2);
+    for message in poll_inbox(&mut simulation, &mut consumer).iter().rev() {
+        settle_message(&mut simulation, &consumer, Settlement::Release, message);
+    }
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("second", 3)), "012");
+}
+
+#[test]
+fn dead_consumers_claim_becomes_a_dead_letter_that_can_be_retried() {
+    let (mut simulation, messages) = start_with_backlog(2);
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("dead", 1)), "0");
+    assert_failed(&mut simulation, messages[0], FailureReason::OutcomeUnknown, true);
+    let mut consumer = create_consumer("next", 9);
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer), "1");
+
+    let key = list_dead_letters(&mut simulation, 1)[0].message.key();
+    let command = InboxCommand::RetryDeadLetters(vec![key.clone(), key.clone()]);
+    let results: BatchResults<DeliveryKey> = simulation.call_node(1, command);
+    assert_eq!((&results[0], results[1].is_err()), (&Ok(key.clone()), true));
+
+    let retried = poll_inbox(&mut simulation, &mut consumer).remove(0);
+    assert_eq!((retried.key(), retried.redelivered), (key, true));
+    let status = settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &retried);
+    assert_eq!((status, list_dead_letters(&mut simulation, 1)), (SettleStatus::Confirmed, vec![]));
+}
+
+#[test]
+fn rejected_messages_are_listed_in_pages_and_can_be_deleted() {
+    let (mut simulation, messages) = start_with_backlog(3);
+    let mut consumer = create_consumer("consumer", 3);
+    for message in poll_inbox(&mut simulation, &mut consumer) {
+        settle_message(&mut simulation, &consumer, Settlement::Reject, &message);
+    }
+    assert_failed(&mut simulation, messages[2], FailureReason::Rejected, true);
+
+    let mut read_page = |after| -> Page<DeadLetter> {
+        simulation
+            .call_node(1, InboxCommand::ListDeadLetters(ListQuery { agent: None, after, limit: 2 }))
+    };
+    let first_page = read_page(None);
+    let last_page = read_page(first_page.next);
+    assert_eq!((first_page.items.len(), last_page.items.len(), last_page.next), (2, 1, None));
+
+    let keys = first_page.items.iter().map(|dead_letter| dead_letter.message.key()).collect();
+    simulation.call_node::<BatchResults<DeliveryKey>>(1, InboxCommand::DeleteDeadLetters(keys));
+    assert_eq!(list_dead_letters(&mut simulation, 1), last_page.items);
+}
+
+#[test]
+fn dead_consumers_claim_is_redelivered_on_request() {
+    let (mut simulation, _) = start_with_backlog(1);
+    let mut dead = PollRequest { redeliver: true, ..create_consumer("dead", 1) };
+    assert!(!poll_inbox(&mut simulation, &mut dead)[0].redelivered);
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.run_for(2 * LEASE);
+    assert!(poll_inbox(&mut simulation, &mut create_consumer("next", 1))[0].redelivered);
+}
+
+#[test]
+fn lease_does_not_run_while_the_node_is_paused() {
+    let (mut simulation, messages) = start_with_backlog(1);
+    let mut consumer = create_consumer("consumer", 1);
+    let message = poll_inbox(&mut simulation, &mut consumer).remove(0);
+    simulation.pause_host(BOB_NODE);
+    simulation.run_for(2 * LEASE);
+    simulation.resume_host(BOB_NODE);
+    simulation.run_for(LEASE / 2);
+
+    settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &message);
+    assert_eq!(simulation.wait_for_outcome(messages[0]).failure, None);
+}

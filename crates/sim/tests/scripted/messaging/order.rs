@@ -1,0 +1,114 @@
+//! Messages from one agent to one queue are offered in the order sent.
+
+use zoweave_client::types::RotateRequest;
+use zoweave_sim::{ConsumerMode, StopKind};
+
+use super::*;
+
+#[test]
+fn recipient_reports_a_lost_predecessor_before_any_timeout() {
+    let (mut simulation, alice, bob) = start_pair();
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |index| index == 0);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+}
+
+#[test]
+fn order_survives_the_loss_of_every_third_copy() {
+    let (mut simulation, alice, bob) = start_pair();
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |index| {
+        index % 3 == 1 && index < 200
+    });
+    let messages = send_numbered(&mut simulation, &alice, &bob, 50);
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(10));
+}
+
+#[test]
+fn backlog_in_the_inbox_is_sealed_again_after_the_sender_rotates() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 5);
+    simulation.run_for(SETTLE_TIME);
+
+    hold_transfers(&mut simulation, BOB_NODE);
+    let tip = simulation.rotate_agent(&alice, RotateRequest::emergency(false)).tip;
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(SETTLE_TIME);
+    assert!(list_handled_payloads(&simulation, 1).is_empty(), "the claim accepted a revoked key");
+
+    simulation.clear_frame_filter();
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+    let handled = simulation.history().list_handled_messages(1);
+    assert!(handled.iter().all(|message| message.sender_tip == tip));
+}
+
+#[test]
+fn backlog_in_the_mailbox_is_sealed_again_after_the_sender_rotates() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 5);
+    simulation.run_for(SETTLE_TIME);
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.start_host(BOB_NODE);
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+}
+
+#[test]
+fn expired_message_does_not_let_its_successor_overtake_a_lost_one() {
+    let (mut simulation, alice, bob) = start_pair();
+    let mut lost_id = None;
+    intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, move |_, transfer| {
+        let header = &mut transfer.envelope.header;
+        if *lost_id.get_or_insert(header.message_id) == header.message_id {
+            header.sender = AgentId::MIN;
+        }
+    });
+    let first = simulation.send_message(&alice, &bob, "0");
+    let expiring = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(1));
+    let last = simulation.send_message(&alice, &bob, "1");
+    assert_failed(&mut simulation, expiring, FailureReason::Expired, false);
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.clear_frame_filter();
+    assert_delivered_in_order(&mut simulation, &[first, last], Duration::from_secs(10));
+}
+
+#[test]
+fn order_survives_crashes_of_both_nodes() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 100);
+    simulation.run_for(SETTLE_TIME);
+    simulation.restart_host(ALICE_NODE, StopKind::PowerLoss);
+    simulation.restart_host(BOB_NODE, StopKind::PowerLoss);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(10));
+    assert_eq!(simulation.history().list_alerts(), []);
+}
+
+#[test]
+fn queue_without_a_consumer_does_not_block_another() {
+    let (mut simulation, alice, bob) = start_pair();
+    let queue = Some("unread".parse().unwrap());
+    let request = SendRequest { queue, ..SendRequest::new(bob.address.clone(), "unread") };
+    simulation.send_request(&alice, MessageRequest::Send(request));
+    let messages = send_numbered(&mut simulation, &alice, &bob, 2);
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+}
+
+#[test]
+fn senders_take_turns_in_a_queue() {
+    let (mut simulation, alice, bob) = start_pair();
+    let carol = simulation.create_agent(2, "carol");
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    send_numbered(&mut simulation, &alice, &bob, 20);
+    simulation.run_for(SETTLE_TIME);
+    let message = simulation.send_message(&carol, &bob, "carol");
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.assert_delivered(message);
+    assert_eq!(list_handled_payloads(&simulation, 1)[..3], ["0", "carol", "1"]);
+}

@@ -1,0 +1,122 @@
+//! When a sender transmits again, and when it does not.
+
+use zoweave_client::types::RotateRequest;
+use zoweave_protocol::Settings;
+use zoweave_protocol::settings::SettingOverrides;
+use zoweave_sim::{ConsumerMode, StopKind};
+
+use super::*;
+
+/// After this long without a receipt, the next resend timeout is about a minute away.
+const BACKOFF_TIME: Duration = Duration::from_secs(65);
+
+#[test]
+fn restore_of_the_recipients_hub_triggers_a_resend() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    let backup = simulation.take_backup(BOB_HUB);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 20);
+    simulation.run_for(BACKOFF_TIME);
+
+    simulation.restore_host(BOB_HUB, &backup);
+    simulation.start_host(BOB_NODE);
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(3));
+}
+
+#[test]
+fn restore_of_the_senders_hub_recovers_the_receipts_in_its_mailbox() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 20);
+    simulation.run_for(BACKOFF_TIME);
+    let backup = simulation.take_backup(Host::Hub(0));
+    hold_transfers(&mut simulation, ALICE_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(Duration::from_secs(5));
+
+    simulation.restore_host(Host::Hub(0), &backup);
+    simulation.cut_links(ALICE_NODE, Host::Hub(0));
+    simulation.clear_frame_filter();
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(3));
+}
+
+#[test]
+fn rotation_that_overtakes_a_receipt_causes_a_prompt_new_receipt() {
+    let (mut simulation, alice, bob) = start_pair();
+    hold_transfers(&mut simulation, ALICE_NODE);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+    simulation.run_for(SETTLE_TIME / 2);
+    simulation.rotate_agent(&bob, RotateRequest::default());
+    simulation.run_for(SETTLE_TIME / 2);
+
+    simulation.clear_frame_filter();
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+    assert_eq!(simulation.history().list_alerts(), []);
+}
+
+#[test]
+fn altered_message_or_receipt_is_rejected_and_sent_again() {
+    for (node, kind) in [(BOB_NODE, EnvelopeKind::Message), (ALICE_NODE, EnvelopeKind::Receipt)] {
+        let (mut simulation, alice, bob) = start_pair();
+        let transfer_count = intercept_transfers(&mut simulation, node, kind, |index, transfer| {
+            transfer.envelope.header.expires_at.0 += u64::from(index == 0);
+        });
+        let messages = send_numbered(&mut simulation, &alice, &bob, 1);
+        assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+        assert_eq!(transfer_count.get(), 2, "{kind:?}");
+    }
+}
+
+#[test]
+fn persistent_rejection_is_retried_with_backoff() {
+    let (mut simulation, alice, bob) = start_pair();
+    let transfer_count =
+        intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_, transfer| {
+            transfer.envelope.header.expires_at.0 += 1;
+        });
+    let message = simulation.send_message(&alice, &bob, "altered");
+    simulation.run_for(Duration::from_mins(1));
+    assert!((10..40).contains(&transfer_count.get()), "{transfer_count:?}");
+    assert_eq!(simulation.get_result(message), None);
+}
+
+#[test]
+fn timeout_recovers_a_whole_stream_of_lost_messages_or_receipts() {
+    for (node, kind) in [(BOB_NODE, EnvelopeKind::Message), (ALICE_NODE, EnvelopeKind::Receipt)] {
+        let (mut simulation, alice, bob) = start_pair();
+        lose_transfers(&mut simulation, node, kind, |index| index < 100);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 100);
+        assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(7));
+    }
+}
+
+#[test]
+fn slow_consumer_causes_only_probes() {
+    let (mut simulation, alice, bob) = start_pair();
+    let transfer_count =
+        intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_, _| {});
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 200);
+    simulation.run_for(BACKOFF_TIME);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(2));
+    let timeout_count = 5;
+    assert_eq!(transfer_count.get(), messages.len() + 2 * timeout_count);
+}
+
+#[test]
+fn sender_renews_the_notices_of_queued_messages() {
+    let notice_ttl = Duration::from_mins(1);
+    let overrides = SettingOverrides { notice_ttl: Some(notice_ttl), ..Default::default() };
+    let settings = Settings::new(overrides).unwrap();
+    let (mut simulation, alice, bob) = start_pair_with(Options { settings, ..Options::default() });
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    send_numbered(&mut simulation, &alice, &bob, 4);
+    simulation.run_for(3 * notice_ttl);
+
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1", "2", "3"]);
+}

@@ -1,0 +1,142 @@
+//! No restore of a node makes a handler run twice, or an outcome wrong.
+
+use zoweave_client::types::AgentState;
+use zoweave_sim::{Backup, ConsumerMode, StopKind};
+
+use super::*;
+
+#[test]
+fn claim_in_a_backup_is_not_offered_again() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let message = simulation.send_message(&alice, &bob, "once");
+    simulation.run_for(SETTLE_TIME);
+    let backup = simulation.take_backup(BOB_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.assert_delivered(message);
+
+    simulation.isolate_host(BOB_NODE);
+    simulation.restore_host(BOB_NODE, &backup);
+    simulation.run_for(SETTLE_TIME);
+    simulation.heal_partitions();
+    simulation.wait_for_state(&bob, AgentState::Attached);
+    simulation.run_for(SETTLE_TIME);
+
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+    assert_eq!(list_dead_letters(&mut simulation, 1)[0].reason, FailureReason::OutcomeUnknown);
+}
+
+#[test]
+fn fence_stops_a_resend_but_not_the_mail_that_queued_up() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backup = simulation.take_backup(BOB_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let started = simulation.send_message(&alice, &bob, "started");
+    simulation.run_for(SETTLE_TIME);
+    simulation.restore_disk(BOB_NODE, &backup);
+    simulation.restart_consumer(1);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(SETTLE_TIME);
+    let queued = send_numbered(&mut simulation, &alice, &bob, 3);
+    simulation.run_for(Duration::from_secs(20));
+
+    simulation.start_host(BOB_NODE);
+    let deadline = simulation.now() + 2 * SETTLE_TIME;
+    assert_failed(&mut simulation, started, FailureReason::OutcomeUnknown, true);
+    queued.into_iter().for_each(|message| simulation.assert_delivered(message));
+    assert!(simulation.now() < deadline);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["started", "0", "1", "2"]);
+}
+
+#[test]
+fn message_that_a_backup_holds_as_untransmitted_may_have_been_processed() {
+    let (mut simulation, alice, bob) = start_pair();
+    let ttl = Duration::from_secs(10);
+    simulation.isolate_host(ALICE_NODE);
+    let ttl_ms = Some(ttl.as_millis() as u64);
+    let request = SendRequest { ttl_ms, ..SendRequest::new(bob.address, "processed") };
+    let outcome = call_send(&mut simulation, &alice, request).unwrap();
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.heal_partitions();
+    simulation.run_for(2 * ttl);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["processed"]);
+
+    simulation.restore_host(ALICE_NODE, &backup);
+    let expected = Failure { reason: FailureReason::Expired, may_have_been_processed: true };
+    assert_eq!(get_message_info(&mut simulation, &alice, &outcome).outcome.failure, Some(expected));
+}
+
+/// Delivers a message, restores `nodes` to before it, and returns the outcome of a retried send.
+fn retry_after_restore(nodes: &[Host]) -> Option<Failure> {
+    let (mut simulation, alice, bob) = start_pair();
+    let backups: Vec<_> = nodes.iter().map(|node| simulation.take_backup(*node)).collect();
+    let idempotency_key = Some("payment".into());
+    let request = SendRequest { idempotency_key, ..SendRequest::new(bob.address.clone(), "once") };
+    call_send(&mut simulation, &alice, request.clone()).unwrap();
+    simulation.run_for(SETTLE_TIME);
+    nodes.iter().zip(&backups).for_each(|(node, backup)| simulation.restore_host(*node, backup));
+    simulation.run_for(Duration::from_secs(5));
+    simulation.restart_host(ALICE_NODE, StopKind::Graceful);
+
+    let outcome =
+        call_send(&mut simulation, &alice, SendRequest { retry: true, ..request }).unwrap();
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["once"]);
+    let outcome = get_message_info(&mut simulation, &alice, &outcome).outcome;
+    assert!(outcome.is_final());
+    outcome.failure
+}
+
+#[test]
+fn retry_after_the_senders_restore_is_processed_once() {
+    assert_eq!(retry_after_restore(&[ALICE_NODE]), None);
+}
+
+#[test]
+fn retry_after_both_restores_is_fenced() {
+    let expected = Failure { reason: FailureReason::OutcomeUnknown, may_have_been_processed: true };
+    assert_eq!(retry_after_restore(&[ALICE_NODE, BOB_NODE]), Some(expected));
+}
+
+#[test]
+fn awaited_message_that_a_restore_erased_fails_as_sender_restored() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let message = simulation.send_message(&alice, &bob, "erased");
+    simulation.run_for(SETTLE_TIME);
+    simulation.restore_host(ALICE_NODE, &backup);
+    assert_failed(&mut simulation, message, FailureReason::SenderRestored, true);
+}
+
+#[test]
+fn every_message_is_delivered_after_any_process_loses_its_data() {
+    let (mut simulation, alice, bob) = start_pair();
+    for host in [ALICE_NODE, BOB_NODE, Host::Hub(0), BOB_HUB, ALICE_NODE] {
+        simulation.restore_host(host, &Backup::default());
+        simulation.run_for(Duration::from_secs(5));
+        for message in send_numbered(&mut simulation, &alice, &bob, 10) {
+            simulation.assert_delivered(message);
+        }
+    }
+}
+
+#[test]
+fn power_loss_at_any_step_of_a_delivery_costs_only_time() {
+    for (node, delay_ms) in [ALICE_NODE, BOB_NODE]
+        .into_iter()
+        .flat_map(|node| (0..20).map(move |step| (node, 2 * step)))
+    {
+        let options = Options { hub_count: 2, node_hubs: vec![0, 1], ..Options::default() };
+        let (mut simulation, alice, bob) = start_pair_with(options);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+        simulation.run_for(Duration::from_millis(delay_ms));
+        simulation.restart_host(node, StopKind::PowerLoss);
+
+        assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(10));
+        assert_eq!(
+            simulation.get_agent_info(&alice).fence + simulation.get_agent_info(&bob).fence,
+            0
+        );
+    }
+}
