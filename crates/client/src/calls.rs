@@ -203,6 +203,23 @@ impl Client {
         self.get_all_pages("/v1/contacts", None).await
     }
 
+    /// Lists `agent` in its hub's directory, or replaces its card.
+    pub async fn publish_card(&self, agent: &Name, card: &CardRequest) -> Result<Listing> {
+        let body = serde_json::to_vec(card).expect("a card is serializable");
+        self.send_request(Method::PUT, &format!("/v1/directory/{agent}"), body, 0).await
+    }
+
+    pub async fn withdraw_card(&self, agent: &Name) -> Result<Listing> {
+        self.send_request(Method::DELETE, &format!("/v1/directory/{agent}"), Vec::new(), 0).await
+    }
+
+    /// Searches the federation's directories. The node verifies each result.
+    pub async fn search_directory(&self, request: &SearchRequest) -> Result<SearchResponse> {
+        let query =
+            serde_urlencoded::to_string(request).expect("SearchRequest has only scalar fields");
+        self.get(&format!("/v1/directory?{query}")).await
+    }
+
     pub async fn set_access_rule(&self, rule: &AccessRule) -> Result<AccessRule> {
         self.post("/v1/access-rules", rule, 0).await
     }

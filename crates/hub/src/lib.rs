@@ -5,6 +5,7 @@
 pub mod broadcast;
 pub mod command;
 mod context;
+mod directory;
 mod event;
 mod federation;
 pub mod links;

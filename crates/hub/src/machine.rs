@@ -5,6 +5,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::broadcast::Broadcast;
 use crate::context::SharedState;
+use crate::directory::Directory;
 use crate::federation::FederationUpdates;
 use crate::lookup::Lookup;
 use crate::relay::{Relay, Routes};
@@ -28,6 +29,7 @@ struct Components {
     sessions: Sessions,
     relay: Relay,
     federation: FederationUpdates,
+    directory: Directory,
 }
 
 impl Machine for Hub {
@@ -95,6 +97,7 @@ impl Components {
             sessions,
             relay,
             federation: FederationUpdates::default(),
+            directory: Directory::default(),
         }
     }
 
@@ -146,6 +149,9 @@ impl Components {
                     link,
                     frame,
                 );
+            }
+            Frame::Directory(frame) => {
+                self.directory.handle_frame(context, &self.witness, &self.sessions, link, frame);
             }
         }
     }

@@ -46,6 +46,7 @@ define_union! {
         Inbox(InboxCommand),
         Tasks(TasksCommand),
         Contacts(ContactsCommand),
+        Directory(DirectoryCommand),
         Events(EventsCommand),
     }
 }
@@ -76,6 +77,8 @@ define_union! {
         ContactPage(Page<Contact>),
         AccessRule(AccessRule),
         AccessRulePage(Page<AccessRule>),
+        Listing(Listing),
+        Search(SearchResponse),
         Events(EventsResponse),
     }
 }
@@ -174,6 +177,14 @@ pub enum ContactsCommand {
     SetAccessRule(AccessRule),
     /// [`Reply::AccessRulePage`].
     ListAccessRules(ListQuery),
+}
+
+#[derive(Debug, Clone)]
+pub enum DirectoryCommand {
+    /// Publishes `card`, or withdraws the agent's card. [`Reply::Listing`].
+    SetCard { agent: Name, card: Option<CardRequest> },
+    /// [`Reply::Search`].
+    Search(SearchRequest),
 }
 
 #[derive(Debug, Clone)]

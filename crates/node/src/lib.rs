@@ -6,6 +6,7 @@ pub mod api;
 pub mod command;
 mod contacts;
 mod context;
+mod directory;
 mod event;
 mod event_log;
 mod federation;

@@ -6,6 +6,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::command::EventsCommand;
 use crate::context::SharedState;
+use crate::directory::Directory;
 use crate::federation::FederationUpdates;
 use crate::identity::Identity;
 use crate::messaging::{Messaging, MessagingInput};
@@ -21,6 +22,7 @@ pub struct Node {
 struct Components {
     identity: Identity,
     pins: Pins,
+    directory: Directory,
     messaging: Messaging,
     federation: FederationUpdates,
 }
@@ -56,6 +58,7 @@ impl Machine for Node {
         let timeouts = [
             self.components.identity.next_timeout(),
             self.components.pins.next_timeout(),
+            self.components.directory.next_timeout(),
             self.shared.event_log.next_timeout(),
             self.components.messaging.next_timeout(),
             self.components.federation.next_timeout(),
@@ -77,8 +80,9 @@ impl Components {
         Self {
             identity,
             pins,
-            messaging: Messaging::start(context),
             federation: FederationUpdates::start(context),
+            directory: Directory::default(),
+            messaging: Messaging::start(context),
         }
     }
 
@@ -121,6 +125,7 @@ impl Components {
                 self.pins.handle_answers(context, answers)
             }
             Frame::Lookup(_) => context.io.close(link),
+            Frame::Directory(frame) => self.directory.handle_frame(context, frame),
 
             Frame::Relay(frame) => {
                 self.pass_to_messaging(context, MessagingInput::Frame(link, frame))
@@ -134,6 +139,9 @@ impl Components {
         match command {
             Command::Identity(command) => self.identity.handle_command(context, request, command),
 
+            Command::Directory(command) => {
+                self.directory.handle_command(context, &self.identity, request, command);
+            }
             Command::Pins(command) => {
                 self.pins.handle_command(context, &self.identity, request, command)
             }
@@ -168,6 +176,7 @@ impl Components {
             self.federation.handle_event(context, &event);
             self.identity.handle_event(context, &event);
             self.pins.handle_event(context, &event);
+            self.directory.handle_event(context, &self.identity, &event);
             self.pass_to_messaging(context, MessagingInput::Event(&event));
         }
         has_events
@@ -176,6 +185,8 @@ impl Components {
     fn flush(&mut self, context: &mut Context) {
         self.federation.flush(context);
         self.messaging.flush(context, &mut self.identity, &mut self.pins);
+        self.directory.flush(context, &mut self.pins);
+        // These two send what the components above have queued with them.
         self.pins.flush(context);
         self.identity.flush(context);
         self.messaging.send_transfers(context);

@@ -3,6 +3,7 @@
 pub mod alert;
 pub mod bulletin;
 mod byte_array;
+pub mod card;
 pub mod codec;
 pub mod collections;
 pub mod content;

@@ -15,7 +15,7 @@ use zoweave_client::types::EventData;
 use zoweave_protocol::key_log::{MergeOutcome, merge_events};
 use zoweave_protocol::notice::NoticeVerifier;
 use zoweave_protocol::{
-    AgentId, AlertKind, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState,
+    AgentId, AlertKind, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState, PublicKey,
     RotationReason, Statement, Tip,
 };
 
@@ -38,6 +38,7 @@ pub struct Pins {
 pub struct Peer {
     pub tip: Tip,
     pub home: HubId,
+    pub signing_key: PublicKey,
     pub encryption_key: EncryptionKey,
     /// The highest fence in the peer's rotation statements.
     pub fence: u32,
@@ -162,8 +163,8 @@ impl Pins {
 
 impl From<&KeyState> for Peer {
     fn from(state: &KeyState) -> Self {
-        let KeyState { tip, home_hub, encryption_key, fence, .. } = *state;
-        Self { tip, home: home_hub, encryption_key, fence }
+        let KeyState { tip, home_hub, signing_key, encryption_key, fence, .. } = *state;
+        Self { tip, home: home_hub, signing_key, encryption_key, fence }
     }
 }
 

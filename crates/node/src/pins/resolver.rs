@@ -201,6 +201,13 @@ impl Pins {
         self.resolver.queue_query(context, Exchange { key, home, mode, cursor });
     }
 
+    /// Resumes the callers that await a notice which an envelope has just supplied.
+    pub(super) fn announce_notice(&self, context: &mut Context, agent: AgentId, home: HubId) {
+        if self.resolver.lookups.contains_key(&(agent, Goal::Notice(home))) {
+            context.emit(Event::LookupFinished { agent });
+        }
+    }
+
     pub(super) fn handle_lookup_timeouts(&mut self, context: &mut Context) {
         while let Some(key) = self.resolver.timers.pop_due(context.io.now.monotonic) {
             if !self.query_cosigners(context, key) {

@@ -146,6 +146,7 @@ impl Pins {
             pin.record_notice(known_notice.issued_at);
             pin.known_notice = Some(known_notice);
         });
+        self.announce_notice(context, agent, home);
         Ok(Some(verified_sender))
     }
 

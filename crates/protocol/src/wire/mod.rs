@@ -4,6 +4,7 @@
 //! hub only on a link that it dialed, and replies on the link that carried the request.
 
 pub mod broadcast;
+pub mod directory;
 pub mod federation;
 pub mod group;
 pub mod lookup;
@@ -13,6 +14,7 @@ pub mod session;
 use serde::{Deserialize, Serialize};
 
 pub use self::broadcast::BroadcastFrame;
+pub use self::directory::DirectoryFrame;
 pub use self::federation::FederationFrame;
 pub use self::group::GroupFrame;
 pub use self::lookup::LookupFrame;
@@ -46,6 +48,7 @@ define_frame! {
     Broadcast(BroadcastFrame),
     Relay(RelayFrame),
     Federation(FederationFrame),
+    Directory(DirectoryFrame),
 }
 
 /// Each lane of a link is FIFO. A control frame may overtake a bulk frame, never the reverse.
@@ -58,7 +61,7 @@ pub enum Lane {
 impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Relay(RelayFrame::Transfer(_)) => Lane::Bulk,
+            Self::Relay(RelayFrame::Transfer(_)) | Self::Directory(_) => Lane::Bulk,
             _ => Lane::Control,
         }
     }

@@ -2,6 +2,7 @@
 
 mod agents;
 mod contacts;
+mod directory;
 mod events;
 mod identities;
 mod inbox;
@@ -35,6 +36,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(tasks::build_routes())
         .merge(identities::build_routes())
         .merge(contacts::build_routes())
+        .merge(directory::build_routes())
         .merge(events::build_routes())
 }
 

@@ -1,0 +1,139 @@
+//! The directory of the cards that this hub's agents have published.
+//!
+//! It is not replicated: a node sends its agent's card again at each attach, which repairs a
+//! restored directory. Searchers verify each card, so a hub can omit cards but cannot forge one.
+
+mod index;
+
+use zoweave_protocol::card::Card;
+use zoweave_protocol::collections::Cache;
+use zoweave_protocol::wire::directory::{
+    DirectoryFrame, MAX_SEARCH_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT,
+};
+use zoweave_protocol::{AgentId, HubId};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
+
+use crate::Context;
+use crate::links::LinkRole;
+use crate::sessions::Sessions;
+use crate::witness::Witness;
+
+/// Per asker, in cards read. A search costs [`SEARCH_COST`] more, so the burst admits a few searches
+/// of 1,000 hubs.
+const SEARCH_RATE: Rate = Rate { tokens_per_second: 4_000, burst_tokens: 40_000 };
+const SEARCH_COST: u64 = 10;
+/// The searching node has its own timeout, so an unanswered search is simply evicted.
+const FORWARD_CAPACITY: usize = 16_384;
+const BUCKET_CAPACITY: usize = 16_384;
+
+pub(crate) struct Directory {
+    /// The asker's link and tag, by the target hub and this hub's tag.
+    forwards: Cache<(HubId, u64), (LinkId, u64)>,
+    next_tag: u64,
+    /// By link. All strangers share the key `None`.
+    buckets: Cache<Option<LinkId>, TokenBucket>,
+}
+
+impl Directory {
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        sessions: &Sessions,
+        link: LinkId,
+        frame: DirectoryFrame,
+    ) {
+        match (context.links.get_role(link), frame) {
+            (Some(LinkRole::Node), DirectoryFrame::Update { tag, agent, card }) => {
+                if sessions.get_attached_link(agent) == Some(link) {
+                    update_card(context, witness, link, tag, agent, card.as_deref());
+                }
+            }
+            (Some(LinkRole::OutboundHub(hub)), DirectoryFrame::Found { tag, page }) => {
+                if let Some(&(asker, asker_tag)) = self.forwards.get(&(hub, tag)) {
+                    self.forwards.remove(&(hub, tag));
+                    context.io.send_early(asker, DirectoryFrame::Found { tag: asker_tag, page });
+                }
+            }
+            (Some(role), DirectoryFrame::Search { tag, hub, query, limit }) => {
+                if query.len() > MAX_SEARCH_QUERY_BYTES || limit > MAX_SEARCH_RESULT_COUNT {
+                    let message = format!(
+                        "a search has at most {MAX_SEARCH_QUERY_BYTES} query bytes and a limit of \
+                         at most {MAX_SEARCH_RESULT_COUNT}"
+                    );
+                    return context.reject_link(link, message);
+                }
+                let (asker, now) =
+                    ((role != LinkRole::Stranger).then_some(link), context.io.now.monotonic);
+                let mut bucket = self.buckets.get(&asker).copied().unwrap_or_default();
+                let is_admitted = bucket.try_take(SEARCH_RATE, now, SEARCH_COST);
+                if is_admitted && hub == context.hub_id {
+                    let is_current = |card: &Card| is_card_current(context, witness, card);
+                    let (page, read_count) =
+                        index::search_cards(&context.io.store, &query, limit, is_current);
+                    bucket.take_tokens(SEARCH_RATE, now, read_count);
+                    context.io.send_early(link, DirectoryFrame::Found { tag, page: Some(page) });
+                } else if is_admitted && role == LinkRole::Node {
+                    let tag = self.record_forward(hub, link, tag);
+                    context
+                        .send_early_to_hub(hub, DirectoryFrame::Search { tag, hub, query, limit });
+                } else {
+                    context.io.send_early(link, DirectoryFrame::Found { tag, page: None });
+                }
+                self.buckets.insert(asker, bucket);
+            }
+            (role, _) => {
+                let message =
+                    format!("a link with role {role:?} may not send this directory frame");
+                context.reject_link(link, message);
+            }
+        }
+    }
+
+    fn record_forward(&mut self, hub: HubId, link: LinkId, tag: u64) -> u64 {
+        self.next_tag += 1;
+        self.forwards.insert((hub, self.next_tag), (link, tag));
+        self.next_tag
+    }
+}
+
+impl Default for Directory {
+    fn default() -> Self {
+        Self {
+            forwards: Cache::new(FORWARD_CAPACITY),
+            next_tag: 0,
+            buckets: Cache::new(BUCKET_CAPACITY),
+        }
+    }
+}
+
+fn update_card(
+    context: &mut Context,
+    witness: &Witness,
+    link: LinkId,
+    tag: u64,
+    agent: AgentId,
+    card: Option<&Card>,
+) {
+    if let Some(card) = card {
+        let entry = witness.get_hosted_agent(context, agent);
+        let Some(entry) = entry.filter(|entry| entry.key_state.tip == card.tip) else { return };
+        if let Err(error) = card.content.check_limits() {
+            return context.reject_link(link, error.to_string());
+        }
+        if card.agent != agent || !card.verify_signature(entry.key_state.signing_key) {
+            return context.reject_link(link, format!("agent {agent} did not sign the card"));
+        }
+        if context.io.is_disk_full {
+            return;
+        }
+    }
+    index::set_card(&mut context.io.store, agent, card);
+    context.io.send(link, DirectoryFrame::Updated { tag });
+}
+
+fn is_card_current(context: &Context, witness: &Witness, card: &Card) -> bool {
+    let entry = witness.get_hosted_agent(context, card.agent);
+    entry.is_some_and(|entry| entry.key_state.tip == card.tip && !entry.is_duplicitous)
+}
