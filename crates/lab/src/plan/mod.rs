@@ -1,0 +1,211 @@
+//! Expands a scenario into concrete targets and times. The plan is a pure function of the scenario,
+//! so every host of a run computes the same one without communication.
+
+pub mod random;
+mod selection;
+mod topology;
+mod traffic;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use rand_distr::Zipf;
+
+use self::random::{Ranking, derive_rng};
+use self::selection::{Resolver, SelectorUse};
+pub use self::topology::{NodeLayout, NodePlacement, Placement, ProcessKey, Topology};
+pub use self::traffic::{MessageNumber, MessageStream, PlannedMessage, TrafficPlan, draw_size};
+use crate::scenario::{Action, HistoryLength, Scenario, ScenarioError};
+
+#[derive(Debug)]
+pub struct Plan {
+    pub scenario: Scenario,
+    pub topology: Topology,
+    /// Has the order of `scenario.traffic`.
+    pub traffic: Vec<TrafficPlan>,
+    /// Ordered by time, then by the position of the event in the file.
+    pub steps: Vec<Step>,
+}
+
+/// An event's action on the targets that are due at one time.
+#[derive(Debug, Clone, Default)]
+pub struct Step {
+    pub at: Duration,
+    pub event_index: usize,
+    /// Counts the repetitions of an event that has `every`.
+    pub repetition: u32,
+    /// The targets of `hubs` and `nodes`. For `clone`, the new nodes.
+    pub processes: Vec<ProcessKey>,
+    /// The targets of `agents`.
+    pub instances: Vec<u32>,
+    /// How many targets this repetition of the event has in all its steps.
+    pub total_target_count: usize,
+    /// For `partition`, the other side. For `fork`, the hubs that are shown the second event.
+    pub other_hubs: Vec<u32>,
+    /// For `impersonate`.
+    pub recipients: Option<Arc<Ranking>>,
+}
+
+impl Plan {
+    pub fn new(scenario: Scenario, placement: Placement) -> Result<Self, ScenarioError> {
+        let mut resolver = Resolver::new(&scenario, Topology::new(&scenario.topology, placement));
+        let mut steps = Vec::new();
+        for mut step in list_repetitions(&scenario) {
+            resolve_targets(&scenario, &mut resolver, &mut step)?;
+            steps.extend(spread_targets(&scenario, step));
+        }
+        steps.retain(|step| step.at <= scenario.duration);
+        steps.sort_by_key(|step| (step.at, step.event_index));
+        resolver.reset_groups();
+        let mut traffic = Vec::new();
+        for [senders, recipients] in scenario.traffic.iter().map(SelectorUse::for_traffic) {
+            traffic.push(TrafficPlan {
+                senders: resolver.select_ranking(&senders, 0)?,
+                recipients: resolver.select_ranking(&recipients, 0)?,
+            });
+        }
+        let topology = resolver.topology;
+        Ok(Self { scenario, topology, traffic, steps })
+    }
+
+    pub fn get_action(&self, step: &Step) -> &Action {
+        &self.scenario.events[step.event_index].action
+    }
+
+    /// Returns how many rotations each of the node's agents makes before the run.
+    pub fn draw_history_lengths(&self, node: u32) -> Vec<u32> {
+        let mut rng = derive_rng(self.scenario.seed, &format!("history_length {node}"));
+        let draw_length = |_| match self.scenario.topology.history_length {
+            None => 0,
+            Some(HistoryLength::Fixed { value }) => value,
+            Some(HistoryLength::Uniform { max }) => rng.random_range(0..=max),
+            Some(HistoryLength::Zipf { exponent, max }) => {
+                let zipf = Zipf::new(f64::from(max + 1), exponent);
+                rng.sample(zipf.expect("the scenario's exponent was validated")) as u32 - 1
+            }
+        };
+        self.topology.get_node(node).agents.clone().map(draw_length).collect()
+    }
+
+    /// Returns the agents of `instances`, by node.
+    pub fn group_by_node(&self, instances: &[u32]) -> BTreeMap<u32, Vec<u32>> {
+        let mut agents_by_node: BTreeMap<u32, Vec<u32>> = BTreeMap::new();
+        for &instance in instances {
+            let agents = agents_by_node.entry(self.topology.find_node(instance)).or_default();
+            agents.push(self.topology.find_agent(instance));
+        }
+        agents_by_node
+    }
+}
+
+impl Step {
+    pub fn hubs(&self) -> impl Iterator<Item = u32> {
+        self.processes.iter().filter_map(|process| match process {
+            ProcessKey::Hub(hub) => Some(*hub),
+            ProcessKey::Node(_) => None,
+        })
+    }
+}
+
+/// Returns one step without targets for each repetition of each event, in time order.
+fn list_repetitions(scenario: &Scenario) -> Vec<Step> {
+    let mut steps = Vec::new();
+    for (event_index, event) in scenario.events.iter().enumerate() {
+        let get_next_time =
+            |&at: &Duration| at.checked_add(event.every?).filter(|&next| next < scenario.duration);
+        for (repetition, at) in (0..).zip(std::iter::successors(Some(event.at), get_next_time)) {
+            steps.push(Step { at, event_index, repetition, ..Step::default() });
+        }
+    }
+    steps.sort_by_key(|step| (step.at, step.event_index));
+    steps
+}
+
+fn resolve_targets<'a>(
+    scenario: &'a Scenario,
+    resolver: &mut Resolver<'a>,
+    step: &mut Step,
+) -> Result<(), ScenarioError> {
+    let Step { event_index, repetition, .. } = *step;
+    let action = &scenario.events[event_index].action;
+    let location = format!("event {}", event_index + 1);
+    let rng = &mut derive_rng(scenario.seed, &format!("{location} {repetition}"));
+    let backup = action.required_backup();
+    let mut hubs = Vec::new();
+    if let Some(selector) = action.hubs() {
+        let has_backup = |hub| resolver.has_backup(backup, ProcessKey::Hub(hub));
+        hubs = resolver.select_hubs(&location, selector, rng, has_backup)?;
+    }
+    let mut nodes = Vec::new();
+    if let Some(selector) = action.nodes() {
+        let selector_use = SelectorUse::for_event(event_index, "nodes", selector);
+        nodes = resolver.select_nodes(&selector_use, repetition, backup)?;
+    }
+    if let Some(selector) = action.agents() {
+        let selector_use = SelectorUse::for_event(event_index, "agents", selector);
+        step.instances = resolver.select_instances(&selector_use, repetition, backup)?;
+    }
+    step.processes.extend(hubs.iter().copied().map(ProcessKey::Hub));
+    step.processes.extend(nodes.iter().copied().map(ProcessKey::Node));
+
+    if let Some(label) = backup {
+        let find_node = |&instance: &u32| ProcessKey::Node(resolver.topology.find_node(instance));
+        let mut sources = step.processes.iter().copied().chain(step.instances.iter().map(find_node));
+        if let Some(process) = sources.find(|&process| !resolver.has_backup(backup, process)) {
+            let problem = format!("no earlier event backs up {process} with label = {label:?}");
+            return Err(ScenarioError::new(location, problem));
+        }
+    }
+    match action {
+        Action::Backup { label, .. } => {
+            step.processes.iter().for_each(|&process| resolver.add_backup(label, process));
+        }
+        Action::Clone { clone_group, .. } => {
+            let clones = nodes.iter().map(|&node| resolver.add_clone(node, clone_group.as_deref()));
+            step.processes = clones.map(ProcessKey::Node).collect();
+        }
+        Action::Partition { from, .. } => {
+            let is_other_hub = |hub: u32| !hubs.contains(&hub);
+            step.other_hubs = match from {
+                Some(selector) => resolver.select_hubs(&location, selector, rng, is_other_hub)?,
+                None => (0..scenario.topology.hubs).filter(|&hub| is_other_hub(hub)).collect(),
+            };
+        }
+        Action::Fork { .. } => {
+            step.processes.clear();
+            step.other_hubs = hubs;
+        }
+        Action::Impersonate { recipients, .. } => {
+            let selector_use = SelectorUse::for_event(event_index, "recipients", recipients);
+            step.recipients = Some(Arc::new(resolver.select_ranking(&selector_use, repetition)?));
+        }
+        _ => {}
+    }
+    step.total_target_count = step.processes.len() + step.instances.len();
+    Ok(())
+}
+
+/// Applies `over`: gives each target its own step, at equal intervals. Processes keep their order,
+/// as in a rolling restart, and agents are shuffled.
+fn spread_targets(scenario: &Scenario, mut step: Step) -> Vec<Step> {
+    let over = scenario.events[step.event_index].over;
+    if over.is_zero() {
+        return vec![step];
+    }
+    let processes = std::mem::take(&mut step.processes);
+    let mut instances = std::mem::take(&mut step.instances);
+    let purpose = format!("event {} {} over", step.event_index, step.repetition);
+    instances.shuffle(&mut derive_rng(scenario.seed, &purpose));
+    let processes = processes.into_iter().map(|process| (vec![process], Vec::new()));
+    let targets = processes.chain(instances.into_iter().map(|instance| (Vec::new(), vec![instance])));
+    targets
+        .enumerate()
+        .map(|(index, (processes, instances))| {
+            let at = step.at + over.mul_f64(index as f64 / step.total_target_count as f64);
+            Step { at, processes, instances, ..step.clone() }
+        })
+        .collect()
+}

@@ -1,0 +1,134 @@
+//! Range checks of a scenario's values. Selectors are checked when the plan resolves them.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use zoweave_protocol::limits::{MAX_LOG_LENGTH, MAX_PAYLOAD_BYTES};
+
+use super::{
+    Action, Event, HistoryLength, PayloadSize, Scenario, ScenarioError, TopologySection, Traffic,
+};
+
+/// Keeps message numbers below 2^53, which every JSON parser reads exactly.
+const MAX_TRAFFIC_COUNT: usize = 1000;
+/// Keeps times in microseconds far from overflow.
+const MAX_DURATION: Duration = Duration::from_hours(30 * 24);
+/// The plan lists every repetition of an event.
+const MIN_EVENT_INTERVAL: Duration = Duration::from_millis(1);
+/// A scenario may exceed the product's limit, to see the refusal, but not exhaust the lab's memory.
+const MAX_SIZE_BYTES: u64 = 4 * MAX_PAYLOAD_BYTES as u64;
+
+pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError> {
+    if scenario.duration.max(scenario.drain_timeout()) > MAX_DURATION {
+        return Err(ScenarioError::new("duration and drain_timeout", "must be at most 30 days"));
+    }
+    if scenario.traffic.len() > MAX_TRAFFIC_COUNT {
+        return Err(ScenarioError::new("[[traffic]]", format!("over {MAX_TRAFFIC_COUNT} tables")));
+    }
+    validate_topology(&scenario.topology)
+        .map_err(|problem| ScenarioError::new("[topology]", problem))?;
+    let mut names = BTreeSet::new();
+    for traffic in &scenario.traffic {
+        require_condition(names.insert(&traffic.name), "name must be unique")
+            .and_then(|()| validate_traffic(traffic))
+            .map_err(|problem| ScenarioError::new(format!("traffic {:?}", traffic.name), problem))?;
+    }
+    for (index, event) in scenario.events.iter().enumerate() {
+        validate_event(event, scenario.topology.hubs)
+            .map_err(|problem| ScenarioError::new(format!("event {}", index + 1), problem))?;
+    }
+    for expectation in &scenario.expectations {
+        if expectation.min.is_none() && expectation.max.is_none() {
+            let location = format!("expect {:?}", expectation.metric);
+            return Err(ScenarioError::new(location, "min or max is required"));
+        }
+    }
+    Ok(())
+}
+
+fn validate_topology(topology: &TopologySection) -> Result<(), String> {
+    require_condition(topology.hubs >= 2, "hubs must be at least 2")?;
+    require_condition(topology.operators != Some(0), "operators must be at least 1")?;
+    require_condition(topology.agents_per_node > 0, "agents_per_node must be at least 1")?;
+    require_non_negative("hub_size_exponent", topology.hub_size_exponent)?;
+    for &hub in &topology.link_per_agent_hubs {
+        require_hub_index("link_per_agent_hubs", hub, topology.hubs)?;
+    }
+    for key in topology.hub_agents.keys() {
+        let hub = key.parse().ok().filter(|hub: &u32| hub.to_string() == *key);
+        let hub = hub.ok_or_else(|| format!("hub_agents key {key:?} is not a hub index"))?;
+        require_hub_index("hub_agents", hub, topology.hubs)?;
+    }
+    let exact_count: u64 = topology.hub_agents.values().copied().map(u64::from).sum();
+    let has_other_hubs = topology.hub_agents.len() < topology.hubs as usize;
+    let agent_count = u64::from(topology.agents);
+    if exact_count > agent_count || (!has_other_hubs && exact_count < agent_count) {
+        return Err(format!("hub_agents sum to {exact_count}, but agents = {agent_count}"));
+    }
+    let max_rotation_count = match topology.history_length {
+        Some(HistoryLength::Zipf { exponent, max }) => {
+            require_non_negative("history_length.exponent", exponent)?;
+            max
+        }
+        Some(HistoryLength::Uniform { max } | HistoryLength::Fixed { value: max }) => max,
+        None => 0,
+    };
+    require_condition(
+        max_rotation_count < MAX_LOG_LENGTH,
+        &format!("history_length must be below {MAX_LOG_LENGTH}"),
+    )
+}
+
+fn validate_traffic(traffic: &Traffic) -> Result<(), String> {
+    require_non_negative("rate", traffic.rate)?;
+    require_non_negative("end_rate", traffic.end_rate.unwrap_or_default())?;
+    require_condition(traffic.fanout > 0, "fanout must be at least 1")?;
+    require_condition(traffic.contacts != Some(0), "contacts must be at least 1")?;
+    require_condition(
+        (0.0..=1.0).contains(&traffic.new_contact_fraction),
+        "new_contact_fraction must be from 0 to 1",
+    )?;
+    let max_size = match traffic.size {
+        PayloadSize::Fixed { value } => value,
+        PayloadSize::Lognormal { median, sigma, max } => {
+            require_non_negative("size.sigma", sigma)?;
+            max.unwrap_or(median)
+        }
+    };
+    require_condition(
+        max_size.0 <= MAX_SIZE_BYTES,
+        &format!("size must be at most {MAX_SIZE_BYTES} bytes"),
+    )
+}
+
+fn validate_event(event: &Event, hub_count: u32) -> Result<(), String> {
+    require_condition(
+        event.every.is_none_or(|every| every >= MIN_EVENT_INTERVAL),
+        "every must be at least 1ms",
+    )?;
+    let action = &event.action;
+    require_condition(
+        action.hubs().is_some() || action.nodes().is_some() || action.agents().is_some(),
+        "hubs or nodes is required",
+    )?;
+    match *action {
+        Action::Impersonate { rate, .. } => require_non_negative("rate", rate),
+        Action::Move { to, .. } => require_hub_index("to", to, hub_count),
+        _ => Ok(()),
+    }
+}
+
+fn require_condition(condition: bool, problem: &str) -> Result<(), String> {
+    if condition { Ok(()) } else { Err(problem.to_owned()) }
+}
+
+fn require_non_negative(key: &str, value: f64) -> Result<(), String> {
+    require_condition(
+        value.is_finite() && value >= 0.0,
+        &format!("{key} = {value} must be finite and at least 0"),
+    )
+}
+
+fn require_hub_index(key: &str, hub: u32, hub_count: u32) -> Result<(), String> {
+    require_condition(hub < hub_count, &format!("{key} names hub {hub}, but hubs = {hub_count}"))
+}
