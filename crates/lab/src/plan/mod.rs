@@ -6,7 +6,7 @@ mod selection;
 mod topology;
 mod traffic;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,6 +73,12 @@ impl Plan {
 
     pub fn get_action(&self, step: &Step) -> &Action {
         &self.scenario.events[step.event_index].action
+    }
+
+    /// Returns the agents that the matching actions act on.
+    pub fn list_target_agents(&self, is_match: impl Fn(&Action) -> bool) -> BTreeSet<u32> {
+        let steps = self.steps.iter().filter(|step| is_match(self.get_action(step)));
+        steps.flat_map(|step| &step.instances).map(|&instance| self.topology.find_agent(instance)).collect()
     }
 
     /// Returns how many rotations each of the node's agents makes before the run.

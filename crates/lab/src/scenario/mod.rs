@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use serde::Deserialize;
 use zoweave_protocol::Settings;
-use zoweave_protocol::settings::{SettingError, SettingOverrides};
+use zoweave_protocol::settings::{MAX_MESSAGE_TTL, SettingError, SettingOverrides};
 
 pub use self::event::{Action, Event};
 pub use self::selector::{DistributionKind, HubSelector, Selector};
@@ -160,6 +160,12 @@ impl Scenario {
         scenario.text = text.to_owned();
         validation::validate_scenario(&scenario)?;
         Ok(scenario)
+    }
+
+    /// Returns the time from a task's opening to its deadline.
+    pub fn compute_task_timeout(&self, traffic_index: usize) -> Duration {
+        let timeout = self.traffic[traffic_index].task_duration.saturating_add(self.settings.message_ttl);
+        timeout.min(MAX_MESSAGE_TTL)
     }
 
     pub fn drain_timeout(&self) -> Duration {

@@ -1,0 +1,148 @@
+//! Counts alerts, and finds those that no injected fault explains.
+
+use std::collections::{BTreeSet, HashMap};
+
+use zoweave_protocol::AlertKind;
+
+use super::faults::Intervals;
+use super::index::Index;
+use super::Checker;
+use crate::history::{Alert, Lookup, LookupAnswer, NEVER, Record, SECOND, Time};
+use crate::plan::ProcessKey;
+use crate::report::{Category, compute_timeline_interval};
+
+/// How long a node and its hub's group must be unimpaired for an attach or a detach to be complete.
+const SETTLING_TIME: Time = 5 * SECOND;
+/// A process that was suspended for longer acts as if it had restarted.
+const MAX_SUSPENSION: Time = 30 * SECOND;
+
+impl Checker<'_> {
+    pub(super) fn check_alerts(&mut self) {
+        let index = self.index;
+        let interval = compute_timeline_interval(index.scenario);
+        let explainer = Explainer::new(index);
+        let mut counted = BTreeSet::new();
+        for (line_index, line) in index.lines.iter().enumerate() {
+            let (kind, agent, process) = match line.record {
+                Record::Alert(Alert { kind, agent, process, .. }) => (kind, agent, process),
+                Record::Lookup(Lookup { answer: LookupAnswer::Unverifiable, agent, hub, .. }) => {
+                    (AlertKind::Unverifiable, Some(agent), ProcessKey::Hub(hub))
+                }
+                _ => continue,
+            };
+            if !agent.map_or(index.covers_process(process), |agent| index.covers_agent(agent)) {
+                continue;
+            }
+            if counted.insert((kind, agent.ok_or(process))) {
+                let name = kind.as_str();
+                *self.summary.alerts.entry(name.to_owned()).or_default() += 1;
+                let timeline = self.summary.alert_timeline.entry(name.to_owned()).or_default();
+                *timeline.entry(line.record.time() / interval * interval).or_default() += 1;
+            }
+            if let Record::Alert(alert) = &line.record
+                && !explainer.is_explained(alert)
+            {
+                let problem = format!("no fault explains this {} alert", kind.as_str());
+                self.report(Category::FalseAlert, &problem, [line_index]);
+            }
+        }
+    }
+}
+
+struct Explainer<'a> {
+    index: &'a Index<'a>,
+    /// When each original node was first cloned.
+    clone_times: HashMap<u32, Time>,
+}
+
+impl<'a> Explainer<'a> {
+    fn new(index: &'a Index<'a>) -> Self {
+        let mut clone_times = HashMap::new();
+        for (node, layout) in (0..).zip(&index.topology.nodes) {
+            let mut rollbacks = index.faults.get_node(node).rollbacks.iter();
+            if let Some(rollback) = rollbacks.find(|rollback| rollback.is_clone) {
+                let time = clone_times.entry(index.topology.find_node(layout.agents.start)).or_insert(NEVER);
+                *time = rollback.stopped.min(*time);
+            }
+        }
+        Self { index, clone_times }
+    }
+
+    fn is_explained(&self, alert: &Alert) -> bool {
+        let index = self.index;
+        let time = alert.time + index.clock_error;
+        let is_cloned = |agent| {
+            self.clone_times.get(&index.topology.find_node(agent)).is_some_and(|&start| start <= time)
+        };
+        let is_recovery_expected = |agent| {
+            let faults = index.faults.get_node(index.topology.find_node(agent));
+            is_cloned(agent)
+                || faults.has_rollback(-NEVER, time)
+                || faults.corruption_times.iter().any(|&corrupted| corrupted <= time)
+                || self.has_detached_rotation(agent, time)
+        };
+        match alert.kind {
+            AlertKind::Duplicity => alert.agent.is_some_and(|agent| {
+                index.agents[&agent].forks.iter().any(|fork| fork.called <= time)
+                    || index.has_gap(index.topology.find_node(agent), -NEVER, -NEVER)
+                        && index.planned_forks.contains(&agent)
+            }),
+            AlertKind::Clone => alert.agent.is_some_and(is_cloned),
+            AlertKind::Restored => alert.agent.is_some_and(is_recovery_expected),
+            AlertKind::Unconfirmed => alert.agent.is_some_and(|agent| {
+                is_recovery_expected(agent) || self.has_joint_failure(agent, time)
+            }),
+            // Only a step of the home hub's clock can date an earlier tip after a later one.
+            AlertKind::Rollback => alert.agent.is_some_and(|agent| {
+                let hubs = [index.topology.find_hub(agent), index.find_home_hub(agent, time)];
+                hubs.iter().any(|&hub| index.faults.get_hub(hub).compute_clock_range(time) > 0)
+            }),
+            _ => true,
+        }
+    }
+
+    /// Returns the times at which the agent may have been unable to attach.
+    fn find_attach_outages(&self, agent: u32, time: Time) -> Intervals {
+        let index = self.index;
+        let mut outages = index.find_group_outages(index.find_home_hub(agent, time));
+        outages.add_all(&index.faults.get_node(index.topology.find_node(agent)).impaired);
+        outages
+    }
+
+    /// An emergency rotation or a move counts as a recovery if the agent is not attached.
+    fn has_detached_rotation(&self, agent: u32, time: Time) -> bool {
+        let records = &self.index.agents[&agent];
+        let emergencies = records.rotations.iter().filter(|rotation| rotation.emergency);
+        (emergencies.map(|rotation| (rotation.called, rotation.time)))
+            .chain(records.moves.iter().map(|record| (record.time, time)))
+            .filter(|&(called, _)| called <= time)
+            .any(|(called, end)| self.find_attach_outages(agent, called - 1).overlaps(called - SETTLING_TIME, end))
+    }
+
+    /// Returns whether the node and its hub both stopped, with no time in between for the hub to
+    /// write the detach or for the node to attach again.
+    fn has_joint_failure(&self, agent: u32, time: Time) -> bool {
+        let index = self.index;
+        let hub = index.find_home_hub(agent, time);
+        let node_faults = index.faults.get_node(index.topology.find_node(agent));
+        let group_outages = index.find_group_outages(hub);
+        let attach_outages = self.find_attach_outages(agent, time);
+        let is_group_restored = || {
+            let was_restored = |&member: &u32| index.faults.get_hub(member).has_rollback(-NEVER, time);
+            index.list_group(hub).filter(was_restored).count() > index.cosigners[hub as usize].len() / 2 + 1
+        };
+        node_faults.list_restarts(MAX_SUSPENSION).filter(|stop| stop.start <= time).any(|node_stop| {
+            // A hub does not learn of the stop of a node that it cannot reach.
+            let noticed = node_faults.unreachable.find_deadline(node_stop.start, 0);
+            let hub_stops = index.faults.get_hub(hub).list_restarts(MAX_SUSPENSION);
+            hub_stops.filter(|stop| stop.start <= time).any(|hub_stop| {
+                let (settled, second_stop) = if node_stop.start < hub_stop.start {
+                    (group_outages.find_deadline(noticed, SETTLING_TIME), hub_stop.start)
+                } else {
+                    (attach_outages.find_deadline(hub_stop.start, SETTLING_TIME), node_stop.start)
+                };
+                second_stop <= settled + index.clock_error || is_group_restored()
+            })
+        })
+    }
+}
