@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use zoweave_protocol::FailureReason;
+
 use super::index::{AgentRecords, Entry, MessageRecords};
 use super::{Checker, OBSERVATION_DELAY};
 use crate::history::{Answer, Handler, NEVER, SECOND, Submission, Time, convert_to_time};
@@ -52,13 +54,21 @@ impl Checker<'_> {
         if records.handlers.len() > 1 {
             return Some("a message was processed more than once");
         }
+        if submission.answer == Answer::Refused && index.has_gap(submission.node, submission.scheduled, submission.time) {
+            // The restarted lab cannot know what it sent just before it stopped.
+            self.summary.unchecked_message_count += records.handlers.len() as u64;
+            return None;
+        }
         let delivery = records.outcomes.iter().find(|outcome| outcome.failure.is_none());
         if let Some(handler) = records.handlers.first() {
             if !is_intact(submission, handler) {
                 return Some("a message arrived with a different payload, sender or recipient");
             }
             let mut failures = records.outcomes.iter().filter_map(|outcome| outcome.failure);
-            if matches!(submission.answer, Answer::Refused | Answer::Error(_))
+            // `called` precedes the answer if an earlier call may have been applied.
+            let is_refused = matches!(submission.answer, Answer::Refused | Answer::Error(_))
+                && submission.called == submission.time;
+            if is_refused
                 || failures.any(|failure| !failure.may_have_been_processed)
             {
                 return Some("a message was processed although its sender was told that it was not");
@@ -95,6 +105,10 @@ impl Checker<'_> {
         let expiry = submission.time + message_ttl + faults.compute_clock_range(outcome.time);
         if outcome.time > faults.not_running.find_deadline(expiry, FINALITY_DELAY + OBSERVATION_DELAY) {
             return Some("a message became final later than 2 s after its expiry");
+        }
+        let is_lost = outcome.failure.is_some_and(|failure| failure.reason == FailureReason::SenderRestored);
+        if is_lost && !faults.has_rollback(submission.called, outcome.time) && faults.corruption_times.is_empty() && outcome.time < expiry {
+            return Some("a node that was not restored lost a message that it had accepted");
         }
         let has_changed = records.outcomes.iter().any(|later| {
             later.node == outcome.node

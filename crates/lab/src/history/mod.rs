@@ -3,6 +3,7 @@
 //! It lives outside every data directory, so a restore cannot erase the record of a handler run.
 
 mod record;
+mod recorder;
 mod writer;
 
 use std::fs::File;
@@ -13,6 +14,7 @@ use anyhow::{Context, Result};
 use rayon::prelude::*;
 
 pub use self::record::*;
+pub use self::recorder::{Recorder, read_wall_clock};
 pub use self::writer::HistoryWriter;
 use crate::plan::Plan;
 use crate::scenario::Scenario;

@@ -143,12 +143,19 @@ impl Topology {
     }
 }
 
+impl ProcessKey {
+    pub fn kind(self) -> &'static str {
+        match self {
+            Self::Hub(_) => "hub",
+            Self::Node(_) => "node",
+        }
+    }
+}
+
 impl std::fmt::Display for ProcessKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        match self {
-            Self::Hub(index) => write!(formatter, "hub-{index}"),
-            Self::Node(index) => write!(formatter, "node-{index}"),
-        }
+        let (Self::Hub(index) | Self::Node(index)) = self;
+        write!(formatter, "{}-{index}", self.kind())
     }
 }
 

@@ -1,0 +1,181 @@
+//! Receives messages, and records each run of the handler.
+//!
+//! The consumer does the least that the inbox contract asks. It forgets a message as early as the
+//! contract allows, so a node that offers it again causes a second handler record.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use zoweave_client::types::{
+    DeliveryKey, PollRequest, ReceivedMessage, SettleRequest, SettleStatus, Settlement,
+};
+use zoweave_protocol::{Name, TaskState};
+
+use super::{Application, LONG_POLL_MILLISECONDS, payload};
+use crate::cluster::{format_agent_name, parse_agent_name};
+use crate::history::{Handler, Record, Time};
+use crate::plan::Plan;
+use crate::scenario::Action;
+
+/// How long after a `kill_consumer` the node gives up the old consumer's claims.
+const LEASE_MILLISECONDS: u64 = 5000;
+/// Enough unacknowledged messages for 100,000 a second at 40 ms each.
+const MAX_IN_FLIGHT: usize = 4096;
+
+/// Serves the agents of one node that the same `slow_consumer` and `kill_consumer` steps target.
+#[derive(Default)]
+pub struct Consumer {
+    /// Absent if it serves all the node's agents.
+    agents: Option<Vec<u32>>,
+    /// The indexes of the steps that target its agents.
+    pub step_indexes: Vec<usize>,
+    /// The `processing_time` of each active `slow_consumer` step, by step index. The longest applies.
+    pub processing_times: watch::Sender<BTreeMap<usize, Duration>>,
+    pub kill_signal: Notify,
+}
+
+impl Consumer {
+    /// Returns the consumers of each of the host's nodes.
+    pub fn plan_consumers(plan: &Plan, nodes: impl Iterator<Item = u32>) -> BTreeMap<u32, Vec<Self>> {
+        let mut steps_by_instance: BTreeMap<u32, Vec<usize>> = BTreeMap::new();
+        for (step_index, step) in plan.steps.iter().enumerate() {
+            if matches!(plan.get_action(step), Action::SlowConsumer { .. } | Action::KillConsumer { .. }) {
+                for &instance in &step.instances {
+                    steps_by_instance.entry(instance).or_default().push(step_index);
+                }
+            }
+        }
+        let plan_node = |node: u32| {
+            let layout = plan.topology.get_node(node);
+            let mut classes: BTreeMap<Vec<usize>, Vec<u32>> = BTreeMap::new();
+            for (instance, agent) in layout.instances.clone().zip(layout.agents.clone()) {
+                classes.entry(steps_by_instance.get(&instance).cloned().unwrap_or_default()).or_default().push(agent);
+            }
+            let is_divided = classes.len() > 1;
+            let create_consumer = |(step_indexes, agents)| Self {
+                agents: is_divided.then_some(agents),
+                step_indexes,
+                ..Self::default()
+            };
+            (node, classes.into_iter().map(create_consumer).collect())
+        };
+        nodes.map(plan_node).collect()
+    }
+}
+
+impl Application {
+    pub(super) async fn run_consumer(self: Arc<Self>, index: usize) {
+        let consumer = &self.consumers[index];
+        loop {
+            tokio::select! {
+                () = self.consume_messages(consumer) => {}
+                () = consumer.kill_signal.notified() => {}
+            }
+        }
+    }
+
+    /// Plays one consumer process. Dropping the future drops its connections and its memory.
+    async fn consume_messages(self: &Arc<Self>, consumer: &Consumer) {
+        let name: Name = format!("consumer-{:016x}", rand::random::<u64>()).parse().expect("the name is valid");
+        let mut request = PollRequest {
+            agents: consumer.agents.as_ref().map(|agents| agents.iter().copied().map(format_agent_name).collect()),
+            max_in_flight: MAX_IN_FLIGHT,
+            wait_ms: LONG_POLL_MILLISECONDS,
+            lease_ms: LEASE_MILLISECONDS,
+            ..PollRequest::new(name.clone())
+        };
+        let mut processing_times = consumer.processing_times.subscribe();
+        let mut started: HashSet<DeliveryKey> = HashSet::new();
+        let mut handlers: JoinSet<Vec<DeliveryKey>> = JoinSet::new();
+        loop {
+            // No poll is open here, so a message whose acknowledgement was answered may be forgotten.
+            while let Some(Ok(keys)) = handlers.try_join_next() {
+                keys.iter().for_each(|key| drop(started.remove(key)));
+            }
+            let processing_time = processing_times.borrow_and_update().values().max().copied();
+            request.max_in_flight_per_agent = processing_time.map(|_| 1);
+            let result = tokio::select! {
+                result = self.process.client.poll_inbox(&request) => result,
+                _ = processing_times.changed() => continue,
+            };
+            let Ok(mut response) = result else {
+                self.wait_before_retry().await;
+                continue;
+            };
+            request.cursor = Some(response.cursor);
+            response.messages.retain(|message| started.insert(message.key()));
+            if !response.messages.is_empty() {
+                self.start_handlers(&response.messages);
+                let messages = response.messages.iter().map(ReceivedMessage::key).collect();
+                let acknowledgement = SettleRequest { consumer: name.clone(), messages };
+                handlers.spawn(self.clone().finish_handlers(acknowledgement, processing_time));
+            }
+        }
+    }
+
+    fn start_handlers(self: &Arc<Self>, messages: &[ReceivedMessage]) {
+        let recorder = &self.context.recorder;
+        let time = recorder.now();
+        let mut records: Vec<Record> = Vec::with_capacity(messages.len());
+        for message in messages {
+            let Some(handler) = self.describe_handler(message, time) else {
+                recorder.record_error(&anyhow!("node-{} offered message {} with a damaged payload", self.node, message.id));
+                continue;
+            };
+            if let Some(task) = message.task.as_ref().filter(|task| task.state == Some(TaskState::Submitted)) {
+                self.start_worker(task.id, &handler);
+            }
+            records.push(handler.into());
+        }
+        recorder.append_all(records);
+    }
+
+    fn describe_handler(&self, message: &ReceivedMessage, time: Time) -> Option<Handler> {
+        let (recorder, topology) = (&self.context.recorder, &self.context.plan.topology);
+        let (number, sender_instance) = payload::parse_header(&message.payload)?;
+        let sender_node = topology.find_node(sender_instance);
+        topology.nodes.get(sender_node as usize)?;
+        let sender = topology.find_agent(sender_instance);
+        Some(Handler {
+            time,
+            message: number,
+            node: self.node,
+            sender,
+            sender_node,
+            sender_matches: self.context.cluster.keys.get_agent_id(sender) == message.sender,
+            recipient: parse_agent_name(&message.agent)?,
+            checksum: crc32fast::hash(&message.payload.bytes),
+            sender_tip: message.sender_tip.into(),
+            notice_tip: message.notice.tip.into(),
+            notice_issued: recorder.convert_timestamp(message.notice.issued_at),
+            accepted: recorder.convert_timestamp(message.accepted_at),
+        })
+    }
+
+    /// Returns the messages' keys once the node has answered their acknowledgement.
+    async fn finish_handlers(
+        self: Arc<Self>,
+        mut request: SettleRequest,
+        processing_time: Option<Duration>,
+    ) -> Vec<DeliveryKey> {
+        if let Some(processing_time) = processing_time {
+            tokio::time::sleep(processing_time).await;
+        }
+        self.context.sync_history_if_resumable().await;
+        let keys = request.messages.clone();
+        loop {
+            if let Ok(statuses) = self.process.client.settle_messages(Settlement::Acknowledge, &request).await {
+                let mut statuses = statuses.into_iter();
+                request.messages.retain(|_| statuses.next() == Some(SettleStatus::Unconfirmed));
+            }
+            if request.messages.is_empty() {
+                return keys;
+            }
+            self.wait_before_retry().await;
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Hands one batch of messages to the node, and records its answers.
+
+use std::sync::Arc;
+
+use tokio::sync::mpsc;
+use zoweave_client::Error;
+use zoweave_client::types::{
+    BatchResults, ForAgent, OpenTaskRequest, Outcome, SendRequest, TaskChange, TaskUpdate,
+    UpdateTaskRequest,
+};
+use zoweave_protocol::{MessageId, Payload, TaskId, TaskState};
+
+use super::{Application, OpenTask, TaskSide, build_payload};
+use crate::cluster::format_agent_name;
+use crate::history::{Answer, Record, Submission, Time};
+use crate::plan::MessageNumber;
+
+pub struct Outgoing {
+    number: MessageNumber,
+    id: MessageId,
+    scheduled: Time,
+    pub(super) sender: u32,
+    recipient: u32,
+    pub(super) size_bytes: usize,
+    pub(super) operation: Operation,
+    /// The start of the first call that the node may have applied.
+    called: Option<Time>,
+    checksum: u32,
+}
+
+pub enum Operation {
+    Send,
+    OpenTask,
+    /// `_completion` is dropped once the node has answered.
+    UpdateTask { task: TaskId, state: TaskState, _completion: Option<mpsc::Sender<()>> },
+}
+
+/// The node's answer for one message.
+enum Reply {
+    Message(Outcome),
+    Task(TaskChange),
+}
+
+impl Outgoing {
+    pub fn new(
+        number: MessageNumber,
+        scheduled: Time,
+        [sender, recipient]: [u32; 2],
+        size_bytes: usize,
+        operation: Operation,
+    ) -> Self {
+        let id = number.to_message_id();
+        Self { number, id, scheduled, sender, recipient, size_bytes, operation, called: None, checksum: 0 }
+    }
+}
+
+impl Application {
+    /// Returns the messages whose call must be repeated.
+    pub(super) async fn submit_batch(self: Arc<Self>, batch: Vec<Outgoing>) -> Vec<Outgoing> {
+        let (sends, others): (_, Vec<_>) =
+            batch.into_iter().partition(|message| matches!(message.operation, Operation::Send));
+        let (openings, updates) =
+            others.into_iter().partition(|message| matches!(message.operation, Operation::OpenTask));
+        let calls = [sends, openings, updates].into_iter().filter(|messages: &Vec<_>| !messages.is_empty());
+        let unanswered = futures_util::future::join_all(calls.map(|messages| self.submit_messages(messages)));
+        unanswered.await.into_iter().flatten().collect()
+    }
+
+    /// All `messages` have the same kind of operation.
+    async fn submit_messages(self: &Arc<Self>, mut messages: Vec<Outgoing>) -> Vec<Outgoing> {
+        let payloads = self.prepare_messages(&mut messages);
+        let (start_count, called) = (self.process.get_state().start_count, self.context.recorder.now());
+        let call = self.call_node(&messages, payloads);
+        let (replies, call_error) = match self.context.stop.run_until_cancelled(call).await {
+            Some(Ok(replies)) => (replies, None),
+            Some(Err(error)) => (Vec::new(), Some(error)),
+            None => return messages,
+        };
+        let mut replies = replies.into_iter().map(|reply| reply.map_err(Error::Api));
+        let (mut answers, mut accepted, mut unanswered) = (Vec::new(), Vec::new(), Vec::new());
+        for mut message in messages {
+            let (reply, item_error) = replies.next().map_or((None, None), |reply| match reply {
+                Ok(reply) => (Some(reply), None),
+                Err(error) => (None, Some(error)),
+            });
+            let error = item_error.as_ref().or(call_error.as_ref());
+            if error.is_none_or(Error::may_have_been_applied) {
+                message.called.get_or_insert(called);
+            }
+            accepted.extend(reply);
+            match error.map_or(Some(Answer::Accepted), |error| classify_error(&message, error)) {
+                Some(answer) => answers.push((message, answer)),
+                None => unanswered.push(message),
+            }
+        }
+        let has_failed_update = answers.iter().any(|(message, answer)| {
+            *answer != Answer::Accepted && matches!(message.operation, Operation::UpdateTask { .. })
+        });
+        self.record_answers(answers);
+        self.record_replies(accepted);
+        // A restart's gap in the events may have been handled before these answers were tracked.
+        if has_failed_update || self.process.get_state().start_count != start_count {
+            self.reconciliation.notify_one();
+        }
+        unanswered
+    }
+
+    fn prepare_messages(&self, messages: &mut [Outgoing]) -> Vec<Payload> {
+        let plan = &self.context.plan;
+        let mut tracker = self.tracker.lock().unwrap();
+        for message in &*messages {
+            tracker.add_message(message.id, message.number);
+            if let Some(side) = self.find_opened_task(message).filter(|_| message.called.is_none()) {
+                let task = OpenTask { number: message.number, agent: message.sender, is_known_to_node: false };
+                tracker.open_task(side, task);
+            }
+        }
+        drop(tracker);
+        let build = |message: &mut Outgoing| {
+            let instance = plan.topology.get_instance(self.node, message.sender);
+            let payload = build_payload(plan.scenario.seed, message.number, instance, message.size_bytes);
+            message.checksum = crc32fast::hash(&payload.bytes);
+            payload
+        };
+        messages.iter_mut().map(build).collect()
+    }
+
+    async fn call_node(&self, messages: &[Outgoing], payloads: Vec<Payload>) -> Result<BatchResults<Reply>, Error> {
+        let (mut sends, mut openings, mut updates) = (Vec::new(), Vec::new(), Vec::new());
+        for (message, payload) in messages.iter().zip(payloads) {
+            let agent = format_agent_name(message.sender);
+            let idempotency_key = Some(message.number.to_idempotency_key());
+            let retry = message.called.is_some();
+            let get_address = || self.context.cluster.keys.get_address(message.recipient);
+            match message.operation {
+                Operation::Send => {
+                    let request = SendRequest { idempotency_key, retry, ..SendRequest::new(get_address(), payload) };
+                    sends.push(ForAgent { agent, request });
+                }
+                Operation::OpenTask => {
+                    let get_timeout = |index| self.context.plan.scenario.compute_task_timeout(index);
+                    let timeout_ms = message.number.traffic_index().map(|index| get_timeout(index).as_millis() as u64);
+                    let request =
+                        OpenTaskRequest { idempotency_key, retry, timeout_ms, ..OpenTaskRequest::new(get_address(), payload) };
+                    openings.push(ForAgent { agent, request });
+                }
+                Operation::UpdateTask { task, state, .. } => {
+                    let request = UpdateTaskRequest { state: Some(state), payload, idempotency_key, retry };
+                    updates.push(TaskUpdate { agent, task, request });
+                }
+            }
+        }
+        let client = &self.process.client;
+        if !sends.is_empty() {
+            let results = client.send_messages(&sends).await?;
+            return Ok(results.into_iter().map(|result| result.map(Reply::Message)).collect());
+        }
+        let results = match openings.is_empty() {
+            true => client.update_tasks(&updates).await?,
+            false => client.open_tasks(&openings).await?,
+        };
+        Ok(results.into_iter().map(|result| result.map(Reply::Task)).collect())
+    }
+
+    pub(super) fn record_answers(&self, answers: Vec<(Outgoing, Answer)>) {
+        let time = self.context.recorder.now();
+        let mut tracker = self.tracker.lock().unwrap();
+        tracker.unanswered_count -= answers.len();
+        let mut records: Vec<Record> = Vec::with_capacity(answers.len());
+        for (message, answer) in answers {
+            let opened_task = self.find_opened_task(&message);
+            if answer == Answer::Accepted {
+                tracker.mark_accepted(message.id, message.sender);
+                if let Some(task) = opened_task.and_then(|side| tracker.open_tasks.get_mut(&side)) {
+                    task.is_known_to_node = true;
+                }
+            } else if let Some(side) = opened_task {
+                tracker.open_tasks.remove(&side);
+            }
+            let Outgoing { number, sender, recipient, scheduled, checksum, .. } = message;
+            let (node, called) = (self.node, message.called.unwrap_or(time));
+            let submission =
+                Submission { time, message: number, node, sender, recipient, scheduled, called, checksum, answer };
+            records.push(submission.into());
+        }
+        self.context.recorder.append_all(records);
+    }
+
+    /// A repeated send can find its message final, or its task ended.
+    fn record_replies(&self, replies: Vec<Reply>) {
+        let outcomes = replies.into_iter().map(|reply| match reply {
+            Reply::Message(outcome) => outcome,
+            Reply::Task(change) => {
+                self.record_task_state(&change.task);
+                change.message
+            }
+        });
+        self.record_outcomes(outcomes.filter(Outcome::is_final).collect());
+    }
+
+    fn find_opened_task(&self, message: &Outgoing) -> Option<TaskSide> {
+        matches!(message.operation, Operation::OpenTask).then(|| TaskSide {
+            id: TaskId::from_request(self.context.cluster.keys.get_agent_id(message.sender), message.id),
+            is_requester: true,
+        })
+    }
+}
+
+/// Returns `None` if the call must be repeated.
+fn classify_error(message: &Outgoing, error: &Error) -> Option<Answer> {
+    let is_new = message.called.is_none() && !matches!(message.operation, Operation::UpdateTask { .. });
+    if is_new && matches!(error, Error::Connect { .. }) {
+        return Some(Answer::Refused);
+    }
+    let code = error.code().map_or("invalid_response".to_owned(), |code| code.to_string());
+    (!error.is_transient()).then_some(Answer::Error(code))
+}

@@ -1,0 +1,109 @@
+//! Hub keys, rotation secrets and agent identifiers.
+//!
+//! They derive from one number, so each host of a run computes the same federation file and any
+//! agent's address without communication. Whoever knows that number has every key.
+
+use std::collections::HashMap;
+use std::sync::RwLock;
+
+use anyhow::Result;
+use zoweave_client::types::Address;
+use zoweave_protocol::federation::FederationFile;
+use zoweave_protocol::{
+    AgentId, Federation, HubDescriptor, HubId, Name, RotationSecret, SigningKey, Timestamp,
+};
+
+use crate::plan::random::derive_bytes;
+use crate::plan::{ProcessKey, Topology};
+
+const AGENT_NAME_PREFIX: &str = "agent-";
+
+pub struct Keys {
+    seed: u64,
+    topology: Topology,
+    pub federation: Federation,
+    /// Filled on demand, since deriving an identifier costs several curve operations.
+    identifiers: RwLock<Identifiers>,
+}
+
+#[derive(Default)]
+struct Identifiers {
+    by_agent: HashMap<u32, AgentId>,
+    agents: HashMap<AgentId, u32>,
+}
+
+pub fn format_agent_name(agent: u32) -> Name {
+    format!("{AGENT_NAME_PREFIX}{agent}").parse().expect("the name has only valid characters")
+}
+
+pub fn parse_agent_name(name: &Name) -> Option<u32> {
+    name.as_str().strip_prefix(AGENT_NAME_PREFIX)?.parse().ok()
+}
+
+impl Keys {
+    pub fn new(seed: u64, topology: &Topology, hub_addresses: Vec<String>) -> Result<Self> {
+        let descriptors = (0..).zip(hub_addresses).map(|(hub, address)| HubDescriptor {
+            name: ProcessKey::Hub(hub).to_string(),
+            id: derive_hub_key(seed, hub).public_key().into(),
+            operator: format!("operator-{}", hub % topology.operator_count),
+            address,
+        });
+        let maintainer_key = SigningKey::from_seed(derive_bytes(seed, "maintainer"));
+        let file = FederationFile::create_signed(descriptors.collect(), &maintainer_key, Timestamp(0));
+        let federation = Federation::new(file)?;
+        Ok(Self { seed, topology: topology.clone(), federation, identifiers: RwLock::default() })
+    }
+
+    pub fn derive_hub_key(&self, hub: u32) -> SigningKey {
+        derive_hub_key(self.seed, hub)
+    }
+
+    /// Returns the secret with which the original node `node` starts.
+    pub fn derive_secret(&self, node: u32) -> RotationSecret {
+        RotationSecret::from_bytes(derive_bytes(self.seed, &format!("node {node}")))
+    }
+
+    pub fn get_hub_id(&self, hub: u32) -> HubId {
+        self.federation.hubs()[hub as usize].id
+    }
+
+    pub fn find_hub(&self, id: HubId) -> Option<u32> {
+        self.federation.get_index(id).map(|index| index as u32)
+    }
+
+    pub fn list_cosigners(&self, hub: u32) -> Vec<u32> {
+        let group = self.federation.get_group(self.get_hub_id(hub));
+        group.iter().flat_map(|group| &group.cosigners).filter_map(|&id| self.find_hub(id)).collect()
+    }
+
+    pub fn get_agent_id(&self, agent: u32) -> AgentId {
+        let known_id = self.identifiers.read().unwrap().by_agent.get(&agent).copied();
+        known_id.unwrap_or_else(|| {
+            let secret = self.derive_secret(self.topology.find_node(agent));
+            let home_hub = self.get_hub_id(self.topology.find_hub(agent));
+            let id = secret.build_inception(format_agent_name(agent).as_str(), home_hub).agent();
+            self.add_agent_id(agent, id);
+            id
+        })
+    }
+
+    pub fn add_agent_id(&self, agent: u32, id: AgentId) {
+        let mut identifiers = self.identifiers.write().unwrap();
+        identifiers.by_agent.insert(agent, id);
+        identifiers.agents.insert(id, agent);
+    }
+
+    /// Finds only this host's agents and those whose identifier it has derived.
+    pub fn find_agent(&self, id: AgentId) -> Option<u32> {
+        self.identifiers.read().unwrap().agents.get(&id).copied()
+    }
+
+    /// The hub in the address is always the agent's first, as in a contact list that is never updated.
+    pub fn get_address(&self, agent: u32) -> Address {
+        Address::new(self.get_agent_id(agent), ProcessKey::Hub(self.topology.find_hub(agent)).to_string())
+    }
+}
+
+fn derive_hub_key(seed: u64, hub: u32) -> SigningKey {
+    SigningKey::from_seed(derive_bytes(seed, &format!("hub {hub}")))
+}

@@ -1,0 +1,272 @@
+//! One hub or node process: starts, kills, pauses and snapshots it, and records each change.
+//!
+//! A fault is recorded before it takes effect and its end after, so the recorded interval covers
+//! the real one.
+
+use std::fs::OpenOptions;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::Child;
+use tokio::sync::{Mutex, watch};
+use tokio::task::block_in_place;
+use zoweave_client::Client;
+
+use super::{Workspace, files};
+use crate::history::{Change, MILLISECOND, Recorder, Time};
+use crate::plan::ProcessKey;
+use crate::plan::random::PlanRng;
+
+pub(super) const CLOCK_OFFSET_FILE: &str = "clock-offset";
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A process that exits by itself is started again, as a service manager would, so the run can drain.
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+/// A crash on damaged data is not a refusal to run.
+const PANIC_EXIT_CODE: i32 = 101;
+const LOG_EXCERPT_LINE_COUNT: usize = 4;
+
+pub struct Process {
+    pub key: ProcessKey,
+    pub directory: PathBuf,
+    /// A node's local API, or a hub's admin API.
+    pub client: Client,
+    pub state: watch::Sender<ProcessState>,
+    /// Held during each operation, so that operations never interleave.
+    control: Mutex<Control>,
+    workspace: Arc<Workspace>,
+    recorder: Arc<Recorder>,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct ProcessState {
+    pub pid: Option<Pid>,
+    /// The process answers HTTP requests, unless it is paused.
+    pub is_ready: bool,
+    pub start_count: u64,
+    pub pause_count: u32,
+    /// How often the data directory was replaced or removed.
+    pub rollback_count: u64,
+    /// The time of the data that the last rollback installed. Absent if it removed the data.
+    pub backup_time: Option<Time>,
+    /// The CPU time of the earlier processes, in clock ticks.
+    pub(super) earlier_cpu_ticks: u64,
+    is_being_killed: bool,
+    /// The data files were damaged, so the process may refuse to run.
+    is_corrupted: bool,
+}
+
+#[derive(Default)]
+struct Control {
+    /// Counts the kills. A delayed start or resume is dropped if another kill came first.
+    generation: u64,
+    disconnect_count: u32,
+}
+
+impl Process {
+    pub(super) fn new(
+        key: ProcessKey,
+        directory: PathBuf,
+        client: Client,
+        workspace: Arc<Workspace>,
+        recorder: Arc<Recorder>,
+    ) -> Self {
+        let (state, control) = Default::default();
+        Self { key, directory, client, state, control, workspace, recorder }
+    }
+
+    pub fn data_directory(&self) -> PathBuf {
+        self.directory.join("data")
+    }
+
+    pub fn get_state(&self) -> ProcessState {
+        *self.state.borrow()
+    }
+
+    pub async fn wait_until(&self, condition: impl FnMut(&ProcessState) -> bool) -> ProcessState {
+        *self.state.subscribe().wait_for(condition).await.expect("self holds the sender")
+    }
+
+    /// Starts the process if it is down and, with `generation`, was not killed again since.
+    pub async fn start(self: &Arc<Self>, generation: Option<u64>) -> Result<()> {
+        let control = self.control.lock().await;
+        let is_superseded = generation.is_some_and(|generation| generation != control.generation);
+        if is_superseded || self.get_state().pid.is_some() { Ok(()) } else { self.spawn_child() }
+    }
+
+    /// Returns the generation for the matching [`Self::start`].
+    pub async fn kill(&self) -> u64 {
+        let mut control = self.control.lock().await;
+        control.generation += 1;
+        if let Some(pid) = self.get_state().pid {
+            let cpu_ticks = super::resources::read_cpu_ticks(pid);
+            self.state.send_modify(|state| (state.is_ready, state.is_being_killed) = (false, true));
+            self.recorder.record_change(self.key, Change::Killed);
+            self.send_signal(Signal::KILL);
+            self.wait_until(|state| state.pid.is_none()).await;
+            self.state.send_modify(|state| state.earlier_cpu_ticks += cpu_ticks);
+        }
+        control.generation
+    }
+
+    /// Returns the generation for the matching [`Self::resume`], unless the process is down.
+    pub async fn pause(&self) -> Option<u64> {
+        let control = self.control.lock().await;
+        self.get_state().pid?;
+        if self.get_state().pause_count == 0 {
+            self.recorder.record_change(self.key, Change::Paused);
+            self.send_signal(Signal::STOP);
+        }
+        self.state.send_modify(|state| state.pause_count += 1);
+        Some(control.generation)
+    }
+
+    pub async fn resume(&self, generation: u64) {
+        let control = self.control.lock().await;
+        if control.generation == generation {
+            self.state.send_modify(|state| state.pause_count = state.pause_count.saturating_sub(1));
+            if self.get_state().pause_count == 0 {
+                self.send_signal(Signal::CONT);
+                self.recorder.record_change(self.key, Change::Resumed);
+            }
+        }
+    }
+
+    /// Records the first beginning and the last end of overlapping disconnections.
+    pub async fn record_disconnection(&self, is_active: bool) {
+        let mut control = self.control.lock().await;
+        control.disconnect_count = control.disconnect_count.saturating_add_signed(if is_active { 1 } else { -1 });
+        match (is_active, control.disconnect_count) {
+            (true, 1) => self.recorder.record_change(self.key, Change::Disconnected),
+            (false, 0) => self.recorder.record_change(self.key, Change::Reconnected),
+            _ => {}
+        }
+    }
+
+    /// Copies the data directory while every thread is stopped, and returns the copy's time.
+    pub(super) async fn take_snapshot(&self, destination: &Path) -> Result<Time> {
+        let _control = self.control.lock().await;
+        self.send_signal(Signal::STOP);
+        while self.get_state().pid.is_some_and(super::resources::has_running_thread) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let result = block_in_place(|| files::replace_directory(&self.data_directory(), destination));
+        let time = self.recorder.now();
+        if self.get_state().pause_count == 0 {
+            self.send_signal(Signal::CONT);
+        }
+        result.map(|()| time).with_context(|| format!("cannot back up {}", self.key))
+    }
+
+    /// Replaces the data directory of the stopped process with a snapshot, or removes it.
+    pub(super) fn replace_data(&self, snapshot: Option<(&Path, Time)>, change: Change) -> Result<()> {
+        self.recorder.record_change(self.key, change);
+        self.state.send_modify(|state| {
+            state.rollback_count += 1;
+            state.backup_time = snapshot.map(|(_, time)| time);
+            state.is_corrupted = false;
+        });
+        let directory = self.data_directory();
+        block_in_place(|| match snapshot {
+            Some((source, _)) => {
+                files::replace_directory(source, &directory).and_then(|()| files::sync_directory(&directory))
+            }
+            None => files::remove_directory(&directory),
+        })
+        .with_context(|| format!("cannot replace the data of {}", self.key))
+    }
+
+    pub fn wipe_data(&self) -> Result<()> {
+        self.replace_data(None, Change::Wiped)
+    }
+
+    pub fn corrupt_data(&self, rng: &mut PlanRng) -> Result<()> {
+        if !self.data_directory().exists() {
+            return Ok(());
+        }
+        self.recorder.record_change(self.key, Change::Corrupted);
+        self.state.send_modify(|state| state.is_corrupted = true);
+        Ok(files::flip_bits(&self.data_directory(), rng)?)
+    }
+
+    pub fn set_clock_offset(&self, milliseconds: i64) -> Result<()> {
+        self.recorder.record_change(self.key, Change::Skewed { offset: milliseconds.saturating_mul(MILLISECOND) });
+        Ok(std::fs::write(self.directory.join(CLOCK_OFFSET_FILE), milliseconds.to_string())?)
+    }
+
+    pub fn read_log_excerpt(&self) -> String {
+        let log = std::fs::read(self.directory.join("log")).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_EXCERPT_LINE_COUNT)..].join("\n")
+    }
+
+    /// Fails only if the process has exited, which its supervisor reports.
+    fn send_signal(&self, signal: Signal) {
+        if let Some(pid) = self.get_state().pid {
+            let _ = kill_process(pid, signal);
+        }
+    }
+
+    fn spawn_child(self: &Arc<Self>) -> Result<()> {
+        let log = OpenOptions::new().create(true).append(true).open(self.directory.join("log"))?;
+        let mut command = self.workspace.create_command();
+        command.args([self.key.kind(), "run"]).arg(&self.directory).stdout(log.try_clone()?).stderr(log);
+        self.recorder.record_change(self.key, Change::Started);
+        let child = command.spawn().with_context(|| format!("cannot start {}", self.key))?;
+        self.state.send_modify(|state| {
+            state.pid = child.id().and_then(|id| Pid::from_raw(id as i32));
+            state.start_count += 1;
+        });
+        tokio::spawn(self.clone().supervise_child(child));
+        Ok(())
+    }
+
+    async fn supervise_child(self: Arc<Self>, mut child: Child) {
+        let status = tokio::select! {
+            status = child.wait() => status,
+            () = self.wait_for_readiness() => child.wait().await,
+        };
+        let ProcessState { is_being_killed, is_corrupted, .. } = self.get_state();
+        if !is_being_killed {
+            let exit_code = status.as_ref().ok().and_then(|status| status.code());
+            let is_refusal = is_corrupted && exit_code.is_some_and(|code| code != PANIC_EXIT_CODE);
+            let status = status.map_or_else(|error| error.to_string(), |status| status.to_string());
+            let exit = Change::Exited { status: format!("{status}: {}", self.read_log_excerpt()) };
+            self.recorder.record_change(self.key, if is_refusal { Change::Killed } else { exit });
+        }
+        self.state.send_modify(|state| {
+            (state.pid, state.is_ready, state.pause_count, state.is_being_killed) = (None, false, 0, false);
+        });
+        if !is_being_killed && self.recorder.is_clock_started() {
+            self.restart_after_exit().await.unwrap_or_else(|error| self.recorder.record_error(&error));
+        }
+    }
+
+    /// After a corruption it follows docs/runbooks/repair.md, and starts without the damaged data.
+    async fn restart_after_exit(self: &Arc<Self>) -> Result<()> {
+        let control = self.control.lock().await;
+        let generation = control.generation;
+        if self.get_state().is_corrupted && self.get_state().pid.is_none() {
+            self.wipe_data()?;
+            return self.spawn_child();
+        }
+        drop(control);
+        tokio::time::sleep(RESTART_DELAY).await;
+        self.start(Some(generation)).await
+    }
+
+    async fn wait_for_readiness(&self) {
+        while self.client.check_health().await.is_err() {
+            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+        }
+        self.state.send_modify(|state| {
+            if !state.is_being_killed {
+                state.is_ready = true;
+                self.recorder.record_change(self.key, Change::Ready);
+            }
+        });
+    }
+}
