@@ -1,1 +1,228 @@
-fn main() {}
+//! The `zoweave-lab` command.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Parser;
+use zoweave_lab::check::{ExternalFaults, check_history};
+use zoweave_lab::cluster::{Workspace, find_binary};
+use zoweave_lab::history::History;
+use zoweave_lab::hosts::Hosts;
+use zoweave_lab::plan::{NodePlacement, Placement, Plan};
+use zoweave_lab::report::{Report, Summary, render_html};
+use zoweave_lab::run::{run_locally, run_on_host};
+use zoweave_lab::scenario::Scenario;
+use zoweave_protocol::Timestamp;
+use zoweave_runtime::files::read_text;
+use zoweave_runtime::process::{listen_for_stop_signal, raise_descriptor_limit};
+
+const MULTI_HOST_HEADING: &str = "Several hosts";
+
+/// Runs a Zoweave federation under load and faults, and checks its promises.
+///
+/// Exits with 0 if the run passed, 1 if it did not, and 2 if it could not run.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Start the processes, drive the load, record the history, check it and print a report
+    Run(RunArguments),
+    /// Check recorded histories: one, or those of all hosts of one run
+    Check(CheckArguments),
+    /// Print the report for the summaries that `check --hosts` wrote on each host
+    Merge(MergeArguments),
+}
+
+#[derive(clap::Args)]
+struct RunArguments {
+    scenario: PathBuf,
+    /// Keep the history in this file
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Keep the processes' data and logs here [default: a temporary directory]
+    #[arg(long)]
+    directory: Option<PathBuf>,
+    /// The zoweave program [default: the one beside this program, or in PATH]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    network: HostArguments,
+    /// This host's position in --hosts
+    #[arg(long, requires_all = ["hosts", "start_time", "history", "directory"], help_heading = MULTI_HOST_HEADING)]
+    #[arg(conflicts_with_all = ["report", "html"])]
+    host_index: Option<u32>,
+    /// Time 0 in seconds since the Unix epoch; if it has passed, the run is resumed
+    #[arg(long, requires = "host_index", value_name = "SECONDS", help_heading = MULTI_HOST_HEADING)]
+    start_time: Option<u32>,
+    /// Where each hub's nodes run
+    #[arg(long, value_enum, default_value_t, help_heading = MULTI_HOST_HEADING)]
+    node_placement: NodePlacement,
+}
+
+#[derive(clap::Args)]
+struct CheckArguments {
+    #[arg(required = true)]
+    histories: Vec<PathBuf>,
+    /// A TOML file of faults that were injected from outside the lab
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[command(flatten)]
+    network: HostArguments,
+    /// Check only this host's agents, together with the other --hosts, and write the result here
+    #[arg(long, value_name = "FILE", requires = "hosts", help_heading = MULTI_HOST_HEADING)]
+    #[arg(conflicts_with_all = ["report", "html"])]
+    summary: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct MergeArguments {
+    #[arg(required = true)]
+    summaries: Vec<PathBuf>,
+    #[command(flatten)]
+    output: OutputArguments,
+}
+
+#[derive(clap::Args)]
+struct OutputArguments {
+    /// Write the report as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Write a self-contained page with the timeline
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+struct HostArguments {
+    /// The name or IPv4 address of every host, in the same order everywhere
+    #[arg(long, value_delimiter = ',', value_name = "HOST,...", help_heading = MULTI_HOST_HEADING)]
+    hosts: Vec<String>,
+    /// The lab's port; each host's hubs use the ports after it
+    #[arg(long, default_value_t = 7500, help_heading = MULTI_HOST_HEADING)]
+    base_port: u16,
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    raise_descriptor_limit();
+    let result = match Command::parse() {
+        Command::Run(arguments) => run_scenario(arguments).await,
+        Command::Check(arguments) => check_histories(arguments).await,
+        Command::Merge(arguments) => merge_summaries(&arguments),
+    };
+    match result {
+        Ok(passed) => ExitCode::from(u8::from(!passed)),
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            // Returning would wait for the traffic threads of an interrupted run.
+            std::process::exit(2)
+        }
+    }
+}
+
+async fn run_scenario(arguments: RunArguments) -> Result<bool> {
+    let HostArguments { hosts, base_port } = arguments.network;
+    ensure!(hosts.is_empty() == arguments.host_index.is_none(), "--hosts needs --host-index");
+    let placement = Placement { host_count: hosts.len().max(1) as u32, nodes: arguments.node_placement };
+    let hosts = arguments.host_index.map(|index| Hosts::new(hosts, index, base_port)).transpose()?;
+    let plan = Arc::new(load_plan(&arguments.scenario, placement)?);
+    let binary = arguments.binary.map_or_else(find_binary, Ok)?;
+    let workspace = Arc::new(Workspace::new(&binary, arguments.directory.as_deref())?);
+    let history_path = arguments.history.unwrap_or_else(|| workspace.directory.join("history.jsonl"));
+
+    let run = async {
+        if let Some((hosts, start_time)) = hosts.zip(arguments.start_time) {
+            let epoch = Timestamp(u64::from(start_time) * 1000);
+            return run_on_host(plan.clone(), &workspace, &history_path, &hosts, epoch).await.map(|()| None);
+        }
+        run_locally(plan.clone(), &workspace, &history_path).await?;
+        read_histories(std::slice::from_ref(&history_path)).map(Some)
+    };
+    let result = tokio::select! {
+        result = run => result,
+        () = listen_for_stop_signal()? => Err(anyhow::anyhow!("interrupted")),
+    };
+    workspace.clean_up();
+    let Some(history) = result? else {
+        eprintln!("wrote {}; run `zoweave-lab check` for the verdict", history_path.display());
+        return Ok(true);
+    };
+    write_report(&check_history(&history, &plan, &ExternalFaults::default(), None)?, &arguments.output)
+}
+
+fn load_plan(path: &Path, placement: Placement) -> Result<Plan> {
+    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let plan = Scenario::parse(&text).and_then(|scenario| {
+        // A misspelled metric should fail now, not after the run.
+        Report::new(&scenario, &Summary::default())?;
+        Plan::new(scenario, placement)
+    });
+    plan.with_context(|| format!("invalid scenario {}", path.display()))
+}
+
+async fn check_histories(arguments: CheckArguments) -> Result<bool> {
+    let mut history = read_histories(&arguments.histories)?;
+    let plan = history.build_plan()?;
+    let faults = match &arguments.faults {
+        Some(path) => toml::from_str(&read_text(path)?).with_context(|| format!("invalid faults file {}", path.display()))?,
+        None => ExternalFaults::default(),
+    };
+    let HostArguments { hosts, base_port } = arguments.network;
+    let Some(summary_path) = arguments.summary else {
+        ensure!(hosts.is_empty(), "--hosts needs --summary");
+        return write_report(&check_history(&history, &plan, &faults, None)?, &arguments.output);
+    };
+    let host_count = plan.topology.placement.host_count;
+    ensure!(arguments.histories.len() == 1, "--summary takes only this host's history");
+    ensure!(hosts.len() == host_count as usize, "--hosts must list the run's {host_count} hosts");
+    let hosts = Hosts::new(hosts, history.get_start()?.host, base_port)?;
+    hosts.exchange_records(&mut history, &plan.topology, &faults).await?;
+    let summary = check_history(&history, &plan, &faults, Some(hosts.index))?;
+    write_file(&summary_path, &serde_json::to_string(&summary)?)?;
+    for finding in &summary.findings {
+        println!("{}: {} (count {})", finding.category, finding.problem, finding.count);
+    }
+    Ok(summary.findings.is_empty())
+}
+
+fn merge_summaries(arguments: &MergeArguments) -> Result<bool> {
+    let mut summaries = arguments.summaries.iter().map(|path| {
+        serde_json::from_str::<Summary>(&read_text(path)?).with_context(|| format!("invalid summary {}", path.display()))
+    });
+    let mut merged = summaries.next().context("no summary was given")??;
+    summaries.try_for_each(|summary| merged.merge_shard(summary?))?;
+    let is_missing = |host: &u32| !merged.hosts.contains(host) && !merged.lost_hosts.contains(host);
+    if let Some(host) = (0..merged.host_count).find(is_missing) {
+        bail!("the summary of host {host} is missing");
+    }
+    write_report(&merged, &arguments.output)
+}
+
+fn read_histories(paths: &[PathBuf]) -> Result<History> {
+    let mut history = History::default();
+    paths.iter().try_for_each(|path| history.read_file(path))?;
+    Ok(history)
+}
+
+/// Returns whether the run passed.
+fn write_report(summary: &Summary, output: &OutputArguments) -> Result<bool> {
+    let scenario = Scenario::parse(&summary.scenario)?;
+    let report = Report::new(&scenario, summary)?;
+    println!("{report}");
+    if let Some(path) = &output.report {
+        write_file(path, &(serde_json::to_string_pretty(&report)? + "\n"))?;
+    }
+    if let Some(path) = &output.html {
+        write_file(path, &render_html(&scenario, summary, &report))?;
+    }
+    Ok(report.passed)
+}
+
+fn write_file(path: &Path, text: &str) -> Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}

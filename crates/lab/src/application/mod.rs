@@ -21,7 +21,7 @@ use tokio::task::JoinHandle;
 pub use self::consumer::Consumer;
 pub use self::payload::build_payload;
 pub use self::rotation::RotationKind;
-use self::rotation::RotationQueue;
+use self::rotation::RotationQueues;
 pub use self::submission::{Operation, Outgoing};
 pub use self::tracker::{OpenTask, TaskSide, Tracker};
 use crate::cluster::Process;
@@ -41,8 +41,7 @@ pub struct Application {
     outgoing: mpsc::UnboundedSender<Outgoing>,
     /// Signals that events may have been missed.
     reconciliation: Notify,
-    /// One per [`RotationKind`], so that an emergency rotation never waits behind a routine one.
-    rotation_queues: [RotationQueue; 3],
+    rotation_queues: RotationQueues,
 }
 
 impl Application {

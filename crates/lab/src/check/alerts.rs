@@ -83,7 +83,7 @@ impl<'a> Explainer<'a> {
         };
         match alert.kind {
             AlertKind::Duplicity => alert.agent.is_some_and(|agent| {
-                index.agents[&agent].forks.iter().any(|fork| fork.called <= time)
+                index.agents[&agent].forks.iter().any(|fork| fork.time <= time)
                     || index.has_gap(index.topology.find_node(agent), -NEVER, -NEVER)
                         && index.planned_forks.contains(&agent)
             }),

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use zoweave_protocol::AlertKind;
 
 use super::Checker;
-use super::index::AgentRecords;
-use crate::history::{LookupAnswer, NEVER, SECOND, Time};
+use super::index::{AgentRecords, Entry};
+use crate::history::{Fork, LookupAnswer, NEVER, SECOND, Time};
 use crate::plan::ProcessKey;
 use crate::report::Category;
 
@@ -16,17 +16,16 @@ pub const EVIDENCE_TIMEOUT: Time = 30 * SECOND;
 impl Checker<'_> {
     pub(super) fn check_duplicity(&mut self) {
         for (agent, records) in self.index.list_covered_agents() {
-            if !records.forks.is_empty() {
+            if let Some(fork) = records.forks.iter().find(|fork| fork.is_received) {
                 self.summary.count_check(Category::P5);
-                self.check_evidence_spread(agent, records);
+                self.check_evidence_spread(agent, fork, records);
                 self.check_frozen_identity(records);
             }
         }
     }
 
-    fn check_evidence_spread(&mut self, agent: u32, records: &AgentRecords<'_>) {
+    fn check_evidence_spread(&mut self, agent: u32, fork: &Entry<'_, Fork>, records: &AgentRecords<'_>) {
         let index = self.index;
-        let fork = &records.forks[0];
         let mut source_outages = index.faults.get_hub(fork.hub).impaired.clone();
         source_outages.add_all(&index.faults.get_hub(index.find_home_hub(agent, fork.time)).impaired);
         let last_lookups: BTreeMap<u32, _> = records.lookups.iter().map(|lookup| (lookup.hub, lookup)).collect();

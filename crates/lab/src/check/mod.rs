@@ -52,6 +52,7 @@ pub fn check_history(
         scenario: plan.scenario.text.clone(),
         host_count,
         hosts,
+        lost_hosts: (0..host_count).filter(|&host| external_faults.is_lost(host)).collect(),
         end: index.end_times.values().copied().max().unwrap_or(0),
         clock_error: index.clock_error,
         markers: index.external_markers.iter().cloned().collect(),

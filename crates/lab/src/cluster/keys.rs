@@ -10,7 +10,7 @@ use anyhow::Result;
 use zoweave_client::types::Address;
 use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::{
-    AgentId, Federation, HubDescriptor, HubId, Name, RotationSecret, SigningKey, Timestamp,
+    AgentId, Federation, HubDescriptor, HubId, Invitation, InvitationId, Name, RotationSecret, SigningKey, Timestamp,
 };
 
 use crate::plan::random::derive_bytes;
@@ -56,6 +56,10 @@ impl Keys {
 
     pub fn derive_hub_key(&self, hub: u32) -> SigningKey {
         derive_hub_key(self.seed, hub)
+    }
+
+    pub fn create_invitation(&self, hub: u32, node: u32) -> Invitation {
+        Invitation::new(&self.derive_hub_key(hub), InvitationId(u128::from(node).to_be_bytes()))
     }
 
     /// Returns the secret with which the original node `node` starts.

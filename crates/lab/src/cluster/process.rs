@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
+use serde::de::IgnoredAny;
 use tokio::process::Child;
 use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
@@ -51,6 +52,8 @@ pub struct ProcessState {
     pub rollback_count: u64,
     /// The time of the data that the last rollback installed. Absent if it removed the data.
     pub backup_time: Option<Time>,
+    /// The prober still awaits notices that it asked this hub for at its start.
+    pub is_being_probed: bool,
     /// The CPU time of the earlier processes, in clock ticks.
     pub(super) earlier_cpu_ticks: u64,
     is_being_killed: bool,
@@ -73,7 +76,7 @@ impl Process {
         workspace: Arc<Workspace>,
         recorder: Arc<Recorder>,
     ) -> Self {
-        let (state, control) = Default::default();
+        let (state, control) = (watch::Sender::default(), Mutex::default());
         Self { key, directory, client, state, control, workspace, recorder }
     }
 
@@ -240,7 +243,7 @@ impl Process {
         self.state.send_modify(|state| {
             (state.pid, state.is_ready, state.pause_count, state.is_being_killed) = (None, false, 0, false);
         });
-        if !is_being_killed && self.recorder.is_clock_started() {
+        if !is_being_killed && self.recorder.is_running() {
             self.restart_after_exit().await.unwrap_or_else(|error| self.recorder.record_error(&error));
         }
     }
@@ -259,7 +262,7 @@ impl Process {
     }
 
     async fn wait_for_readiness(&self) {
-        while self.client.check_health().await.is_err() {
+        while self.client.get::<IgnoredAny>("/v1/status").await.is_err() {
             tokio::time::sleep(READINESS_POLL_INTERVAL).await;
         }
         self.state.send_modify(|state| {

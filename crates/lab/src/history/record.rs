@@ -268,7 +268,7 @@ pub enum LookupAnswer {
     Withheld,
     Unverifiable,
     Unknown,
-    /// The hub referred to another hub, or could not answer now.
+    /// The agent has moved to another hub, or is retired.
     Other,
     /// The log, notice or evidence did not verify, for this reason.
     Invalid(String),
@@ -301,15 +301,15 @@ pub struct Attached {
     pub node: u32,
 }
 
-/// A hub received an event that conflicts with one that the agent's group has witnessed.
+/// The lab shows a hub an event that conflicts with one that the agent's group has witnessed.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Fork {
     pub time: Time,
     pub agent: u32,
     pub hub: u32,
-    /// The start of the first attempt to show the event.
-    pub called: Time,
     pub sequence_number: u32,
+    /// False before the first attempt, and true once the hub has answered.
+    pub is_received: bool,
 }
 
 /// The lab sent an envelope with a stolen key.

@@ -1,18 +1,20 @@
 //! The run's clock, together with the history that its times are written to.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
 use tokio::time::Instant;
 use zoweave_protocol::Timestamp;
 
-use super::{Change, HistoryWriter, LabError, MILLISECOND, NEVER, Process, Time, convert_to_time};
+use super::{Change, End, HistoryWriter, LabError, MILLISECOND, NEVER, Process, Time, convert_to_time};
 use crate::plan::ProcessKey;
 
 pub struct Recorder {
     writer: HistoryWriter,
     /// Unset during setup, whose length is not known in advance.
     origin: OnceLock<Origin>,
+    has_ended: AtomicBool,
 }
 
 struct Origin {
@@ -30,7 +32,7 @@ pub fn read_wall_clock() -> Time {
 
 impl Recorder {
     pub fn new(writer: HistoryWriter) -> Self {
-        Self { writer, origin: OnceLock::new() }
+        Self { writer, origin: OnceLock::new(), has_ended: AtomicBool::new(false) }
     }
 
     /// Makes time 0 the moment at which this host's wall clock shows `wall_epoch`. From then on the
@@ -40,8 +42,16 @@ impl Recorder {
         self.origin.get_or_init(|| Origin { instant, time, wall_epoch });
     }
 
-    pub fn is_clock_started(&self) -> bool {
-        self.origin.get().is_some()
+    /// Returns false during setup and cleanup.
+    pub fn is_running(&self) -> bool {
+        self.origin.get().is_some() && !self.has_ended.load(Ordering::SeqCst)
+    }
+
+    /// Writes the last record, and makes the history durable.
+    pub async fn finish_history(&self, end: End) -> std::io::Result<()> {
+        self.has_ended.store(true, Ordering::SeqCst);
+        self.append(end);
+        self.sync().await
     }
 
     pub fn now(&self) -> Time {
@@ -67,7 +77,7 @@ impl Recorder {
 
     /// Setup is not recorded: every process but a clone is ready at the first record.
     pub fn record_change(&self, process: ProcessKey, change: Change) {
-        if self.is_clock_started() {
+        if self.is_running() {
             self.append(Process { time: self.now(), process, change });
         }
     }

@@ -55,7 +55,7 @@ impl Plan {
         let mut steps = Vec::new();
         for mut step in list_repetitions(&scenario) {
             resolve_targets(&scenario, &mut resolver, &mut step)?;
-            steps.extend(spread_targets(&scenario, step));
+            steps.extend(spread_targets(&scenario, &resolver.topology, step));
         }
         steps.retain(|step| step.at <= scenario.duration);
         steps.sort_by_key(|step| (step.at, step.event_index));
@@ -81,6 +81,16 @@ impl Plan {
         steps.flat_map(|step| &step.instances).map(|&instance| self.topology.find_agent(instance)).collect()
     }
 
+    /// Returns the agent's home hub after the moves that are planned before `time`.
+    pub fn find_home_hub(&self, agent: u32, time: Duration) -> u32 {
+        let mut earlier_steps = self.steps[..self.steps.partition_point(|step| step.at < time)].iter().rev();
+        let destination = earlier_steps.find_map(|step| match *self.get_action(step) {
+            Action::Move { to, .. } if step.instances.binary_search(&agent).is_ok() => Some(to),
+            _ => None,
+        });
+        destination.unwrap_or_else(|| self.topology.find_hub(agent))
+    }
+
     /// Returns how many rotations each of the node's agents makes before the run.
     pub fn draw_history_lengths(&self, node: u32) -> Vec<u32> {
         let mut rng = derive_rng(self.scenario.seed, &format!("history_length {node}"));
@@ -104,15 +114,6 @@ impl Plan {
             agents.push(self.topology.find_agent(instance));
         }
         agents_by_node
-    }
-}
-
-impl Step {
-    pub fn hubs(&self) -> impl Iterator<Item = u32> {
-        self.processes.iter().filter_map(|process| match process {
-            ProcessKey::Hub(hub) => Some(*hub),
-            ProcessKey::Node(_) => None,
-        })
     }
 }
 
@@ -180,6 +181,11 @@ fn resolve_targets<'a>(
                 None => (0..scenario.topology.hubs).filter(|&hub| is_other_hub(hub)).collect(),
             };
         }
+        Action::Rotate { replace_secret: true, .. } => {
+            let topology = &resolver.topology;
+            let nodes: BTreeSet<u32> = step.instances.iter().map(|&instance| topology.find_node(instance)).collect();
+            step.instances = nodes.iter().flat_map(|&node| topology.get_node(node).instances.clone()).collect();
+        }
         Action::Fork { .. } => {
             step.processes.clear();
             step.other_hubs = hubs;
@@ -196,22 +202,23 @@ fn resolve_targets<'a>(
 
 /// Applies `over`: gives each target its own step, at equal intervals. Processes keep their order,
 /// as in a rolling restart, and agents are shuffled.
-fn spread_targets(scenario: &Scenario, mut step: Step) -> Vec<Step> {
-    let over = scenario.events[step.event_index].over;
-    if over.is_zero() {
+fn spread_targets(scenario: &Scenario, topology: &Topology, mut step: Step) -> Vec<Step> {
+    let event = &scenario.events[step.event_index];
+    if event.over.is_zero() {
         return vec![step];
     }
-    let processes = std::mem::take(&mut step.processes);
-    let mut instances = std::mem::take(&mut step.instances);
+    // A node's agents share one secret, so they replace it together.
+    let is_per_node = matches!(event.action, Action::Rotate { replace_secret: true, .. });
+    let mut targets: Vec<(Vec<ProcessKey>, Vec<u32>)> = std::mem::take(&mut step.instances)
+        .chunk_by(|&left, &right| is_per_node && topology.find_node(left) == topology.find_node(right))
+        .map(|instances| (Vec::new(), instances.to_vec()))
+        .collect();
     let purpose = format!("event {} {} over", step.event_index, step.repetition);
-    instances.shuffle(&mut derive_rng(scenario.seed, &purpose));
-    let processes = processes.into_iter().map(|process| (vec![process], Vec::new()));
-    let targets = processes.chain(instances.into_iter().map(|instance| (Vec::new(), vec![instance])));
-    targets
-        .enumerate()
-        .map(|(index, (processes, instances))| {
-            let at = step.at + over.mul_f64(index as f64 / step.total_target_count as f64);
-            Step { at, processes, instances, ..step.clone() }
-        })
-        .collect()
+    targets.shuffle(&mut derive_rng(scenario.seed, &purpose));
+    targets.extend(step.processes.drain(..).map(|process| (vec![process], Vec::new())));
+    let interval = event.over / (targets.len() as u32).max(1);
+    let create_step = |(index, (processes, instances))| {
+        Step { at: step.at + interval * index, processes, instances, ..step.clone() }
+    };
+    (0..).zip(targets).map(create_step).collect()
 }

@@ -111,6 +111,15 @@ impl Topology {
         self.get_node(self.find_node(instance)).hub
     }
 
+    /// Returns the agents that are created on the hub.
+    pub fn find_hub_agents(&self, hub: u32) -> Range<u32> {
+        let find_first_agent = |hub: u32| {
+            let index = self.nodes.partition_point(|node| node.clone_of.is_none() && node.hub < hub);
+            self.nodes.get(index).map_or(self.agent_count, |node| node.instances.start)
+        };
+        find_first_agent(hub)..find_first_agent(hub + 1)
+    }
+
     pub fn get_instance(&self, node: u32, agent: u32) -> u32 {
         let node = self.get_node(node);
         node.instances.start + (agent - node.agents.start)
@@ -144,6 +153,11 @@ impl Topology {
 }
 
 impl ProcessKey {
+    pub fn index(self) -> u32 {
+        let (Self::Hub(index) | Self::Node(index)) = self;
+        index
+    }
+
     pub fn kind(self) -> &'static str {
         match self {
             Self::Hub(_) => "hub",
@@ -154,8 +168,7 @@ impl ProcessKey {
 
 impl std::fmt::Display for ProcessKey {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (Self::Hub(index) | Self::Node(index)) = self;
-        write!(formatter, "{}-{index}", self.kind())
+        write!(formatter, "{}-{}", self.kind(), self.index())
     }
 }
 

@@ -44,6 +44,8 @@ pub struct Summary {
     pub host_count: u32,
     /// The hosts whose agents this summary covers.
     pub hosts: BTreeSet<u32>,
+    /// The hosts that were lost with their histories.
+    pub lost_hosts: BTreeSet<u32>,
     pub end: Time,
     pub clock_error: Time,
     pub checked: BTreeMap<Category, u64>,

@@ -1,0 +1,50 @@
+//! The hosts of a run that spans several machines.
+//!
+//! The labs exchange only data: clock readings before the run, and history records after it. None
+//! of them can make another do anything.
+
+mod clock;
+mod exchange;
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use anyhow::{Context, Result, ensure};
+
+#[derive(Debug, Clone)]
+pub struct Hosts {
+    /// Names or IPv4 addresses, in the same order on every host.
+    names: Vec<String>,
+    pub index: u32,
+    /// The lab's own port. A host's hubs listen on the ports after it.
+    base_port: u16,
+}
+
+impl Hosts {
+    pub fn new(names: Vec<String>, index: u32, base_port: u16) -> Result<Self> {
+        let count = names.len();
+        ensure!((index as usize) < count, "--host-index is {index}, but --hosts has {count} entries");
+        Ok(Self { names, index, base_port })
+    }
+
+    pub fn count(&self) -> u32 {
+        self.names.len() as u32
+    }
+
+    /// Returns the address that the hub listens on if it runs here, and the one that others dial.
+    pub fn get_hub_addresses(&self, hub: u32) -> Result<(SocketAddr, String)> {
+        let port = u16::try_from(u32::from(self.base_port) + 1 + hub / self.count())
+            .with_context(|| format!("--base-port {} leaves no port for hub {hub}", self.base_port))?;
+        Ok((self.get_listen_address(port), self.get_address(hub % self.count(), port)))
+    }
+
+    fn get_address(&self, host: u32, port: u16) -> String {
+        format!("{}:{port}", self.names[host as usize])
+    }
+
+    /// A host that is given as a loopback address listens only there, so that one machine can play
+    /// several hosts.
+    fn get_listen_address(&self, port: u16) -> SocketAddr {
+        let loopback = self.names[self.index as usize].parse().ok().filter(IpAddr::is_loopback);
+        SocketAddr::new(loopback.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), port)
+    }
+}

@@ -1,0 +1,199 @@
+//! Runs this host's share of a plan and writes its history: setup, load and faults, then the drain.
+
+mod actions;
+mod context;
+mod drain;
+mod fork;
+mod impersonation;
+mod load;
+mod lookup;
+mod prober;
+mod progress;
+mod resume;
+mod setup;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, anyhow};
+use futures_util::future::join_all;
+use rayon::prelude::*;
+use tokio::task::block_in_place;
+use zoweave_protocol::Timestamp;
+
+use self::actions::Executor;
+pub use self::context::Context;
+pub use self::impersonation::parse_forgery_id;
+use self::progress::Phase;
+use self::resume::EarlierHistory;
+use self::setup::SETUP_TIME;
+use crate::application::{Application, Consumer};
+use crate::cluster::{Cluster, ResourceSampler, Workspace};
+use crate::history::{
+    End, FORMAT_VERSION, Heartbeat, HistoryWriter, MILLISECOND, Record, Recorder, SECOND, Start,
+    Time, read_wall_clock,
+};
+use crate::hosts::Hosts;
+use crate::plan::Plan;
+use crate::scenario::Action;
+
+/// The time per node between the end of setup and time 0, in which the applications connect.
+const CONNECT_TIME_PER_NODE: Time = MILLISECOND;
+const MIN_CONNECT_TIME: Time = 200 * MILLISECOND;
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// Reading a process's memory map takes about 0.3 ms, so sampling uses about 3% of a core.
+const SAMPLING_INTERVAL_PER_PROCESS: Time = 10 * MILLISECOND;
+/// Keeps this host's hubs up while the other hosts make their final observations.
+const LINGER_TIME: Duration = Duration::from_secs(5);
+
+/// Runs the whole plan on this host.
+pub async fn run_locally(plan: Arc<Plan>, workspace: &Arc<Workspace>, history_path: &Path) -> Result<()> {
+    let context = create_context(plan, None, rand::random(), workspace, open_history(history_path, false)?)?;
+    let setup_records = setup::set_up_federation(&context).await?;
+    let connect_time = MIN_CONNECT_TIME + CONNECT_TIME_PER_NODE * context.plan.topology.nodes.len() as Time;
+    let epoch = Timestamp(((read_wall_clock() + connect_time) / MILLISECOND) as u64);
+    start_history(&context, 0, epoch, 0);
+    context.recorder.append_all(setup_records);
+    drive_run(context, EarlierHistory::default(), 0).await
+}
+
+/// Runs this host's share. Time 0 is `epoch` on host 0's clock. If that has passed, the run is resumed.
+pub async fn run_on_host(
+    plan: Arc<Plan>,
+    workspace: &Arc<Workspace>,
+    history_path: &Path,
+    hosts: &Hosts,
+    epoch: Timestamp,
+) -> Result<()> {
+    hosts.serve_clock().await?;
+    let is_resumed = read_wall_clock() > epoch.0 as Time * MILLISECOND;
+    let writer = open_history(history_path, is_resumed)?;
+    let earlier = EarlierHistory::read(history_path, epoch)?;
+    let key_seed = plan.scenario.seed ^ epoch.0.rotate_left(16);
+    let context = create_context(plan, Some(hosts), key_seed, workspace, writer)?;
+    derive_alert_subjects(&context);
+    let setup_records = if is_resumed { Vec::new() } else { setup::set_up_federation(&context).await? };
+    let clock = match earlier.find_clock() {
+        Some(clock) => clock,
+        None => hosts.measure_clock(SETUP_TIME).await?,
+    };
+    start_history(&context, hosts.index, epoch, clock.offset);
+    context.recorder.append(clock);
+    context.recorder.append_all(setup_records);
+    let now = context.recorder.now();
+    if is_resumed {
+        earlier.restart_processes(&context).await?;
+    } else if now > 0 {
+        context.recorder.record_error(&anyhow!("setup ended {} s after --start-time", now / SECOND + 1));
+    } else {
+        eprintln!("ready {} s before the start time", -now / SECOND);
+    }
+    drive_run(context, earlier, if is_resumed { now } else { 0 }).await?;
+    tokio::time::sleep(LINGER_TIME).await;
+    Ok(())
+}
+
+fn open_history(path: &Path, is_resumed: bool) -> Result<HistoryWriter> {
+    let writer = if is_resumed { HistoryWriter::resume(path) } else { HistoryWriter::create(path) };
+    writer.with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn create_context(
+    plan: Arc<Plan>,
+    hosts: Option<&Hosts>,
+    key_seed: u64,
+    workspace: &Arc<Workspace>,
+    writer: HistoryWriter,
+) -> Result<Arc<Context>> {
+    let recorder = Arc::new(Recorder::new(writer));
+    let cluster = Cluster::create(&plan, hosts, key_seed, workspace, &recorder)?;
+    Ok(Arc::new(Context::new(plan, recorder, cluster, hosts.is_some())))
+}
+
+/// Learns the identifiers of other hosts' agents that this host's processes may raise alerts about.
+fn derive_alert_subjects(context: &Context) {
+    let mut agents = context.plan.list_target_agents(|action| matches!(action, Action::Fork { .. }));
+    let clones = context.plan.topology.nodes.iter().filter(|node| node.clone_of.is_some());
+    agents.extend(clones.flat_map(|node| node.agents.clone()));
+    agents.into_par_iter().for_each(|agent| _ = context.cluster.keys.get_agent_id(agent));
+}
+
+fn start_history(context: &Context, host: u32, epoch: Timestamp, clock_offset: Time) {
+    let Plan { scenario, topology, .. } = &*context.plan;
+    context.recorder.append(Start {
+        time: SETUP_TIME,
+        format_version: FORMAT_VERSION,
+        host,
+        placement: topology.placement,
+        epoch,
+        cosigners: (0..topology.hub_count).map(|hub| context.cluster.keys.list_cosigners(hub)).collect(),
+        scenario: scenario.text.clone(),
+    });
+    context.recorder.start_clock(epoch.0 as Time * MILLISECOND + clock_offset);
+}
+
+/// Skips the messages and steps that were due before `start`.
+async fn drive_run(context: Arc<Context>, earlier: EarlierHistory, start: Time) -> Result<()> {
+    let mut trackers = earlier.rebuild_trackers(&context);
+    let (mut applications, mut send_tasks) = (BTreeMap::new(), Vec::new());
+    for (node, consumers) in Consumer::plan_consumers(&context.plan, context.cluster.nodes().map(|(node, _)| node)) {
+        let tracker = trackers.remove(&node).unwrap_or_default();
+        let (application, send_task) = Application::start(&context, node, consumers, tracker);
+        applications.insert(node, application);
+        send_tasks.push(send_task);
+    }
+    for (hub, process) in context.cluster.hubs() {
+        context.spawn_until_stopped(prober::probe_notices(context.clone(), hub, process.clone()));
+        context.spawn_until_stopped(prober::poll_hub_alerts(context.clone(), process.clone()));
+    }
+    if context.is_resumable {
+        context.spawn_until_stopped(record_heartbeats(context.clone()));
+    }
+    let executor = Arc::new(Executor::new(context.clone(), applications));
+    let generators = load::start_generators(&executor, start, earlier.list_submitted_messages());
+    drop(earlier);
+
+    context.recorder.sleep_until(0).await;
+    let sampler = tokio::spawn(sample_resources(context.clone()));
+    tokio::join!(executor.run_steps(start), show_progress(&context));
+    generators.await?;
+    sampler.await?;
+    drain::drain_run(&executor).await;
+
+    context.stop.cancel();
+    let end = End { time: context.recorder.now() };
+    join_all(send_tasks).await;
+    Ok(context.recorder.finish_history(end).await?)
+}
+
+async fn show_progress(context: &Context) {
+    let phase = Phase::start("running the scenario", context.plan.scenario.duration.as_secs());
+    phase.bar.set_message("s");
+    while context.recorder.now() < context.duration() {
+        let now = context.recorder.now();
+        phase.bar.set_position((now / SECOND) as u64);
+        context.recorder.sleep_until(context.duration().min(now + SECOND)).await;
+    }
+    phase.finish();
+}
+
+async fn sample_resources(context: Arc<Context>) {
+    let Context { cluster, recorder, .. } = &*context;
+    let interval = SECOND.max(SAMPLING_INTERVAL_PER_PROCESS * cluster.processes().count() as Time);
+    let mut sampler = block_in_place(|| ResourceSampler::new(cluster));
+    while recorder.now() < context.duration() {
+        recorder.sleep_until(context.duration().min(recorder.now() + interval)).await;
+        let sample = block_in_place(|| sampler.take_sample(cluster, recorder.now()));
+        recorder.append_all(sample.map(Record::from).into());
+    }
+}
+
+async fn record_heartbeats(context: Arc<Context>) {
+    loop {
+        context.recorder.append(Heartbeat { time: context.recorder.now() });
+        context.sync_history_if_resumable().await;
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+    }
+}
