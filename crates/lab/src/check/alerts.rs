@@ -79,7 +79,6 @@ impl<'a> Explainer<'a> {
             is_cloned(agent)
                 || faults.has_rollback(-NEVER, time)
                 || faults.corruption_times.iter().any(|&corrupted| corrupted <= time)
-                || self.has_detached_rotation(agent, time)
         };
         match alert.kind {
             AlertKind::Duplicity => alert.agent.is_some_and(|agent| {
@@ -107,16 +106,6 @@ impl<'a> Explainer<'a> {
         let mut outages = index.find_group_outages(index.find_home_hub(agent, time));
         outages.add_all(&index.faults.get_node(index.topology.find_node(agent)).impaired);
         outages
-    }
-
-    /// An emergency rotation or a move counts as a recovery if the agent is not attached.
-    fn has_detached_rotation(&self, agent: u32, time: Time) -> bool {
-        let records = &self.index.agents[&agent];
-        let emergencies = records.rotations.iter().filter(|rotation| rotation.emergency);
-        (emergencies.map(|rotation| (rotation.called, rotation.time)))
-            .chain(records.moves.iter().map(|record| (record.time, time)))
-            .filter(|&(called, _)| called <= time)
-            .any(|(called, end)| self.find_attach_outages(agent, called - 1).overlaps(called - SETTLING_TIME, end))
     }
 
     /// Returns whether the node and its hub both stopped, with no time in between for the hub to

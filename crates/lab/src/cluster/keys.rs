@@ -59,7 +59,7 @@ impl Keys {
     }
 
     pub fn create_invitation(&self, hub: u32, node: u32) -> Invitation {
-        Invitation::new(&self.derive_hub_key(hub), InvitationId(u128::from(node).to_be_bytes()))
+        Invitation::new(&self.derive_hub_key(hub), InvitationId(u64::from(node).to_be_bytes()))
     }
 
     /// Returns the secret with which the original node `node` starts.
