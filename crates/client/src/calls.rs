@@ -55,6 +55,15 @@ impl Client {
         self.post_and_wait("/v1/batch/rotations", request, wait).await.map(unpack_results)
     }
 
+    /// Moves agents to the inviting hub, and waits up to `wait` until they are attached there.
+    pub async fn move_agents(
+        &self,
+        request: &MoveAgentsRequest,
+        wait: Duration,
+    ) -> Result<BatchResults<AgentInfo>> {
+        self.post_and_wait("/v1/batch/moves", request, wait).await.map(unpack_results)
+    }
+
     /// Takes the agent out of `conflict`, and waits up to `wait` until it is attached.
     pub async fn recover_agent(&self, name: &Name, wait: Duration) -> Result<AgentInfo> {
         self.post_and_wait(&format!("/v1/agents/{name}/recoveries"), &serde_json::Map::new(), wait)

@@ -128,17 +128,22 @@ async fn main() -> ExitCode {
 async fn run_scenario(arguments: RunArguments) -> Result<bool> {
     let HostArguments { hosts, base_port } = arguments.network;
     ensure!(hosts.is_empty() == arguments.host_index.is_none(), "--hosts needs --host-index");
-    let placement = Placement { host_count: hosts.len().max(1) as u32, nodes: arguments.node_placement };
-    let hosts = arguments.host_index.map(|index| Hosts::new(hosts, index, base_port)).transpose()?;
+    let placement =
+        Placement { host_count: hosts.len().max(1) as u32, nodes: arguments.node_placement };
+    let hosts =
+        arguments.host_index.map(|index| Hosts::new(hosts, index, base_port)).transpose()?;
     let plan = Arc::new(load_plan(&arguments.scenario, placement)?);
     let binary = arguments.binary.map_or_else(find_binary, Ok)?;
     let workspace = Arc::new(Workspace::new(&binary, arguments.directory.as_deref())?);
-    let history_path = arguments.history.unwrap_or_else(|| workspace.directory.join("history.jsonl"));
+    let history_path =
+        arguments.history.unwrap_or_else(|| workspace.directory.join("history.jsonl"));
 
     let run = async {
         if let Some((hosts, start_time)) = hosts.zip(arguments.start_time) {
             let epoch = Timestamp(u64::from(start_time) * 1000);
-            return run_on_host(plan.clone(), &workspace, &history_path, &hosts, epoch).await.map(|()| None);
+            return run_on_host(plan.clone(), &workspace, &history_path, &hosts, epoch)
+                .await
+                .map(|()| None);
         }
         run_locally(plan.clone(), &workspace, &history_path).await?;
         read_histories(std::slice::from_ref(&history_path)).map(Some)
@@ -152,11 +157,15 @@ async fn run_scenario(arguments: RunArguments) -> Result<bool> {
         eprintln!("wrote {}; run `zoweave-lab check` for the verdict", history_path.display());
         return Ok(true);
     };
-    write_report(&check_history(&history, &plan, &ExternalFaults::default(), None)?, &arguments.output)
+    write_report(
+        &check_history(&history, &plan, &ExternalFaults::default(), None)?,
+        &arguments.output,
+    )
 }
 
 fn load_plan(path: &Path, placement: Placement) -> Result<Plan> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let plan = Scenario::parse(&text).and_then(|scenario| {
         // A misspelled metric should fail now, not after the run.
         Report::new(&scenario, &Summary::default())?;
@@ -169,7 +178,8 @@ async fn check_histories(arguments: CheckArguments) -> Result<bool> {
     let mut history = read_histories(&arguments.histories)?;
     let plan = history.build_plan()?;
     let faults = match &arguments.faults {
-        Some(path) => toml::from_str(&read_text(path)?).with_context(|| format!("invalid faults file {}", path.display()))?,
+        Some(path) => toml::from_str(&read_text(path)?)
+            .with_context(|| format!("invalid faults file {}", path.display()))?,
         None => ExternalFaults::default(),
     };
     let HostArguments { hosts, base_port } = arguments.network;
@@ -192,7 +202,8 @@ async fn check_histories(arguments: CheckArguments) -> Result<bool> {
 
 fn merge_summaries(arguments: &MergeArguments) -> Result<bool> {
     let mut summaries = arguments.summaries.iter().map(|path| {
-        serde_json::from_str::<Summary>(&read_text(path)?).with_context(|| format!("invalid summary {}", path.display()))
+        serde_json::from_str::<Summary>(&read_text(path)?)
+            .with_context(|| format!("invalid summary {}", path.display()))
     });
     let mut merged = summaries.next().context("no summary was given")??;
     summaries.try_for_each(|summary| merged.merge_shard(summary?))?;

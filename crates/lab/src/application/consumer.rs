@@ -40,10 +40,16 @@ pub struct Consumer {
 
 impl Consumer {
     /// Returns the consumers of each of the host's nodes.
-    pub fn plan_consumers(plan: &Plan, nodes: impl Iterator<Item = u32>) -> BTreeMap<u32, Vec<Self>> {
+    pub fn plan_consumers(
+        plan: &Plan,
+        nodes: impl Iterator<Item = u32>,
+    ) -> BTreeMap<u32, Vec<Self>> {
         let mut steps_by_instance: BTreeMap<u32, Vec<usize>> = BTreeMap::new();
         for (step_index, step) in plan.steps.iter().enumerate() {
-            if matches!(plan.get_action(step), Action::SlowConsumer { .. } | Action::KillConsumer { .. }) {
+            if matches!(
+                plan.get_action(step),
+                Action::SlowConsumer { .. } | Action::KillConsumer { .. }
+            ) {
                 for &instance in &step.instances {
                     steps_by_instance.entry(instance).or_default().push(step_index);
                 }
@@ -53,7 +59,10 @@ impl Consumer {
             let layout = plan.topology.get_node(node);
             let mut classes: BTreeMap<Vec<usize>, Vec<u32>> = BTreeMap::new();
             for (instance, agent) in layout.instances.clone().zip(layout.agents.clone()) {
-                classes.entry(steps_by_instance.get(&instance).cloned().unwrap_or_default()).or_default().push(agent);
+                classes
+                    .entry(steps_by_instance.get(&instance).cloned().unwrap_or_default())
+                    .or_default()
+                    .push(agent);
             }
             let is_divided = classes.len() > 1;
             let create_consumer = |(step_indexes, agents)| Self {
@@ -80,9 +89,13 @@ impl Application {
 
     /// Plays one consumer process. Dropping the future drops its connections and its memory.
     async fn consume_messages(self: &Arc<Self>, consumer: &Consumer) {
-        let name: Name = format!("consumer-{:016x}", rand::random::<u64>()).parse().expect("the name is valid");
+        let name: Name =
+            format!("consumer-{:016x}", rand::random::<u64>()).parse().expect("the name is valid");
         let mut request = PollRequest {
-            agents: consumer.agents.as_ref().map(|agents| agents.iter().copied().map(format_agent_name).collect()),
+            agents: consumer
+                .agents
+                .as_ref()
+                .map(|agents| agents.iter().copied().map(format_agent_name).collect()),
             max_in_flight: MAX_IN_FLIGHT,
             wait_ms: LONG_POLL_MILLISECONDS,
             lease_ms: LEASE_MILLISECONDS,
@@ -94,7 +107,7 @@ impl Application {
         loop {
             // No poll is open here, so a message whose acknowledgement was answered may be forgotten.
             while let Some(Ok(keys)) = handlers.try_join_next() {
-                keys.iter().for_each(|key| drop(started.remove(key)));
+                keys.iter().for_each(|key| _ = started.remove(key));
             }
             let processing_time = processing_times.borrow_and_update().values().max().copied();
             request.max_in_flight_per_agent = processing_time.map(|_| 1);
@@ -123,10 +136,16 @@ impl Application {
         let mut records: Vec<Record> = Vec::with_capacity(messages.len());
         for message in messages {
             let Some(handler) = self.describe_handler(message, time) else {
-                recorder.record_error(&anyhow!("node-{} offered message {} with a damaged payload", self.node, message.id));
+                recorder.record_error(&anyhow!(
+                    "node-{} offered message {} with a damaged payload",
+                    self.node,
+                    message.id
+                ));
                 continue;
             };
-            if let Some(task) = message.task.as_ref().filter(|task| task.state == Some(TaskState::Submitted)) {
+            if let Some(task) =
+                message.task.as_ref().filter(|task| task.state == Some(TaskState::Submitted))
+            {
                 self.start_worker(task.id, &handler);
             }
             records.push(handler.into());
@@ -168,7 +187,9 @@ impl Application {
         self.context.sync_history_if_resumable().await;
         let keys = request.messages.clone();
         loop {
-            if let Ok(statuses) = self.process.client.settle_messages(Settlement::Acknowledge, &request).await {
+            if let Ok(statuses) =
+                self.process.client.settle_messages(Settlement::Acknowledge, &request).await
+            {
                 let mut statuses = statuses.into_iter();
                 request.messages.retain(|_| statuses.next() == Some(SettleStatus::Unconfirmed));
             }

@@ -19,7 +19,8 @@ impl Application {
     pub(super) async fn follow_events(self: Arc<Self>) {
         use EventType::{Alert, EnvelopeRejected, Outcome, PinAdvanced, Task};
         let types = vec![Outcome, Task, PinAdvanced, EnvelopeRejected, Alert];
-        let mut request = EventsRequest { types, wait_ms: LONG_POLL_MILLISECONDS, ..Default::default() };
+        let mut request =
+            EventsRequest { types, wait_ms: LONG_POLL_MILLISECONDS, ..Default::default() };
         loop {
             match self.process.client.poll_events(&request).await {
                 Ok(response) => {
@@ -84,14 +85,23 @@ impl Application {
         if task.state.is_terminal() {
             let reason = (task.state != TaskState::Completed)
                 .then(|| task.reason.map_or(task.state.to_string(), |reason| reason.to_string()));
-            self.record_task_end(TaskSide { id: task.id, is_requester: task.role == TaskRole::Requester }, reason);
+            self.record_task_end(
+                TaskSide { id: task.id, is_requester: task.role == TaskRole::Requester },
+                reason,
+            );
         }
     }
 
     fn record_task_end(&self, side: TaskSide, reason: Option<String>) {
         if let Some(task) = self.tracker.lock().unwrap().open_tasks.remove(&side) {
             let (time, is_requester) = (self.context.recorder.now(), side.is_requester);
-            self.context.recorder.append(TaskEnd { time, task: task.number, node: self.node, is_requester, reason });
+            self.context.recorder.append(TaskEnd {
+                time,
+                task: task.number,
+                node: self.node,
+                is_requester,
+                reason,
+            });
         }
     }
 
@@ -112,8 +122,14 @@ impl Application {
             (Vec::from_iter(tracker.pending.clone()), tracker.open_tasks.clone())
         };
         for chunk in pending.chunks(MAX_BATCH_ITEMS) {
-            let keys = chunk.iter().map(|&(id, sender)| MessageKey { agent: format_agent_name(sender), id });
-            let request = OutcomesRequest { messages: keys.collect(), wait_ms: 0, until: WaitCondition::AnyFinal };
+            let keys = chunk
+                .iter()
+                .map(|&(id, sender)| MessageKey { agent: format_agent_name(sender), id });
+            let request = OutcomesRequest {
+                messages: keys.collect(),
+                wait_ms: 0,
+                until: WaitCondition::AnyFinal,
+            };
             let outcomes = client.wait_for_outcomes(&request).await?;
             self.record_outcomes(outcomes.into_iter().filter(Outcome::is_final).collect());
         }

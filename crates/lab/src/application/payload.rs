@@ -10,7 +10,12 @@ use crate::plan::random::PlanRng;
 const HEADER_BYTES: usize = 12;
 
 /// A retry gets the same bytes, since they derive from `seed` and `message`.
-pub fn build_payload(seed: u64, message: MessageNumber, sender_instance: u32, size_bytes: usize) -> Payload {
+pub fn build_payload(
+    seed: u64,
+    message: MessageNumber,
+    sender_instance: u32,
+    size_bytes: usize,
+) -> Payload {
     let mut bytes = vec![0; size_bytes.max(HEADER_BYTES)];
     bytes[..8].copy_from_slice(&message.0.to_le_bytes());
     bytes[8..HEADER_BYTES].copy_from_slice(&sender_instance.to_le_bytes());

@@ -40,7 +40,10 @@ impl RotationQueue {
     /// An agent that is queued twice keeps its second entry for a later call.
     fn take_batch(&self, max_count: usize) -> BTreeSet<u32> {
         let mut batch = BTreeSet::new();
-        self.agents.lock().unwrap().retain(|&agent| batch.len() == max_count || !batch.insert(agent));
+        self.agents
+            .lock()
+            .unwrap()
+            .retain(|&agent| batch.len() == max_count || !batch.insert(agent));
         batch
     }
 }
@@ -48,14 +51,20 @@ impl RotationQueue {
 impl Application {
     /// Repeats each rotation that the node cannot take, until the scenario's `duration`.
     pub async fn rotate_agents(&self, mut agents: Vec<u32>, kind: RotationKind) {
-        let create_queue =
-            || Arc::new(RotationQueue { agents: Mutex::default(), call_slots: Semaphore::new(MAX_CONCURRENT_CALLS) });
-        let queue = self.rotation_queues.0.lock().unwrap().entry(kind).or_insert_with(create_queue).clone();
+        let create_queue = || {
+            Arc::new(RotationQueue {
+                agents: Mutex::default(),
+                call_slots: Semaphore::new(MAX_CONCURRENT_CALLS),
+            })
+        };
+        let queue =
+            self.rotation_queues.0.lock().unwrap().entry(kind).or_insert_with(create_queue).clone();
         let covers_node = matches!(kind, RotationKind::Keys { replace_secret: true, .. });
         loop {
             queue.agents.lock().unwrap().append(&mut agents);
             let call_slot = queue.call_slots.acquire().await;
-            let mut batch = queue.take_batch(if covers_node { usize::MAX } else { MAX_BATCH_ITEMS });
+            let mut batch =
+                queue.take_batch(if covers_node { usize::MAX } else { MAX_BATCH_ITEMS });
             if batch.is_empty() {
                 return;
             }
@@ -69,7 +78,11 @@ impl Application {
     }
 
     /// Makes one call. Returns the agents that rotated, and leaves the others in `agents`.
-    pub async fn request_rotations(&self, agents: &mut BTreeSet<u32>, kind: RotationKind) -> Vec<AgentInfo> {
+    pub async fn request_rotations(
+        &self,
+        agents: &mut BTreeSet<u32>,
+        kind: RotationKind,
+    ) -> Vec<AgentInfo> {
         let (recorder, node) = (&self.context.recorder, self.node);
         if !self.process.get_state().is_ready {
             return Vec::new();
@@ -80,7 +93,10 @@ impl Application {
         match call.unwrap_or(Err(Error::Timeout { timeout: ROTATION_WAIT })) {
             Ok(results) => {
                 for result in results {
-                    result.map_or_else(|error| errors.push(Error::Api(error)), |info| rotated.push(info));
+                    result.map_or_else(
+                        |error| errors.push(Error::Api(error)),
+                        |info| rotated.push(info),
+                    );
                 }
             }
             Err(error) => errors.push(error),
@@ -88,7 +104,8 @@ impl Application {
         let time = recorder.now();
         let record_rotation = |agent, info: Option<&AgentInfo>| {
             let emergency = matches!(kind, RotationKind::Keys { emergency: true, .. });
-            let (tip, witnessed) = (info.map(|info| info.tip.into()), info.is_some_and(|info| info.witnessed));
+            let (tip, witnessed) =
+                (info.map(|info| info.tip.into()), info.is_some_and(|info| info.witnessed));
             recorder.append(Rotation { time, agent, node, called, emergency, tip, witnessed });
             if let RotationKind::Move { hub } = kind {
                 recorder.append(Move { time: called, agent, hub });
@@ -109,21 +126,34 @@ impl Application {
         rotated
     }
 
-    async fn call_rotation(&self, agents: &BTreeSet<u32>, kind: RotationKind) -> Result<BatchResults<AgentInfo>, Error> {
+    async fn call_rotation(
+        &self,
+        agents: &BTreeSet<u32>,
+        kind: RotationKind,
+    ) -> Result<BatchResults<AgentInfo>, Error> {
         let client = &self.process.client;
         let agents = agents.iter().copied().map(format_agent_name);
         match kind {
             RotationKind::Keys { emergency, replace_secret: all } => {
-                let request = RotateRequest { emergency, replace_secret: (emergency || all).then_some(all) };
+                let request =
+                    RotateRequest { emergency, replace_secret: (emergency || all).then_some(all) };
                 let agents = agents.filter(|_| !all).collect();
-                client.rotate_agents(&RotateAgentsRequest { agents, all, request }, ROTATION_WAIT).await
+                client
+                    .rotate_agents(&RotateAgentsRequest { agents, all, request }, ROTATION_WAIT)
+                    .await
             }
             RotationKind::Move { hub } => {
-                let invitation = self.context.cluster.keys.create_invitation(hub, self.node).to_string();
+                let invitation =
+                    self.context.cluster.keys.create_invitation(hub, self.node).to_string();
                 // An operator passes this option only if the old hub is gone.
                 let without_old_hub = !client.get_status().await?.hub_connected;
                 let request = MoveRequest { invitation, without_old_hub };
-                client.move_agents(&MoveAgentsRequest { agents: agents.collect(), all: false, request }, ROTATION_WAIT).await
+                client
+                    .move_agents(
+                        &MoveAgentsRequest { agents: agents.collect(), all: false, request },
+                        ROTATION_WAIT,
+                    )
+                    .await
             }
         }
     }

@@ -37,7 +37,9 @@ struct Backlog {
 impl Application {
     /// Queues a message. A message for a node that is down is refused, unless it continues a task.
     pub fn send_message(&self, message: Outgoing) {
-        if self.process.get_state().is_ready || matches!(message.operation, Operation::UpdateTask { .. }) {
+        if self.process.get_state().is_ready
+            || matches!(message.operation, Operation::UpdateTask { .. })
+        {
             self.tracker.lock().unwrap().unanswered_count += 1;
             let _ = self.outgoing.send(message);
         } else {
@@ -51,7 +53,10 @@ impl Application {
         self.record_answers(vec![(message, Answer::Refused)]);
     }
 
-    pub(super) async fn run_send_queue(self: Arc<Self>, mut receiver: mpsc::UnboundedReceiver<Outgoing>) {
+    pub(super) async fn run_send_queue(
+        self: Arc<Self>,
+        mut receiver: mpsc::UnboundedReceiver<Outgoing>,
+    ) {
         let mut queue = SendQueue::default();
         let mut calls = JoinSet::new();
         let mut retry_timer = tokio::time::interval(RETRY_DELAY);
@@ -93,7 +98,8 @@ impl SendQueue {
 
     fn return_messages(&mut self, messages: Vec<Outgoing>) {
         for message in messages.into_iter().rev() {
-            let create_backlog = || Backlog { messages: VecDeque::new(), window: 64, was_refused: true };
+            let create_backlog =
+                || Backlog { messages: VecDeque::new(), window: 64, was_refused: true };
             let backlog = self.backlogs.entry(message.sender).or_insert_with(create_backlog);
             backlog.was_refused = true;
             backlog.messages.push_front(message);
@@ -105,7 +111,11 @@ impl SendQueue {
             return;
         }
         self.backlogs.retain(|_, backlog| {
-            let window = if std::mem::take(&mut backlog.was_refused) { backlog.window / 2 } else { backlog.window * 2 };
+            let window = if std::mem::take(&mut backlog.was_refused) {
+                backlog.window / 2
+            } else {
+                backlog.window * 2
+            };
             backlog.window = window.clamp(1, MAX_CONCURRENT_CALLS * MAX_BATCH_MESSAGE_COUNT);
             let released_count = backlog.window.min(backlog.messages.len());
             self.ready.extend(backlog.messages.drain(..released_count));

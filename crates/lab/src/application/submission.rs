@@ -32,7 +32,11 @@ pub enum Operation {
     Send,
     OpenTask,
     /// `_completion` is dropped once the node has answered.
-    UpdateTask { task: TaskId, state: TaskState, _completion: Option<mpsc::Sender<()>> },
+    UpdateTask {
+        task: TaskId,
+        state: TaskState,
+        _completion: Option<mpsc::Sender<()>>,
+    },
 }
 
 /// The node's answer for one message.
@@ -50,7 +54,17 @@ impl Outgoing {
         operation: Operation,
     ) -> Self {
         let id = number.to_message_id();
-        Self { number, id, scheduled, sender, recipient, size_bytes, operation, called: None, checksum: 0 }
+        Self {
+            number,
+            id,
+            scheduled,
+            sender,
+            recipient,
+            size_bytes,
+            operation,
+            called: None,
+            checksum: 0,
+        }
     }
 }
 
@@ -59,17 +73,21 @@ impl Application {
     pub(super) async fn submit_batch(self: Arc<Self>, batch: Vec<Outgoing>) -> Vec<Outgoing> {
         let (sends, others): (_, Vec<_>) =
             batch.into_iter().partition(|message| matches!(message.operation, Operation::Send));
-        let (openings, updates) =
-            others.into_iter().partition(|message| matches!(message.operation, Operation::OpenTask));
-        let calls = [sends, openings, updates].into_iter().filter(|messages: &Vec<_>| !messages.is_empty());
-        let unanswered = futures_util::future::join_all(calls.map(|messages| self.submit_messages(messages)));
+        let (openings, updates) = others
+            .into_iter()
+            .partition(|message| matches!(message.operation, Operation::OpenTask));
+        let calls =
+            [sends, openings, updates].into_iter().filter(|messages: &Vec<_>| !messages.is_empty());
+        let unanswered =
+            futures_util::future::join_all(calls.map(|messages| self.submit_messages(messages)));
         unanswered.await.into_iter().flatten().collect()
     }
 
     /// All `messages` have the same kind of operation.
     async fn submit_messages(self: &Arc<Self>, mut messages: Vec<Outgoing>) -> Vec<Outgoing> {
         let payloads = self.prepare_messages(&mut messages);
-        let (start_count, called) = (self.process.get_state().start_count, self.context.recorder.now());
+        let (start_count, called) =
+            (self.process.get_state().start_count, self.context.recorder.now());
         let call = self.call_node(&messages, payloads);
         let (replies, call_error) = match self.context.stop.run_until_cancelled(call).await {
             Some(Ok(replies)) => (replies, None),
@@ -110,22 +128,32 @@ impl Application {
         let mut tracker = self.tracker.lock().unwrap();
         for message in &*messages {
             tracker.add_message(message.id, message.number);
-            if let Some(side) = self.find_opened_task(message).filter(|_| message.called.is_none()) {
-                let task = OpenTask { number: message.number, agent: message.sender, is_known_to_node: false };
+            if let Some(side) = self.find_opened_task(message).filter(|_| message.called.is_none())
+            {
+                let task = OpenTask {
+                    number: message.number,
+                    agent: message.sender,
+                    is_known_to_node: false,
+                };
                 tracker.open_task(side, task);
             }
         }
         drop(tracker);
         let build = |message: &mut Outgoing| {
             let instance = plan.topology.get_instance(self.node, message.sender);
-            let payload = build_payload(plan.scenario.seed, message.number, instance, message.size_bytes);
+            let payload =
+                build_payload(plan.scenario.seed, message.number, instance, message.size_bytes);
             message.checksum = crc32fast::hash(&payload.bytes);
             payload
         };
         messages.iter_mut().map(build).collect()
     }
 
-    async fn call_node(&self, messages: &[Outgoing], payloads: Vec<Payload>) -> Result<BatchResults<Reply>, Error> {
+    async fn call_node(
+        &self,
+        messages: &[Outgoing],
+        payloads: Vec<Payload>,
+    ) -> Result<BatchResults<Reply>, Error> {
         let (mut sends, mut openings, mut updates) = (Vec::new(), Vec::new(), Vec::new());
         for (message, payload) in messages.iter().zip(payloads) {
             let agent = format_agent_name(message.sender);
@@ -134,18 +162,31 @@ impl Application {
             let get_address = || self.context.cluster.keys.get_address(message.recipient);
             match message.operation {
                 Operation::Send => {
-                    let request = SendRequest { idempotency_key, retry, ..SendRequest::new(get_address(), payload) };
+                    let request = SendRequest {
+                        idempotency_key,
+                        retry,
+                        ..SendRequest::new(get_address(), payload)
+                    };
                     sends.push(ForAgent { agent, request });
                 }
                 Operation::OpenTask => {
-                    let get_timeout = |index| self.context.plan.scenario.compute_task_timeout(index);
-                    let timeout_ms = message.number.traffic_index().map(|index| get_timeout(index).as_millis() as u64);
-                    let request =
-                        OpenTaskRequest { idempotency_key, retry, timeout_ms, ..OpenTaskRequest::new(get_address(), payload) };
+                    let get_timeout =
+                        |index| self.context.plan.scenario.compute_task_timeout(index);
+                    let timeout_ms = message
+                        .number
+                        .traffic_index()
+                        .map(|index| get_timeout(index).as_millis() as u64);
+                    let request = OpenTaskRequest {
+                        idempotency_key,
+                        retry,
+                        timeout_ms,
+                        ..OpenTaskRequest::new(get_address(), payload)
+                    };
                     openings.push(ForAgent { agent, request });
                 }
                 Operation::UpdateTask { task, state, .. } => {
-                    let request = UpdateTaskRequest { state: Some(state), payload, idempotency_key, retry };
+                    let request =
+                        UpdateTaskRequest { state: Some(state), payload, idempotency_key, retry };
                     updates.push(TaskUpdate { agent, task, request });
                 }
             }
@@ -179,8 +220,17 @@ impl Application {
             }
             let Outgoing { number, sender, recipient, scheduled, checksum, .. } = message;
             let (node, called) = (self.node, message.called.unwrap_or(time));
-            let submission =
-                Submission { time, message: number, node, sender, recipient, scheduled, called, checksum, answer };
+            let submission = Submission {
+                time,
+                message: number,
+                node,
+                sender,
+                recipient,
+                scheduled,
+                called,
+                checksum,
+                answer,
+            };
             records.push(submission.into());
         }
         self.context.recorder.append_all(records);
@@ -200,7 +250,10 @@ impl Application {
 
     fn find_opened_task(&self, message: &Outgoing) -> Option<TaskSide> {
         matches!(message.operation, Operation::OpenTask).then(|| TaskSide {
-            id: TaskId::from_request(self.context.cluster.keys.get_agent_id(message.sender), message.id),
+            id: TaskId::from_request(
+                self.context.cluster.keys.get_agent_id(message.sender),
+                message.id,
+            ),
             is_requester: true,
         })
     }
@@ -208,7 +261,8 @@ impl Application {
 
 /// Returns `None` if the call must be repeated.
 fn classify_error(message: &Outgoing, error: &Error) -> Option<Answer> {
-    let is_new = message.called.is_none() && !matches!(message.operation, Operation::UpdateTask { .. });
+    let is_new =
+        message.called.is_none() && !matches!(message.operation, Operation::UpdateTask { .. });
     if is_new && matches!(error, Error::Connect { .. }) {
         return Some(Answer::Refused);
     }

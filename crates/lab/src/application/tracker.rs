@@ -61,7 +61,11 @@ impl Tracker {
 
     /// Returns the message's number, unless the outcome is a repetition or the message is not this
     /// application's.
-    pub fn set_outcome(&mut self, id: MessageId, failure: Option<Failure>) -> Option<MessageNumber> {
+    pub fn set_outcome(
+        &mut self,
+        id: MessageId,
+        failure: Option<Failure>,
+    ) -> Option<MessageNumber> {
         let message = self.messages.get_mut(&id)?;
         let outcome = failure.map_or(Ok(()), Err);
         self.pending.remove(&id);

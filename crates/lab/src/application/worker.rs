@@ -14,14 +14,17 @@ use crate::plan::{MessageNumber, draw_size};
 impl Application {
     pub(super) fn start_worker(self: &Arc<Self>, id: TaskId, request: &Handler) {
         let side = TaskSide { id, is_requester: false };
-        let task = OpenTask { number: request.message, agent: request.recipient, is_known_to_node: true };
+        let task =
+            OpenTask { number: request.message, agent: request.recipient, is_known_to_node: true };
         self.tracker.lock().unwrap().open_task(side, task);
         self.context.spawn_until_stopped(self.clone().work_on_task(side, request.clone()));
     }
 
     async fn work_on_task(self: Arc<Self>, side: TaskSide, request: Handler) {
         let scenario = &self.context.plan.scenario;
-        let Some(traffic) = request.message.traffic_index().and_then(|index| scenario.traffic.get(index)) else {
+        let Some(traffic) =
+            request.message.traffic_index().and_then(|index| scenario.traffic.get(index))
+        else {
             return;
         };
         let mut rng = PlanRng::seed_from_u64(scenario.seed ^ request.message.0);

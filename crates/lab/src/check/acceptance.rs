@@ -25,10 +25,11 @@ impl Checker<'_> {
                     let problem = "an accepted message's notice is older than notice_ttl";
                     self.report(Category::P2, problem, [handler.line_index]);
                 }
-                let revocation = pins_by_node.get(&handler.node).into_iter().flatten().find(|pin| {
-                    pin.tip.sequence_number() > handler.sender_tip.sequence_number()
-                        && self.is_accepted_after(handler, pin.time, pin.advanced)
-                });
+                let revocation =
+                    pins_by_node.get(&handler.node).into_iter().flatten().find(|pin| {
+                        pin.tip.sequence_number() > handler.sender_tip.sequence_number()
+                            && self.is_accepted_after(handler, pin.time, pin.advanced)
+                    });
                 if let Some(pin) = revocation {
                     let problem = "a node accepted a key after it had seen a later rotation";
                     self.report(Category::P2, problem, [pin.line_index, handler.line_index]);
@@ -40,7 +41,12 @@ impl Checker<'_> {
     /// Returns whether the node certainly accepted the message after an event of its own, and had
     /// not lost that event to a restore. The event has `node_time` on the node's clock, and the lab
     /// saw it at `observed`.
-    pub(super) fn is_accepted_after(&self, handler: &Handler, observed: Time, node_time: Time) -> bool {
+    pub(super) fn is_accepted_after(
+        &self,
+        handler: &Handler,
+        observed: Time,
+        node_time: Time,
+    ) -> bool {
         let faults = self.index.faults.get_node(handler.node);
         let (start, end) = (observed.min(handler.time), observed.max(handler.time));
         let submission = self.index.messages[&handler.message].submission.as_ref();

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use zoweave_protocol::AlertKind;
 
+use super::Checker;
 use super::faults::Intervals;
 use super::index::Index;
-use super::Checker;
 use crate::history::{Alert, Lookup, LookupAnswer, NEVER, Record, SECOND, Time};
 use crate::plan::ProcessKey;
 use crate::report::{Category, compute_timeline_interval};
@@ -25,9 +25,9 @@ impl Checker<'_> {
         for (line_index, line) in index.lines.iter().enumerate() {
             let (kind, agent, process) = match line.record {
                 Record::Alert(Alert { kind, agent, process, .. }) => (kind, agent, process),
-                Record::Lookup(Lookup { answer: LookupAnswer::Unverifiable, agent, hub, .. }) => {
-                    (AlertKind::Unverifiable, Some(agent), ProcessKey::Hub(hub))
-                }
+                Record::Lookup(Lookup {
+                    answer: LookupAnswer::Unverifiable, agent, hub, ..
+                }) => (AlertKind::Unverifiable, Some(agent), ProcessKey::Hub(hub)),
                 _ => continue,
             };
             if !agent.map_or(index.covers_process(process), |agent| index.covers_agent(agent)) {
@@ -61,7 +61,9 @@ impl<'a> Explainer<'a> {
         for (node, layout) in (0..).zip(&index.topology.nodes) {
             let mut rollbacks = index.faults.get_node(node).rollbacks.iter();
             if let Some(rollback) = rollbacks.find(|rollback| rollback.is_clone) {
-                let time = clone_times.entry(index.topology.find_node(layout.agents.start)).or_insert(NEVER);
+                let time = clone_times
+                    .entry(index.topology.find_node(layout.agents.start))
+                    .or_insert(NEVER);
                 *time = rollback.stopped.min(*time);
             }
         }
@@ -72,7 +74,9 @@ impl<'a> Explainer<'a> {
         let index = self.index;
         let time = alert.time + index.clock_error;
         let is_cloned = |agent| {
-            self.clone_times.get(&index.topology.find_node(agent)).is_some_and(|&start| start <= time)
+            self.clone_times
+                .get(&index.topology.find_node(agent))
+                .is_some_and(|&start| start <= time)
         };
         let is_recovery_expected = |agent| {
             let faults = index.faults.get_node(index.topology.find_node(agent));
@@ -117,21 +121,28 @@ impl<'a> Explainer<'a> {
         let group_outages = index.find_group_outages(hub);
         let attach_outages = self.find_attach_outages(agent, time);
         let is_group_restored = || {
-            let was_restored = |&member: &u32| index.faults.get_hub(member).has_rollback(-NEVER, time);
-            index.list_group(hub).filter(was_restored).count() > index.cosigners[hub as usize].len() / 2 + 1
+            let was_restored =
+                |&member: &u32| index.faults.get_hub(member).has_rollback(-NEVER, time);
+            index.list_group(hub).filter(was_restored).count()
+                > index.cosigners[hub as usize].len() / 2 + 1
         };
-        node_faults.list_restarts(MAX_SUSPENSION).filter(|stop| stop.start <= time).any(|node_stop| {
-            // A hub does not learn of the stop of a node that it cannot reach.
-            let noticed = node_faults.unreachable.find_deadline(node_stop.start, 0);
-            let hub_stops = index.faults.get_hub(hub).list_restarts(MAX_SUSPENSION);
-            hub_stops.filter(|stop| stop.start <= time).any(|hub_stop| {
-                let (settled, second_stop) = if node_stop.start < hub_stop.start {
-                    (group_outages.find_deadline(noticed, SETTLING_TIME), hub_stop.start)
-                } else {
-                    (attach_outages.find_deadline(hub_stop.start, SETTLING_TIME), node_stop.start)
-                };
-                second_stop <= settled + index.clock_error || is_group_restored()
-            })
-        })
+        node_faults.list_restarts(MAX_SUSPENSION).filter(|stop| stop.start <= time).any(
+            |node_stop| {
+                // A hub does not learn of the stop of a node that it cannot reach.
+                let noticed = node_faults.unreachable.find_deadline(node_stop.start, 0);
+                let hub_stops = index.faults.get_hub(hub).list_restarts(MAX_SUSPENSION);
+                hub_stops.filter(|stop| stop.start <= time).any(|hub_stop| {
+                    let (settled, second_stop) = if node_stop.start < hub_stop.start {
+                        (group_outages.find_deadline(noticed, SETTLING_TIME), hub_stop.start)
+                    } else {
+                        (
+                            attach_outages.find_deadline(hub_stop.start, SETTLING_TIME),
+                            node_stop.start,
+                        )
+                    };
+                    second_stop <= settled + index.clock_error || is_group_restored()
+                })
+            },
+        )
     }
 }

@@ -54,7 +54,9 @@ impl Checker<'_> {
         if records.handlers.len() > 1 {
             return Some("a message was processed more than once");
         }
-        if submission.answer == Answer::Refused && index.has_gap(submission.node, submission.scheduled, submission.time) {
+        if submission.answer == Answer::Refused
+            && index.has_gap(submission.node, submission.scheduled, submission.time)
+        {
             // The restarted lab cannot know what it sent just before it stopped.
             self.summary.unchecked_message_count += records.handlers.len() as u64;
             return None;
@@ -68,10 +70,10 @@ impl Checker<'_> {
             // `called` precedes the answer if an earlier call may have been applied.
             let is_refused = matches!(submission.answer, Answer::Refused | Answer::Error(_))
                 && submission.called == submission.time;
-            if is_refused
-                || failures.any(|failure| !failure.may_have_been_processed)
-            {
-                return Some("a message was processed although its sender was told that it was not");
+            if is_refused || failures.any(|failure| !failure.may_have_been_processed) {
+                return Some(
+                    "a message was processed although its sender was told that it was not",
+                );
             }
             if delivery.is_some_and(|outcome| outcome.time + index.clock_error < handler.time) {
                 return Some("a message was reported as delivered before it was processed");
@@ -87,7 +89,8 @@ impl Checker<'_> {
             }
             self.summary.unchecked_message_count += 1;
         }
-        (submission.answer == Answer::Accepted).then(|| self.find_finality_problem(submission, records))?
+        (submission.answer == Answer::Accepted)
+            .then(|| self.find_finality_problem(submission, records))?
     }
 
     fn find_finality_problem(
@@ -103,11 +106,18 @@ impl Checker<'_> {
         };
         let message_ttl = convert_to_time(self.index.scenario.settings.message_ttl);
         let expiry = submission.time + message_ttl + faults.compute_clock_range(outcome.time);
-        if outcome.time > faults.not_running.find_deadline(expiry, FINALITY_DELAY + OBSERVATION_DELAY) {
+        if outcome.time
+            > faults.not_running.find_deadline(expiry, FINALITY_DELAY + OBSERVATION_DELAY)
+        {
             return Some("a message became final later than 2 s after its expiry");
         }
-        let is_lost = outcome.failure.is_some_and(|failure| failure.reason == FailureReason::SenderRestored);
-        if is_lost && !faults.has_rollback(submission.called, outcome.time) && faults.corruption_times.is_empty() && outcome.time < expiry {
+        let is_lost =
+            outcome.failure.is_some_and(|failure| failure.reason == FailureReason::SenderRestored);
+        if is_lost
+            && !faults.has_rollback(submission.called, outcome.time)
+            && faults.corruption_times.is_empty()
+            && outcome.time < expiry
+        {
             return Some("a node that was not restored lost a message that it had accepted");
         }
         let has_changed = records.outcomes.iter().any(|later| {
@@ -128,9 +138,11 @@ impl Checker<'_> {
             let message = &index.messages[&handler.message];
             let Some(sent) = &message.submission else { continue };
             let stream = [sent.node, handler.recipient, handler.node];
-            let (other, other_handler) = *latest.entry(stream).or_insert((sent, handler.line_index));
+            let (other, other_handler) =
+                *latest.entry(stream).or_insert((sent, handler.line_index));
             let is_same_call = (sent.called, sent.time) == (other.called, other.time);
-            let is_earlier = sent.time < other.called || (is_same_call && sent.line_index < other.line_index);
+            let is_earlier =
+                sent.time < other.called || (is_same_call && sent.line_index < other.line_index);
             // A message that failed no longer holds back its successors, and a restored sender has
             // forgotten the order.
             if is_earlier
@@ -138,7 +150,8 @@ impl Checker<'_> {
                 && message.handlers.len() == 1
                 && !index.faults.get_node(sent.node).has_rollback(sent.called, handler.time)
             {
-                let line_indexes = [sent.line_index, other.line_index, other_handler, handler.line_index];
+                let line_indexes =
+                    [sent.line_index, other.line_index, other_handler, handler.line_index];
                 self.report(Category::P4, "two messages were processed out of order", line_indexes);
             }
             if (sent.called, sent.line_index) > (other.called, other.line_index) {

@@ -24,11 +24,18 @@ impl Checker<'_> {
         }
     }
 
-    fn check_evidence_spread(&mut self, agent: u32, fork: &Entry<'_, Fork>, records: &AgentRecords<'_>) {
+    fn check_evidence_spread(
+        &mut self,
+        agent: u32,
+        fork: &Entry<'_, Fork>,
+        records: &AgentRecords<'_>,
+    ) {
         let index = self.index;
         let mut source_outages = index.faults.get_hub(fork.hub).impaired.clone();
-        source_outages.add_all(&index.faults.get_hub(index.find_home_hub(agent, fork.time)).impaired);
-        let last_lookups: BTreeMap<u32, _> = records.lookups.iter().map(|lookup| (lookup.hub, lookup)).collect();
+        source_outages
+            .add_all(&index.faults.get_hub(index.find_home_hub(agent, fork.time)).impaired);
+        let last_lookups: BTreeMap<u32, _> =
+            records.lookups.iter().map(|lookup| (lookup.hub, lookup)).collect();
         for (&hub, lookup) in &last_lookups {
             let mut outages = source_outages.clone();
             outages.add_all(&index.faults.get_hub(hub).impaired);
@@ -51,7 +58,8 @@ impl Checker<'_> {
         for lookup in &records.lookups {
             if lookup.answer == LookupAnswer::Duplicitous {
                 first_evidence.entry(lookup.hub).or_insert(lookup);
-            } else if let (LookupAnswer::Notice(_), Some(evidence)) = (&lookup.answer, first_evidence.get(&lookup.hub))
+            } else if let (LookupAnswer::Notice(_), Some(evidence)) =
+                (&lookup.answer, first_evidence.get(&lookup.hub))
                 && evidence.time < lookup.asked
                 && !index.faults.get_hub(lookup.hub).has_rollback(evidence.asked, lookup.time)
             {
@@ -67,7 +75,8 @@ impl Checker<'_> {
             if let Some(alert) = first_alerts.get(&ProcessKey::Node(handler.node))
                 && self.is_accepted_after(handler, alert.time, alert.raised)
             {
-                let problem = "a node accepted a message from an agent that it knew to be duplicitous";
+                let problem =
+                    "a node accepted a message from an agent that it knew to be duplicitous";
                 self.report(Category::P5, problem, [alert.line_index, handler.line_index]);
             }
         }

@@ -55,14 +55,18 @@ impl ExternalFaults {
         topology: &Topology,
         faults: &mut Faults,
     ) -> Result<Vec<Marker>> {
-        let convert_time =
-            |seconds: f64| ((seconds * SECOND as f64) as Time).clamp(0, NEVER) - epoch.0 as Time * MILLISECOND;
+        let convert_time = |seconds: f64| {
+            ((seconds * SECOND as f64) as Time).clamp(0, NEVER) - epoch.0 as Time * MILLISECOND
+        };
         let mut markers = Vec::new();
         for &ExternalFault { kind, ref hosts, start, end } in &self.faults {
             let interval = convert_time(start)..end.map_or(NEVER, convert_time);
             for &host in hosts {
                 let host_count = topology.placement.host_count;
-                ensure!(host < host_count, "a fault names host {host}, but the run has {host_count} hosts");
+                ensure!(
+                    host < host_count,
+                    "a fault names host {host}, but the run has {host_count} hosts"
+                );
                 apply_fault(kind, host, &interval, topology, faults);
             }
             let label = format!("{kind} hosts {hosts:?}");
@@ -72,13 +76,19 @@ impl ExternalFaults {
     }
 }
 
-fn apply_fault(kind: Kind, host: u32, interval: &Interval, topology: &Topology, faults: &mut Faults) {
+fn apply_fault(
+    kind: Kind,
+    host: u32,
+    interval: &Interval,
+    topology: &Topology,
+    faults: &mut Faults,
+) {
     if kind == Kind::Loss {
         faults.add_gap(host, -NEVER..NEVER);
     }
     for process in topology.list_processes(host) {
-        let is_beside_hub =
-            matches!(process, ProcessKey::Node(_)) && topology.placement.nodes == NodePlacement::WithHub;
+        let is_beside_hub = matches!(process, ProcessKey::Node(_))
+            && topology.placement.nodes == NodePlacement::WithHub;
         let process_faults = faults.get_mut(process);
         if kind != Kind::Partition || !is_beside_hub {
             process_faults.impaired.add_interval(interval.clone());

@@ -95,12 +95,20 @@ impl ProcessFaults {
         if is_clone {
             faults.not_running.add_interval(-NEVER..find_end(0, |change| *change == Change::Ready));
         }
-        for (position, &(line_index, &Process { time, ref change, .. })) in records.iter().enumerate() {
+        for (position, &(line_index, &Process { time, ref change, .. })) in
+            records.iter().enumerate()
+        {
             let mut add_rollback = |backup_time, is_clone| {
                 let stop = faults.stops.iter().find(|stop| stop.contains(&time));
                 let stopped = stop.map_or(time, |stop| stop.start);
                 let started = find_end(position, |change| *change == Change::Started);
-                faults.rollbacks.push(Rollback { line_index, backup_time, is_clone, stopped, started });
+                faults.rollbacks.push(Rollback {
+                    line_index,
+                    backup_time,
+                    is_clone,
+                    stopped,
+                    started,
+                });
             };
             match *change {
                 Change::Restored { backup_time } => add_rollback(Some(backup_time), false),
@@ -112,7 +120,9 @@ impl ProcessFaults {
                     faults.stops.push(stop);
                 }
                 Change::Paused => {
-                    let end = find_end(position, |change| matches!(change, Change::Resumed | Change::Killed));
+                    let end = find_end(position, |change| {
+                        matches!(change, Change::Resumed | Change::Killed)
+                    });
                     faults.not_running.add_interval(time..end);
                     faults.unreachable.add_interval(time..end);
                 }
@@ -172,7 +182,10 @@ impl Faults {
                 Record::Partition(partition) => {
                     let interval = partition.time..partition.until.unwrap_or(NEVER);
                     for &hub in partition.hubs.iter().chain(&partition.from) {
-                        faults.get_mut(ProcessKey::Hub(hub)).impaired.add_interval(interval.clone());
+                        faults
+                            .get_mut(ProcessKey::Hub(hub))
+                            .impaired
+                            .add_interval(interval.clone());
                     }
                 }
                 Record::Gap(gap) => {

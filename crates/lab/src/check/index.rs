@@ -92,7 +92,8 @@ impl<'a> Index<'a> {
         };
         for (line_index, line) in history.lines.iter().enumerate() {
             if let Record::Start(start) = &line.record {
-                require_same_run(first_start, start).with_context(|| format!("host {}", line.host))?;
+                require_same_run(first_start, start)
+                    .with_context(|| format!("host {}", line.host))?;
             }
             index.add_line(line_index, line);
         }
@@ -123,14 +124,18 @@ impl<'a> Index<'a> {
             Record::Rotation(record) => add_entry!(agents[record.agent].rotations, record),
             Record::Pin(record) => add_entry!(agents[record.agent].pins, record),
             Record::Lookup(record) => add_entry!(agents[record.agent].lookups, record),
-            Record::RecoveryProbe(record) => add_entry!(agents[record.agent].recovery_probes, record),
+            Record::RecoveryProbe(record) => {
+                add_entry!(agents[record.agent].recovery_probes, record)
+            }
             Record::StaleRound(record) => add_entry!(agents[record.agent].stale_rounds, record),
-            Record::Alert(record @ Alert { agent: Some(agent), .. }) => add_entry!(agents[*agent].alerts, record),
+            Record::Alert(record @ Alert { agent: Some(agent), .. }) => {
+                add_entry!(agents[*agent].alerts, record)
+            }
             Record::Attached(record) => add_entry!(agents[record.agent].attachments, record),
             Record::Fork(record) => add_entry!(agents[record.agent].forks, record),
             Record::Move(record) => add_entry!(agents[record.agent].moves, record),
             Record::Clock(clock) => self.clock_error = self.clock_error.max(2 * clock.error),
-            Record::End(end) => drop(self.end_times.insert(line.host, end.time)),
+            Record::End(end) => _ = self.end_times.insert(line.host, end.time),
             _ => {}
         }
     }

@@ -94,9 +94,13 @@ impl Checker<'_> {
                     self.report(Category::UnexpectedExit, "a process exited", [line_index]);
                 }
                 Record::LabError(_) => {
-                    self.report(Category::IncompleteRun, "the lab could not perform a step", [line_index]);
+                    self.report(
+                        Category::IncompleteRun,
+                        "the lab could not perform a step",
+                        [line_index],
+                    );
                 }
-                Record::Marker(marker) => drop(self.summary.markers.insert(marker.clone())),
+                Record::Marker(marker) => _ = self.summary.markers.insert(marker.clone()),
                 Record::Resources(sample) => {
                     let totals = resources.entry((&sample.kind, line.host)).or_default();
                     totals.cpu_seconds += sample.cpu_seconds;
@@ -111,7 +115,11 @@ impl Checker<'_> {
         }
         for host in index.hosts.iter().filter(|host| !index.end_times.contains_key(host)) {
             let get_lines = || vec![format!("host {host}")];
-            self.summary.add_finding(Category::IncompleteRun, "a history has no end record", get_lines);
+            self.summary.add_finding(
+                Category::IncompleteRun,
+                "a history has no end record",
+                get_lines,
+            );
         }
     }
 }

@@ -32,7 +32,9 @@ impl SignedTips {
         });
         let mut tips: Vec<SignedTip> = requested.chain(witnessed).chain(accepted).collect();
         tips.sort_by_key(|signed| signed.time);
-        tips.dedup_by(|later, highest| later.tip.sequence_number() <= highest.tip.sequence_number());
+        tips.dedup_by(|later, highest| {
+            later.tip.sequence_number() <= highest.tip.sequence_number()
+        });
         Self(tips)
     }
 
@@ -63,11 +65,15 @@ impl Checker<'_> {
             let signed_tips = SignedTips::new(records);
             for (asked, notice) in list_requested_notices(records) {
                 self.summary.count_check(Category::P1);
-                let Some(highest) = signed_tips.find_highest_before(asked - index.clock_error) else {
+                let Some(highest) = signed_tips.find_highest_before(asked - index.clock_error)
+                else {
                     continue;
                 };
-                if notice.tip != highest.tip && notice.tip.sequence_number() <= highest.tip.sequence_number() {
-                    let problem = "a notice names a tip that is behind, or conflicts with, a signed tip";
+                if notice.tip != highest.tip
+                    && notice.tip.sequence_number() <= highest.tip.sequence_number()
+                {
+                    let problem =
+                        "a notice names a tip that is behind, or conflicts with, a signed tip";
                     self.report(Category::P1, problem, [highest.line_index, notice.line_index]);
                 }
             }
@@ -77,7 +83,9 @@ impl Checker<'_> {
             for lookup in &records.lookups {
                 let problem = match lookup.answer {
                     LookupAnswer::Invalid(_) => "a hub's answer does not verify",
-                    LookupAnswer::Unknown if records.moves.is_empty() && self.must_know_agent(lookup) => {
+                    LookupAnswer::Unknown
+                        if records.moves.is_empty() && self.must_know_agent(lookup) =>
+                    {
                         "a home hub answered unknown for its own agent"
                     }
                     _ => continue,
@@ -92,7 +100,8 @@ impl Checker<'_> {
         let index = self.index;
         let was_wiped = |&hub: &u32| {
             let mut rollbacks = index.faults.get_hub(hub).rollbacks.iter();
-            rollbacks.any(|rollback| rollback.backup_time.is_none() && rollback.stopped < lookup.time)
+            rollbacks
+                .any(|rollback| rollback.backup_time.is_none() && rollback.stopped < lookup.time)
         };
         let signer_count = index.cosigners[lookup.hub as usize].len() / 2 + 2;
         lookup.hub == index.find_home_hub(lookup.agent, NEVER)

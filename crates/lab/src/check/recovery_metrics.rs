@@ -14,7 +14,9 @@ impl Checker<'_> {
     pub(super) fn measure_recovery(&mut self) {
         let index = self.index;
         for records in index.messages.values() {
-            let Some(submission) = records.submission.as_ref().filter(|sent| sent.answer != Answer::Refused) else {
+            let Some(submission) =
+                records.submission.as_ref().filter(|sent| sent.answer != Answer::Refused)
+            else {
                 continue;
             };
             let finished = match (&submission.answer, records.get_outcome()) {
@@ -41,13 +43,22 @@ impl Checker<'_> {
             let signed_tips = SignedTips::new(records);
             for probe in &records.recovery_probes {
                 let rollbacks = &index.faults.get_hub(probe.hub).rollbacks;
-                let Some(rollback) = rollbacks.iter().rfind(|rollback| rollback.started <= probe.time) else {
+                let Some(rollback) =
+                    rollbacks.iter().rfind(|rollback| rollback.started <= probe.time)
+                else {
                     continue;
                 };
-                let get_latest = |time| signed_tips.find_highest_before(time).map_or(0, |signed| signed.tip.sequence_number());
+                let get_latest = |time| {
+                    signed_tips
+                        .find_highest_before(time)
+                        .map_or(0, |signed| signed.tip.sequence_number())
+                };
                 let has_lost_events = rollback.backup_time.is_none_or(|backup_time| {
-                    let mut rotations = records.rotations.iter().filter(|rotation| rotation.tip.is_some());
-                    rotations.any(|rotation| rotation.time > backup_time && rotation.called < rollback.stopped)
+                    let mut rotations =
+                        records.rotations.iter().filter(|rotation| rotation.tip.is_some());
+                    rotations.any(|rotation| {
+                        rotation.time > backup_time && rotation.called < rollback.stopped
+                    })
                 });
                 let latest = get_latest(rollback.started);
                 let notice = records.lookups.iter().find(|lookup| {
@@ -57,7 +68,9 @@ impl Checker<'_> {
                 });
                 let is_notice_due = records.forks.is_empty() && records.moves.is_empty();
                 if has_lost_events && (notice.is_some() || is_notice_due) {
-                    self.summary.notice_recovery.add_value(notice.map(|lookup| lookup.time - rollback.started));
+                    self.summary
+                        .notice_recovery
+                        .add_value(notice.map(|lookup| lookup.time - rollback.started));
                 }
             }
         }
@@ -68,7 +81,9 @@ impl Checker<'_> {
     fn note_waiting_mail(&mut self, submission: &Submission, waited_until: Time) {
         let node = self.index.topology.find_node(submission.recipient);
         for rollback in &self.index.faults.get_node(node).rollbacks {
-            if submission.answer == Answer::Accepted && (submission.scheduled..waited_until).contains(&rollback.started) {
+            if submission.answer == Answer::Accepted
+                && (submission.scheduled..waited_until).contains(&rollback.started)
+            {
                 self.summary.get_mailbox(node, rollback.started).waiting_count += 1;
             }
         }
@@ -78,8 +93,13 @@ impl Checker<'_> {
     fn measure_first_messages(&mut self) {
         let index = self.index;
         for (node, layout) in (0..).zip(&index.topology.nodes) {
-            for rollback in index.faults.get_node(node).rollbacks.iter().filter(|rollback| !rollback.is_clone) {
-                let agents = index.agents.range(layout.agents.clone()).filter(|(agent, _)| index.covers_agent(**agent));
+            for rollback in
+                index.faults.get_node(node).rollbacks.iter().filter(|rollback| !rollback.is_clone)
+            {
+                let agents = index
+                    .agents
+                    .range(layout.agents.clone())
+                    .filter(|(agent, _)| index.covers_agent(**agent));
                 let mut first_times: BTreeMap<u32, Time> = BTreeMap::new();
                 for handler in agents.flat_map(|(_, records)| &records.handlers_as_recipient) {
                     if handler.time > rollback.started {
@@ -90,7 +110,8 @@ impl Checker<'_> {
                 let first_time = first_times.remove(&node);
                 let mailbox = self.summary.get_mailbox(node, rollback.started);
                 mailbox.first_message_delay = first_time.map(|time| time - rollback.started);
-                let is_taken_by_clone = first_times.values().any(|&time| first_time.is_some_and(|first| time < first));
+                let is_taken_by_clone =
+                    first_times.values().any(|&time| first_time.is_some_and(|first| time < first));
                 mailbox.waiting_count += u64::from(is_taken_by_clone);
             }
         }
@@ -102,10 +123,13 @@ fn find_recovery_start(index: &Index<'_>, submission: &Submission, finished: Tim
     let Submission { sender, recipient, scheduled, .. } = *submission;
     let hubs = [sender, recipient].map(|agent| index.find_home_hub(agent, scheduled));
     let hub_start = (hubs.iter().flat_map(|&hub| &index.faults.get_hub(hub).rollbacks))
-        .filter(|rollback| rollback.stopped < finished && scheduled <= rollback.started + AFFECTED_WINDOW)
+        .filter(|rollback| {
+            rollback.stopped < finished && scheduled <= rollback.started + AFFECTED_WINDOW
+        })
         .map(|rollback| rollback.started)
         .max()?;
     let nodes = [submission.node, index.topology.find_node(recipient)];
-    let is_node_impaired = |&node: &u32| index.faults.get_node(node).impaired.overlaps(scheduled, finished);
+    let is_node_impaired =
+        |&node: &u32| index.faults.get_node(node).impaired.overlaps(scheduled, finished);
     (!nodes.iter().any(is_node_impaired)).then_some(scheduled.max(hub_start))
 }

@@ -53,7 +53,11 @@ impl Checker<'_> {
     }
 
     /// Returns the line index of an outside effect that the backup lacks.
-    fn find_lost_effect(&self, restored: RestoredNode, records: &AgentRecords<'_>) -> Option<usize> {
+    fn find_lost_effect(
+        &self,
+        restored: RestoredNode,
+        records: &AgentRecords<'_>,
+    ) -> Option<usize> {
         let index = self.index;
         let RestoredNode { source_node, rollback, .. } = restored;
         let backup_time = rollback.backup_time.unwrap_or(-NEVER);
@@ -78,7 +82,12 @@ impl Checker<'_> {
         handled.or(rotated.map(|rotation| rotation.line_index))
     }
 
-    fn check_stale_agent(&mut self, restored: RestoredNode, records: &AgentRecords<'_>, lost_effect: usize) {
+    fn check_stale_agent(
+        &mut self,
+        restored: RestoredNode,
+        records: &AgentRecords<'_>,
+        lost_effect: usize,
+    ) {
         let index = self.index;
         let RestoredNode { node, rollback, end, .. } = restored;
         let activities = self.list_activities(restored, records);
@@ -89,7 +98,8 @@ impl Checker<'_> {
         });
         if let Some(&(time, line_index, _)) = activities.iter().min() {
             let not_running = &index.faults.get_node(node).not_running;
-            let deadline = not_running.find_deadline(time + index.clock_error, 2 * OBSERVATION_DELAY);
+            let deadline =
+                not_running.find_deadline(time + index.clock_error, 2 * OBSERVATION_DELAY);
             if deadline < end && alert.is_none_or(|alert| alert.time > deadline) {
                 let problem = "a stale agent became active without reporting the restore";
                 self.report(Category::P3, problem, [lost_effect, rollback.line_index, line_index]);
@@ -105,7 +115,11 @@ impl Checker<'_> {
             }
         }
         let Some((alert, run_end)) = alert.zip(index.get_end_time(node)) else { return };
-        let deadline = index.faults.get_node(node).not_running.find_deadline(alert.time, 2 * OBSERVATION_DELAY);
+        let deadline = index
+            .faults
+            .get_node(node)
+            .not_running
+            .find_deadline(alert.time, 2 * OBSERVATION_DELAY);
         for (task, (opening, is_requester)) in open_tasks {
             let mut ends = index.task_ends.get(&task).into_iter().flatten();
             let has_ended = ends.any(|end| end.node == node && end.is_requester == is_requester);
@@ -125,12 +139,16 @@ impl Checker<'_> {
         let is_within = |node: u32, time: Time| {
             node == restored.node && (restored.rollback.started..restored.end).contains(&time)
         };
-        let received = records.handlers_as_recipient.iter().filter(|handler| is_within(handler.node, handler.time));
+        let received = records
+            .handlers_as_recipient
+            .iter()
+            .filter(|handler| is_within(handler.node, handler.time));
         let sent = records.handlers_as_sender.iter().filter(|handler| {
             let submission = self.index.messages[&handler.message].submission.as_ref();
             submission.is_some_and(|sent| is_within(sent.node, sent.called))
         });
-        let attachments = records.attachments.iter().filter(|attached| is_within(attached.node, attached.time));
+        let attachments =
+            records.attachments.iter().filter(|attached| is_within(attached.node, attached.time));
         (received.chain(sent))
             .map(|handler| (handler.time, handler.line_index, Some(handler.message)))
             .chain(attachments.map(|attached| (attached.time, attached.line_index, None)))
@@ -150,7 +168,9 @@ impl Checker<'_> {
                 && message.find_task(self.index.scenario) == Some(message)
         };
         let requested = (records.submissions.iter())
-            .filter(|sent| sent.answer == Answer::Accepted && opens_task(sent.message, sent.node, sent.time))
+            .filter(|sent| {
+                sent.answer == Answer::Accepted && opens_task(sent.message, sent.node, sent.time)
+            })
             .map(|sent| (sent.message, (sent.line_index, true)));
         let received = (records.handlers_as_recipient.iter())
             .filter(|handler| opens_task(handler.message, handler.node, handler.time))

@@ -14,11 +14,15 @@ impl Checker<'_> {
         let index = self.index;
         for (_, records) in index.list_covered_agents() {
             for rotation in records.rotations.iter().filter(|rotation| rotation.called >= 0) {
-                self.summary.rotation.add_value(rotation.witnessed.then_some(rotation.time - rotation.called));
+                self.summary
+                    .rotation
+                    .add_value(rotation.witnessed.then_some(rotation.time - rotation.called));
                 if rotation.emergency {
                     let delays = list_revocation_delays(index, records, rotation);
                     // `None` is infinite, so it must order last.
-                    if let Some(delay) = delays.into_iter().max_by_key(|delay| delay.unwrap_or(Time::MAX)) {
+                    if let Some(delay) =
+                        delays.into_iter().max_by_key(|delay| delay.unwrap_or(Time::MAX))
+                    {
                         self.summary.revocation.add_value(delay);
                     }
                 }
@@ -29,7 +33,7 @@ impl Checker<'_> {
         for (_, line) in index.list_covered_lines() {
             match &line.record {
                 Record::Forgery(_) => self.summary.impersonation.sent += 1,
-                Record::Rejection(rejection) => drop(rejected.insert(rejection.message)),
+                Record::Rejection(rejection) => _ = rejected.insert(rejection.message),
                 _ => {}
             }
         }
@@ -42,14 +46,20 @@ impl Checker<'_> {
             if handler.message.traffic_index().is_some() {
                 continue;
             }
-            let accepted = handler.accepted - index.faults.get_node(handler.node).get_clock_offset(handler.time);
+            let accepted = handler.accepted
+                - index.faults.get_node(handler.node).get_clock_offset(handler.time);
             let is_revoked = records.rotations.iter().any(|rotation| {
-                rotation.tip.is_some_and(|tip| tip.sequence_number() > handler.sender_tip.sequence_number())
-                    && accepted.min(handler.time) > rotation.called + REVOCATION_TIMEOUT + index.clock_error
+                rotation
+                    .tip
+                    .is_some_and(|tip| tip.sequence_number() > handler.sender_tip.sequence_number())
+                    && accepted.min(handler.time)
+                        > rotation.called + REVOCATION_TIMEOUT + index.clock_error
             });
-            let is_connected = index.is_connected(handler.node, accepted - REVOCATION_TIMEOUT, accepted);
+            let is_connected =
+                index.is_connected(handler.node, accepted - REVOCATION_TIMEOUT, accepted);
             self.summary.impersonation.accepted += 1;
-            self.summary.impersonation.accepted_after_revocation += u64::from(is_revoked && is_connected);
+            self.summary.impersonation.accepted_after_revocation +=
+                u64::from(is_revoked && is_connected);
         }
     }
 }
@@ -57,7 +67,11 @@ impl Checker<'_> {
 /// Returns how long each connected node that pinned the agent took to see the rotation.
 ///
 /// A node certainly pins the agent once a message between the two has been processed.
-fn list_revocation_delays(index: &Index<'_>, records: &AgentRecords<'_>, rotation: &Rotation) -> Vec<Option<Time>> {
+fn list_revocation_delays(
+    index: &Index<'_>,
+    records: &AgentRecords<'_>,
+    rotation: &Rotation,
+) -> Vec<Option<Time>> {
     let Some(tip) = rotation.tip else { return Vec::new() };
     let recipients = records.handlers_as_sender.iter().map(|handler| (handler.node, handler.time));
     let senders = (records.handlers_as_recipient.iter())
@@ -69,10 +83,12 @@ fn list_revocation_delays(index: &Index<'_>, records: &AgentRecords<'_>, rotatio
         .collect();
     let measure_delay = |node: u32| {
         let mut pins = records.pins.iter();
-        let pin = pins.find(|pin| pin.node == node && pin.tip.sequence_number() >= tip.sequence_number());
+        let pin =
+            pins.find(|pin| pin.node == node && pin.tip.sequence_number() >= tip.sequence_number());
         let end = pin.map(|pin| pin.time).or(index.get_end_time(node))?;
         let may_have_lost_pin = index.faults.get_node(node).has_rollback(0, rotation.called);
-        let is_measurable = index.is_connected(node, rotation.called, end) && (pin.is_some() || !may_have_lost_pin);
+        let is_measurable =
+            index.is_connected(node, rotation.called, end) && (pin.is_some() || !may_have_lost_pin);
         is_measurable.then(|| pin.map(|pin| pin.time - rotation.called))
     };
     pinning_nodes.into_iter().filter_map(measure_delay).collect()

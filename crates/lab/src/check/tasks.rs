@@ -20,18 +20,29 @@ impl Checker<'_> {
             let requester = accepted.map(|sent| (true, [sent.node; 2], sent.time, sent.line_index));
             let worker = (records.handlers.iter())
                 .filter(|handler| index.covers_agent(handler.recipient))
-                .map(|handler| (false, [handler.node, handler.sender_node], handler.time, handler.line_index));
+                .map(|handler| {
+                    (false, [handler.node, handler.sender_node], handler.time, handler.line_index)
+                });
             for (is_requester, nodes @ [node, _], opened, line_index) in requester.chain(worker) {
                 let mut ends = index.task_ends.get(&task).into_iter().flatten();
                 let end = ends.find(|end| end.node == node && end.is_requester == is_requester);
-                let Some(ended) = end.map(|end| end.time).or(index.get_end_time(node)) else { continue };
-                let clock_range: Time =
-                    nodes.iter().map(|&node| index.faults.get_node(node).compute_clock_range(ended)).sum();
+                let Some(ended) = end.map(|end| end.time).or(index.get_end_time(node)) else {
+                    continue;
+                };
+                let clock_range: Time = nodes
+                    .iter()
+                    .map(|&node| index.faults.get_node(node).compute_clock_range(ended))
+                    .sum();
                 let deadline = opened + timeout + clock_range + index.clock_error;
                 let not_running = &index.faults.get_node(node).not_running;
                 if ended > not_running.find_deadline(deadline, DEADLINE_DELAY + OBSERVATION_DELAY) {
-                    let line_indexes = [line_index].into_iter().chain(end.map(|end| end.line_index));
-                    self.report(Category::P3, "a task stayed open after its deadline", line_indexes);
+                    let line_indexes =
+                        [line_index].into_iter().chain(end.map(|end| end.line_index));
+                    self.report(
+                        Category::P3,
+                        "a task stayed open after its deadline",
+                        line_indexes,
+                    );
                 }
             }
         }

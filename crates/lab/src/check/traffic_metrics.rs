@@ -12,7 +12,9 @@ impl Checker<'_> {
         let index = self.index;
         let interval = compute_timeline_interval(index.scenario);
         for (&message, records) in &index.messages {
-            let Some((submission, traffic_index)) = records.submission.as_ref().zip(message.traffic_index()) else {
+            let Some((submission, traffic_index)) =
+                records.submission.as_ref().zip(message.traffic_index())
+            else {
                 continue;
             };
             let Submission { scheduled, called, ref answer, .. } = **submission;
@@ -23,27 +25,36 @@ impl Checker<'_> {
                 continue;
             }
             let result = match (answer, records.get_outcome()) {
-                (_, Some(outcome)) => outcome.failure.map_or(Ok(outcome.time), |failure| Err(failure.reason.to_string())),
+                (_, Some(outcome)) => outcome
+                    .failure
+                    .map_or(Ok(outcome.time), |failure| Err(failure.reason.to_string())),
                 (Answer::Error(code), None) => Err(code.clone()),
                 (_, None) => Err("unfinished".to_owned()),
             };
             let latency = result.as_ref().ok().map(|delivered| delivered - scheduled);
             totals.submit_delay.add_value(Some(called - scheduled));
-            totals.handler_latency.add_value(records.handlers.first().map(|handler| handler.time - scheduled));
+            totals
+                .handler_latency
+                .add_value(records.handlers.first().map(|handler| handler.time - scheduled));
             totals.latency.add_value(latency);
-            let timeline = totals.latency_timeline.entry(scheduled / interval * interval).or_default();
+            let timeline =
+                totals.latency_timeline.entry(scheduled / interval * interval).or_default();
             timeline.add_rounded_value(latency, TIMELINE_SIGNIFICANT_DIGITS);
             match &result {
                 Ok(delivered) => {
                     totals.delivered += 1;
                     totals.last_delivery.0 = totals.last_delivery.0.max(*delivered);
-                    *totals.delivery_timeline.entry(delivered / interval * interval).or_default() += 1;
+                    *totals
+                        .delivery_timeline
+                        .entry(delivered / interval * interval)
+                        .or_default() += 1;
                 }
                 Err(reason) => *totals.failed.entry(reason.clone()).or_default() += 1,
             }
             if message.find_task(index.scenario) == Some(message) {
                 let mut ends = index.task_ends.get(&message).into_iter().flatten();
-                let reason = match ends.find(|end| end.is_requester && end.node == submission.node) {
+                let reason = match ends.find(|end| end.is_requester && end.node == submission.node)
+                {
                     Some(end) => end.reason.clone(),
                     None => result.err().or(Some("unfinished".to_owned())),
                 };

@@ -16,7 +16,8 @@ const TIME_FILE: &str = "time";
 impl Process {
     pub fn get_backup_directory(&self, label: &str) -> PathBuf {
         // A label is arbitrary text.
-        self.directory.join(format!("backup-{:.16}", blake3::hash(label.as_bytes()).to_hex().as_str()))
+        self.directory
+            .join(format!("backup-{:.16}", blake3::hash(label.as_bytes()).to_hex().as_str()))
     }
 
     /// With `is_durable`, the backup survives a power loss.

@@ -34,7 +34,8 @@ impl Configurator<'_> {
         link_address: impl FnOnce(u32) -> SocketAddr,
     ) -> Result<Client> {
         std::fs::create_dir_all(directory.join("secrets"))?;
-        let write_file = |name: &str, text: String| std::fs::write(directory.join(name), text + "\n");
+        let write_file =
+            |name: &str, text: String| std::fs::write(directory.join(name), text + "\n");
         let token = hex::encode(rand::random::<[u8; 32]>());
         let mut config = self.build_common_config(process);
         match process {
@@ -42,7 +43,10 @@ impl Configurator<'_> {
                 config.insert("listen".into(), link_address(hub).to_string().into());
                 config.insert("admin_listen".into(), http_address.to_string().into());
                 write_file("secrets/admin.token", token.clone())?;
-                write_file("secrets/hub.key", hex::encode(self.keys.derive_hub_key(hub).expose_seed()))?;
+                write_file(
+                    "secrets/hub.key",
+                    hex::encode(self.keys.derive_hub_key(hub).expose_seed()),
+                )?;
             }
             ProcessKey::Node(node) => {
                 let layout = self.plan.topology.get_node(node);
@@ -51,11 +55,15 @@ impl Configurator<'_> {
                     config.insert("agents_per_link".into(), 1.into());
                 }
                 write_file("secrets/api.token", token.clone())?;
-                let invitation = self.keys.create_invitation(layout.hub, layout.clone_of.unwrap_or(node));
+                let invitation =
+                    self.keys.create_invitation(layout.hub, layout.clone_of.unwrap_or(node));
                 write_file("secrets/invitation", invitation.to_string())?;
                 // A resumed run keeps a secret that the node has replaced.
                 if layout.clone_of.is_none() && read_secrets(directory).is_empty() {
-                    write_file(SECRET_FILE, hex::encode(self.keys.derive_secret(node).expose_bytes()))?;
+                    write_file(
+                        SECRET_FILE,
+                        hex::encode(self.keys.derive_secret(node).expose_bytes()),
+                    )?;
                 }
             }
         }
@@ -64,7 +72,8 @@ impl Configurator<'_> {
     }
 
     fn build_common_config(&self, process: ProcessKey) -> Table {
-        let Settings { notice_ttl, max_clock_skew, recovery_timeout, message_ttl } = self.plan.scenario.settings;
+        let Settings { notice_ttl, max_clock_skew, recovery_timeout, message_ttl } =
+            self.plan.scenario.settings;
         let mut config = Table::new();
         for (key, duration) in [
             ("notice_ttl", notice_ttl),
@@ -76,7 +85,8 @@ impl Configurator<'_> {
         }
         config.insert("federation_file".into(), format!("../{FEDERATION_FILE}").into());
         let is_skewed = self.plan.steps.iter().any(|step| {
-            matches!(self.plan.get_action(step), Action::SkewClock { .. }) && step.processes.contains(&process)
+            matches!(self.plan.get_action(step), Action::SkewClock { .. })
+                && step.processes.contains(&process)
         });
         if is_skewed {
             config.insert("clock_offset_file".into(), CLOCK_OFFSET_FILE.into());
@@ -91,5 +101,8 @@ impl Configurator<'_> {
 /// Returns the rotation secrets in a node's directory or in a backup, oldest first.
 pub fn read_secrets(directory: &Path) -> Vec<RotationSecret> {
     let text = std::fs::read_to_string(directory.join(SECRET_FILE)).unwrap_or_default();
-    text.lines().filter_map(|line| hex::FromHex::from_hex(line).ok()).map(RotationSecret::from_bytes).collect()
+    text.lines()
+        .filter_map(|line| hex::FromHex::from_hex(line).ok())
+        .map(RotationSecret::from_bytes)
+        .collect()
 }

@@ -35,7 +35,8 @@ pub(super) fn replace_directory(source: &Path, destination: &Path) -> io::Result
     std::fs::create_dir_all(destination)?;
     std::fs::set_permissions(destination, source.metadata()?.permissions())?;
     for path in paths {
-        let copy = destination.join(path.strip_prefix(source).expect("the path was listed under source"));
+        let copy =
+            destination.join(path.strip_prefix(source).expect("the path was listed under source"));
         std::fs::create_dir_all(copy.parent().unwrap_or(destination))?;
         std::fs::copy(&path, copy).map_err(add_context("copy", &path))?;
     }
@@ -60,7 +61,11 @@ pub(super) fn sync_directory(directory: &Path) -> io::Result<()> {
 /// Returns the allocated bytes. A file that disappears meanwhile counts as empty.
 pub(super) fn measure_directory(directory: &Path) -> u64 {
     let paths = list_files(directory).unwrap_or_default();
-    paths.iter().filter_map(|path| path.metadata().ok()).map(|metadata| metadata.blocks() * 512).sum()
+    paths
+        .iter()
+        .filter_map(|path| path.metadata().ok())
+        .map(|metadata| metadata.blocks() * 512)
+        .sum()
 }
 
 /// Damages each file of at least one disk block. Damage to a small version file would hide whether

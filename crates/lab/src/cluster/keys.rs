@@ -10,7 +10,8 @@ use anyhow::Result;
 use zoweave_client::types::Address;
 use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::{
-    AgentId, Federation, HubDescriptor, HubId, Invitation, InvitationId, Name, RotationSecret, SigningKey, Timestamp,
+    AgentId, Federation, HubDescriptor, HubId, Invitation, InvitationId, Name, RotationSecret,
+    SigningKey, Timestamp,
 };
 
 use crate::plan::random::derive_bytes;
@@ -49,7 +50,8 @@ impl Keys {
             address,
         });
         let maintainer_key = SigningKey::from_seed(derive_bytes(seed, "maintainer"));
-        let file = FederationFile::create_signed(descriptors.collect(), &maintainer_key, Timestamp(0));
+        let file =
+            FederationFile::create_signed(descriptors.collect(), &maintainer_key, Timestamp(0));
         let federation = Federation::new(file)?;
         Ok(Self { seed, topology: topology.clone(), federation, identifiers: RwLock::default() })
     }
@@ -77,7 +79,11 @@ impl Keys {
 
     pub fn list_cosigners(&self, hub: u32) -> Vec<u32> {
         let group = self.federation.get_group(self.get_hub_id(hub));
-        group.iter().flat_map(|group| &group.cosigners).filter_map(|&id| self.find_hub(id)).collect()
+        group
+            .iter()
+            .flat_map(|group| &group.cosigners)
+            .filter_map(|&id| self.find_hub(id))
+            .collect()
     }
 
     pub fn get_agent_id(&self, agent: u32) -> AgentId {
@@ -104,7 +110,10 @@ impl Keys {
 
     /// The hub in the address is always the agent's first, as in a contact list that is never updated.
     pub fn get_address(&self, agent: u32) -> Address {
-        Address::new(self.get_agent_id(agent), ProcessKey::Hub(self.topology.find_hub(agent)).to_string())
+        Address::new(
+            self.get_agent_id(agent),
+            ProcessKey::Hub(self.topology.find_hub(agent)).to_string(),
+        )
     }
 }
 

@@ -53,7 +53,10 @@ impl Cluster {
         let (listen_addresses, dial_addresses): (Vec<SocketAddr>, Vec<String>) =
             (0..plan.topology.hub_count).map(choose_addresses).collect::<Result<_>>()?;
         let keys = Keys::new(key_seed, &plan.topology, dial_addresses)?;
-        std::fs::write(workspace.directory.join(FEDERATION_FILE), keys.federation.file().to_json())?;
+        std::fs::write(
+            workspace.directory.join(FEDERATION_FILE),
+            keys.federation.file().to_json(),
+        )?;
         let network = Network::start(plan, &keys, host, &mut addresses)?;
 
         let configurator = Configurator { plan, keys: &keys, network: &network };
@@ -61,7 +64,9 @@ impl Cluster {
         for key in plan.topology.list_processes(host) {
             let directory = workspace.directory.join(key.to_string());
             let client = configurator
-                .write_files(key, &directory, addresses.reserve_address()?, |hub| listen_addresses[hub as usize])
+                .write_files(key, &directory, addresses.reserve_address()?, |hub| {
+                    listen_addresses[hub as usize]
+                })
                 .with_context(|| format!("cannot configure {}", directory.display()))?;
             let process = Process::new(key, directory, client, workspace.clone(), recorder.clone());
             processes.insert(key, Arc::new(process));

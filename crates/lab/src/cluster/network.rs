@@ -32,7 +32,9 @@ impl Network {
         addresses: &mut LoopbackAddresses,
     ) -> Result<Self> {
         let mut proxies = BTreeMap::new();
-        for (source, destination) in plan.steps.iter().flat_map(|step| list_directions(plan, keys, step)) {
+        for (source, destination) in
+            plan.steps.iter().flat_map(|step| list_directions(plan, keys, step))
+        {
             for (client, server) in [(source, destination), (destination, source)] {
                 if let ProcessKey::Hub(hub) = server
                     && plan.topology.get_host(client) == host
@@ -41,7 +43,10 @@ impl Network {
                     let listener = addresses.bind_listener()?;
                     let address = listener.local_addr()?;
                     let server_address = keys.federation.hubs()[hub as usize].address.clone();
-                    entry.insert(Proxy { address, conditions: start_proxy(listener, server_address)? });
+                    entry.insert(Proxy {
+                        address,
+                        conditions: start_proxy(listener, server_address)?,
+                    });
                 }
             }
         }
@@ -49,7 +54,10 @@ impl Network {
     }
 
     /// Lists the hubs that `client` must reach through a proxy, with the proxy's address.
-    pub(super) fn list_proxies(&self, client: ProcessKey) -> impl Iterator<Item = (u32, SocketAddr)> {
+    pub(super) fn list_proxies(
+        &self,
+        client: ProcessKey,
+    ) -> impl Iterator<Item = (u32, SocketAddr)> {
         let proxies = self.proxies.range((client, 0)..=(client, u32::MAX));
         proxies.map(|(&(_, hub), proxy)| (hub, proxy.address))
     }
@@ -93,7 +101,9 @@ fn list_directions(plan: &Plan, keys: &Keys, step: &Step) -> BTreeSet<(ProcessKe
     };
     let mut directions = BTreeSet::new();
     for &process in &step.processes {
-        for peer in list_peer_hubs(process).into_iter().map(ProcessKey::Hub).filter(|&peer| peer != process) {
+        for peer in
+            list_peer_hubs(process).into_iter().map(ProcessKey::Hub).filter(|&peer| peer != process)
+        {
             directions.insert((process, peer));
             if !matches!(action, Action::Partition { one_way: true, .. }) {
                 directions.insert((peer, process));

@@ -140,7 +140,8 @@ impl Process {
     /// Records the first beginning and the last end of overlapping disconnections.
     pub async fn record_disconnection(&self, is_active: bool) {
         let mut control = self.control.lock().await;
-        control.disconnect_count = control.disconnect_count.saturating_add_signed(if is_active { 1 } else { -1 });
+        control.disconnect_count =
+            control.disconnect_count.saturating_add_signed(if is_active { 1 } else { -1 });
         match (is_active, control.disconnect_count) {
             (true, 1) => self.recorder.record_change(self.key, Change::Disconnected),
             (false, 0) => self.recorder.record_change(self.key, Change::Reconnected),
@@ -155,7 +156,8 @@ impl Process {
         while self.get_state().pid.is_some_and(super::resources::has_running_thread) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        let result = block_in_place(|| files::replace_directory(&self.data_directory(), destination));
+        let result =
+            block_in_place(|| files::replace_directory(&self.data_directory(), destination));
         let time = self.recorder.now();
         if self.get_state().pause_count == 0 {
             self.send_signal(Signal::CONT);
@@ -164,7 +166,11 @@ impl Process {
     }
 
     /// Replaces the data directory of the stopped process with a snapshot, or removes it.
-    pub(super) fn replace_data(&self, snapshot: Option<(&Path, Time)>, change: Change) -> Result<()> {
+    pub(super) fn replace_data(
+        &self,
+        snapshot: Option<(&Path, Time)>,
+        change: Change,
+    ) -> Result<()> {
         self.recorder.record_change(self.key, change);
         self.state.send_modify(|state| {
             state.rollback_count += 1;
@@ -173,9 +179,8 @@ impl Process {
         });
         let directory = self.data_directory();
         block_in_place(|| match snapshot {
-            Some((source, _)) => {
-                files::replace_directory(source, &directory).and_then(|()| files::sync_directory(&directory))
-            }
+            Some((source, _)) => files::replace_directory(source, &directory)
+                .and_then(|()| files::sync_directory(&directory)),
             None => files::remove_directory(&directory),
         })
         .with_context(|| format!("cannot replace the data of {}", self.key))
@@ -195,7 +200,10 @@ impl Process {
     }
 
     pub fn set_clock_offset(&self, milliseconds: i64) -> Result<()> {
-        self.recorder.record_change(self.key, Change::Skewed { offset: milliseconds.saturating_mul(MILLISECOND) });
+        self.recorder.record_change(
+            self.key,
+            Change::Skewed { offset: milliseconds.saturating_mul(MILLISECOND) },
+        );
         Ok(std::fs::write(self.directory.join(CLOCK_OFFSET_FILE), milliseconds.to_string())?)
     }
 
@@ -216,7 +224,11 @@ impl Process {
     fn spawn_child(self: &Arc<Self>) -> Result<()> {
         let log = OpenOptions::new().create(true).append(true).open(self.directory.join("log"))?;
         let mut command = self.workspace.create_command();
-        command.args([self.key.kind(), "run"]).arg(&self.directory).stdout(log.try_clone()?).stderr(log);
+        command
+            .args([self.key.kind(), "run"])
+            .arg(&self.directory)
+            .stdout(log.try_clone()?)
+            .stderr(log);
         self.recorder.record_change(self.key, Change::Started);
         let child = command.spawn().with_context(|| format!("cannot start {}", self.key))?;
         self.state.send_modify(|state| {
@@ -241,10 +253,13 @@ impl Process {
             self.recorder.record_change(self.key, if is_refusal { Change::Killed } else { exit });
         }
         self.state.send_modify(|state| {
-            (state.pid, state.is_ready, state.pause_count, state.is_being_killed) = (None, false, 0, false);
+            (state.pid, state.is_ready, state.pause_count, state.is_being_killed) =
+                (None, false, 0, false);
         });
         if !is_being_killed && self.recorder.is_running() {
-            self.restart_after_exit().await.unwrap_or_else(|error| self.recorder.record_error(&error));
+            self.restart_after_exit()
+                .await
+                .unwrap_or_else(|error| self.recorder.record_error(&error));
         }
     }
 

@@ -50,7 +50,11 @@ pub fn start_proxy(
         loop {
             match listener.accept().await {
                 Ok((client, _)) => {
-                    tokio::spawn(forward_connection(client, server_address.clone(), conditions.clone()));
+                    tokio::spawn(forward_connection(
+                        client,
+                        server_address.clone(),
+                        conditions.clone(),
+                    ));
                 }
                 Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
             }
@@ -102,7 +106,8 @@ async fn forward_bytes(
     let write_chunks = async move {
         while let Some((due, chunk)) = receiver.recv().await {
             sleep_unless_due(due).await;
-            let is_open = conditions.wait_for(|link| get_condition(link).cut_count == 0).await.is_ok();
+            let is_open =
+                conditions.wait_for(|link| get_condition(link).cut_count == 0).await.is_ok();
             if !is_open || writer.write_all(&chunk).await.is_err() {
                 return;
             }

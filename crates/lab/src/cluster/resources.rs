@@ -22,7 +22,8 @@ impl ResourceSampler {
         std::array::from_fn(|index| {
             let previous = self.cpu_ticks[index];
             self.cpu_ticks[index] = previous.max(sum_cpu_ticks(cluster, KINDS[index]));
-            (self.cpu_ticks[index] - previous) as f64 / rustix::param::clock_ticks_per_second() as f64
+            (self.cpu_ticks[index] - previous) as f64
+                / rustix::param::clock_ticks_per_second() as f64
         })
     }
 
@@ -38,7 +39,9 @@ impl ResourceSampler {
                 kind: kind.to_owned(),
                 cpu_seconds: cpu_seconds[index],
                 memory_bytes: pids.iter().filter_map(|&pid| read_proportional_set_size(pid)).sum(),
-                disk_bytes: processes.map(|process| files::measure_directory(&process.data_directory())).sum(),
+                disk_bytes: processes
+                    .map(|process| files::measure_directory(&process.data_directory()))
+                    .sum(),
                 file_descriptor_count: pids.iter().map(|&pid| count_descriptors(pid)).sum(),
             }
         })
@@ -65,7 +68,8 @@ pub(super) fn read_cpu_ticks(pid: Pid) -> u64 {
 
 /// Returns false once a SIGSTOP has reached every thread, so that none is inside a write.
 pub(super) fn has_running_thread(pid: Pid) -> bool {
-    let mut threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut threads =
+        std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     threads.any(|thread| {
         let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
         split_stat_fields(&stat).next().is_some_and(|state| !matches!(state, "T" | "t" | "Z" | "X"))

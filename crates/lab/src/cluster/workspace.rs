@@ -73,7 +73,9 @@ impl Workspace {
 
     /// Kills every process, and waits until a temporary directory is removed.
     pub fn clean_up(&self) {
-        if let Some(Cleanup { pipe, mut script, mut group_leader }) = self.cleanup.lock().unwrap().take() {
+        if let Some(Cleanup { pipe, mut script, mut group_leader }) =
+            self.cleanup.lock().unwrap().take()
+        {
             drop(pipe);
             let _ = (script.wait(), group_leader.wait());
         }
@@ -97,7 +99,9 @@ pub fn find_binary() -> Result<PathBuf> {
         // Build scripts run again if the variables that describe this package reach them.
         let is_package_variable =
             |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
-        for (name, _) in std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_package_variable)) {
+        for (name, _) in
+            std::env::vars_os().filter(|(name, _)| name.to_str().is_some_and(is_package_variable))
+        {
             command.env_remove(name);
         }
         let status = (command.args(["build", "--bin", BINARY_NAME]))

@@ -79,7 +79,8 @@ impl History {
     /// Computes the plan of the recorded run again.
     pub fn build_plan(&self) -> Result<Plan> {
         let start = self.get_start()?;
-        let scenario = Scenario::parse(&start.scenario).context("the history's scenario is invalid")?;
+        let scenario =
+            Scenario::parse(&start.scenario).context("the history's scenario is invalid")?;
         Ok(Plan::new(scenario, start.placement)?)
     }
 

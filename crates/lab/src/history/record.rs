@@ -50,9 +50,31 @@ macro_rules! define_records {
 }
 
 define_records!(
-    Start, Clock, Gap, Heartbeat, End, Marker, Process, Partition, Submission, Outcome, Handler, TaskEnd,
-    Rotation, Pin, Lookup, RecoveryProbe, Alert, Attached, Fork, Forgery, Rejection, StaleRound,
-    Move, Resources, LabError
+    Start,
+    Clock,
+    Gap,
+    Heartbeat,
+    End,
+    Marker,
+    Process,
+    Partition,
+    Submission,
+    Outcome,
+    Handler,
+    TaskEnd,
+    Rotation,
+    Pin,
+    Lookup,
+    RecoveryProbe,
+    Alert,
+    Attached,
+    Fork,
+    Forgery,
+    Rejection,
+    StaleRound,
+    Move,
+    Resources,
+    LabError
 );
 
 /// The first record of each lab process.
@@ -118,7 +140,9 @@ pub struct Process {
 pub enum Change {
     Killed,
     /// The process ended although the lab had not signalled it.
-    Exited { status: String },
+    Exited {
+        status: String,
+    },
     Started,
     /// The process answers on its HTTP port.
     Ready,
@@ -127,14 +151,21 @@ pub enum Change {
     Disconnected,
     Reconnected,
     /// The data directory was replaced by the copy made at `backup_time`.
-    Restored { backup_time: Time },
+    Restored {
+        backup_time: Time,
+    },
     /// The data directory was removed.
     Wiped,
     Corrupted,
     /// This new node got its original's data directory as copied at `backup_time`.
-    Cloned { backup_time: Time, with_secret: bool },
+    Cloned {
+        backup_time: Time,
+        with_secret: bool,
+    },
     /// The wall clock is now ahead by `offset`.
-    Skewed { offset: Time },
+    Skewed {
+        offset: Time,
+    },
 }
 
 /// The links between `hubs` and `from` are cut until `until`.

@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime};
 use tokio::time::Instant;
 use zoweave_protocol::Timestamp;
 
-use super::{Change, End, HistoryWriter, LabError, MILLISECOND, NEVER, Process, Time, convert_to_time};
+use super::{
+    Change, End, HistoryWriter, LabError, MILLISECOND, NEVER, Process, Time, convert_to_time,
+};
 use crate::plan::ProcessKey;
 
 pub struct Recorder {
@@ -55,7 +57,9 @@ impl Recorder {
     }
 
     pub fn now(&self) -> Time {
-        self.origin.get().map_or(-NEVER, |origin| origin.time + convert_to_time(origin.instant.elapsed()))
+        self.origin
+            .get()
+            .map_or(-NEVER, |origin| origin.time + convert_to_time(origin.instant.elapsed()))
     }
 
     /// Converts a reading of a process's wall clock. An injected offset stays in the result.

@@ -31,7 +31,10 @@ impl HistoryWriter {
         let file = OpenOptions::new().read(true).append(true).create(true).open(path)?;
         let mut reader = BufReader::new(&file);
         let (mut complete_bytes, mut line) = (0, Vec::new());
-        while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") && !line.contains(&0) {
+        while reader.read_until(b'\n', &mut line)? > 0
+            && line.ends_with(b"\n")
+            && !line.contains(&0)
+        {
             complete_bytes += line.len() as u64;
             line.clear();
         }
@@ -74,7 +77,9 @@ fn write_records(file: File, requests: &mpsc::Receiver<Request>) -> io::Result<(
     let mut writer = BufWriter::with_capacity(BUFFER_BYTES, file);
     for first in requests {
         let mut waiters = Vec::new();
-        for request in std::iter::once(first).chain(requests.try_iter().take(MAX_BATCH_REQUEST_COUNT)) {
+        for request in
+            std::iter::once(first).chain(requests.try_iter().take(MAX_BATCH_REQUEST_COUNT))
+        {
             match request {
                 Request::Append(records) => {
                     for record in records {

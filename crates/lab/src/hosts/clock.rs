@@ -25,7 +25,9 @@ impl Hosts {
             return Ok(());
         }
         let address = self.get_listen_address(self.base_port);
-        let socket = UdpSocket::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let socket = UdpSocket::bind(address)
+            .await
+            .with_context(|| format!("cannot listen on {address}"))?;
         tokio::spawn(async move {
             let mut datagram = Datagram::default();
             while let Ok((length, asker)) = socket.recv_from(datagram.as_flattened_mut()).await {
@@ -54,7 +56,9 @@ impl Hosts {
             }
         }
         let best = samples.into_iter().min_by_key(|clock| clock.error);
-        best.with_context(|| format!("{server} answered no UDP clock request within {MEASUREMENT_TIMEOUT:?}"))
+        best.with_context(|| {
+            format!("{server} answered no UDP clock request within {MEASUREMENT_TIMEOUT:?}")
+        })
     }
 }
 

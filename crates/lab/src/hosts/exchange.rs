@@ -35,17 +35,25 @@ struct Shares {
 
 impl Hosts {
     /// Adds the other hosts' records to this host's `history`.
-    pub async fn exchange_records(&self, history: &mut History, topology: &Topology, faults: &ExternalFaults) -> Result<()> {
+    pub async fn exchange_records(
+        &self,
+        history: &mut History,
+        topology: &Topology,
+        faults: &ExternalFaults,
+    ) -> Result<()> {
         let shares = Arc::new(Shares::new(history, topology, self.index)?);
         let address = self.get_listen_address(self.base_port);
-        let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let listener = TcpListener::bind(address)
+            .await
+            .with_context(|| format!("cannot listen on {address}"))?;
         // Each host begins with its successor, so that they do not all ask the same host at once.
         let peers = (1..self.count()).map(|distance| (self.index + distance) % self.count());
         let peers: Vec<u32> = peers.filter(|&host| !faults.is_lost(host)).collect();
         let (epoch, deadline) = (shares.epoch, Instant::now() + EXCHANGE_TIMEOUT);
         let server = tokio::spawn(serve_shares(listener, shares, peers.iter().copied().collect()));
         let fetches = stream::iter(peers).map(|host| self.fetch_share(host, epoch, deadline));
-        let lines: Vec<Line> = fetches.buffer_unordered(CONCURRENT_FETCH_COUNT).try_concat().await?;
+        let lines: Vec<Line> =
+            fetches.buffer_unordered(CONCURRENT_FETCH_COUNT).try_concat().await?;
         history.lines.extend(lines);
         // A host that never fetches its share reports that itself.
         let _ = timeout_at(deadline, server).await;
@@ -57,19 +65,31 @@ impl Hosts {
         loop {
             let result = timeout_at(deadline, self.request_share(&address, epoch)).await;
             match result.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                Err(_) if Instant::now() + RETRY_DELAY < deadline => tokio::time::sleep(RETRY_DELAY).await,
-                result => return result.with_context(|| format!("cannot fetch the records of host {host} from {address}")),
+                Err(_) if Instant::now() + RETRY_DELAY < deadline => {
+                    tokio::time::sleep(RETRY_DELAY).await
+                }
+                result => {
+                    return result.with_context(|| {
+                        format!("cannot fetch the records of host {host} from {address}")
+                    });
+                }
             }
         }
     }
 
     async fn request_share(&self, address: &str, epoch: u64) -> Result<Vec<Line>> {
         let mut connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        connection.write_all([epoch, self.index.into()].map(u64::to_be_bytes).as_flattened()).await?;
+        connection
+            .write_all([epoch, self.index.into()].map(u64::to_be_bytes).as_flattened())
+            .await?;
         let length = connection.read_u64().await?;
         let mut text = Vec::new();
         (&mut connection).take(length).read_to_end(&mut text).await?;
-        ensure!(text.len() as u64 == length, "the connection closed after {} of {length} bytes", text.len());
+        ensure!(
+            text.len() as u64 == length,
+            "the connection closed after {} of {length} bytes",
+            text.len()
+        );
         // Tells the host that it may exit.
         connection.write_u8(0).await?;
         Ok(serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?)
@@ -86,9 +106,14 @@ impl Shares {
         for line in &history.lines {
             let subject = line.record.subject_agent().filter(|&agent| agent < topology.agent_count);
             let share = match (&line.record, subject.map(|agent| topology.find_agent_host(agent))) {
-                (Record::Clock(_) | Record::Gap(_) | Record::End(_) | Record::Process(_) | Record::Partition(_), _) => {
-                    &mut shares.for_all_hosts
-                }
+                (
+                    Record::Clock(_)
+                    | Record::Gap(_)
+                    | Record::End(_)
+                    | Record::Process(_)
+                    | Record::Partition(_),
+                    _,
+                ) => &mut shares.for_all_hosts,
                 (_, Some(host)) if host != own_host => &mut shares.by_host[host as usize],
                 _ => continue,
             };
@@ -100,8 +125,13 @@ impl Shares {
 
     /// Returns the host that received its share.
     async fn serve_request(self: Arc<Self>, mut connection: TcpStream) -> Result<u32> {
-        let (epoch, host) = (connection.read_u64().await?, u32::try_from(connection.read_u64().await?)?);
-        let share = self.by_host.get(host as usize).filter(|_| epoch == self.epoch).context("another run asks")?;
+        let (epoch, host) =
+            (connection.read_u64().await?, u32::try_from(connection.read_u64().await?)?);
+        let share = self
+            .by_host
+            .get(host as usize)
+            .filter(|_| epoch == self.epoch)
+            .context("another run asks")?;
         connection.set_nodelay(true)?;
         connection.write_u64((self.for_all_hosts.len() + share.len()) as u64).await?;
         connection.write_all(&self.for_all_hosts).await?;
@@ -111,7 +141,11 @@ impl Shares {
     }
 }
 
-async fn serve_shares(listener: TcpListener, shares: Arc<Shares>, mut waiting_hosts: BTreeSet<u32>) {
+async fn serve_shares(
+    listener: TcpListener,
+    shares: Arc<Shares>,
+    mut waiting_hosts: BTreeSet<u32>,
+) {
     let mut requests = JoinSet::new();
     while !waiting_hosts.is_empty() {
         tokio::select! {

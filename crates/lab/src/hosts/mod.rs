@@ -22,7 +22,10 @@ pub struct Hosts {
 impl Hosts {
     pub fn new(names: Vec<String>, index: u32, base_port: u16) -> Result<Self> {
         let count = names.len();
-        ensure!((index as usize) < count, "--host-index is {index}, but --hosts has {count} entries");
+        ensure!(
+            (index as usize) < count,
+            "--host-index is {index}, but --hosts has {count} entries"
+        );
         Ok(Self { names, index, base_port })
     }
 
@@ -32,8 +35,9 @@ impl Hosts {
 
     /// Returns the address that the hub listens on if it runs here, and the one that others dial.
     pub fn get_hub_addresses(&self, hub: u32) -> Result<(SocketAddr, String)> {
-        let port = u16::try_from(u32::from(self.base_port) + 1 + hub / self.count())
-            .with_context(|| format!("--base-port {} leaves no port for hub {hub}", self.base_port))?;
+        let port = u16::try_from(u32::from(self.base_port) + 1 + hub / self.count()).with_context(
+            || format!("--base-port {} leaves no port for hub {hub}", self.base_port),
+        )?;
         Ok((self.get_listen_address(port), self.get_address(hub % self.count(), port)))
     }
 

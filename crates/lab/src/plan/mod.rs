@@ -78,12 +78,16 @@ impl Plan {
     /// Returns the agents that the matching actions act on.
     pub fn list_target_agents(&self, is_match: impl Fn(&Action) -> bool) -> BTreeSet<u32> {
         let steps = self.steps.iter().filter(|step| is_match(self.get_action(step)));
-        steps.flat_map(|step| &step.instances).map(|&instance| self.topology.find_agent(instance)).collect()
+        steps
+            .flat_map(|step| &step.instances)
+            .map(|&instance| self.topology.find_agent(instance))
+            .collect()
     }
 
     /// Returns the agent's home hub after the moves that are planned before `time`.
     pub fn find_home_hub(&self, agent: u32, time: Duration) -> u32 {
-        let mut earlier_steps = self.steps[..self.steps.partition_point(|step| step.at < time)].iter().rev();
+        let mut earlier_steps =
+            self.steps[..self.steps.partition_point(|step| step.at < time)].iter().rev();
         let destination = earlier_steps.find_map(|step| match *self.get_action(step) {
             Action::Move { to, .. } if step.instances.binary_search(&agent).is_ok() => Some(to),
             _ => None,
@@ -160,7 +164,8 @@ fn resolve_targets<'a>(
 
     if let Some(label) = backup {
         let find_node = |&instance: &u32| ProcessKey::Node(resolver.topology.find_node(instance));
-        let mut sources = step.processes.iter().copied().chain(step.instances.iter().map(find_node));
+        let mut sources =
+            step.processes.iter().copied().chain(step.instances.iter().map(find_node));
         if let Some(process) = sources.find(|&process| !resolver.has_backup(backup, process)) {
             let problem = format!("no earlier event backs up {process} with label = {label:?}");
             return Err(ScenarioError::new(location, problem));
@@ -183,8 +188,10 @@ fn resolve_targets<'a>(
         }
         Action::Rotate { replace_secret: true, .. } => {
             let topology = &resolver.topology;
-            let nodes: BTreeSet<u32> = step.instances.iter().map(|&instance| topology.find_node(instance)).collect();
-            step.instances = nodes.iter().flat_map(|&node| topology.get_node(node).instances.clone()).collect();
+            let nodes: BTreeSet<u32> =
+                step.instances.iter().map(|&instance| topology.find_node(instance)).collect();
+            step.instances =
+                nodes.iter().flat_map(|&node| topology.get_node(node).instances.clone()).collect();
         }
         Action::Fork { .. } => {
             step.processes.clear();
@@ -210,15 +217,20 @@ fn spread_targets(scenario: &Scenario, topology: &Topology, mut step: Step) -> V
     // A node's agents share one secret, so they replace it together.
     let is_per_node = matches!(event.action, Action::Rotate { replace_secret: true, .. });
     let mut targets: Vec<(Vec<ProcessKey>, Vec<u32>)> = std::mem::take(&mut step.instances)
-        .chunk_by(|&left, &right| is_per_node && topology.find_node(left) == topology.find_node(right))
+        .chunk_by(|&left, &right| {
+            is_per_node && topology.find_node(left) == topology.find_node(right)
+        })
         .map(|instances| (Vec::new(), instances.to_vec()))
         .collect();
     let purpose = format!("event {} {} over", step.event_index, step.repetition);
     targets.shuffle(&mut derive_rng(scenario.seed, &purpose));
     targets.extend(step.processes.drain(..).map(|process| (vec![process], Vec::new())));
     let interval = event.over / (targets.len() as u32).max(1);
-    let create_step = |(index, (processes, instances))| {
-        Step { at: step.at + interval * index, processes, instances, ..step.clone() }
+    let create_step = |(index, (processes, instances))| Step {
+        at: step.at + interval * index,
+        processes,
+        instances,
+        ..step.clone()
     };
     (0..).zip(targets).map(create_step).collect()
 }

@@ -38,10 +38,12 @@ impl<'a> SelectorUse<'a> {
 
     /// Returns the senders and the recipients.
     pub fn for_traffic(traffic: &'a Traffic) -> [Self; 2] {
-        [("senders", &traffic.senders), ("recipients", &traffic.recipients)].map(|(key, selector)| {
-            let location = format!("traffic {:?}, {key}", traffic.name);
-            Self { location, selector, selects_nodes: false }
-        })
+        [("senders", &traffic.senders), ("recipients", &traffic.recipients)].map(
+            |(key, selector)| {
+                let location = format!("traffic {:?}, {key}", traffic.name);
+                Self { location, selector, selects_nodes: false }
+            },
+        )
     }
 
     fn create_error(&self, problem: String) -> ScenarioError {
@@ -54,17 +56,22 @@ impl<'a> Resolver<'a> {
         let mut uses: Vec<_> = scenario.traffic.iter().flat_map(SelectorUse::for_traffic).collect();
         let mut latest_draws = BTreeMap::new();
         for (index, event) in scenario.events.iter().enumerate() {
-            let mut selectors = vec![("agents", event.action.agents()), ("nodes", event.action.nodes())];
+            let mut selectors =
+                vec![("agents", event.action.agents()), ("nodes", event.action.nodes())];
             match &event.action {
-                Action::Impersonate { recipients, .. } => selectors.push(("recipients", Some(recipients))),
+                Action::Impersonate { recipients, .. } => {
+                    selectors.push(("recipients", Some(recipients)))
+                }
                 Action::Clone { clone_group: Some(name), .. } => {
                     latest_draws.insert(name.as_str(), Vec::new());
                 }
                 _ => {}
             }
-            uses.extend(selectors.into_iter().filter_map(|(key, selector)| {
-                Some(SelectorUse::for_event(index, key, selector?))
-            }));
+            uses.extend(
+                selectors.into_iter().filter_map(|(key, selector)| {
+                    Some(SelectorUse::for_event(index, key, selector?))
+                }),
+            );
         }
         let mut definitions = BTreeMap::new();
         for selector_use in uses {
@@ -157,7 +164,9 @@ impl<'a> Resolver<'a> {
             (Some(members), _) => members.clone(),
             (None, Some(definition)) => self.select_instances(definition, 0, None)?,
             (None, None) => {
-                return Err(selector_use.create_error(format!("no selector defines group {name:?}")));
+                return Err(
+                    selector_use.create_error(format!("no selector defines group {name:?}"))
+                );
             }
         };
         if definition.is_some_and(|found| found.selector == selector_use.selector) {
@@ -185,7 +194,8 @@ impl<'a> Resolver<'a> {
         if !selector.is_sample() {
             return Ok(nodes.concat());
         }
-        nodes.retain(|instances| self.has_backup(backup, ProcessKey::Node(find_node(instances[0]))));
+        nodes
+            .retain(|instances| self.has_backup(backup, ProcessKey::Node(find_node(instances[0]))));
         nodes.shuffle(rng);
         let get_sample_size = |available_count: usize| {
             compute_sample_size(selector.count, selector.fraction, available_count)

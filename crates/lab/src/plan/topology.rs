@@ -114,7 +114,8 @@ impl Topology {
     /// Returns the agents that are created on the hub.
     pub fn find_hub_agents(&self, hub: u32) -> Range<u32> {
         let find_first_agent = |hub: u32| {
-            let index = self.nodes.partition_point(|node| node.clone_of.is_none() && node.hub < hub);
+            let index =
+                self.nodes.partition_point(|node| node.clone_of.is_none() && node.hub < hub);
             self.nodes.get(index).map_or(self.agent_count, |node| node.instances.start)
         };
         find_first_agent(hub)..find_first_agent(hub + 1)

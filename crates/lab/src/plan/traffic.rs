@@ -123,7 +123,13 @@ impl<'a> MessageStream<'a> {
             let Some(recipient) = recipient.or((index == 0).then_some(sender)) else { break };
             let number = MessageNumber(self.next_number);
             self.next_number += self.traffic.step_count();
-            self.queued.push_back(PlannedMessage { number, at, sender_instance, recipient, size_bytes });
+            self.queued.push_back(PlannedMessage {
+                number,
+                at,
+                sender_instance,
+                recipient,
+                size_bytes,
+            });
         }
         Some(())
     }
@@ -131,7 +137,9 @@ impl<'a> MessageStream<'a> {
     fn draw_recipient(&mut self, sender: u32, may_use_contact: bool) -> u32 {
         let recipients = &self.rankings.recipients;
         let instance = match self.traffic.contacts {
-            Some(count) if may_use_contact && !self.rng.random_bool(self.traffic.new_contact_fraction) => {
+            Some(count)
+                if may_use_contact && !self.rng.random_bool(self.traffic.new_contact_fraction) =>
+            {
                 // A contact is a function of the sender and an index, so no list is stored.
                 let contact = u64::from(sender) << 32 | u64::from(self.rng.random_range(0..count));
                 recipients.draw_instance(&mut PlanRng::seed_from_u64(self.contact_seed ^ contact))

@@ -51,13 +51,19 @@ impl Histogram {
         let find_percentile = |percent: u64| {
             let rank = (count * percent).div_ceil(100);
             let mut cumulative_count = 0;
-            let (&value, _) = std::iter::once((&0, &0)).chain(&self.counts).find(|&(_, count)| {
-                cumulative_count += count;
-                cumulative_count >= rank
-            })?;
+            let (&value, _) =
+                std::iter::once((&0, &0)).chain(&self.counts).find(|&(_, count)| {
+                    cumulative_count += count;
+                    cumulative_count >= rank
+                })?;
             Some(value as f64 / MILLISECOND as f64)
         };
-        Percentiles { count, p50: find_percentile(50), p99: find_percentile(99), max: find_percentile(100) }
+        Percentiles {
+            count,
+            p50: find_percentile(50),
+            p99: find_percentile(99),
+            max: find_percentile(100),
+        }
     }
 }
 

@@ -84,7 +84,11 @@ impl Timeline<'_> {
         let mut lanes: BTreeMap<_, Vec<(Time, Time, String)>> = BTreeMap::new();
         for marker in &self.summary.markers {
             let action = marker.label.split(' ').next().unwrap_or_default();
-            lanes.entry((false, action)).or_default().push((marker.time, marker.until, marker.label.clone()));
+            lanes.entry((false, action)).or_default().push((
+                marker.time,
+                marker.until,
+                marker.label.clone(),
+            ));
         }
         for (kind, counts) in &self.summary.alert_timeline {
             let bars = counts.iter().map(|(&time, count)| {
@@ -111,7 +115,8 @@ impl Timeline<'_> {
     }
 
     fn render_chart(&self, all_series: &[Series<'_>], is_logarithmic: bool) -> String {
-        let values = || all_series.iter().flat_map(|series| &series.points).filter_map(|point| point.1);
+        let values =
+            || all_series.iter().flat_map(|series| &series.points).filter_map(|point| point.1);
         let maximum = values().fold(1.0, f64::max);
         let transform = |value: f64| if is_logarithmic { value.max(0.1).log10() } else { value };
         let ticks: Vec<f64> = if is_logarithmic {
@@ -160,7 +165,9 @@ impl Timeline<'_> {
             );
         }
         let class = if series.is_median { "series median" } else { "series" };
-        format!("<path class='{class}' stroke='{colour}' d='{line}{crosses}'/><g color='{colour}'>{points}</g>")
+        format!(
+            "<path class='{class}' stroke='{colour}' d='{line}{crosses}'/><g color='{colour}'>{points}</g>"
+        )
     }
 
     /// Puts the time axis behind `content`.

@@ -12,7 +12,9 @@ use serde_json::Value;
 
 pub use self::histogram::{Histogram, Percentiles};
 pub use self::html::render_html;
-pub use self::summary::{Category, Finding, Impersonation, ResourceTotals, Summary, TrafficSummary};
+pub use self::summary::{
+    Category, Finding, Impersonation, ResourceTotals, Summary, TrafficSummary,
+};
 use crate::history::{MILLISECOND, SECOND, Time, convert_to_time};
 use crate::scenario::{Scenario, ScenarioError, Traffic};
 
@@ -97,7 +99,9 @@ impl Report {
             false_alerts: summary.count_findings(Category::FalseAlert),
             unexpected_exits: summary.count_findings(Category::UnexpectedExit),
             unchecked_messages: summary.unchecked_message_count,
-            alerts: ALERT_NAMES.map(|name| (name, summary.alerts.get(name).copied().unwrap_or(0))).into(),
+            alerts: ALERT_NAMES
+                .map(|name| (name, summary.alerts.get(name).copied().unwrap_or(0)))
+                .into(),
             traffic: scenario.traffic.iter().enumerate().map(build_traffic).collect(),
             recovery_ms: summary.recovery.compute_percentiles(),
             notice_recovery_ms: summary.notice_recovery.compute_percentiles(),
@@ -140,7 +144,10 @@ impl TrafficReport {
             latency_ms: totals.latency.compute_percentiles(),
             handler_latency_ms: totals.handler_latency.compute_percentiles(),
             submit_delay_ms: totals.submit_delay.compute_percentiles(),
-            tasks: TaskReport { completed: totals.completed_tasks, failed: totals.failed_tasks.clone() },
+            tasks: TaskReport {
+                completed: totals.completed_tasks,
+                failed: totals.failed_tasks.clone(),
+            },
         }
     }
 }

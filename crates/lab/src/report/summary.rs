@@ -181,7 +181,8 @@ impl Summary {
         });
         let index = search.unwrap_or_else(|index| {
             let problem = problem.to_owned();
-            self.findings.insert(index, Finding { category, problem, count: 0, examples: Vec::new() });
+            self.findings
+                .insert(index, Finding { category, problem, count: 0, examples: Vec::new() });
             index
         });
         &mut self.findings[index]

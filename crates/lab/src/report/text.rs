@@ -22,10 +22,20 @@ impl Report {
     pub(super) fn build_tables(&self) -> Vec<Table> {
         let mut promises = vec![build_row!["promise", "violations", "checked"]];
         for ((promise, violations), subject) in self.violations.iter().zip(PROMISE_SUBJECTS) {
-            promises.push(build_row![format!("{promise} ({subject})"), violations, self.checked[promise]]);
+            promises.push(build_row![
+                format!("{promise} ({subject})"),
+                violations,
+                self.checked[promise]
+            ]);
         }
-        let mut messages =
-            vec![build_row!["traffic", "scheduled", "refused", "delivered", "per second", "failed"]];
+        let mut messages = vec![build_row![
+            "traffic",
+            "scheduled",
+            "refused",
+            "delivered",
+            "per second",
+            "failed"
+        ]];
         let mut tasks = vec![build_row!["tasks", "completed", "failed"]];
         let mut durations = vec![build_row!["milliseconds", "count", "p50", "p99", "max"]];
         let mut add_duration = |name: &str, Percentiles { count, p50, p99, max }| {
@@ -45,7 +55,11 @@ impl Report {
                 format_counts(&traffic.failed),
             ]);
             if traffic.tasks.completed > 0 || !traffic.tasks.failed.is_empty() {
-                tasks.push(build_row![name, traffic.tasks.completed, format_counts(&traffic.tasks.failed)]);
+                tasks.push(build_row![
+                    name,
+                    traffic.tasks.completed,
+                    format_counts(&traffic.tasks.failed)
+                ]);
             }
             add_duration(&format!("{name}: submit delay"), traffic.submit_delay_ms);
             add_duration(&format!("{name}: handler latency"), traffic.handler_latency_ms);
@@ -62,9 +76,16 @@ impl Report {
         alerts.extend(raised_alerts.map(|(name, count)| build_row![name, count]));
         let mut forgeries =
             vec![build_row!["impersonation", "sent", "rejected", "accepted", "after revocation"]];
-        let Impersonation { sent, rejected, accepted, accepted_after_revocation } = self.impersonation;
+        let Impersonation { sent, rejected, accepted, accepted_after_revocation } =
+            self.impersonation;
         if sent > 0 {
-            forgeries.push(build_row!["envelopes", sent, rejected, accepted, accepted_after_revocation]);
+            forgeries.push(build_row![
+                "envelopes",
+                sent,
+                rejected,
+                accepted,
+                accepted_after_revocation
+            ]);
         }
         let mut resources = vec![build_row!["processes", "CPU seconds", "peak memory", "disk"]];
         for (kind, totals) in &self.resources {
@@ -77,9 +98,16 @@ impl Report {
             let [min, max] = [result.min, result.max]
                 .map(|bound| bound.map_or("-".to_owned(), |bound| bound.to_string()));
             let verdict = if result.holds { "holds" } else { "FAILS" };
-            expectations.push(build_row![result.metric.escape_debug(), min, max, result.value, verdict]);
+            expectations.push(build_row![
+                result.metric.escape_debug(),
+                min,
+                max,
+                result.value,
+                verdict
+            ]);
         }
-        let tables = [promises, messages, tasks, durations, alerts, forgeries, resources, expectations];
+        let tables =
+            [promises, messages, tasks, durations, alerts, forgeries, resources, expectations];
         tables.into_iter().filter(|table| table.len() > 1).collect()
     }
 
@@ -98,7 +126,8 @@ impl Report {
     pub(super) fn format_findings(&self) -> String {
         let mut text = String::new();
         for finding in &self.findings {
-            text += &format!("{}: {} (count {})\n", finding.category, finding.problem, finding.count);
+            text +=
+                &format!("{}: {} (count {})\n", finding.category, finding.problem, finding.count);
             for lines in &finding.examples {
                 text += &format!("  - {}\n", lines.join("\n    "));
             }
@@ -133,6 +162,7 @@ pub(super) fn format_milliseconds(value: Option<f64>) -> String {
 }
 
 fn format_counts(counts: &BTreeMap<String, u64>) -> String {
-    let entries: Vec<_> = counts.iter().map(|(reason, count)| format!("{count} {reason}")).collect();
+    let entries: Vec<_> =
+        counts.iter().map(|(reason, count)| format!("{count} {reason}")).collect();
     if entries.is_empty() { "0".to_owned() } else { entries.join(", ") }
 }

@@ -33,7 +33,12 @@ pub(super) struct Executor {
 
 impl Executor {
     pub fn new(context: Arc<Context>, applications: BTreeMap<u32, Arc<Application>>) -> Self {
-        Self { thief: Thief::new(context.clone()), context, applications, background_task_count: AtomicUsize::new(0) }
+        Self {
+            thief: Thief::new(context.clone()),
+            context,
+            applications,
+            background_task_count: AtomicUsize::new(0),
+        }
     }
 
     /// Returns whether every timed fault has ended, and every rotation and fork is complete.
@@ -83,11 +88,17 @@ impl Executor {
             }
             Action::Move { to, .. } => self.start_rotations(step, RotationKind::Move { hub: to }),
             Action::Fork { .. } => self.start_forks(step),
-            Action::Impersonate { ref label, rate, .. } => self.start_impersonation(step_index, label.clone(), rate),
-            Action::KillConsumer { .. } => {
-                self.list_consumers(step_index).for_each(|consumer| consumer.kill_signal.notify_one());
+            Action::Impersonate { ref label, rate, .. } => {
+                self.start_impersonation(step_index, label.clone(), rate)
             }
-            Action::Partition { .. } | Action::Disconnect { .. } | Action::Delay { .. } | Action::SlowConsumer { .. } => {
+            Action::KillConsumer { .. } => {
+                self.list_consumers(step_index)
+                    .for_each(|consumer| consumer.kill_signal.notify_one());
+            }
+            Action::Partition { .. }
+            | Action::Disconnect { .. }
+            | Action::Delay { .. }
+            | Action::SlowConsumer { .. } => {
                 self.set_condition(step_index, true).await;
                 let executor = self.clone();
                 self.schedule_end(step, async move {
@@ -97,27 +108,36 @@ impl Executor {
             }
             _ => {
                 let processes = step.processes.iter().filter_map(|&key| cluster.find_process(key));
-                let tasks = processes.map(|process| tokio::spawn(self.clone().act_on_process(step_index, process.clone())));
+                let tasks = processes.map(|process| {
+                    tokio::spawn(self.clone().act_on_process(step_index, process.clone()))
+                });
                 for result in join_all(tasks).await.into_iter().flatten() {
                     result.unwrap_or_else(|error| recorder.record_error(&error));
                 }
             }
         }
         if let Action::Backup { label, .. } = plan.get_action(step) {
-            let (executor, label, processes) = (self.clone(), label.clone(), step.processes.clone());
+            let (executor, label, processes) =
+                (self.clone(), label.clone(), step.processes.clone());
             let theft = async move { executor.thief.steal_identities(&label, &processes).await };
             let theft = tokio::spawn(self.context.stop.clone().run_until_cancelled_owned(theft));
             let _ = tokio::time::timeout(THEFT_TIMEOUT, theft).await;
         }
     }
 
-    async fn act_on_process(self: Arc<Self>, step_index: usize, process: Arc<Process>) -> Result<()> {
+    async fn act_on_process(
+        self: Arc<Self>,
+        step_index: usize,
+        process: Arc<Process>,
+    ) -> Result<()> {
         let Context { plan, cluster, is_resumable, .. } = &*self.context;
         let step = &plan.steps[step_index];
         match plan.get_action(step) {
             Action::Start { .. } => process.start(None).await?,
             Action::Backup { label, .. } => process.create_backup(label, *is_resumable).await?,
-            Action::SkewClock { offset_milliseconds, .. } => process.set_clock_offset(*offset_milliseconds)?,
+            Action::SkewClock { offset_milliseconds, .. } => {
+                process.set_clock_offset(*offset_milliseconds)?
+            }
             Action::Pause { .. } => {
                 if let Some(generation) = process.pause().await {
                     self.schedule_end(step, async move {
@@ -155,7 +175,8 @@ impl Executor {
     async fn set_condition(&self, step_index: usize, is_active: bool) {
         let Context { plan, cluster, recorder, .. } = &*self.context;
         let step = &plan.steps[step_index];
-        let mut local_processes = step.processes.iter().filter_map(|&key| cluster.find_process(key));
+        let mut local_processes =
+            step.processes.iter().filter_map(|&key| cluster.find_process(key));
         match *plan.get_action(step) {
             Action::SlowConsumer { processing_time, .. } => {
                 for consumer in self.list_consumers(step_index) {
@@ -193,15 +214,20 @@ impl Executor {
     fn start_forks(self: &Arc<Self>, step: &Step) {
         for (application, agents) in self.list_targets(step) {
             for agent in agents {
-                let (context, application, hubs) = (self.context.clone(), application.clone(), step.other_hubs.clone());
-                self.spawn_task(async move { fork_log(&context, &application, agent, &hubs).await });
+                let (context, application, hubs) =
+                    (self.context.clone(), application.clone(), step.other_hubs.clone());
+                self.spawn_task(
+                    async move { fork_log(&context, &application, agent, &hubs).await },
+                );
             }
         }
     }
 
     fn start_impersonation(self: &Arc<Self>, step_index: usize, label: String, rate: f64) {
         let duration = self.context.duration();
-        let end = self.get_end_time(&self.context.plan.steps[step_index]).map_or(duration, |end| end.min(duration));
+        let end = self
+            .get_end_time(&self.context.plan.steps[step_index])
+            .map_or(duration, |end| end.min(duration));
         let executor = self.clone();
         self.context.spawn_until_stopped(async move {
             tokio::select! {
@@ -224,7 +250,11 @@ impl Executor {
     }
 
     /// Does nothing if the step's fault is permanent.
-    fn schedule_end(self: &Arc<Self>, step: &Step, end_fault: impl Future<Output = Result<()>> + Send + 'static) {
+    fn schedule_end(
+        self: &Arc<Self>,
+        step: &Step,
+        end_fault: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
         let Some(end) = self.get_end_time(step) else { return };
         let context = self.context.clone();
         self.spawn_task(async move {

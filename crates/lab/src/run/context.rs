@@ -24,7 +24,12 @@ pub struct Context {
 }
 
 impl Context {
-    pub(super) fn new(plan: Arc<Plan>, recorder: Arc<Recorder>, cluster: Cluster, is_resumable: bool) -> Self {
+    pub(super) fn new(
+        plan: Arc<Plan>,
+        recorder: Arc<Recorder>,
+        cluster: Cluster,
+        is_resumable: bool,
+    ) -> Self {
         let (stop, recorded_alerts) = (CancellationToken::new(), Mutex::default());
         Self { plan, recorder, cluster, stop, is_resumable, recorded_alerts }
     }
@@ -54,10 +59,17 @@ impl Context {
     pub fn record_alert(&self, process: ProcessKey, alert: zoweave_protocol::Alert) {
         let topology = &self.plan.topology;
         let original = match process {
-            ProcessKey::Node(node) => ProcessKey::Node(topology.find_node(topology.get_node(node).agents.start)),
+            ProcessKey::Node(node) => {
+                ProcessKey::Node(topology.find_node(topology.get_node(node).agents.start))
+            }
             hub => hub,
         };
-        if self.recorded_alerts.lock().unwrap().insert((original, alert.kind, alert.agent, alert.raised_at)) {
+        if self.recorded_alerts.lock().unwrap().insert((
+            original,
+            alert.kind,
+            alert.agent,
+            alert.raised_at,
+        )) {
             self.recorder.append(Alert {
                 time: self.recorder.now(),
                 process,

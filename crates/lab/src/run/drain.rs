@@ -32,14 +32,21 @@ pub(super) async fn drain_run(executor: &Executor) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 
-    let forked_agents = context.plan.list_target_agents(|action| matches!(action, Action::Fork { .. }));
+    let forked_agents =
+        context.plan.list_target_agents(|action| matches!(action, Action::Fork { .. }));
     let hubs: Vec<_> = context.cluster.hubs().filter(|(_, process)| is_running(process)).collect();
     let restored_nodes = (context.cluster.nodes())
         .filter(|(_, process)| is_running(process) && process.get_state().rollback_count > 0);
     tokio::join!(
-        join_all(hubs.iter().map(|&(hub, _)| prober::wait_for_evidence(context, hub, forked_agents.clone()))),
+        join_all(hubs.iter().map(|&(hub, _)| prober::wait_for_evidence(
+            context,
+            hub,
+            forked_agents.clone()
+        ))),
         join_all(hubs.iter().map(|(_, process)| wait_for_notices(process))),
-        join_all(restored_nodes.map(|(node, process)| record_attached_agents(context, node, process))),
+        join_all(
+            restored_nodes.map(|(node, process)| record_attached_agents(context, node, process))
+        ),
     );
     tokio::time::sleep(FINAL_DELAY).await;
     join_all(hubs.iter().map(|(_, process)| prober::read_hub_alerts(context, process))).await;
@@ -53,13 +60,20 @@ fn is_running(process: &Process) -> bool {
 
 /// A node that stays down or paused can finish nothing.
 fn count_unfinished(executor: &Executor) -> u64 {
-    let applications = executor.applications.values().filter(|application| is_running(&application.process));
-    applications.map(|application| application.tracker.lock().unwrap().count_unfinished() as u64).sum()
+    let applications =
+        executor.applications.values().filter(|application| is_running(&application.process));
+    applications
+        .map(|application| application.tracker.lock().unwrap().count_unfinished() as u64)
+        .sum()
 }
 
 /// Gives the prober of a hub that has just started time to get its notices.
 async fn wait_for_notices(hub: &Process) {
-    let _ = tokio::time::timeout(ATTACH_TIMEOUT, hub.wait_until(|state| state.is_ready && !state.is_being_probed)).await;
+    let _ = tokio::time::timeout(
+        ATTACH_TIMEOUT,
+        hub.wait_until(|state| state.is_ready && !state.is_being_probed),
+    )
+    .await;
 }
 
 async fn record_attached_agents(context: &Context, node: u32, process: &Process) {
@@ -70,7 +84,9 @@ async fn record_attached_agents(context: &Context, node: u32, process: &Process)
     };
     let _ = tokio::time::timeout(ATTACH_TIMEOUT, wait_until_ready).await;
     for info in process.client.list_agents().await.unwrap_or_default() {
-        if let Some(agent) = parse_agent_name(&info.name).filter(|_| info.state == AgentState::Attached) {
+        if let Some(agent) =
+            parse_agent_name(&info.name).filter(|_| info.state == AgentState::Attached)
+        {
             context.recorder.append(Attached { time: context.recorder.now(), agent, node });
         }
     }

@@ -21,11 +21,19 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 const FORK_TIMEOUT: Time = 10 * SECOND;
 
 /// Does nothing if the agent cannot rotate, such as when it is already frozen.
-pub(super) async fn fork_log(context: &Context, application: &Application, agent: u32, hubs: &[u32]) -> Result<()> {
+pub(super) async fn fork_log(
+    context: &Context,
+    application: &Application,
+    agent: u32,
+    hubs: &[u32],
+) -> Result<()> {
     let fork = async {
-        let Some(mut log) = rotate_and_fetch_log(context, application, agent).await else { return Ok(()) };
+        let Some(mut log) = rotate_and_fetch_log(context, application, agent).await else {
+            return Ok(());
+        };
         log.pop();
-        let prior_state = KeyState::from_verified_event(log.last().context("the log has no rotation")?);
+        let prior_state =
+            KeyState::from_verified_event(log.last().context("the log has no rotation")?);
         let name = format_agent_name(agent);
         let secrets = read_secrets(&application.process.directory);
         let secret = secrets.iter().find(|secret| secret.can_rotate(name.as_str(), &prior_state));
@@ -46,7 +54,11 @@ pub(super) async fn fork_log(context: &Context, application: &Application, agent
     }
 }
 
-async fn rotate_and_fetch_log(context: &Context, application: &Application, agent: u32) -> Option<Vec<KeyEvent>> {
+async fn rotate_and_fetch_log(
+    context: &Context,
+    application: &Application,
+    agent: u32,
+) -> Option<Vec<KeyEvent>> {
     let kind = RotationKind::Keys { emergency: false, replace_secret: false };
     let info = loop {
         match application.request_rotations(&mut BTreeSet::from([agent]), kind).await.pop() {
@@ -57,7 +69,8 @@ async fn rotate_and_fetch_log(context: &Context, application: &Application, agen
     };
     let Address::Identifier { hub: Some(hub_name), .. } = &info.address else { return None };
     let keys = &context.cluster.keys;
-    let mut lookup = HubLookup::new(context, keys.find_hub(keys.federation.find_hub(hub_name)?.id)?);
+    let mut lookup =
+        HubLookup::new(context, keys.find_hub(keys.federation.find_hub(hub_name)?.id)?);
     let length = info.tip.sequence_number as usize + 1;
     loop {
         let verified = lookup.query_agents(&[agent]).await.pop().and_then(|result| result.verified);
@@ -78,9 +91,16 @@ async fn show_branch(context: &Context, agent: u32, hub: u32, log: &[KeyEvent]) 
     record_fork(false);
     context.sync_history_if_resumable().await;
     loop {
-        let show = async { connect_as_stranger(context, hub).await?.show_events(event.home_hub(), log).await };
+        let show = async {
+            connect_as_stranger(context, hub).await?.show_events(event.home_hub(), log).await
+        };
         match show.await {
-            Err(_) | Ok(SubmissionOutcome::Unreachable | SubmissionOutcome::RateLimited | SubmissionOutcome::Unknown) => {
+            Err(_)
+            | Ok(
+                SubmissionOutcome::Unreachable
+                | SubmissionOutcome::RateLimited
+                | SubmissionOutcome::Unknown,
+            ) => {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             Ok(_) => return record_fork(true),

@@ -23,13 +23,20 @@ pub(super) fn start_generators(
         std::thread::scope(|scope| {
             let (executor, already_submitted) = (&*executor, &already_submitted);
             for traffic_index in 0..executor.context.plan.traffic.len() {
-                scope.spawn(move || generate_traffic(executor, traffic_index, start, already_submitted));
+                scope.spawn(move || {
+                    generate_traffic(executor, traffic_index, start, already_submitted)
+                });
             }
         });
     })
 }
 
-fn generate_traffic(executor: &Executor, traffic_index: usize, start: Time, already_submitted: &HashSet<MessageNumber>) {
+fn generate_traffic(
+    executor: &Executor,
+    traffic_index: usize,
+    start: Time,
+    already_submitted: &HashSet<MessageNumber>,
+) {
     let (plan, recorder) = (&executor.context.plan, &executor.context.recorder);
     for planned in MessageStream::new(plan, traffic_index) {
         let node = plan.topology.find_node(planned.sender_instance);
@@ -43,7 +50,8 @@ fn generate_traffic(executor: &Executor, traffic_index: usize, start: Time, alre
         };
         let scheduled = convert_to_time(planned.at);
         let agents = [plan.topology.find_agent(planned.sender_instance), planned.recipient];
-        let message = Outgoing::new(planned.number, scheduled, agents, planned.size_bytes, operation);
+        let message =
+            Outgoing::new(planned.number, scheduled, agents, planned.size_bytes, operation);
         if scheduled < start {
             application.refuse_message(message);
             continue;

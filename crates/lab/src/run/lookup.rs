@@ -28,14 +28,23 @@ pub(super) struct LookupResult {
     pub verified: Option<(Notice, Vec<KeyEvent>)>,
 }
 
-pub(super) async fn connect_as_stranger(context: &Context, hub: u32) -> Result<StrangerClient, StrangerError> {
+pub(super) async fn connect_as_stranger(
+    context: &Context,
+    hub: u32,
+) -> Result<StrangerClient, StrangerError> {
     let entry = &context.cluster.keys.federation.hubs()[hub as usize];
     StrangerClient::connect(&entry.address, entry.id).await
 }
 
 impl<'a> HubLookup<'a> {
     pub fn new(context: &'a Context, hub: u32) -> Self {
-        Self { context, hub, client: None, logs: HashMap::new(), verifier: NoticeVerifier::default() }
+        Self {
+            context,
+            hub,
+            client: None,
+            logs: HashMap::new(),
+            verifier: NoticeVerifier::default(),
+        }
     }
 
     /// Omits the agents for which the hub is unreachable, is at its rate limit or has more pages.
@@ -51,10 +60,20 @@ impl<'a> HubLookup<'a> {
             let time = recorder.now();
             for (&agent, answer) in agents.iter().zip(answers) {
                 let result = self.verify_answer(agent, answer).unwrap_or_else(|reason| {
-                    Some(LookupResult { agent, answer: LookupAnswer::Invalid(reason), verified: None })
+                    Some(LookupResult {
+                        agent,
+                        answer: LookupAnswer::Invalid(reason),
+                        verified: None,
+                    })
                 });
                 if let Some(result) = result {
-                    recorder.append(Lookup { time, agent, hub, asked, answer: result.answer.clone() });
+                    recorder.append(Lookup {
+                        time,
+                        agent,
+                        hub,
+                        asked,
+                        answer: result.answer.clone(),
+                    });
                     results.push(result);
                 }
                 // Signature checks must not hold up the applications on this thread.
@@ -77,17 +96,24 @@ impl<'a> HubLookup<'a> {
             known_tip: self.logs.get(agent).and_then(|log| log.last()).map(KeyEvent::tip),
             mode: QueryMode::Notice,
         };
-        let answers = client.send_queries(&agents.iter().map(build_query).collect::<Vec<_>>()).await?;
+        let answers =
+            client.send_queries(&agents.iter().map(build_query).collect::<Vec<_>>()).await?;
         self.client = Some(client);
         Ok(answers)
     }
 
-    fn verify_answer(&mut self, agent: u32, answer: Answer) -> Result<Option<LookupResult>, String> {
+    fn verify_answer(
+        &mut self,
+        agent: u32,
+        answer: Answer,
+    ) -> Result<Option<LookupResult>, String> {
         let keys = &self.context.cluster.keys;
         let id = keys.get_agent_id(agent);
         let log = self.logs.entry(agent).or_default();
         let state = log.last().map(KeyState::from_verified_event);
-        let merge = merge_events(id, state.as_ref(), &answer.events, |number| log.get(number as usize).cloned());
+        let merge = merge_events(id, state.as_ref(), &answer.events, |number| {
+            log.get(number as usize).cloned()
+        });
         if let MergeOutcome::Invalid(error) = merge.outcome {
             return Err(error.to_string());
         }
@@ -95,25 +121,33 @@ impl<'a> HubLookup<'a> {
         let mut verified = None;
         let answer = match answer.status {
             AnswerStatus::Noticed(notice) => {
-                self.verifier.verify_signatures(&notice, &keys.federation).map_err(|error| error.to_string())?;
+                self.verifier
+                    .verify_signatures(&notice, &keys.federation)
+                    .map_err(|error| error.to_string())?;
                 let tip = notice.tip;
                 let matches_notice = |event: &KeyEvent| {
-                    (event.agent(), event.tip(), event.home_hub()) == (notice.agent, tip, notice.home())
+                    (event.agent(), event.tip(), event.home_hub())
+                        == (notice.agent, tip, notice.home())
                 };
                 let events = log.get(..=tip.sequence_number as usize);
                 let events = events.filter(|events| events.last().is_some_and(matches_notice));
-                let events = events.ok_or(format!("the notice names tip {tip}, which is not in the log"))?;
+                let events =
+                    events.ok_or(format!("the notice names tip {tip}, which is not in the log"))?;
                 verified = Some((notice, events.to_vec()));
                 LookupAnswer::Notice(tip.into())
             }
-            AnswerStatus::Duplicitous(evidence) if evidence.agent() == id && evidence.verify().is_ok() => {
+            AnswerStatus::Duplicitous(evidence)
+                if evidence.agent() == id && evidence.verify().is_ok() =>
+            {
                 LookupAnswer::Duplicitous
             }
             AnswerStatus::Duplicitous(_) => return Err("the evidence does not verify".to_owned()),
             AnswerStatus::Withheld => LookupAnswer::Withheld,
             AnswerStatus::Unverifiable => LookupAnswer::Unverifiable,
             AnswerStatus::Unknown => LookupAnswer::Unknown,
-            AnswerStatus::Truncated | AnswerStatus::RateLimited | AnswerStatus::Unreachable => return Ok(None),
+            AnswerStatus::Truncated | AnswerStatus::RateLimited | AnswerStatus::Unreachable => {
+                return Ok(None);
+            }
             _ => LookupAnswer::Other,
         };
         Ok(Some(LookupResult { agent, answer, verified }))

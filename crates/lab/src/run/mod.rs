@@ -49,10 +49,16 @@ const SAMPLING_INTERVAL_PER_PROCESS: Time = 10 * MILLISECOND;
 const LINGER_TIME: Duration = Duration::from_secs(5);
 
 /// Runs the whole plan on this host.
-pub async fn run_locally(plan: Arc<Plan>, workspace: &Arc<Workspace>, history_path: &Path) -> Result<()> {
-    let context = create_context(plan, None, rand::random(), workspace, open_history(history_path, false)?)?;
+pub async fn run_locally(
+    plan: Arc<Plan>,
+    workspace: &Arc<Workspace>,
+    history_path: &Path,
+) -> Result<()> {
+    let context =
+        create_context(plan, None, rand::random(), workspace, open_history(history_path, false)?)?;
     let setup_records = setup::set_up_federation(&context).await?;
-    let connect_time = MIN_CONNECT_TIME + CONNECT_TIME_PER_NODE * context.plan.topology.nodes.len() as Time;
+    let connect_time =
+        MIN_CONNECT_TIME + CONNECT_TIME_PER_NODE * context.plan.topology.nodes.len() as Time;
     let epoch = Timestamp(((read_wall_clock() + connect_time) / MILLISECOND) as u64);
     start_history(&context, 0, epoch, 0);
     context.recorder.append_all(setup_records);
@@ -74,7 +80,8 @@ pub async fn run_on_host(
     let key_seed = plan.scenario.seed ^ epoch.0.rotate_left(16);
     let context = create_context(plan, Some(hosts), key_seed, workspace, writer)?;
     derive_alert_subjects(&context);
-    let setup_records = if is_resumed { Vec::new() } else { setup::set_up_federation(&context).await? };
+    let setup_records =
+        if is_resumed { Vec::new() } else { setup::set_up_federation(&context).await? };
     let clock = match earlier.find_clock() {
         Some(clock) => clock,
         None => hosts.measure_clock(SETUP_TIME).await?,
@@ -86,7 +93,9 @@ pub async fn run_on_host(
     if is_resumed {
         earlier.restart_processes(&context).await?;
     } else if now > 0 {
-        context.recorder.record_error(&anyhow!("setup ended {} s after --start-time", now / SECOND + 1));
+        context
+            .recorder
+            .record_error(&anyhow!("setup ended {} s after --start-time", now / SECOND + 1));
     } else {
         eprintln!("ready {} s before the start time", -now / SECOND);
     }
@@ -114,7 +123,8 @@ fn create_context(
 
 /// Learns the identifiers of other hosts' agents that this host's processes may raise alerts about.
 fn derive_alert_subjects(context: &Context) {
-    let mut agents = context.plan.list_target_agents(|action| matches!(action, Action::Fork { .. }));
+    let mut agents =
+        context.plan.list_target_agents(|action| matches!(action, Action::Fork { .. }));
     let clones = context.plan.topology.nodes.iter().filter(|node| node.clone_of.is_some());
     agents.extend(clones.flat_map(|node| node.agents.clone()));
     agents.into_par_iter().for_each(|agent| _ = context.cluster.keys.get_agent_id(agent));
@@ -128,7 +138,9 @@ fn start_history(context: &Context, host: u32, epoch: Timestamp, clock_offset: T
         host,
         placement: topology.placement,
         epoch,
-        cosigners: (0..topology.hub_count).map(|hub| context.cluster.keys.list_cosigners(hub)).collect(),
+        cosigners: (0..topology.hub_count)
+            .map(|hub| context.cluster.keys.list_cosigners(hub))
+            .collect(),
         scenario: scenario.text.clone(),
     });
     context.recorder.start_clock(epoch.0 as Time * MILLISECOND + clock_offset);
@@ -138,7 +150,9 @@ fn start_history(context: &Context, host: u32, epoch: Timestamp, clock_offset: T
 async fn drive_run(context: Arc<Context>, earlier: EarlierHistory, start: Time) -> Result<()> {
     let mut trackers = earlier.rebuild_trackers(&context);
     let (mut applications, mut send_tasks) = (BTreeMap::new(), Vec::new());
-    for (node, consumers) in Consumer::plan_consumers(&context.plan, context.cluster.nodes().map(|(node, _)| node)) {
+    for (node, consumers) in
+        Consumer::plan_consumers(&context.plan, context.cluster.nodes().map(|(node, _)| node))
+    {
         let tracker = trackers.remove(&node).unwrap_or_default();
         let (application, send_task) = Application::start(&context, node, consumers, tracker);
         applications.insert(node, application);

@@ -87,7 +87,15 @@ impl<'a> Prober<'a> {
             key_changes.extend(targets.map(|agent| (convert_to_time(step.at), agent)));
         }
         let rng = derive_rng(plan.scenario.seed, &format!("prober {hub}"));
-        Self { context, hub, lookup: HubLookup::new(context, hub), rng, agents, key_changes, awaited: VecDeque::new() }
+        Self {
+            context,
+            hub,
+            lookup: HubLookup::new(context, hub),
+            rng,
+            agents,
+            key_changes,
+            awaited: VecDeque::new(),
+        }
     }
 
     fn list_changed_agents(&self, since: Time) -> impl DoubleEndedIterator<Item = u32> {
@@ -113,10 +121,13 @@ impl<'a> Prober<'a> {
             Some(backup_time) => self.list_changed_agents(backup_time - SECOND).collect(),
             None => self.agents.clone().collect(),
         };
-        let (mut offline, mut online): (Vec<u32>, Vec<u32>) = candidates.into_iter().partition(|&agent| {
-            let node = context.cluster.find_process(ProcessKey::Node(context.plan.topology.find_node(agent)));
-            node.is_some_and(|node| !node.get_state().is_ready)
-        });
+        let (mut offline, mut online): (Vec<u32>, Vec<u32>) =
+            candidates.into_iter().partition(|&agent| {
+                let node = context
+                    .cluster
+                    .find_process(ProcessKey::Node(context.plan.topology.find_node(agent)));
+                node.is_some_and(|node| !node.get_state().is_ready)
+            });
         let mut sample = self.draw_agents(RESTART_SAMPLE_SIZE / 2);
         sample.extend(&*offline.partial_shuffle(&mut self.rng, OFFLINE_SAMPLE_SIZE).0);
         sample.extend(&*online.partial_shuffle(&mut self.rng, ONLINE_SAMPLE_SIZE).0);
@@ -125,7 +136,9 @@ impl<'a> Prober<'a> {
         sample.dedup();
         sample.shuffle(&mut self.rng);
         let time = context.recorder.now();
-        context.recorder.append_all(sample.iter().map(|&agent| Record::from(RecoveryProbe { time, agent, hub })).collect());
+        context.recorder.append_all(
+            sample.iter().map(|&agent| Record::from(RecoveryProbe { time, agent, hub })).collect(),
+        );
         self.awaited = sample.into();
     }
 
@@ -133,11 +146,17 @@ impl<'a> Prober<'a> {
         let started = tokio::time::Instant::now();
         let mut is_serving = false;
         while !self.awaited.is_empty() {
-            let count = if is_serving { self.awaited.len() } else { WITHHELD_BATCH_SIZE.min(self.awaited.len()) };
+            let count = if is_serving {
+                self.awaited.len()
+            } else {
+                WITHHELD_BATCH_SIZE.min(self.awaited.len())
+            };
             let mut agents: Vec<u32> = self.awaited.iter().copied().take(count).collect();
             let results = self.lookup.query_agents(&agents).await;
             let answered: BTreeSet<u32> = (results.iter())
-                .filter(|result| !matches!(result.answer, LookupAnswer::Withheld | LookupAnswer::Unverifiable))
+                .filter(|result| {
+                    !matches!(result.answer, LookupAnswer::Withheld | LookupAnswer::Unverifiable)
+                })
                 .map(|result| result.agent)
                 .collect();
             agents.retain(|agent| !answered.contains(agent));
@@ -146,7 +165,10 @@ impl<'a> Prober<'a> {
             is_serving |= !answered.is_empty();
             if answered.is_empty() {
                 // The interval adds at most 2% to a measured recovery time above half a second.
-                tokio::time::sleep((started.elapsed() / 50).clamp(MIN_START_INTERVAL, MAX_START_INTERVAL)).await;
+                tokio::time::sleep(
+                    (started.elapsed() / 50).clamp(MIN_START_INTERVAL, MAX_START_INTERVAL),
+                )
+                .await;
             }
         }
     }

@@ -11,8 +11,11 @@ pub(super) struct Phase {
 
 impl Phase {
     pub fn start(name: &'static str, total: u64) -> Self {
-        let style = ProgressStyle::with_template("{prefix:22} {bar:40} {human_pos}/{human_len} {msg}");
-        let bar = ProgressBar::new(total).with_prefix(name).with_style(style.expect("the template is valid"));
+        let style =
+            ProgressStyle::with_template("{prefix:22} {bar:40} {human_pos}/{human_len} {msg}");
+        let bar = ProgressBar::new(total)
+            .with_prefix(name)
+            .with_style(style.expect("the template is valid"));
         bar.enable_steady_tick(Duration::from_millis(500));
         Self { name, bar }
     }

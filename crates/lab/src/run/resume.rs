@@ -24,7 +24,10 @@ impl EarlierHistory {
         if path.metadata().is_ok_and(|metadata| metadata.len() > 0) {
             history.read_file(path)?;
             let path = path.display();
-            ensure!(history.get_start()?.epoch == epoch, "{path} belongs to a run with another start time");
+            ensure!(
+                history.get_start()?.epoch == epoch,
+                "{path} belongs to a run with another start time"
+            );
             let has_ended = history.records().any(|record| matches!(record, Record::End(_)));
             ensure!(!has_ended, "the run in {path} has already ended");
         }
@@ -53,7 +56,11 @@ impl EarlierHistory {
         for process in context.cluster.processes() {
             let has_data = process.data_directory().exists();
             let is_clone = matches!(process.key, ProcessKey::Node(node) if context.plan.topology.get_node(node).clone_of.is_some());
-            context.recorder.append(Process { time: since.unwrap_or(0), process: process.key, change: Change::Killed });
+            context.recorder.append(Process {
+                time: since.unwrap_or(0),
+                process: process.key,
+                change: Change::Killed,
+            });
             if !has_data && !is_clone {
                 process.wipe_data()?;
             }
@@ -70,8 +77,8 @@ impl EarlierHistory {
         let (mut final_messages, mut ended_tasks) = (HashSet::new(), HashSet::new());
         for record in self.0.records() {
             match record {
-                Record::Outcome(outcome) => drop(final_messages.insert(outcome.message)),
-                Record::TaskEnd(end) => drop(ended_tasks.insert((end.task, end.is_requester))),
+                Record::Outcome(outcome) => _ = final_messages.insert(outcome.message),
+                Record::TaskEnd(end) => _ = ended_tasks.insert((end.task, end.is_requester)),
                 _ => {}
             }
         }
@@ -81,7 +88,9 @@ impl EarlierHistory {
                 Record::Submission(sent) if sent.answer == Answer::Accepted => {
                     (sent.message, sent.node, sent.sender, sent.sender, true)
                 }
-                Record::Handler(handler) => (handler.message, handler.node, handler.sender, handler.recipient, false),
+                Record::Handler(handler) => {
+                    (handler.message, handler.node, handler.sender, handler.recipient, false)
+                }
                 _ => continue,
             };
             let tracker = trackers.entry(node).or_default();
@@ -89,9 +98,17 @@ impl EarlierHistory {
                 tracker.add_message(number.to_message_id(), number);
                 tracker.mark_accepted(number.to_message_id(), sender);
             }
-            if number.find_task(&context.plan.scenario) == Some(number) && !ended_tasks.contains(&(number, is_sender)) {
-                let id = TaskId::from_request(context.cluster.keys.get_agent_id(sender), number.to_message_id());
-                tracker.open_task(TaskSide { id, is_requester: is_sender }, OpenTask { number, agent, is_known_to_node: true });
+            if number.find_task(&context.plan.scenario) == Some(number)
+                && !ended_tasks.contains(&(number, is_sender))
+            {
+                let id = TaskId::from_request(
+                    context.cluster.keys.get_agent_id(sender),
+                    number.to_message_id(),
+                );
+                tracker.open_task(
+                    TaskSide { id, is_requester: is_sender },
+                    OpenTask { number, agent, is_known_to_node: true },
+                );
             }
         }
         trackers

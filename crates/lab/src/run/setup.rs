@@ -33,12 +33,16 @@ pub(super) async fn start_processes(processes: Vec<&Arc<Process>>) -> Result<()>
     let start_process = async |process: &Arc<Process>| {
         process.start(None).await?;
         let start = process.wait_until(|state| state.is_ready || state.pid.is_none());
-        let is_ready = tokio::time::timeout(SETUP_TIMEOUT, start).await.is_ok_and(|state| state.is_ready);
+        let is_ready =
+            tokio::time::timeout(SETUP_TIMEOUT, start).await.is_ok_and(|state| state.is_ready);
         ensure!(is_ready, "{} did not start:\n{}", process.key, process.read_log_excerpt());
         phase.bar.inc(1);
         Ok(())
     };
-    stream::iter(processes).map(Ok).try_for_each_concurrent(CONCURRENT_NODE_COUNT, &start_process).await?;
+    stream::iter(processes)
+        .map(Ok)
+        .try_for_each_concurrent(CONCURRENT_NODE_COUNT, &start_process)
+        .await?;
     phase.finish();
     Ok(())
 }
@@ -55,19 +59,24 @@ pub(super) async fn set_up_federation(context: &Context) -> Result<Vec<Record>> 
     }
     start_processes(processes).await?;
 
-    let mut nodes: Vec<u32> = context.cluster.nodes().map(|(node, _)| node).filter(is_original).collect();
+    let mut nodes: Vec<u32> =
+        context.cluster.nodes().map(|(node, _)| node).filter(is_original).collect();
     // Concurrent nodes should have different hubs.
     nodes.sort_by_key(|node| node.reverse_bits());
     let agent_count = nodes.iter().map(|&node| topology.get_node(node).agents.len() as u64).sum();
-    run_on_nodes(context, &nodes, Phase::start("creating agents", agent_count), create_agents).await?;
-    let rotation_count = nodes.iter().flat_map(|&node| context.plan.draw_history_lengths(node)).map(u64::from).sum();
+    run_on_nodes(context, &nodes, Phase::start("creating agents", agent_count), create_agents)
+        .await?;
+    let rotation_count =
+        nodes.iter().flat_map(|&node| context.plan.draw_history_lengths(node)).map(u64::from).sum();
     let mut records = Vec::new();
     if rotation_count > 0 {
         let phase = Phase::start("building key histories", rotation_count);
         records = run_on_nodes(context, &nodes, phase, build_histories).await?.concat();
     }
     wait_until_idle(context).await;
-    if let Some(process) = context.cluster.hubs().map(|(_, hub)| hub).find(|hub| !hub.get_state().is_ready) {
+    if let Some(process) =
+        context.cluster.hubs().map(|(_, hub)| hub).find(|hub| !hub.get_state().is_ready)
+    {
         bail!("{} exited during setup:\n{}", process.key, process.read_log_excerpt());
     }
     Ok(records)
@@ -80,10 +89,19 @@ async fn run_on_nodes<T>(
     set_up_node: impl AsyncFn(&Context, u32, &ProgressBar) -> Result<T>,
 ) -> Result<Vec<T>> {
     let run_on_node = async |&node: &u32| {
-        let describe_node = || format!("cannot set up node-{node}, whose log ends with:\n{}", context.cluster.get_node(node).read_log_excerpt());
+        let describe_node = || {
+            format!(
+                "cannot set up node-{node}, whose log ends with:\n{}",
+                context.cluster.get_node(node).read_log_excerpt()
+            )
+        };
         set_up_node(context, node, &phase.bar).await.with_context(describe_node)
     };
-    let results = stream::iter(nodes).map(&run_on_node).buffer_unordered(CONCURRENT_NODE_COUNT).try_collect().await?;
+    let results = stream::iter(nodes)
+        .map(&run_on_node)
+        .buffer_unordered(CONCURRENT_NODE_COUNT)
+        .try_collect()
+        .await?;
     phase.finish();
     Ok(results)
 }
@@ -98,13 +116,19 @@ async fn create_agents(context: &Context, node: u32, progress: &ProgressBar) -> 
     Ok(())
 }
 
-async fn build_histories(context: &Context, node: u32, progress: &ProgressBar) -> Result<Vec<Record>> {
+async fn build_histories(
+    context: &Context,
+    node: u32,
+    progress: &ProgressBar,
+) -> Result<Vec<Record>> {
     let client: &Client = &context.cluster.get_node(node).client;
     let all_agents = context.plan.topology.get_node(node).agents.clone();
     let lengths = context.plan.draw_history_lengths(node);
     let get_length = |agent: u32| lengths[(agent - all_agents.start) as usize];
     let rotate = async |agents: Vec<Name>| {
-        client.rotate_agents(&RotateAgentsRequest { agents, ..Default::default() }, SETUP_TIMEOUT).await
+        client
+            .rotate_agents(&RotateAgentsRequest { agents, ..Default::default() }, SETUP_TIMEOUT)
+            .await
     };
     let mut records = Vec::new();
     for round in 1..=lengths.iter().copied().max().unwrap_or(0) {
@@ -112,7 +136,18 @@ async fn build_histories(context: &Context, node: u32, progress: &ProgressBar) -
         for (agent, info) in call_until_witnessed(agents, progress, &rotate).await? {
             if get_length(agent) == round {
                 let (time, tip) = (SETUP_TIME, Some(info.tip.into()));
-                records.push(Rotation { time, agent, node, called: time, emergency: false, tip, witnessed: true }.into());
+                records.push(
+                    Rotation {
+                        time,
+                        agent,
+                        node,
+                        called: time,
+                        emergency: false,
+                        tip,
+                        witnessed: true,
+                    }
+                    .into(),
+                );
             }
         }
     }
@@ -141,8 +176,17 @@ async fn call_until_witnessed(
                     progress.inc(1);
                     deadline = Instant::now() + SETUP_TIMEOUT;
                 }
-                Ok(info) => bail!("{} is still {}: {}", info.name, info.state, info.wait_reason.unwrap_or_default()),
-                Err(error) if error.is_transient() && !error.may_have_been_applied() && Instant::now() < deadline => {
+                Ok(info) => bail!(
+                    "{} is still {}: {}",
+                    info.name,
+                    info.state,
+                    info.wait_reason.unwrap_or_default()
+                ),
+                Err(error)
+                    if error.is_transient()
+                        && !error.may_have_been_applied()
+                        && Instant::now() < deadline =>
+                {
                     agents.push(agent);
                 }
                 Err(error) => return Err(error.into()),

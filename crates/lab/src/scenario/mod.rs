@@ -75,9 +75,16 @@ pub struct TopologySection {
 #[serde(tag = "distribution", rename_all = "snake_case", deny_unknown_fields)]
 pub enum HistoryLength {
     /// From 0 to `max`. The weight of `n` rotations is `(n + 1)^-exponent`.
-    Zipf { exponent: f64, max: u32 },
-    Uniform { max: u32 },
-    Fixed { value: u32 },
+    Zipf {
+        exponent: f64,
+        max: u32,
+    },
+    Uniform {
+        max: u32,
+    },
+    Fixed {
+        value: u32,
+    },
 }
 
 #[derive(Debug, Clone, Copy, Default, Deserialize)]
@@ -164,7 +171,8 @@ impl Scenario {
 
     /// Returns the time from a task's opening to its deadline.
     pub fn compute_task_timeout(&self, traffic_index: usize) -> Duration {
-        let timeout = self.traffic[traffic_index].task_duration.saturating_add(self.settings.message_ttl);
+        let timeout =
+            self.traffic[traffic_index].task_duration.saturating_add(self.settings.message_ttl);
         timeout.min(MAX_MESSAGE_TTL)
     }
 

@@ -31,7 +31,9 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     for traffic in &scenario.traffic {
         require_condition(names.insert(&traffic.name), "name must be unique")
             .and_then(|()| validate_traffic(traffic))
-            .map_err(|problem| ScenarioError::new(format!("traffic {:?}", traffic.name), problem))?;
+            .map_err(|problem| {
+                ScenarioError::new(format!("traffic {:?}", traffic.name), problem)
+            })?;
     }
     for (index, event) in scenario.events.iter().enumerate() {
         validate_event(event, scenario.topology.hubs)

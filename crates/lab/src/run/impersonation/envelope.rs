@@ -46,7 +46,11 @@ fn build_forgery_id(message: MessageNumber) -> MessageId {
 }
 
 /// Drops a request whose recipient cannot be resolved, or whose hub cannot be reached.
-pub(super) async fn send_to_hub(context: Arc<Context>, hub: u32, mut queue: mpsc::UnboundedReceiver<ForgeryRequest>) {
+pub(super) async fn send_to_hub(
+    context: Arc<Context>,
+    hub: u32,
+    mut queue: mpsc::UnboundedReceiver<ForgeryRequest>,
+) {
     let mut lookup = HubLookup::new(&context, hub);
     let mut links: HashMap<HubId, ClientLink> = HashMap::new();
     let mut requests = Vec::new();
@@ -68,8 +72,18 @@ pub(super) async fn send_to_hub(context: Arc<Context>, hub: u32, mut queue: mpsc
             };
             let Some(mut link) = link else { continue };
             let (time, tip) = (context.recorder.now(), sender.notice.tip.into());
-            context.recorder.append(Forgery { time, message, sender: sender.agent, recipient, tip });
-            link.send(RelayFrame::Transfer(vec![Transfer { tag: message.0, redelivered: false, envelope }]));
+            context.recorder.append(Forgery {
+                time,
+                message,
+                sender: sender.agent,
+                recipient,
+                tip,
+            });
+            link.send(RelayFrame::Transfer(vec![Transfer {
+                tag: message.0,
+                redelivered: false,
+                envelope,
+            }]));
             links.insert(home, link);
         }
     }
@@ -83,7 +97,11 @@ fn discard_replies(mut link: ClientLink) -> Option<ClientLink> {
     Some(link)
 }
 
-fn seal_forgery(context: &Context, request: &ForgeryRequest, recipient: &KeyEvent) -> Option<Envelope> {
+fn seal_forgery(
+    context: &Context,
+    request: &ForgeryRequest,
+    recipient: &KeyEvent,
+) -> Option<Envelope> {
     let StolenIdentity { agent, signing_key, notice, log } = &*request.sender;
     let scenario = &context.plan.scenario;
     let header = EnvelopeHeader {
@@ -108,7 +126,10 @@ fn seal_forgery(context: &Context, request: &ForgeryRequest, recipient: &KeyEven
     };
     let request = SealRequest {
         header,
-        credentials: Credentials::encode(notice, &log[log.len().saturating_sub(Credentials::MAX_EVENT_COUNT)..]),
+        credentials: Credentials::encode(
+            notice,
+            &log[log.len().saturating_sub(Credentials::MAX_EVENT_COUNT)..],
+        ),
         content: codec::encode(&content),
         signing_key,
         encryption_key: recipient.encryption_key(),

@@ -68,7 +68,10 @@ impl Thief {
                 agents_by_hub.entry(plan.find_home_hub(agent, now)).or_default().insert(agent);
             }
         }
-        join_all(agents_by_hub.into_iter().map(|(hub, agents)| self.steal_from_hub(label, hub, agents))).await;
+        join_all(
+            agents_by_hub.into_iter().map(|(hub, agents)| self.steal_from_hub(label, hub, agents)),
+        )
+        .await;
     }
 
     async fn steal_from_hub(&self, label: &str, hub: u32, mut agents: BTreeSet<u32>) {
@@ -76,14 +79,23 @@ impl Thief {
         let mut secrets_by_node = HashMap::new();
         for attempt in 1.. {
             for result in lookup.query_agents(&Vec::from_iter(agents.iter().copied())).await {
-                let (agent, Some((notice, log))) = (result.agent, result.verified) else { continue };
+                let (agent, Some((notice, log))) = (result.agent, result.verified) else {
+                    continue;
+                };
                 agents.remove(&agent);
-                let node = self.context.cluster.get_node(self.context.plan.topology.find_node(agent));
-                let secrets = secrets_by_node.entry(node.key).or_insert_with(|| read_secrets(&node.get_backup_directory(label)));
+                let node =
+                    self.context.cluster.get_node(self.context.plan.topology.find_node(agent));
+                let secrets = secrets_by_node
+                    .entry(node.key)
+                    .or_insert_with(|| read_secrets(&node.get_backup_directory(label)));
                 let name = format_agent_name(agent);
                 let signing_key = (secrets.iter())
-                    .map(|secret| secret.derive_keys(name.as_str(), notice.tip.sequence_number).signing_key)
-                    .find(|key| log.last().is_some_and(|event| event.signing_key() == key.public_key()));
+                    .map(|secret| {
+                        secret.derive_keys(name.as_str(), notice.tip.sequence_number).signing_key
+                    })
+                    .find(|key| {
+                        log.last().is_some_and(|event| event.signing_key() == key.public_key())
+                    });
                 if let Some(signing_key) = signing_key {
                     let identity = Arc::new(StolenIdentity { agent, signing_key, notice, log });
                     self.identities.lock().unwrap().insert((label.to_owned(), agent), identity);
@@ -101,7 +113,8 @@ impl Thief {
         let plan = &self.context.plan;
         let step = &plan.steps[step_index];
         let share = step.instances.len() as f64 / step.total_target_count as f64;
-        let create_rng = |purpose| derive_rng(plan.scenario.seed, &format!("step {step_index} {purpose}"));
+        let create_rng =
+            |purpose| derive_rng(plan.scenario.seed, &format!("step {step_index} {purpose}"));
         tokio::join!(
             self.send_forgeries(step_index, label, rate * share, create_rng("forgeries")),
             self.request_stale_notices(step, label, share, create_rng("rounds")),
@@ -142,7 +155,11 @@ impl Thief {
         let mut destinations = self.destinations.lock().unwrap();
         let queue = destinations.entry(hub).or_insert_with(|| {
             let (queue, requests) = mpsc::unbounded_channel();
-            self.context.spawn_until_stopped(envelope::send_to_hub(self.context.clone(), hub, requests));
+            self.context.spawn_until_stopped(envelope::send_to_hub(
+                self.context.clone(),
+                hub,
+                requests,
+            ));
             queue
         });
         let _ = queue.send(request);
@@ -154,10 +171,14 @@ impl Thief {
             tokio::time::sleep(std::mem::replace(&mut delay, ROUND_INTERVAL)).await;
             if rng.random::<f64>() < share {
                 let sample = step.instances.sample(&mut rng, MAX_ROUND_ENTRY_COUNT);
-                let mut identities: Vec<_> = sample.filter_map(|&instance| self.find_identity(label, instance)).collect();
+                let mut identities: Vec<_> =
+                    sample.filter_map(|&instance| self.find_identity(label, instance)).collect();
                 identities.sort_by_key(|identity| identity.notice.home());
-                let groups = identities.chunk_by(|left, right| left.notice.home() == right.notice.home());
-                let rounds: Vec<_> = groups.map(|identities| round::propose_stale_tips(&self.context, identities)).collect();
+                let groups =
+                    identities.chunk_by(|left, right| left.notice.home() == right.notice.home());
+                let rounds: Vec<_> = groups
+                    .map(|identities| round::propose_stale_tips(&self.context, identities))
+                    .collect();
                 join_all(rounds).await;
             }
         }

@@ -19,10 +19,20 @@ use crate::run::Context;
 const REPLY_WINDOW: Duration = Duration::from_secs(2);
 
 /// Dials `server` with the key of the hub `client`.
-pub(super) async fn connect_as_hub(context: &Context, client: HubId, server: HubId) -> Option<ClientLink> {
+pub(super) async fn connect_as_hub(
+    context: &Context,
+    client: HubId,
+    server: HubId,
+) -> Option<ClientLink> {
     let keys = &context.cluster.keys;
     let client_key = keys.derive_hub_key(keys.find_hub(client)?);
-    ClientLink::connect(&keys.federation.get_hub(server)?.address, server.public_key(), Some(client_key)).await.ok()
+    ClientLink::connect(
+        &keys.federation.get_hub(server)?.address,
+        server.public_key(),
+        Some(client_key),
+    )
+    .await
+    .ok()
 }
 
 /// All `identities` have the same home hub.
@@ -30,16 +40,21 @@ pub(super) async fn propose_stale_tips(context: &Context, identities: &[Arc<Stol
     let federation = &context.cluster.keys.federation;
     let home = identities[0].notice.home();
     let Some(group) = federation.get_group(home) else { return };
-    let entries: Vec<_> = identities.iter().map(|identity| (identity.notice.agent, identity.notice.tip)).collect();
+    let entries: Vec<_> =
+        identities.iter().map(|identity| (identity.notice.agent, identity.notice.tip)).collect();
     let updates = entries.iter().map(|&(agent, tip)| AgentUpdate::new(agent, tip)).collect();
     let (federation_version, issued_at) = (federation.version(), SystemTime::now().into());
-    let header = RoundHeader { home, federation_version, issued_at, root: MerkleTree::new(entries).root() };
+    let header =
+        RoundHeader { home, federation_version, issued_at, root: MerkleTree::new(entries).root() };
     let proposal = Proposal { issued_at, counters: GroupCounters::default(), updates };
     let body = GroupRequest::Propose(proposal).into();
     let frame = GroupFrame { home, federation_version, request_id: rand::random(), body };
 
     let asked = context.recorder.now();
-    let requests = group.cosigners.iter().map(|&cosigner| collect_signatures(context, cosigner, &header, frame.clone()));
+    let requests = group
+        .cosigners
+        .iter()
+        .map(|&cosigner| collect_signatures(context, cosigner, &header, frame.clone()));
     let signatures_by_cosigner = join_all(requests).await;
     for (index, identity) in (0..=u8::MAX).zip(identities) {
         let signers = (signatures_by_cosigner.iter())
@@ -54,7 +69,12 @@ pub(super) async fn propose_stale_tips(context: &Context, identities: &[Arc<Stol
     }
 }
 
-async fn collect_signatures(context: &Context, cosigner: HubId, header: &RoundHeader, proposal: GroupFrame) -> Vec<RoundSignature> {
+async fn collect_signatures(
+    context: &Context,
+    cosigner: HubId,
+    header: &RoundHeader,
+    proposal: GroupFrame,
+) -> Vec<RoundSignature> {
     let mut signatures = Vec::new();
     let exchange = async {
         let Some(mut link) = connect_as_hub(context, header.home, cosigner).await else { return };
