@@ -1,0 +1,133 @@
+//! Agents that move to another hub or retire.
+
+use super::*;
+
+fn build_move(simulation: &mut Simulation, agents: &[&Agent], hub: usize, without_old_hub: bool) -> IdentityCommand {
+    let request = MoveRequest { invitation: simulation.create_invitation(hub).to_string(), without_old_hub };
+    let names = agents.iter().map(|agent| agent.name.clone()).collect();
+    IdentityCommand::Move { request: MoveAgentsRequest { agents: names, all: agents.is_empty(), request }, wait: WAIT }
+}
+
+#[track_caller]
+fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) -> AgentInfo {
+    let command = build_move(simulation, &[agent], hub, false);
+    let info = call_for_agent(simulation, agent.node, command).unwrap();
+    assert_eq!((info.state, &info.address), (AgentState::Attached, &Address::new(agent.id, format!("hub{hub}"))));
+    info
+}
+
+/// With 14 hubs, the new hub is sometimes a cosigner of the old one and sometimes not.
+#[test]
+fn agent_moves_on_and_back_with_its_tasks_and_its_old_address() {
+    let mut simulation = Simulation::start(Options { hub_count: 14, ..Options::default() });
+    let [alice, bob, neighbor] = [(0, "alice"), (1, "bob"), (0, "neighbor")].map(|(node, name)| simulation.create_agent(node, name));
+    let task = open_task(&mut simulation, &bob, &alice);
+
+    for hub in [3, 11, 0, 9] {
+        let in_transit = simulation.send_message(&bob, &alice, "during the move");
+        assert_eq!(move_agent(&mut simulation, &alice, hub).fence, 0);
+        simulation.assert_delivered(in_transit);
+        assert_messages_flow(&mut simulation, &alice, &bob);
+        assert_messages_flow(&mut simulation, &alice, &neighbor);
+    }
+
+    let stranger = simulation.create_agent(2, "stranger");
+    let first_contact = simulation.send_message(&stranger, &alice, "to the old address");
+    simulation.assert_delivered(first_contact);
+    assert!(!is_task_ended(&mut simulation, &alice, task));
+    assert_no_alerts(&simulation);
+}
+
+#[test]
+fn log_of_several_pages_moves() {
+    let mut simulation = Simulation::start(Options { hub_count: 14, ..Options::default() });
+    let alice = simulation.create_agent(0, "alice");
+    for _ in 0..70 {
+        simulation.rotate_agent(&alice, RotateRequest::default());
+    }
+    assert_eq!(move_agent(&mut simulation, &alice, 7).tip.sequence_number, 72);
+}
+
+#[test]
+fn whole_node_leaves_a_dead_hub_as_a_recovery() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let task = open_task(&mut simulation, &bob, &alice);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.restart_host(NODE, StopKind::Kill);
+    let queued = simulation.send_message(&bob, &alice, "while the hub is dead");
+
+    let command = build_move(&mut simulation, &[], 3, true);
+    let info = call_for_agent(&mut simulation, 0, command).unwrap();
+
+    assert_eq!((info.state, info.fence), (AgentState::Attached, 2));
+    assert!(is_task_ended(&mut simulation, &alice, task));
+    assert!(simulation.run_until(WAIT, |simulation| simulation.get_result(queued).is_some()));
+    simulation.restart_host(NODE, StopKind::Graceful);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    let carol = simulation.create_agent(0, "carol");
+    assert_eq!(carol.address, Address::new(carol.id, "hub3"));
+}
+
+#[test]
+fn backup_from_before_a_move_to_a_hub_with_a_lower_start_number_is_stale() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    simulation.restart_host(HUB, StopKind::Graceful);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    let before_move = simulation.take_backup(NODE);
+    move_agent(&mut simulation, &alice, 3);
+    let after_move = simulation.take_backup(NODE);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+
+    for (backup, expected_fence) in [(after_move, 3), (before_move, 4), (Backup::default(), 5)] {
+        simulation.restore_host(NODE, &backup);
+        assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, expected_fence);
+    }
+    assert_eq!(list_alert_kinds(&simulation, NODE), [AlertKind::Restored]);
+}
+
+#[test]
+fn interrupted_move_can_be_repeated() {
+    for delay_ms in (0..90).step_by(6) {
+        let (mut simulation, alice, _) = start_with_agents();
+        let command = build_move(&mut simulation, &[&alice], 3, false);
+        simulation.submit_command(0, command);
+        simulation.run_for(Duration::from_millis(delay_ms));
+
+        simulation.restart_host(NODE, StopKind::Kill);
+
+        assert_eq!(move_agent(&mut simulation, &alice, 3).fence, 0, "delay_ms = {delay_ms}");
+        assert_no_alerts(&simulation);
+    }
+}
+
+#[test]
+fn agent_stays_if_the_new_hub_is_unreachable() {
+    let (mut simulation, alice, _) = start_with_agents();
+    simulation.stop_host(Host::Hub(3), StopKind::Kill);
+
+    let command = build_move(&mut simulation, &[], 3, false);
+    let error = call_for_agent(&mut simulation, 0, command).unwrap_err();
+
+    assert!(error.message.contains("new home hub"), "{error}");
+    let info = simulation.rotate_agent(&alice, RotateRequest::emergency(false));
+    assert_eq!((info.tip.sequence_number, info.address), (1, alice.address));
+    let carol = simulation.create_agent(0, "carol");
+    assert_eq!(carol.address, Address::new(carol.id, "hub0"));
+}
+
+#[test]
+fn retired_agent_stays_retired_after_a_restore() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let task = open_task(&mut simulation, &bob, &alice);
+    let backup = simulation.take_backup(NODE);
+
+    let command = IdentityCommand::Retire { agents: vec![alice.name.clone()], wait: WAIT };
+    let info = call_for_agent(&mut simulation, 0, command).unwrap();
+
+    assert_eq!((info.state, info.tip.sequence_number), (AgentState::Retired, 2));
+    assert!(is_task_ended(&mut simulation, &alice, task));
+    let message = simulation.send_message(&bob, &alice, "too late");
+    assert_eq!(simulation.wait_for_outcome(message).failure.unwrap().reason, FailureReason::Retired);
+    simulation.restore_host(NODE, &backup);
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Retired).tip, info.tip);
+}

@@ -1,0 +1,152 @@
+//! Stops, crashes and lost links, which must not be taken for restores.
+
+use std::cell::Cell;
+use std::num::NonZeroUsize;
+use std::rc::Rc;
+
+use super::*;
+
+/// Checks that `inject_fault` ends no task, causes no rotation and raises no alert.
+#[track_caller]
+fn assert_harmless(inject_fault: impl FnOnce(&mut Simulation)) {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let task = open_task(&mut simulation, &bob, &alice);
+    inject_fault(&mut simulation);
+    simulation.start_stopped_hosts();
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).tip.sequence_number, 0);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    assert!(!is_task_ended(&mut simulation, &alice, task));
+    assert_no_alerts(&simulation);
+}
+
+#[test]
+fn node_restart_is_not_a_restore_or_a_clone() {
+    for kind in [StopKind::Graceful, StopKind::Kill, StopKind::PowerLoss] {
+        assert_harmless(|simulation| simulation.stop_host(NODE, kind));
+    }
+}
+
+#[test]
+fn node_crash_just_after_attach_is_not_a_restore() {
+    assert_harmless(|simulation| {
+        simulation.restart_host(NODE, StopKind::Kill);
+        simulation.run_for(SECOND);
+        simulation.stop_host(NODE, StopKind::Kill);
+    });
+}
+
+#[test]
+fn hub_crash_or_wipe_alone_ends_no_task() {
+    assert_harmless(|simulation| simulation.stop_host(HUB, StopKind::Kill));
+    assert_harmless(|simulation| simulation.restore_disk(HUB, &Backup::default()));
+}
+
+#[test]
+fn final_version_survives_a_hub_wipe_one_second_after_the_node_crashed() {
+    assert_harmless(|simulation| {
+        simulation.stop_host(NODE, StopKind::Kill);
+        simulation.run_for(SECOND);
+        simulation.restore_disk(HUB, &Backup::default());
+    });
+}
+
+#[test]
+fn whole_federation_stops_at_once_and_reports_no_restore() {
+    assert_harmless(|simulation| {
+        simulation.hosts().for_each(|host| simulation.request_stop(host, StopKind::Graceful));
+        simulation.wait_until(|simulation| simulation.hosts().all(|host| !simulation.is_running(host)));
+    });
+}
+
+#[test]
+fn long_suspension_of_a_node_is_not_a_restore() {
+    assert_harmless(|simulation| {
+        simulation.pause_host(NODE);
+        simulation.run_for(40 * SECOND);
+        simulation.resume_host(NODE);
+    });
+}
+
+#[test]
+fn login_that_outlived_its_process_is_not_a_clone() {
+    assert_harmless(|simulation| {
+        let is_first_process = Rc::new(Cell::new(true));
+        let (is_holding, mut held_frame) = (is_first_process.clone(), None);
+        simulation.set_frame_filter(move |_, _, frame| {
+            if is_holding.get() && matches!(frame, Frame::Session(SessionFrame::Login(_))) {
+                held_frame = Some(frame.clone());
+            }
+            if held_frame.as_ref() == Some(frame) { FrameAction::Hold } else { FrameAction::Deliver }
+        });
+        simulation.restart_host(NODE, StopKind::Kill);
+        simulation.run_for(SECOND);
+        is_first_process.set(false);
+        simulation.restart_host(NODE, StopKind::PowerLoss);
+        simulation.run_for(SECOND);
+        simulation.clear_frame_filter();
+        simulation.run_for(10 * SECOND);
+    });
+}
+
+#[test]
+fn same_process_resumes_its_epoch_without_a_quorum() {
+    let (mut simulation, alice, _) = start_with_agents();
+    (2..6).for_each(|hub| simulation.stop_host(Host::Hub(hub), StopKind::Kill));
+    simulation.cut_links(NODE, HUB);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.get_agent_info(&alice).state, AgentState::Attached);
+}
+
+#[test]
+fn crash_of_node_and_hub_together_is_unconfirmed() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let task = open_task(&mut simulation, &bob, &alice);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.start_stopped_hosts();
+
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 1);
+    assert_eq!(list_alert_kinds(&simulation, NODE), [AlertKind::Unconfirmed]);
+    assert!(is_task_ended(&mut simulation, &alice, task));
+}
+
+#[test]
+fn each_agent_reattaches_on_its_own_link_after_a_hub_wipe() {
+    let mut simulation = Simulation::new(Options { node_hubs: vec![0], ..Options::default() });
+    simulation.node_config_mut(0).agents_per_link = NonZeroUsize::MIN;
+    simulation.start_stopped_hosts();
+    create_agents(&mut simulation, 50);
+    simulation.restore_disk(HUB, &Backup::default());
+    simulation.run_for(5 * SECOND);
+    let join_count = Rc::new(Cell::new(0));
+    let counter = join_count.clone();
+    simulation.set_frame_filter(move |_, _, frame| {
+        counter.update(|count| count + usize::from(*frame == SessionFrame::Joined.into()));
+        FrameAction::Deliver
+    });
+
+    simulation.start_host(HUB);
+    simulation.run_for(SECOND);
+
+    let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
+    assert_eq!(status.agent_counts, [(AgentState::Attached, 50)].into());
+    assert_eq!(join_count.get(), 50);
+    assert_no_alerts(&simulation);
+}
+
+#[test]
+fn notices_are_renewed_within_a_sixth_of_their_lifetime() {
+    let mut options = Options { node_hubs: vec![0], ..Options::default() };
+    (options.settings.notice_ttl, options.settings.max_clock_skew) = (60 * SECOND, SECOND);
+    let mut simulation = Simulation::start(options);
+    simulation.create_agent(0, "alice");
+    simulation.run_for(60 * SECOND);
+
+    let records = simulation.history().records().iter();
+    let notices = records.filter(|record| matches!(record.observation, zoweave_sim::Observation::NoticeSent { .. }));
+    let times: Vec<_> = notices.map(|record| record.time).collect();
+    assert!(times.len() >= 6, "{times:?}");
+    for pair in times.windows(2) {
+        assert!((7..=10).contains(&pair[1].duration_since(pair[0]).as_secs()), "{times:?}");
+    }
+}
