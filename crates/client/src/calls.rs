@@ -69,6 +69,36 @@ impl Client {
         self.post_and_wait(&format!("/v1/agents/{name}/recoveries"), &serde_json::Map::new(), wait)
             .await
     }
+
+    pub async fn recover_agents(
+        &self,
+        names: &[Name],
+        wait: Duration,
+    ) -> Result<BatchResults<AgentInfo>> {
+        self.post_and_wait("/v1/batch/recoveries", &Batch { items: names.to_vec() }, wait)
+            .await
+            .map(unpack_results)
+    }
+
+    /// Moves agents to another hub, and waits up to `wait` until they are attached there.
+    pub async fn move_agents(
+        &self,
+        request: &MoveAgentsRequest,
+        wait: Duration,
+    ) -> Result<BatchResults<AgentInfo>> {
+        self.post_and_wait("/v1/batch/moves", request, wait).await.map(unpack_results)
+    }
+
+    /// Ends the agents' key logs. This cannot be undone.
+    pub async fn retire_agents(
+        &self,
+        names: &[Name],
+        wait: Duration,
+    ) -> Result<BatchResults<AgentInfo>> {
+        self.post_and_wait("/v1/batch/retirements", &Batch { items: names.to_vec() }, wait)
+            .await
+            .map(unpack_results)
+    }
 }
 
 /// Key state and evidence.

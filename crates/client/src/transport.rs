@@ -12,7 +12,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::types::ErrorResponse;
+use crate::types::{ErrorResponse, ROTATION_SECRET_HEADER};
 use crate::{Error, Result};
 
 /// How long a call may take beyond its `wait_ms`. It exceeds each wait that the node sets itself.
@@ -24,11 +24,12 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 #[derive(Debug, Clone)]
 pub struct Client(Arc<Connection>);
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 struct Connection {
     pool: hyper_util::client::legacy::Client<HttpConnector, Full<Bytes>>,
     url: String,
     authorization: HeaderValue,
+    rotation_secrets: Option<HeaderValue>,
 }
 
 impl Client {
@@ -49,7 +50,7 @@ impl Client {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .build(connector);
-        Ok(Self(Arc::new(Connection { pool, url, authorization })))
+        Ok(Self(Arc::new(Connection { pool, url, authorization, rotation_secrets: None })))
     }
 
     /// Creates a client from the environment variables `ZOWEAVE_URL` and `ZOWEAVE_TOKEN`.
@@ -58,6 +59,15 @@ impl Client {
             std::env::var(name).map_err(|error| Error::Configuration(format!("{name}: {error}")))
         };
         Self::new(&read_variable("ZOWEAVE_URL")?, &read_variable("ZOWEAVE_TOKEN")?)
+    }
+
+    /// Returns a client that supplies rotation secrets with each POST request. They are in
+    /// hexadecimal, from oldest to newest, and separated by commas.
+    pub fn with_rotation_secrets(&self, secrets: &str) -> Result<Self> {
+        let mut header = HeaderValue::try_from(secrets)
+            .map_err(|_| Error::Configuration("secrets contains a control character".into()))?;
+        header.set_sensitive(true);
+        Ok(Self(Arc::new(Connection { rotation_secrets: Some(header), ..(*self.0).clone() })))
     }
 
     pub fn url(&self) -> &str {
@@ -87,7 +97,11 @@ impl Client {
         body: Vec<u8>,
         wait_ms: u64,
     ) -> Result<T> {
-        let request = Request::builder()
+        let mut builder = Request::builder();
+        if let (Some(secrets), &Method::POST) = (&self.0.rotation_secrets, &method) {
+            builder = builder.header(ROTATION_SECRET_HEADER, secrets);
+        }
+        let request = builder
             .method(method)
             .uri(format!("{}{path}", self.0.url))
             .header(AUTHORIZATION, &self.0.authorization)

@@ -79,6 +79,8 @@ struct Slot {
     agents: HashSet<AgentId>,
     /// The agents that log in first on the next link.
     prioritized_agents: HashSet<AgentId>,
+    /// Whether the slot has a link or is in the dial queue.
+    is_active: bool,
     joined: Option<JoinedLink>,
 }
 
@@ -150,10 +152,10 @@ impl Links {
         self.hubs.insert(hub.invitation.hub, hub);
     }
 
-    /// Keeps a link to `hub` even while it has no agent.
-    pub(crate) fn keep_connected(&mut self, hub: HubId) {
-        if let Some(hub) = self.hubs.get_mut(&hub).filter(|hub| hub.slots.is_empty()) {
-            hub.add_slot();
+    /// Opens a link to `hub` although it may have no agent.
+    pub(crate) fn connect_to_hub(&mut self, hub: HubId) {
+        if let Some(hub) = self.hubs.get_mut(&hub) {
+            hub.activate_slot(0);
         }
     }
 
@@ -165,10 +167,10 @@ impl Links {
         agents_per_link: usize,
     ) -> Option<SlotId> {
         let (hub_index, _, hub) = self.hubs.get_full_mut(&hub)?;
-        if hub.slots.last().is_none_or(|slot| slot.agents.len() >= agents_per_link) {
-            hub.add_slot();
-        }
-        let index = hub.slots.len() - 1;
+        let has_room = hub.slots.last().is_some_and(|slot| slot.agents.len() < agents_per_link);
+        let index = hub.slots.len() - usize::from(has_room);
+        hub.activate_slot(0);
+        hub.activate_slot(index);
         hub.slots[index].agents.insert(agent);
         Some(SlotId { hub_index, index })
     }
@@ -239,11 +241,16 @@ impl Links {
         context: &mut Context,
         link: LinkId,
         reason: String,
+        is_default_hub: bool,
     ) -> Option<SlotId> {
         let Connection { slot, refusal, .. } = self.connections.swap_remove(&link)?;
         self.join_timers.cancel(&link);
         let hub = &mut self.hubs[slot.hub_index];
         hub.schedule_redial(context, slot.index, refusal.is_some());
+        if !(hub.has_agents_for(slot.index) || (is_default_hub && slot.index == 0)) {
+            hub.slots[slot.index].is_active = false;
+            hub.dial_queue.retain(|(_, index)| *index != slot.index);
+        }
         hub.last_error = Some(refusal.unwrap_or(reason));
         if hub.slots[slot.index].joined.take().is_none() {
             hub.dialing_count -= 1;
@@ -299,9 +306,19 @@ impl Links {
 }
 
 impl HubLinks {
-    fn add_slot(&mut self) {
-        self.enqueue_dial(self.slots.len());
-        self.slots.push(Slot::default());
+    fn activate_slot(&mut self, index: usize) {
+        if index == self.slots.len() {
+            self.slots.push(Slot::default());
+        }
+        if !std::mem::replace(&mut self.slots[index].is_active, true) {
+            self.enqueue_dial(index);
+        }
+    }
+
+    /// The first slot is needed as long as any is, since only its link can be the primary one.
+    fn has_agents_for(&self, index: usize) -> bool {
+        let slots = if index == 0 { &self.slots[..] } else { &self.slots[index..=index] };
+        slots.iter().any(|slot| !slot.agents.is_empty())
     }
 
     fn enqueue_dial(&mut self, index: usize) {

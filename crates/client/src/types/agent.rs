@@ -7,6 +7,9 @@ use utoipa::ToSchema;
 
 use super::{Address, AgentId, Name, ProcessId, Tip};
 
+/// Supplies the rotation secrets for one call, to a node that does not store them.
+pub const ROTATION_SECRET_HEADER: &str = "zoweave-rotation-secret";
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub version: String,
@@ -19,6 +22,8 @@ pub struct NodeStatus {
     pub has_rotation_secret: bool,
     pub federation_version: u64,
     pub agent_counts: BTreeMap<AgentState, u64>,
+    /// Agents with a rotation, move or retirement that their group has yet to acknowledge.
+    pub rotating_agent_count: usize,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -14,6 +14,9 @@ use super::{MAX_BATCH_LOGIN_COUNT, Sessions};
 use crate::Context;
 use crate::witness::{LogSubmission, Witness};
 
+/// A routine event that the rate limit held back, the emergency rotation, and a change of secret.
+const MAX_EMERGENCY_EVENT_COUNT: usize = 3;
+
 pub(super) struct PendingLogin {
     pub login: Login,
     pub link: LinkId,
@@ -137,7 +140,7 @@ impl Sessions {
         let event_count =
             login.events.iter().filter(|event| event.sequence_number() > stored).count();
         if event_count == 0
-            || (event_count == 1
+            || (event_count <= MAX_EMERGENCY_EVENT_COUNT
                 && claims_emergency(login)
                 && self.limiter.admit_emergency(now, login.agent))
         {

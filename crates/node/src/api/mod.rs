@@ -7,6 +7,7 @@ mod caller;
 mod extract;
 mod response;
 mod routes;
+mod signer;
 mod tokens;
 
 use std::sync::Arc;

@@ -244,6 +244,13 @@ impl Agent {
             || self.rotation.as_ref().is_some_and(|rotation| rotation.bypass_hub_at.is_some())
     }
 
+    pub(super) fn is_rotating(&self) -> bool {
+        let is_tip_stored =
+            self.stored.is_acknowledged || self.may_sign || self.key_state().is_retired();
+        !self.is_blocked()
+            && (self.rotation.is_some() || self.stored.departure.is_some() || !is_tip_stored)
+    }
+
     pub(super) fn has_made_change(&self, change: Change) -> bool {
         match change {
             Change::ReplaceSecret(tag) => self.stored.registration.owner_tag == tag,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use zoweave_client::types::*;
-use zoweave_protocol::{HubId, Invitation, RotationSecret, key_log};
+use zoweave_protocol::{RotationSecret, key_log};
 use zoweave_runtime::RequestId;
 
 use super::Identity;
@@ -12,7 +12,7 @@ use super::agent::Agent;
 use super::rotation::RotationRequest;
 use super::waiters::{Goal, build_state_error};
 use crate::command::IdentityCommand;
-use crate::keyring::{Change, JournalEntry, KeyringError};
+use crate::keyring::{Change, KeyringError};
 use crate::{Context, Reply};
 
 type Goals = BatchResults<(AgentId, Goal)>;
@@ -57,7 +57,7 @@ impl Identity {
                 (self.start_rotations(context, request, rotation), wait)
             }
             IdentityCommand::Move { request: moves, wait } => {
-                (self.start_moves(context, moves), wait)
+                return self.request_moves(context, request, moves, wait);
             }
             IdentityCommand::Retire { agents, wait } => {
                 let rotation =
@@ -76,11 +76,18 @@ impl Identity {
         };
         match goals {
             Ok(goals) => self.wait_for_agents(context, request, goals, wait),
-            Err(error) => {
-                self.secrets.discard_supplied_secrets(request);
-                context.io.reply(request, Reply::Error(error));
-            }
+            Err(error) => self.refuse_request(context, request, error),
         }
+    }
+
+    pub(super) fn refuse_request(
+        &mut self,
+        context: &mut Context,
+        request: RequestId,
+        error: ApiError,
+    ) {
+        self.secrets.discard_supplied_secrets(request);
+        context.io.reply(request, Reply::Error(error));
     }
 
     pub(super) fn describe_agent(&self, context: &Context, agent: &Agent) -> AgentInfo {
@@ -145,6 +152,7 @@ impl Identity {
             has_rotation_secret,
             federation_version: context.federation.version().into(),
             agent_counts,
+            rotating_agent_count: self.agents.values().filter(|agent| agent.is_rotating()).count(),
         }
     }
 
@@ -156,7 +164,7 @@ impl Identity {
     }
 
     /// With `all`, returns the names of the agents that can still sign.
-    fn select_names(&self, names: Vec<Name>, all: bool) -> Vec<Name> {
+    pub(super) fn select_names(&self, names: Vec<Name>, all: bool) -> Vec<Name> {
         if !all {
             return names;
         }
@@ -224,55 +232,7 @@ impl Identity {
         Ok(Change::ReplaceSecret(tag))
     }
 
-    fn start_moves(
-        &mut self,
-        context: &mut Context,
-        MoveAgentsRequest { agents, all, request }: MoveAgentsRequest,
-    ) -> Result<Goals, ApiError> {
-        let invitation = request.invitation.parse::<Invitation>();
-        let invitation =
-            invitation.map_err(|error| ApiError::invalid_request(error.to_string()))?;
-        let hub = self.accept_invitation(context, invitation, all)?;
-        let rotation = RotationRequest {
-            is_emergency: false,
-            change: Some(Change::Move(hub)),
-            may_bypass_hub: request.without_old_hub,
-        };
-        Ok(self
-            .select_names(agents, all)
-            .iter()
-            .map(|name| self.start_rotation(context, name, rotation))
-            .collect())
-    }
-
-    fn accept_invitation(
-        &mut self,
-        context: &mut Context,
-        invitation: Invitation,
-        is_default: bool,
-    ) -> Result<HubId, ApiError> {
-        let hub = invitation.hub;
-        if context.federation.get_hub(hub).is_none() {
-            return Err(ApiError::invalid_request(format!(
-                "the invitation's hub {hub} is not in the federation"
-            )));
-        }
-        if self.secrets.list_secrets().next().is_none() {
-            return Err(self.build_secret_error());
-        }
-        let mut entries = vec![JournalEntry::Invitation(invitation.clone())];
-        entries.extend(is_default.then_some(JournalEntry::DefaultHub(hub)));
-        self.secrets.record_entries(&entries).map_err(build_keyring_error)?;
-        self.links.set_invitation(invitation, context.io.now.monotonic);
-        self.links.keep_connected(hub);
-        if is_default {
-            self.default_hub = hub;
-            self.request_registrations(context);
-        }
-        Ok(hub)
-    }
-
-    fn start_rotation(
+    pub(super) fn start_rotation(
         &mut self,
         context: &mut Context,
         name: &Name,
@@ -332,6 +292,6 @@ impl Identity {
     }
 }
 
-fn build_keyring_error(error: KeyringError) -> ApiError {
+pub(super) fn build_keyring_error(error: KeyringError) -> ApiError {
     ApiError::new(ErrorCode::Internal, error.to_string())
 }

@@ -1,6 +1,7 @@
-//! Completes a move or a retirement at the group that the agent leaves.
+//! Starts moves, and completes a move or a retirement at the group that the agent leaves.
 //!
-//! The agent logs in at its new hub only after two things:
+//! Nothing is signed until the new hub has accepted the node's invitation, because the event cannot
+//! be taken back. The agent logs in at its new hub only after two things:
 //!
 //! - `t` cosigners of the old group store the event, so that group signs no further notice.
 //! - The old home hub has compared the agent's state version with its record. The new hub has no
@@ -8,17 +9,104 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::AgentId;
+use zoweave_client::types::{ApiError, ErrorCode, MoveAgentsRequest};
+use zoweave_protocol::{AgentId, HubId, Invitation};
+use zoweave_runtime::RequestId;
 
 use super::agent::Mode;
+use super::commands::build_keyring_error;
 use super::planner::Action;
+use super::rotation::RotationRequest;
 use super::{Identity, RecoveryCause, Timer};
 use crate::Context;
+use crate::keyring::{Change, JournalEntry};
 
 /// Outlasts a restart of the old home hub. After it the move goes on as a recovery.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// A request that waits for the first link to its new hub.
+pub(super) struct PendingMove {
+    pub request: RequestId,
+    moves: MoveAgentsRequest,
+    invitation: Invitation,
+    wait: Duration,
+}
+
 impl Identity {
+    pub(super) fn request_moves(
+        &mut self,
+        context: &mut Context,
+        request: RequestId,
+        moves: MoveAgentsRequest,
+        wait: Duration,
+    ) {
+        let invitation = match moves.request.invitation.parse::<Invitation>() {
+            Ok(invitation) => invitation,
+            Err(error) => {
+                return self.refuse_request(
+                    context,
+                    request,
+                    ApiError::invalid_request(error.to_string()),
+                );
+            }
+        };
+        if context.federation.get_hub(invitation.hub).is_none() {
+            let message =
+                format!("the invitation's hub {} is not in the federation", invitation.hub);
+            return self.refuse_request(context, request, ApiError::invalid_request(message));
+        }
+        if self.secrets.list_secrets().next().is_none() {
+            let error = self.build_secret_error();
+            return self.refuse_request(context, request, error);
+        }
+        self.links.set_invitation(invitation.clone(), context.io.now.monotonic);
+        self.links.connect_to_hub(invitation.hub);
+        self.pending_moves.push(PendingMove { request, moves, invitation, wait });
+        self.start_pending_moves(context);
+    }
+
+    pub(super) fn start_pending_moves(&mut self, context: &mut Context) {
+        let is_joined =
+            |pending: &mut PendingMove| self.links.get_first_link(pending.invitation.hub).is_some();
+        for pending in self.pending_moves.extract_if(.., is_joined).collect::<Vec<_>>() {
+            let PendingMove { request, moves, invitation, wait } = pending;
+            let hub = invitation.hub;
+            let mut entries = vec![JournalEntry::Invitation(invitation)];
+            entries.extend(moves.all.then_some(JournalEntry::DefaultHub(hub)));
+            if let Err(error) = self.secrets.record_entries(&entries) {
+                self.refuse_request(context, request, build_keyring_error(error));
+                continue;
+            }
+            if moves.all {
+                self.default_hub = hub;
+                self.request_registrations(context);
+            }
+            let (change, may_bypass_hub) = (Some(Change::Move(hub)), moves.request.without_old_hub);
+            let rotation = RotationRequest { is_emergency: false, change, may_bypass_hub };
+            let names = self.select_names(moves.agents, moves.all);
+            let goals =
+                names.iter().map(|name| self.start_rotation(context, name, rotation)).collect();
+            self.wait_for_agents(context, request, goals, wait);
+        }
+    }
+
+    /// A dial to `hub` has failed.
+    pub(super) fn fail_pending_moves(&mut self, context: &mut Context, hub: HubId) {
+        for pending in self
+            .pending_moves
+            .extract_if(.., |pending| pending.invitation.hub == hub)
+            .collect::<Vec<_>>()
+        {
+            let reason = self.links.get_last_error(hub).unwrap_or_default();
+            let message = format!("cannot join the new home hub, so no agent moved: {reason}");
+            self.refuse_request(
+                context,
+                pending.request,
+                ApiError::new(ErrorCode::Unavailable, message),
+            );
+        }
+    }
+
     pub(super) fn plan_departure(&mut self, context: &mut Context, id: AgentId) -> Option<Action> {
         let agent = &mut self.agents[&id];
         let departure = agent.stored.departure?;

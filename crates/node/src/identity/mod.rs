@@ -35,6 +35,7 @@ pub use self::agent::{Agent, Attached};
 use self::agent::{Mode, Session};
 use self::cosigners::Cosigners;
 use self::creation::{Creation, Discovery};
+use self::departure::PendingMove;
 use self::secrets::Secrets;
 pub use self::tables::{StoredKeys, read_stored_keys};
 use self::waiters::Waiters;
@@ -58,12 +59,11 @@ pub struct Identity {
     secrets: Secrets,
     cosigners: Cosigners,
     creations: VecDeque<Creation>,
+    pending_moves: Vec<PendingMove>,
     discovery: Discovery,
     waiters: Waiters,
     /// The agents whose next action must be planned. An agent may be in it more than once.
     due_agents: VecDeque<AgentId>,
-    /// The agents whose move waits until the new hub has accepted the node's invitation.
-    agents_awaiting_hub: HashSet<AgentId>,
     /// When the last batch of due agents ran. One batch per step lets its frames leave, and other
     /// agents' messages pass, while the next batch is signed.
     last_batch_at: Option<Instant>,
@@ -176,7 +176,7 @@ impl Identity {
             discovery: Discovery::default(),
             waiters: Waiters::default(),
             due_agents: VecDeque::new(),
-            agents_awaiting_hub: HashSet::default(),
+            pending_moves: Vec::new(),
             last_batch_at: None,
             unreported_agents: HashSet::default(),
             timers: Timers::new(),
@@ -251,7 +251,12 @@ impl Identity {
         self.cosigners.handle_link_closed(link, context.io.now.monotonic);
         self.discovery.handle_link_closed(link);
         self.finish_leaving(link);
-        let Some(slot) = self.links.handle_link_closed(context, link, reason) else { return };
+        let Some(hub) = self.links.get_hub(link) else { return };
+        let Some(slot) =
+            self.links.handle_link_closed(context, link, reason, hub == self.default_hub)
+        else {
+            return self.fail_pending_moves(context, hub);
+        };
         for id in self.links.list_agents(slot).collect::<Vec<_>>() {
             self.agents[&id].is_reattaching = false;
             self.detach_agent(context, id);
@@ -308,7 +313,7 @@ impl Identity {
             }
         }
         self.links.set_invitation(context.config.invitation.clone(), now);
-        self.links.keep_connected(self.default_hub);
+        self.links.connect_to_hub(self.default_hub);
         let store = &context.io.store;
         let agents = store.scan(&tables::AGENTS, .., usize::MAX);
         let versions: HashMap<_, _> =
@@ -354,7 +359,7 @@ impl Identity {
         let Some(slot) = self.links.handle_joined(context, link) else { return };
         self.due_agents.extend(self.links.take_prioritized_agents(slot));
         self.due_agents.extend(self.links.list_agents(slot));
-        self.due_agents.extend(std::mem::take(&mut self.agents_awaiting_hub));
+        self.start_pending_moves(context);
         self.request_registrations(context);
     }
 

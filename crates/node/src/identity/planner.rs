@@ -10,7 +10,6 @@ use super::login::LoginJob;
 use super::rotation::RotationJob;
 use super::{Identity, RecoveryCause};
 use crate::Context;
-use crate::keyring::Change;
 
 /// The most agents that one step creates, rotates or logs in. A rotation and its login take about
 /// 200 µs of CPU, so a batch delays other work by 100 ms on one core and far less on several.
@@ -68,14 +67,6 @@ impl Identity {
             self.cancel_rotation(context, id, &error);
             return None;
         };
-        // An agent that left for a hub which refuses the invitation would have no hub at all.
-        if let Some(rotation) = &self.agents[&id].rotation
-            && let (Some(Change::Move(hub)), false) = (rotation.change, rotation.is_emergency)
-            && self.links.get_first_link(hub).is_none()
-        {
-            self.agents_awaiting_hub.insert(id);
-            return self.prepare_attach(id).map(Action::LogIn);
-        }
         let is_bypassing_hub = self.is_bypassing_hub(id, context.io.now.monotonic);
         let agent = &mut self.agents[&id];
         if agent.is_attached() {

@@ -95,6 +95,7 @@ impl Identity {
     pub(crate) fn finish_request(&mut self, context: &mut Context, request: RequestId) {
         self.timers.cancel(&Timer::Request(request));
         self.secrets.discard_supplied_secrets(request);
+        self.pending_moves.retain(|pending| pending.request != request);
         if let Some(error) = self.cancel_creation(request) {
             return context.io.reply(request, error.into());
         }

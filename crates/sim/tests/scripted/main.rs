@@ -1,4 +1,5 @@
 //! Scripted runs of a simulated federation, one module per subject.
 
+mod identity;
 mod links;
 mod messaging;

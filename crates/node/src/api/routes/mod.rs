@@ -7,6 +7,7 @@ mod events;
 mod identities;
 mod inbox;
 mod messages;
+mod rotations;
 mod status;
 mod tasks;
 
@@ -31,6 +32,7 @@ pub(super) fn build_routes() -> Routes {
     Routes::with_openapi(Document::openapi())
         .merge(status::build_routes())
         .merge(agents::build_routes())
+        .merge(rotations::build_routes())
         .merge(messages::build_routes())
         .merge(inbox::build_routes())
         .merge(tasks::build_routes())

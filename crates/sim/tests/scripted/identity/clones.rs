@@ -48,7 +48,10 @@ fn returning_owner_takes_the_mailbox_from_a_thief_after_two_seconds() {
 
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 1);
     assert_eq!(simulation.now().duration_since(start).as_secs(), 2);
-    assert_eq!(get_stable_states(&mut simulation, [&alice, &thief]), [AgentState::Attached, AgentState::Conflict]);
+    assert_eq!(
+        get_stable_states(&mut simulation, [&alice, &thief]),
+        [AgentState::Attached, AgentState::Conflict]
+    );
 }
 
 #[test]
@@ -62,11 +65,17 @@ fn attached_copy_wins_a_tie_until_an_operator_recovers_the_other() {
         simulation.start_host(Host::Node(clone.node));
         simulation.wait_for_state(&clone, AgentState::Conflict);
         simulation.restart_host(Host::Node(clone.node), StopKind::Kill);
-        assert_eq!(get_stable_states(&mut simulation, [&alice, &clone]), [AgentState::Attached, AgentState::Conflict]);
+        assert_eq!(
+            get_stable_states(&mut simulation, [&alice, &clone]),
+            [AgentState::Attached, AgentState::Conflict]
+        );
 
         call_for_agent(&mut simulation, clone.node, build_recovery(&clone)).unwrap();
 
-        assert_eq!(get_stable_states(&mut simulation, [&alice, &clone]), [AgentState::Conflict, AgentState::Attached]);
+        assert_eq!(
+            get_stable_states(&mut simulation, [&alice, &clone]),
+            [AgentState::Conflict, AgentState::Attached]
+        );
     }
 }
 
@@ -113,10 +122,15 @@ fn fork_of_an_own_log_freezes_the_agent_across_restarts() {
     let clone = alice.on_node(clone_node(&mut simulation, true));
     // The event that replaces the secret reaches no hub, and the clone signs another in its place.
     simulation.set_frame_filter(|sender, _, frame| match frame {
-        Frame::Session(SessionFrame::Login(logins)) if sender == NODE && logins[0].tip.sequence_number == 2 => FrameAction::Drop,
+        Frame::Session(SessionFrame::Login(logins))
+            if sender == NODE && logins[0].tip.sequence_number == 2 =>
+        {
+            FrameAction::Drop
+        }
         _ => FrameAction::Deliver,
     });
-    simulation.submit_rotation(&alice, RotateRequest { emergency: false, replace_secret: Some(true) });
+    simulation
+        .submit_rotation(&alice, RotateRequest { emergency: false, replace_secret: Some(true) });
     simulation.run_for(SECOND);
     simulation.stop_host(NODE, StopKind::Kill);
     simulation.clear_frame_filter();

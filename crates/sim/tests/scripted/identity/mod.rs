@@ -40,7 +40,11 @@ fn list_agents(simulation: &mut Simulation, node: usize) -> Vec<AgentInfo> {
 }
 
 /// Runs a command for one agent.
-fn call_for_agent(simulation: &mut Simulation, node: usize, command: IdentityCommand) -> Result<AgentInfo, ApiError> {
+fn call_for_agent(
+    simulation: &mut Simulation,
+    node: usize,
+    command: IdentityCommand,
+) -> Result<AgentInfo, ApiError> {
     simulation.call_node::<BatchResults<AgentInfo>>(node, command).remove(0)
 }
 
@@ -57,7 +61,8 @@ fn build_recovery(agent: &Agent) -> IdentityCommand {
 #[track_caller]
 fn assert_messages_flow(simulation: &mut Simulation, first: &Agent, second: &Agent) {
     let start = simulation.now();
-    let messages = [simulation.send_message(first, second, "a"), simulation.send_message(second, first, "b")];
+    let messages =
+        [simulation.send_message(first, second, "a"), simulation.send_message(second, first, "b")];
     messages.into_iter().for_each(|message| simulation.assert_delivered(message));
     let elapsed = simulation.now().duration_since(start);
     assert!(elapsed < WAIT, "delivery took {elapsed:?} of virtual time");
@@ -77,7 +82,11 @@ fn is_task_ended(simulation: &mut Simulation, agent: &Agent, task: TaskId) -> bo
 fn list_alert_kinds(simulation: &Simulation, host: Host) -> Vec<AlertKind> {
     let alerts = simulation.history().list_alerts().into_iter();
     let kinds = alerts.filter(|(source, _)| *source == host).map(|(_, alert)| alert.kind);
-    kinds.filter(|kind| *kind != AlertKind::NoSpareCosigner).collect::<BTreeSet<_>>().into_iter().collect()
+    kinds
+        .filter(|kind| *kind != AlertKind::NoSpareCosigner)
+        .collect::<BTreeSet<_>>()
+        .into_iter()
+        .collect()
 }
 
 #[track_caller]

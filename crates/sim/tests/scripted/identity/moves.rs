@@ -2,17 +2,29 @@
 
 use super::*;
 
-fn build_move(simulation: &mut Simulation, agents: &[&Agent], hub: usize, without_old_hub: bool) -> IdentityCommand {
-    let request = MoveRequest { invitation: simulation.create_invitation(hub).to_string(), without_old_hub };
+fn build_move(
+    simulation: &mut Simulation,
+    agents: &[&Agent],
+    hub: usize,
+    without_old_hub: bool,
+) -> IdentityCommand {
+    let request =
+        MoveRequest { invitation: simulation.create_invitation(hub).to_string(), without_old_hub };
     let names = agents.iter().map(|agent| agent.name.clone()).collect();
-    IdentityCommand::Move { request: MoveAgentsRequest { agents: names, all: agents.is_empty(), request }, wait: WAIT }
+    IdentityCommand::Move {
+        request: MoveAgentsRequest { agents: names, all: agents.is_empty(), request },
+        wait: WAIT,
+    }
 }
 
 #[track_caller]
 fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) -> AgentInfo {
     let command = build_move(simulation, &[agent], hub, false);
     let info = call_for_agent(simulation, agent.node, command).unwrap();
-    assert_eq!((info.state, &info.address), (AgentState::Attached, &Address::new(agent.id, format!("hub{hub}"))));
+    assert_eq!(
+        (info.state, &info.address),
+        (AgentState::Attached, &Address::new(agent.id, format!("hub{hub}")))
+    );
     info
 }
 
@@ -20,7 +32,8 @@ fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) -> AgentIn
 #[test]
 fn agent_moves_on_and_back_with_its_tasks_and_its_old_address() {
     let mut simulation = Simulation::start(Options { hub_count: 14, ..Options::default() });
-    let [alice, bob, neighbor] = [(0, "alice"), (1, "bob"), (0, "neighbor")].map(|(node, name)| simulation.create_agent(node, name));
+    let [alice, bob, neighbor] = [(0, "alice"), (1, "bob"), (0, "neighbor")]
+        .map(|(node, name)| simulation.create_agent(node, name));
     let task = open_task(&mut simulation, &bob, &alice);
 
     for hub in [3, 11, 0, 9] {
@@ -106,7 +119,7 @@ fn agent_stays_if_the_new_hub_is_unreachable() {
     simulation.stop_host(Host::Hub(3), StopKind::Kill);
 
     let command = build_move(&mut simulation, &[], 3, false);
-    let error = call_for_agent(&mut simulation, 0, command).unwrap_err();
+    let error: ApiError = simulation.call_node(0, command);
 
     assert!(error.message.contains("new home hub"), "{error}");
     let info = simulation.rotate_agent(&alice, RotateRequest::emergency(false));
@@ -127,7 +140,10 @@ fn retired_agent_stays_retired_after_a_restore() {
     assert_eq!((info.state, info.tip.sequence_number), (AgentState::Retired, 2));
     assert!(is_task_ended(&mut simulation, &alice, task));
     let message = simulation.send_message(&bob, &alice, "too late");
-    assert_eq!(simulation.wait_for_outcome(message).failure.unwrap().reason, FailureReason::Retired);
+    assert_eq!(
+        simulation.wait_for_outcome(message).failure.unwrap().reason,
+        FailureReason::Retired
+    );
     simulation.restore_host(NODE, &backup);
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Retired).tip, info.tip);
 }

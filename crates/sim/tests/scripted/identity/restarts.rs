@@ -54,7 +54,8 @@ fn final_version_survives_a_hub_wipe_one_second_after_the_node_crashed() {
 fn whole_federation_stops_at_once_and_reports_no_restore() {
     assert_harmless(|simulation| {
         simulation.hosts().for_each(|host| simulation.request_stop(host, StopKind::Graceful));
-        simulation.wait_until(|simulation| simulation.hosts().all(|host| !simulation.is_running(host)));
+        simulation
+            .wait_until(|simulation| simulation.hosts().all(|host| !simulation.is_running(host)));
     });
 }
 
@@ -76,7 +77,11 @@ fn login_that_outlived_its_process_is_not_a_clone() {
             if is_holding.get() && matches!(frame, Frame::Session(SessionFrame::Login(_))) {
                 held_frame = Some(frame.clone());
             }
-            if held_frame.as_ref() == Some(frame) { FrameAction::Hold } else { FrameAction::Deliver }
+            if held_frame.as_ref() == Some(frame) {
+                FrameAction::Hold
+            } else {
+                FrameAction::Deliver
+            }
         });
         simulation.restart_host(NODE, StopKind::Kill);
         simulation.run_for(SECOND);
@@ -143,7 +148,8 @@ fn notices_are_renewed_within_a_sixth_of_their_lifetime() {
     simulation.run_for(60 * SECOND);
 
     let records = simulation.history().records().iter();
-    let notices = records.filter(|record| matches!(record.observation, zoweave_sim::Observation::NoticeSent { .. }));
+    let notices = records
+        .filter(|record| matches!(record.observation, zoweave_sim::Observation::NoticeSent { .. }));
     let times: Vec<_> = notices.map(|record| record.time).collect();
     assert!(times.len() >= 6, "{times:?}");
     for pair in times.windows(2) {

@@ -56,8 +56,13 @@ fn crash_at_any_point_of_a_recovery_never_resumes_a_task() {
 
 #[test]
 fn node_without_its_disk_gets_all_agents_back_from_the_secret() {
-    let mut simulation = Simulation::start(Options { hub_count: 2, node_hubs: vec![0], ..Options::default() });
-    let created: BTreeSet<_> = create_agents(&mut simulation, 300).into_iter().flatten().map(|info| (info.name, info.id)).collect();
+    let mut simulation =
+        Simulation::start(Options { hub_count: 2, node_hubs: vec![0], ..Options::default() });
+    let created: BTreeSet<_> = create_agents(&mut simulation, 300)
+        .into_iter()
+        .flatten()
+        .map(|info| (info.name, info.id))
+        .collect();
 
     simulation.restore_host(NODE, &Backup::default());
     simulation.run_for(2 * SECOND);
@@ -65,7 +70,10 @@ fn node_without_its_disk_gets_all_agents_back_from_the_secret() {
     let agents = list_agents(&mut simulation, 0);
     assert_eq!(agents.len(), 300);
     assert!(agents.iter().all(|info| (info.state, info.fence) == (AgentState::Attached, 1)));
-    assert_eq!(agents.into_iter().map(|info| (info.name, info.id)).collect::<BTreeSet<_>>(), created);
+    assert_eq!(
+        agents.into_iter().map(|info| (info.name, info.id)).collect::<BTreeSet<_>>(),
+        created
+    );
 }
 
 #[test]
@@ -111,7 +119,8 @@ fn needs_secret_ends_when_the_secret_file_returns() {
 fn supplied_secret_serves_one_command_only() {
     let (mut simulation, alice, secrets) = restore_without_secret();
     let mut recover = |secrets| {
-        let command = IdentityCommand::WithSecrets { secrets, command: build_recovery(&alice).into() };
+        let command =
+            IdentityCommand::WithSecrets { secrets, command: build_recovery(&alice).into() };
         call_for_agent(&mut simulation, 0, command)
     };
     let wrong_secret = zoweave_protocol::RotationSecret::from_bytes([9; 32]);
@@ -119,6 +128,7 @@ fn supplied_secret_serves_one_command_only() {
 
     assert_eq!(recover(secrets).unwrap().state, AgentState::Attached);
 
-    let result = call_for_agent(&mut simulation, 0, build_rotation(&alice, RotateRequest::default()));
+    let result =
+        call_for_agent(&mut simulation, 0, build_rotation(&alice, RotateRequest::default()));
     assert_eq!(result.unwrap_err().code, ErrorCode::NeedsSecret);
 }

@@ -13,7 +13,11 @@ fn has_seen_emergency(simulation: &Simulation, node: usize, expected: Tip) -> bo
 fn rotation_of_an_attached_agent_ends_no_task() {
     let (mut simulation, alice, bob) = start_with_agents();
     let task = open_task(&mut simulation, &bob, &alice);
-    for (request, expected) in [(RotateRequest::default(), 1), (RotateRequest::emergency(false), 2), (RotateRequest::emergency(true), 4)] {
+    for (request, expected) in [
+        (RotateRequest::default(), 1),
+        (RotateRequest::emergency(false), 2),
+        (RotateRequest::emergency(true), 4),
+    ] {
         let info = simulation.rotate_agent(&alice, request);
         assert_eq!((info.tip.sequence_number, info.fence, info.witnessed), (expected, 0, true));
         assert_messages_flow(&mut simulation, &alice, &bob);
@@ -28,7 +32,8 @@ fn routine_rotation_waits_for_the_attach() {
     simulation.stop_host(HUB, StopKind::Kill);
     simulation.run_for(SECOND);
 
-    let result = call_for_agent(&mut simulation, 0, build_rotation(&alice, RotateRequest::default()));
+    let result =
+        call_for_agent(&mut simulation, 0, build_rotation(&alice, RotateRequest::default()));
 
     assert_eq!(result.unwrap_err().code, ErrorCode::Timeout);
     assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 0);
@@ -63,7 +68,9 @@ fn emergency_rotation_spreads_without_the_home_hub_and_counts_as_a_recovery() {
 fn emergency_rotation_spreads_although_the_home_hub_ignores_it() {
     let (mut simulation, alice, bob) = start_with_agents();
     simulation.resolve_agent(bob.node, &alice);
-    simulation.set_frame_filter(|_, receiver, _| if receiver == HUB { FrameAction::Drop } else { FrameAction::Deliver });
+    simulation.set_frame_filter(|_, receiver, _| {
+        if receiver == HUB { FrameAction::Drop } else { FrameAction::Deliver }
+    });
 
     simulation.submit_rotation(&alice, RotateRequest::emergency(false));
     simulation.run_for(2 * SECOND);
@@ -138,12 +145,19 @@ fn supplied_new_secret_is_never_stored_on_the_node() {
     secrets.push(zoweave_protocol::RotationSecret::from_bytes([7; 32]));
     let mut rotate = |secrets: &[_], request| {
         let command = build_rotation(&alice, request).into();
-        call_for_agent(&mut simulation, 0, IdentityCommand::WithSecrets { secrets: secrets.to_vec(), command })
+        call_for_agent(
+            &mut simulation,
+            0,
+            IdentityCommand::WithSecrets { secrets: secrets.to_vec(), command },
+        )
     };
 
     assert_eq!(rotate(&secrets, RotateRequest::emergency(true)).unwrap().tip.sequence_number, 2);
 
-    assert_eq!(rotate(&secrets[..1], RotateRequest::default()).unwrap_err().code, ErrorCode::NeedsSecret);
+    assert_eq!(
+        rotate(&secrets[..1], RotateRequest::default()).unwrap_err().code,
+        ErrorCode::NeedsSecret
+    );
     assert_eq!(rotate(&secrets[1..], RotateRequest::default()).unwrap().tip.sequence_number, 3);
     assert!(simulation.keyring(0).load_secrets().unwrap().is_empty());
 }

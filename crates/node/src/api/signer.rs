@@ -1,0 +1,75 @@
+//! A caller who may have the node sign key events.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use utoipa::IntoParams;
+use zoweave_client::types::{AgentInfo, ApiError, BatchResults, ROTATION_SECRET_HEADER};
+use zoweave_protocol::RotationSecret;
+
+use super::ApiState;
+use super::caller::Caller;
+use super::extract::{Query, Wait};
+use super::response::HttpError;
+use crate::command::IdentityCommand;
+use crate::keyring::parse_secrets;
+
+/// A caller usually publishes the result, so by default these calls wait until it is witnessed.
+const DEFAULT_WAIT: Duration = Duration::from_secs(30);
+
+pub(super) type AgentResults = Result<BatchResults<AgentInfo>, ApiError>;
+
+/// Only a token for the whole node yields one.
+pub(super) struct Signer {
+    caller: Caller,
+    secrets: SecretHeader,
+    wait: Duration,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, names("Zoweave-Rotation-Secret"))]
+pub(super) struct SecretHeader(
+    /// For a node that does not store its rotation secrets: the secrets in hexadecimal, from oldest
+    /// to newest and separated by commas. The node keeps them in memory until it responds.
+    #[param(value_type = Option<String>)]
+    Vec<RotationSecret>,
+);
+
+impl FromRequestParts<Arc<ApiState>> for Signer {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        state: &Arc<ApiState>,
+    ) -> Result<Self, HttpError> {
+        let caller = Caller::from_request_parts(parts, state).await?;
+        caller.require_node_scope()?;
+        let Query(wait) = Query::<Wait>::from_request_parts(parts, state).await?;
+        let mut secrets = Vec::new();
+        for value in parts.headers.get_all(ROTATION_SECRET_HEADER) {
+            for text in String::from_utf8_lossy(value.as_bytes()).split(',') {
+                secrets.extend(parse_secrets(text).map_err(|_| {
+                    ApiError::invalid_request(
+                        "a secret in Zoweave-Rotation-Secret is not 64 hexadecimal digits",
+                    )
+                })?);
+            }
+        }
+        Ok(Self { caller, secrets: SecretHeader(secrets), wait: wait.get_duration(DEFAULT_WAIT)? })
+    }
+}
+
+impl Signer {
+    /// `build_command` gets the request's wait.
+    pub(super) async fn run_command(
+        self,
+        build_command: impl FnOnce(Duration) -> IdentityCommand,
+    ) -> AgentResults {
+        let command = Box::new(build_command(self.wait));
+        self.caller
+            .run_command(IdentityCommand::WithSecrets { secrets: self.secrets.0, command })
+            .await
+    }
+}

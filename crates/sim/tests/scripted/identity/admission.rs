@@ -1,0 +1,94 @@
+//! Invitations, the binding of logins to their link, and rate limits.
+
+use zoweave_node::keyring::KeyringStorage;
+use zoweave_protocol::wire::session::{Intent, KeyProof, Login, LoginRefusal, Verdict};
+use zoweave_protocol::{Digest, Invitation};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::token_bucket::Rate;
+
+use super::*;
+
+/// Returns the link to hub 0, or the hub's reason for closing it.
+fn join_hub(simulation: &mut Simulation, invitation: Invitation) -> Result<LinkId, String> {
+    let link = simulation.connect(0, None);
+    simulation.send_frame(link, SessionFrame::Join { invitation, process_id: ProcessId::MIN });
+    simulation.wait_for_frame(link, |frame| match frame {
+        Frame::Session(SessionFrame::Joined) => Some(Ok(link)),
+        Frame::Error(error) => Some(Err(error.message.clone())),
+        _ => None,
+    })
+}
+
+#[test]
+fn hub_serves_only_links_with_its_own_invitation() {
+    let (mut simulation, ..) = start_with_agents();
+    let mut invitation = simulation.create_invitation(1);
+    assert!(join_hub(&mut simulation, invitation.clone()).unwrap_err().contains("is for hub"));
+    invitation.hub = simulation.hub_id(0);
+    assert!(join_hub(&mut simulation, invitation).unwrap_err().contains("does not verify"));
+
+    let link = simulation.connect(0, None);
+    simulation.send_frame(link, SessionFrame::Leave);
+    simulation.run_for(SECOND);
+    assert!(simulation.get_link(link).is_closed);
+}
+
+#[test]
+fn login_needs_the_signing_key_and_the_binding_of_its_own_link() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let invitation = simulation.create_invitation(0);
+    let link = join_hub(&mut simulation, invitation).unwrap();
+    let binding = simulation.get_link(link).binding.unwrap();
+    let (agent, tip) = (alice.id, simulation.get_agent_info(&alice).tip);
+    let secret = simulation.keyring(0).load_secrets().unwrap().remove(0);
+
+    for proof in [
+        KeyProof::new(&secret.derive_keys("alice", 0).signing_key, Digest::MAX, agent, tip),
+        KeyProof::new(&secret.derive_rotation_key("alice", 0), binding, agent, tip),
+    ] {
+        let login =
+            Login { number: 1, agent, tip, intent: Intent::Inquire, events: Vec::new(), proof };
+        simulation.send_frame(link, SessionFrame::Login(vec![login]));
+        let verdict = simulation.wait_for_frame(link, |frame| match frame {
+            Frame::Session(SessionFrame::LoginReplies(replies)) => Some(replies[0].verdict.clone()),
+            _ => None,
+        });
+        assert_eq!(verdict, Verdict::Refused(LoginRefusal::InvalidProof));
+    }
+    assert_no_alerts(&simulation);
+}
+
+#[test]
+fn revoked_invitation_detaches_its_node_until_it_has_a_new_one() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let id = simulation.node_config_mut(0).invitation.id;
+
+    simulation.call_hub(0, zoweave_hub::Command::RevokeInvitation(id));
+    simulation.run_for(2 * SECOND);
+
+    assert!(simulation.get_agent_info(&alice).wait_reason.unwrap().contains("revoked"));
+    simulation.node_config_mut(0).invitation = simulation.create_invitation(0);
+    simulation.restart_host(NODE, StopKind::Graceful);
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 0);
+}
+
+#[test]
+fn rate_limits_delay_creations_and_routine_rotations_but_no_emergency() {
+    let mut simulation = Simulation::new(Options { node_hubs: vec![0], ..Options::default() });
+    let limits = &mut simulation.hub_config_mut(0).session_limits;
+    limits.creation_rate = Rate { tokens_per_second: 1, burst_tokens: 3 };
+    limits.rotation_rate = limits.creation_rate;
+    simulation.start_stopped_hosts();
+    let errors = create_agents(&mut simulation, 10).into_iter().filter_map(Result::err);
+    assert_eq!(errors.map(|error| error.code).collect::<Vec<_>>(), [ErrorCode::Backpressure; 7]);
+    simulation.run_for(WAIT);
+    let mut count_witnessed = |request| {
+        let request = RotateAgentsRequest { agents: Vec::new(), all: true, request };
+        let results: BatchResults<AgentInfo> =
+            simulation.call_node(0, IdentityCommand::Rotate { request, wait: 2 * SECOND });
+        results.iter().flatten().filter(|info| info.witnessed).count()
+    };
+
+    assert_eq!(count_witnessed(RotateRequest::default()), 3);
+    assert_eq!(count_witnessed(RotateRequest::emergency(false)), 10);
+}
