@@ -3,4 +3,4 @@
 pub mod admin_client;
 pub mod commands;
 pub mod local;
-mod output;
+pub mod output;

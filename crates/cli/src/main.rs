@@ -7,7 +7,9 @@ use zoweave::commands::Cli;
 
 fn main() -> ExitCode {
     Cli::parse().run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        for line in format!("error: {error:#}").lines() {
+            eprintln!("{}", zoweave::output::escape_text(line));
+        }
         ExitCode::FAILURE
     })
 }

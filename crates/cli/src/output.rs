@@ -16,7 +16,11 @@ pub struct Output {
 impl Output {
     /// Prints `value` as JSON, or else `text`.
     pub fn print(self, value: &impl Serialize, text: impl Display) -> Result<()> {
-        if self.json { print_line(serde_json::to_string(value)?) } else { print_line(text) }
+        if self.json {
+            print_line(escape_json(&serde_json::to_string(value)?))
+        } else {
+            print_line(text)
+        }
     }
 }
 
@@ -41,15 +45,56 @@ pub fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>)
     rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
 }
 
+pub fn format_rows<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    format_table([header.map(String::from)].into_iter().chain(rows))
+}
+
+/// Formats one labelled value per line.
+pub fn format_fields(fields: &[(&str, &dyn Display)]) -> String {
+    format_table(fields.iter().map(|(label, value)| [label.to_string(), value.to_string()]))
+}
+
+pub fn format_optional(value: Option<impl Display>) -> String {
+    value.map_or("-".into(), |value| value.to_string())
+}
+
 /// Keeps text from another party from controlling the terminal.
 pub fn escape_text(text: &str) -> String {
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
-        if character.is_control() {
+        if can_control_terminal(character) {
             escaped.extend(character.escape_default());
         } else {
             escaped.push(character);
         }
     }
     escaped
+}
+
+/// JSON requires escapes only below U+0020. Compact JSON has the other controls only in strings.
+fn escape_json(json: &str) -> String {
+    let mut escaped = String::with_capacity(json.len());
+    for character in json.chars() {
+        if can_control_terminal(character) {
+            escaped += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+/// Includes the line separators and the characters that reorder bidirectional text.
+fn can_control_terminal(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
+pub fn quote_shell_word(word: &str) -> String {
+    if word.chars().all(|character| character.is_alphanumeric() || "/._-".contains(character)) {
+        return word.to_owned();
+    }
+    format!("'{}'", word.replace('\'', r"'\''"))
 }

@@ -327,6 +327,7 @@ fn unpack_results<T>(batch: Batch<ItemResult<T>>) -> BatchResults<T> {
     batch.items.into_iter().map(Into::into).collect()
 }
 
-pub(crate) fn to_milliseconds(duration: Duration) -> u64 {
+/// Converts a duration for a request field whose name ends in `_ms`.
+pub fn to_milliseconds(duration: Duration) -> u64 {
     duration.as_millis().try_into().unwrap_or(u64::MAX)
 }

@@ -258,12 +258,9 @@ impl Shared {
         loop {
             let messages = claims.iter().map(|claim| claim.key.clone()).collect();
             let request = SettleRequest { consumer: self.request.consumer.clone(), messages };
-            // A permanent error also ends the poll, which reports it.
-            let Ok(statuses) =
-                retry_call(|| self.client.settle_messages(settlement, &request)).await
-            else {
-                return;
-            };
+            // After any error the claims stay unsettled, so that `close` never releases them.
+            let statuses =
+                self.client.settle_messages(settlement, &request).await.unwrap_or_default();
             let mut is_answered =
                 statuses.into_iter().map(|status| status != SettleStatus::Unconfirmed);
             let answered = claims.extract_if(.., |_| is_answered.next() == Some(true));

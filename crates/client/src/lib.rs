@@ -15,6 +15,7 @@ mod transport;
 pub mod types;
 
 pub use agent::Agent;
+pub use calls::to_milliseconds;
 pub use consumer::{Consumer, ConsumerOptions, Delivery};
 pub use error::{Error, Result};
 pub use events::EventStream;

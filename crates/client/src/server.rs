@@ -55,8 +55,8 @@ impl ServerBuilder {
         Self { options, ..self }
     }
 
-    /// The message is acknowledged when `handler` returns, and a returned payload is sent as its
-    /// reply. An error or a panic rejects the message.
+    /// The message is acknowledged when `handler` returns. If its sender awaits a reply, a
+    /// returned payload is sent as the reply. An error or a panic rejects the message.
     pub fn on_message<F>(
         self,
         handler: impl Fn(ReceivedMessage) -> F + Send + Sync + 'static,
@@ -136,9 +136,10 @@ impl ServerBuilder {
     }
 
     async fn run_message_handler(self: Arc<Self>, Delivery { message, guard }: Delivery) {
-        let (id, reply) = (message.id, message.build_reply(Payload::default()));
+        let id = message.id;
+        let reply = message.reply_queue.is_some().then(|| message.build_reply(Payload::default()));
         let result = catch_panic(async {
-            if let Some(payload) = (self.message_handler)(message).await? {
+            if let Some((payload, reply)) = (self.message_handler)(message).await?.zip(reply) {
                 self.agent.submit(SendRequest { payload, ..reply }).await?;
             }
             Ok(())

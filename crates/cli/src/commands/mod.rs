@@ -1,10 +1,20 @@
 //! The command list. Each command has its own module.
 
+mod agent;
+mod connection;
+mod contact;
 mod demo;
 mod federation;
 mod hub;
+mod key_files;
+mod message;
 mod node;
+mod payload;
+mod receive;
+mod send;
 mod server;
+mod task;
+mod token;
 mod up;
 mod verify;
 
@@ -12,6 +22,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
+use self::connection::WithNode;
 use crate::output::Output;
 
 #[derive(Debug, clap::Parser)]
@@ -29,6 +40,18 @@ enum Command {
     Demo(demo::DemoCommand),
     /// Run a local federation until Ctrl-C, keeping its data between runs
     Up(up::UpCommand),
+    /// Create, list and rotate agents
+    Agent(WithNode<agent::AgentCommand>),
+    /// Send a message
+    Send(send::SendCommand),
+    /// Print and acknowledge an agent's messages
+    Receive(receive::ReceiveCommand),
+    /// Inspect sent messages and dead letters
+    Message(WithNode<message::MessageCommand>),
+    /// Open, update and list tasks
+    Task(WithNode<task::TaskCommand>),
+    /// Manage aliases, and the allow and block lists
+    Contact(WithNode<contact::ContactCommand>),
     /// Operate a node, which holds agents' keys and messages
     #[command(subcommand)]
     Node(node::NodeCommand),
@@ -37,10 +60,10 @@ enum Command {
     Hub(hub::HubCommand),
     /// Export and verify key logs
     #[command(subcommand)]
-    Log(verify::LogCommand),
+    Log(key_files::LogCommand),
     /// List, export and verify evidence of duplicity
     #[command(subcommand)]
-    Evidence(verify::EvidenceCommand),
+    Evidence(key_files::EvidenceCommand),
     /// Maintain the federation file
     #[command(subcommand)]
     Federation(federation::FederationCommand),
@@ -61,14 +84,24 @@ impl Command {
         match self {
             Self::Demo(command) => command.run(output).await?,
             Self::Up(command) => command.run(output).await?,
+            Self::Agent(WithNode { command, node }) => {
+                command.run(node.create_client()?, output).await?
+            }
+            Self::Message(WithNode { command, node }) => {
+                command.run(node.create_client()?, output).await?
+            }
+            Self::Task(WithNode { command, node }) => {
+                command.run(node.create_client()?, output).await?
+            }
+            Self::Contact(WithNode { command, node }) => {
+                command.run(node.create_client()?, output).await?
+            }
+            Self::Send(command) => command.run(output).await?,
+            Self::Receive(command) => command.run(output).await?,
             Self::Node(command) => command.run(output).await?,
             Self::Hub(command) => command.run(output).await?,
-            Self::Log(verify::LogCommand::Verify { file }) => {
-                return verify::verify_log(&file, output);
-            }
-            Self::Evidence(verify::EvidenceCommand::Verify { file }) => {
-                return verify::verify_evidence(&file, output);
-            }
+            Self::Log(command) => return command.run(output).await,
+            Self::Evidence(command) => return command.run(output).await,
             Self::Federation(command) => command.run(output)?,
         }
         Ok(ExitCode::SUCCESS)

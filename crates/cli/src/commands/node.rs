@@ -23,6 +23,8 @@ pub enum NodeCommand {
         #[arg(env = "ZOWEAVE_NODE")]
         directory: PathBuf,
     },
+    /// Print the default API token, or create and revoke others
+    Token(super::token::TokenArguments),
 }
 
 #[derive(Debug, clap::Args)]
@@ -47,6 +49,7 @@ impl NodeCommand {
                 let directory = NodeDirectory::load(&arguments.directory)?;
                 Ok(run_node(directory, arguments.set_up_process()?).await?)
             }
+            Self::Token(arguments) => arguments.run(output),
             Self::Status { directory } => {
                 let status = NodeDirectory::load(&directory)?.create_client()?.get_status().await?;
                 output.print(&status, format_status(&status))

@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde_json::json;
 
 use crate::local::{LocalFederation, Topology, listen_for_interruption};
-use crate::output::{Output, format_table};
+use crate::output::{Output, format_table, quote_shell_word};
 
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -83,11 +83,4 @@ In another terminal, try:
 The federation is ready. Press Ctrl-C to stop it."
     );
     output.print(&value, text)
-}
-
-fn quote_shell_word(word: &str) -> String {
-    if word.chars().all(|character| character.is_alphanumeric() || "/._-".contains(character)) {
-        return word.to_owned();
-    }
-    format!("'{}'", word.replace('\'', r"'\''"))
 }

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -13,24 +13,6 @@ use crate::output::{Output, escape_text, format_table};
 
 /// Over four times the export of the longest log, which has under 1 KiB per event.
 const MAX_FILE_BYTES: u64 = 256 << 20;
-
-#[derive(Debug, clap::Subcommand)]
-pub enum LogCommand {
-    /// Verify a KERI key event log offline; exit with 0 only if it is valid
-    Verify {
-        /// A CESR stream, or - for stdin
-        file: PathBuf,
-    },
-}
-
-#[derive(Debug, clap::Subcommand)]
-pub enum EvidenceCommand {
-    /// Verify evidence offline; exit with 0 only if it proves duplicity
-    Verify {
-        /// A CESR stream, or - for stdin
-        file: PathBuf,
-    },
-}
 
 pub fn verify_log(path: &Path, output: Output) -> Result<ExitCode> {
     let report = zoweave_keri::verify_log(&read_stream(path)?, WitnessPolicy::RequireThreshold);

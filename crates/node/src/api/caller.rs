@@ -10,7 +10,7 @@ use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{ApiError, BatchResults, ErrorCode, ListQuery, Name};
 
 use super::ApiState;
-use super::extract::{check_item_count, check_range};
+use super::extract::check_range;
 use super::response::{HttpError, Json, JsonResult};
 use super::tokens::TokenInfo;
 use crate::{Command, Reply};
@@ -116,20 +116,17 @@ impl Caller {
     /// Runs the items that pass `check_item` as one command, and returns one result per item.
     pub(super) async fn run_batch<I, C: Into<Command>, T>(
         &self,
-        items: Vec<I>,
+        items: BatchResults<I>,
         check_item: impl Fn(&I) -> Result<(), ApiError>,
         build_command: impl FnOnce(Vec<I>) -> C,
     ) -> Result<BatchResults<T>, ApiError>
     where
         BatchResults<T>: TryFrom<Reply, Error = Reply>,
     {
-        check_item_count("items", &items)?;
-        let checks: Vec<_> = items.iter().map(check_item).collect();
-        let valid_items = items
-            .into_iter()
-            .zip(&checks)
-            .filter_map(|(item, check)| check.is_ok().then_some(item));
-        let command = build_command(valid_items.collect()).into();
+        let mut valid_items = Vec::with_capacity(items.len());
+        let mut add_item = |item| check_item(&item).map(|()| valid_items.push(item));
+        let checks: Vec<_> = items.into_iter().map(|item| item.and_then(&mut add_item)).collect();
+        let command = build_command(valid_items).into();
         let mut results = self.run_command::<BatchResults<T>>(command).await?.into_iter();
         let mut take_result = |()| results.next().expect("a reply has one result per item");
         Ok(checks.into_iter().map(|check| check.and_then(&mut take_result)).collect())

@@ -8,11 +8,12 @@ use axum::http::request::Parts;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 use utoipa::IntoParams;
 use zoweave_client::types::limits::{
     MAX_BATCH_ITEMS, MAX_BODY_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_WAIT_MS,
 };
-use zoweave_client::types::{ApiError, ErrorCode, Payload};
+use zoweave_client::types::{ApiError, Batch, BatchResults, ErrorCode, Payload};
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 
@@ -41,26 +42,48 @@ pub(super) struct IdempotencyHeader(
     Option<String>,
 );
 
-/// Ignores `Content-Type`, so that `curl -d` needs no header. An empty body is an empty object.
+/// The items of a [`Batch`], so that one malformed item fails alone.
+pub(super) struct BatchItems<T>(pub BatchResults<T>);
+
+/// Ignores `Content-Type`, so that `curl -d` needs no header.
 impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
     type Rejection = HttpError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
-        let body = read_body(request).await?;
-        let text = match body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&body) {
-            [] => b"{}",
-            text => text,
-        };
-        serde_json::from_slice(text).map(Json).map_err(|error| {
-            // Tracking the path allocates for every key, so only a rejected body pays for it.
-            let deserializer = &mut serde_json::Deserializer::from_slice(text);
-            let cause = match serde_path_to_error::deserialize::<_, T>(deserializer) {
-                Err(error_with_path) => error_with_path.to_string(),
-                Ok(_) => error.to_string(),
-            };
-            ApiError::invalid_request(format!("invalid JSON body: {cause}")).into()
-        })
+        Ok(Self(parse_json(&read_body(request).await?)?))
     }
+}
+
+impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for BatchItems<T> {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
+        let body = read_body(request).await?;
+        if let Ok(Batch::<T> { items }) = serde_json::from_slice(&body) {
+            check_item_count("items", &items)?;
+            return Ok(Self(items.into_iter().map(Ok).collect()));
+        }
+        let Batch::<&RawValue> { items } = parse_json(&body)?;
+        check_item_count("items", &items)?;
+        Ok(Self(items.iter().map(|item| parse_json(item.get().as_bytes())).collect()))
+    }
+}
+
+/// An empty body is an empty object.
+fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+    let text = match body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body) {
+        [] => b"{}",
+        text => text,
+    };
+    serde_json::from_slice(text).map_err(|error| {
+        // Tracking the path allocates for every key, so only a rejected body pays for it.
+        let deserializer = &mut serde_json::Deserializer::from_slice(text);
+        let cause = match serde_path_to_error::deserialize::<_, T>(deserializer) {
+            Err(error_with_path) => error_with_path.to_string(),
+            Ok(_) => error.to_string(),
+        };
+        ApiError::invalid_request(format!("invalid request: {cause}"))
+    })
 }
 
 async fn read_body(request: Request) -> Result<bytes::Bytes, ApiError> {

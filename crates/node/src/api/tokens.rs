@@ -6,12 +6,12 @@
 //! `NAME:SECRET`, and `tokens/NAME.json` holds only its digest and scope.
 
 use std::fs;
-use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::io;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::{Digest, Name};
+use zoweave_runtime::files;
 
 const DEFAULT_TOKEN_FILE: &str = "api.token";
 const NAMED_TOKEN_DIRECTORY: &str = "tokens";
@@ -42,8 +42,8 @@ pub enum TokenError {
     AlreadyExists(Name),
     #[error("no token is named {0:?}")]
     NotFound(Name),
-    #[error("cannot access {}: {cause}", path.display())]
-    File { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    File(#[from] io::Error),
 }
 
 impl Tokens {
@@ -65,15 +65,16 @@ impl Tokens {
     }
 
     pub fn read_default_token(&self) -> Result<String, TokenError> {
-        let path = self.secrets_directory.join(DEFAULT_TOKEN_FILE);
-        let text = fs::read_to_string(&path).map_err(add_path(&path))?;
-        Ok(text.trim_start_matches('\u{feff}').trim().to_owned())
+        Ok(files::read_text(&self.secrets_directory.join(DEFAULT_TOKEN_FILE))?)
     }
 
     /// Replaces the default token, which revokes the previous one.
     pub fn reset_default_token(&self) -> Result<String, TokenError> {
         let (path, token) = (self.secrets_directory.join(DEFAULT_TOKEN_FILE), generate_secret());
-        write_private_file(&path, format!("{token}\n").as_bytes()).map_err(add_path(&path))?;
+        if path.try_exists()? {
+            fs::remove_file(&path).map_err(files::add_context("remove", &path))?;
+        }
+        files::create_secret_file(&path, &token)?;
         Ok(token)
     }
 
@@ -88,18 +89,19 @@ impl Tokens {
             info: TokenInfo { name: Some(name), agent },
             digest: Digest::hash_bytes(token.as_bytes()),
         };
-        let contents = serde_json::to_vec(&file).expect("TokenFile is serializable");
-        write_private_file(&path, &contents).map_err(add_path(&path))?;
+        let contents = serde_json::to_string(&file).expect("TokenFile is serializable");
+        files::create_private_directory(&self.secrets_directory.join(NAMED_TOKEN_DIRECTORY))?;
+        files::create_secret_file(&path, &contents)?;
         Ok(token)
     }
 
     pub fn revoke_token(&self, name: Name) -> Result<(), TokenError> {
         let path = self.get_token_path(&name);
-        match fs::remove_file(&path).and_then(|()| sync_parent(&path)) {
+        match fs::remove_file(&path).and_then(|()| files::sync_parent_directory(&path)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Err(TokenError::NotFound(name))
             }
-            result => result.map_err(add_path(&path)),
+            result => Ok(result.map_err(files::add_context("remove", &path))?),
         }
     }
 
@@ -107,9 +109,9 @@ impl Tokens {
     pub fn list_tokens(&self) -> Result<Vec<TokenInfo>, TokenError> {
         let directory = self.secrets_directory.join(NAMED_TOKEN_DIRECTORY);
         let mut tokens = Vec::new();
-        if fs::exists(&directory).map_err(add_path(&directory))? {
-            for entry in fs::read_dir(&directory).map_err(add_path(&directory))? {
-                let path = entry.map_err(add_path(&directory))?.path();
+        if directory.try_exists()? {
+            for entry in fs::read_dir(&directory).map_err(files::add_context("list", &directory))? {
+                let path = entry?.path();
                 if path.extension().is_some_and(|extension| extension == "json") {
                     tokens.extend(read_token_file(&path)?.map(|file| file.info));
                 }
@@ -125,30 +127,12 @@ impl Tokens {
 }
 
 fn generate_secret() -> String {
-    hex::encode(rand::random::<[u8; 32]>())
+    hex::encode(zoweave_runtime::process::generate_seed())
 }
 
-fn read_token_file(path: &Path) -> Result<Option<TokenFile>, TokenError> {
+fn read_token_file(path: &Path) -> io::Result<Option<TokenFile>> {
     match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).map_err(add_path(path)),
+        result => result.map(Some).map_err(files::add_context("read", path)),
     }
-}
-
-fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let directory = path.parent().expect("a token path has a parent");
-    fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-    let mut file = tempfile::NamedTempFile::new_in(directory)?;
-    file.write_all(contents)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    sync_parent(path)
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    fs::File::open(path.parent().expect("a token path has a parent"))?.sync_all()
-}
-
-fn add_path(path: &Path) -> impl FnOnce(io::Error) -> TokenError {
-    move |cause| TokenError::File { path: path.to_owned(), cause }
 }

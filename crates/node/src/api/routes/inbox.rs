@@ -6,7 +6,7 @@ use zoweave_client::types::*;
 
 use super::Routes;
 use crate::api::caller::Caller;
-use crate::api::extract::{Path, Query, check_item_count, check_range, check_wait};
+use crate::api::extract::{BatchItems, Path, Query, check_item_count, check_range, check_wait};
 use crate::api::response::{Json, JsonResult, build_batch_response};
 use crate::command::InboxCommand;
 
@@ -79,9 +79,9 @@ async fn list_dead_letters(
     responses((status = OK, body = Batch<ItemResult<DeliveryKey>>)))]
 async fn retry_dead_letters(
     caller: Caller,
-    Json(batch): Json<Batch<DeliveryKey>>,
+    BatchItems(items): BatchItems<DeliveryKey>,
 ) -> JsonResult<Batch<ItemResult<DeliveryKey>>> {
-    change_dead_letters(caller, batch, InboxCommand::RetryDeadLetters).await
+    change_dead_letters(caller, items, InboxCommand::RetryDeadLetters).await
 }
 
 /// Deletes dead letters.
@@ -89,16 +89,16 @@ async fn retry_dead_letters(
     responses((status = OK, body = Batch<ItemResult<DeliveryKey>>)))]
 async fn delete_dead_letters(
     caller: Caller,
-    Json(batch): Json<Batch<DeliveryKey>>,
+    BatchItems(items): BatchItems<DeliveryKey>,
 ) -> JsonResult<Batch<ItemResult<DeliveryKey>>> {
-    change_dead_letters(caller, batch, InboxCommand::DeleteDeadLetters).await
+    change_dead_letters(caller, items, InboxCommand::DeleteDeadLetters).await
 }
 
 async fn change_dead_letters(
     caller: Caller,
-    batch: Batch<DeliveryKey>,
+    items: BatchResults<DeliveryKey>,
     build_command: fn(Vec<DeliveryKey>) -> InboxCommand,
 ) -> JsonResult<Batch<ItemResult<DeliveryKey>>> {
     let check_item = |key: &DeliveryKey| caller.require_agent(&key.agent);
-    Ok(build_batch_response(caller.run_batch(batch.items, check_item, build_command).await?))
+    Ok(build_batch_response(caller.run_batch(items, check_item, build_command).await?))
 }

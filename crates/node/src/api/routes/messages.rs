@@ -8,8 +8,8 @@ use zoweave_client::types::*;
 use super::Routes;
 use crate::api::caller::Caller;
 use crate::api::extract::{
-    IdempotencyHeader, Path, Query, Wait, check_item_count, check_lifetime, check_message,
-    check_wait,
+    BatchItems, IdempotencyHeader, Path, Query, Wait, check_item_count, check_lifetime,
+    check_message, check_wait,
 };
 use crate::api::response::{Json, JsonResult, build_batch_response, take_only_item};
 use crate::command::OutboxCommand;
@@ -36,7 +36,7 @@ async fn send_message(
 ) -> JsonResult<Outcome> {
     let wait = wait.get_duration(Duration::ZERO)?;
     header.merge_into(&mut request.idempotency_key)?;
-    let outcome = take_only_item(run_send(&caller, vec![ForAgent { agent, request }]).await?)??;
+    let outcome = take_only_item(run_send(&caller, vec![Ok(ForAgent { agent, request })]).await?)??;
     if outcome.is_final() || wait.is_zero() {
         return Ok(Json(outcome));
     }
@@ -49,14 +49,14 @@ async fn send_message(
     responses((status = OK, body = Batch<ItemResult<Outcome>>)))]
 async fn send_messages(
     caller: Caller,
-    Json(batch): Json<Batch<ForAgent<SendRequest>>>,
+    BatchItems(items): BatchItems<ForAgent<SendRequest>>,
 ) -> JsonResult<Batch<ItemResult<Outcome>>> {
-    Ok(build_batch_response(run_send(&caller, batch.items).await?))
+    Ok(build_batch_response(run_send(&caller, items).await?))
 }
 
 async fn run_send(
     caller: &Caller,
-    items: Vec<ForAgent<SendRequest>>,
+    items: BatchResults<ForAgent<SendRequest>>,
 ) -> Result<BatchResults<Outcome>, ApiError> {
     let check_item = |ForAgent { agent, request }: &ForAgent<SendRequest>| {
         caller.require_agent(agent)?;

@@ -7,7 +7,9 @@ use zoweave_client::types::*;
 
 use super::Routes;
 use crate::api::caller::Caller;
-use crate::api::extract::{IdempotencyHeader, Path, Query, Wait, check_lifetime, check_message};
+use crate::api::extract::{
+    BatchItems, IdempotencyHeader, Path, Query, Wait, check_lifetime, check_message,
+};
 use crate::api::response::{Json, JsonResult, build_batch_response, take_only_item};
 use crate::command::TasksCommand;
 
@@ -32,7 +34,7 @@ async fn open_task(
     Json(mut request): Json<OpenTaskRequest>,
 ) -> JsonResult<TaskChange> {
     header.merge_into(&mut request.idempotency_key)?;
-    Ok(Json(take_only_item(run_open(&caller, vec![ForAgent { agent, request }]).await?)??))
+    Ok(Json(take_only_item(run_open(&caller, vec![Ok(ForAgent { agent, request })]).await?)??))
 }
 
 /// Opens many tasks.
@@ -40,14 +42,14 @@ async fn open_task(
     responses((status = OK, body = Batch<ItemResult<TaskChange>>)))]
 async fn open_tasks(
     caller: Caller,
-    Json(batch): Json<Batch<ForAgent<OpenTaskRequest>>>,
+    BatchItems(items): BatchItems<ForAgent<OpenTaskRequest>>,
 ) -> JsonResult<Batch<ItemResult<TaskChange>>> {
-    Ok(build_batch_response(run_open(&caller, batch.items).await?))
+    Ok(build_batch_response(run_open(&caller, items).await?))
 }
 
 async fn run_open(
     caller: &Caller,
-    items: Vec<ForAgent<OpenTaskRequest>>,
+    items: BatchResults<ForAgent<OpenTaskRequest>>,
 ) -> Result<BatchResults<TaskChange>, ApiError> {
     let check_item = |ForAgent { agent, request }: &ForAgent<OpenTaskRequest>| {
         caller.require_agent(agent)?;
@@ -69,7 +71,7 @@ async fn update_task(
 ) -> JsonResult<TaskChange> {
     header.merge_into(&mut request.idempotency_key)?;
     Ok(Json(take_only_item(
-        run_update(&caller, vec![TaskUpdate { agent, task, request }]).await?,
+        run_update(&caller, vec![Ok(TaskUpdate { agent, task, request })]).await?,
     )??))
 }
 
@@ -78,14 +80,14 @@ async fn update_task(
     responses((status = OK, body = Batch<ItemResult<TaskChange>>)))]
 async fn update_tasks(
     caller: Caller,
-    Json(batch): Json<Batch<TaskUpdate>>,
+    BatchItems(items): BatchItems<TaskUpdate>,
 ) -> JsonResult<Batch<ItemResult<TaskChange>>> {
-    Ok(build_batch_response(run_update(&caller, batch.items).await?))
+    Ok(build_batch_response(run_update(&caller, items).await?))
 }
 
 async fn run_update(
     caller: &Caller,
-    items: Vec<TaskUpdate>,
+    items: BatchResults<TaskUpdate>,
 ) -> Result<BatchResults<TaskChange>, ApiError> {
     let check_item = |TaskUpdate { agent, request, .. }: &TaskUpdate| {
         caller.require_agent(agent)?;

@@ -1,0 +1,33 @@
+//! How a client command finds its node.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use zoweave_client::Client;
+use zoweave_node::server::NodeDirectory;
+
+#[derive(Debug, clap::Args)]
+pub struct NodeArguments {
+    /// The node's directory. Without it, ZOWEAVE_URL and ZOWEAVE_TOKEN select the node
+    #[arg(long, value_name = "DIRECTORY", env = "ZOWEAVE_NODE", global = true)]
+    node: Option<PathBuf>,
+}
+
+/// A group of subcommands that all call a node.
+#[derive(Debug, clap::Args)]
+pub struct WithNode<C: clap::Subcommand> {
+    #[command(subcommand)]
+    pub command: C,
+    #[command(flatten)]
+    pub node: NodeArguments,
+}
+
+impl NodeArguments {
+    pub fn create_client(&self) -> Result<Client> {
+        match &self.node {
+            Some(directory) => Ok(NodeDirectory::load(directory)?.create_client()?),
+            None => Client::from_env()
+                .context("pass --node DIRECTORY, or set ZOWEAVE_URL and ZOWEAVE_TOKEN"),
+        }
+    }
+}

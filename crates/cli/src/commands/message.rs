@@ -1,0 +1,189 @@
+//! `zoweave message`: sent messages and dead letters.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use zoweave_client::Client;
+use zoweave_client::types::limits::MAX_BATCH_ITEMS;
+use zoweave_client::types::{
+    BatchResults, DeadLetter, DeliveryKey, ErrorCode, ListQuery, MessageId, MessageInfo, Name,
+};
+
+use crate::output::{Output, format_fields, format_optional, format_rows};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum MessageCommand {
+    /// Show where a sent message is and why it waits
+    Show {
+        id: MessageId,
+        /// The sending agent [default: search all agents]
+        #[arg(long)]
+        agent: Option<Name>,
+    },
+    /// Manage received messages that no consumer acknowledged
+    #[command(subcommand)]
+    DeadLetters(DeadLettersCommand),
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum DeadLettersCommand {
+    /// List dead letters without their payloads
+    List(Filter),
+    /// Print dead letters with their payloads, one JSON value per line
+    Export(Filter),
+    /// Offer dead letters to a consumer again, although a handler may already have run
+    Retry(Selection),
+    /// Delete dead letters
+    Delete(Selection),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Filter {
+    /// Only messages with these ids
+    ids: Vec<MessageId>,
+    /// Only messages to this agent
+    #[arg(long)]
+    agent: Option<Name>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Selection {
+    #[command(flatten)]
+    filter: Filter,
+    /// Select every dead letter, or with --agent each of that agent
+    #[arg(long, conflicts_with = "ids", required_unless_present = "ids")]
+    all: bool,
+}
+
+impl MessageCommand {
+    pub async fn run(self, client: Client, output: Output) -> Result<()> {
+        match self {
+            Self::Show { id, agent } => show_message(&client, output, id, agent).await,
+            Self::DeadLetters(DeadLettersCommand::List(filter)) => {
+                list_dead_letters(&client, output, filter).await
+            }
+            Self::DeadLetters(DeadLettersCommand::Export(filter)) => {
+                filter
+                    .visit_dead_letters(&client, |letter| Output { json: true }.print(&letter, ""))
+                    .await
+            }
+            Self::DeadLetters(DeadLettersCommand::Retry(selection)) => {
+                let change = async |keys: &[_]| client.retry_dead_letters(keys).await;
+                selection.change_dead_letters(&client, output, change).await
+            }
+            Self::DeadLetters(DeadLettersCommand::Delete(selection)) => {
+                let change = async |keys: &[_]| client.delete_dead_letters(keys).await;
+                selection.change_dead_letters(&client, output, change).await
+            }
+        }
+    }
+}
+
+async fn show_message(
+    client: &Client,
+    output: Output,
+    id: MessageId,
+    agent: Option<Name>,
+) -> Result<()> {
+    let senders = match agent {
+        Some(agent) => return print_message_info(output, &client.get_message(&agent, id).await?),
+        None => client.list_agents().await?,
+    };
+    // Ids are unique only per sender, so several agents can have this one.
+    let mut is_found = false;
+    for sender in senders {
+        match client.get_message(&sender.name, id).await {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => continue,
+            result => print_message_info(output, &result?)?,
+        }
+        is_found = true;
+    }
+    ensure!(is_found, "the node has no record of a sent message {id}");
+    Ok(())
+}
+
+fn print_message_info(output: Output, info: &MessageInfo) -> Result<()> {
+    let text = format_fields(&[
+        ("from", &info.outcome.agent),
+        ("to", &info.recipient),
+        ("state", &info.outcome.state),
+        ("failure", &format_optional(info.outcome.failure)),
+        ("waiting for", &format_optional(info.waiting_for.as_ref())),
+        ("task", &format_optional(info.task)),
+        ("expires at", &info.expires_at),
+    ]);
+    output.print(info, text)
+}
+
+async fn list_dead_letters(client: &Client, output: Output, filter: Filter) -> Result<()> {
+    let (mut values, mut rows) = (Vec::new(), Vec::new());
+    let add_letter = |DeadLetter { reason, failed_at, message }| {
+        let DeliveryKey { agent, sender, id } = message.key();
+        values.push(json!({ "id": id, "agent": agent, "sender": sender, "reason": reason, "failed_at": failed_at }));
+        rows.push([
+            id.to_string(),
+            agent.to_string(),
+            sender.to_string(),
+            reason.to_string(),
+            failed_at.to_string(),
+        ]);
+        Ok(())
+    };
+    filter.visit_dead_letters(client, add_letter).await?;
+    output.print(&values, format_rows(["ID", "TO", "FROM", "REASON", "FAILED AT"], rows))
+}
+
+impl Filter {
+    async fn visit_dead_letters(
+        self,
+        client: &Client,
+        mut visit: impl FnMut(DeadLetter) -> Result<()>,
+    ) -> Result<()> {
+        let mut query = ListQuery { agent: self.agent, ..ListQuery::default() };
+        let selected_ids = BTreeSet::from_iter(self.ids);
+        let mut missing_ids = selected_ids.clone();
+        loop {
+            let page = client.list_dead_letters(&query).await?;
+            for letter in page.items {
+                if selected_ids.is_empty() || selected_ids.contains(&letter.message.id) {
+                    missing_ids.remove(&letter.message.id);
+                    visit(letter)?;
+                }
+            }
+            if page.next.is_none() {
+                ensure!(missing_ids.is_empty(), "no dead letter has an id in {missing_ids:?}");
+                return Ok(());
+            }
+            query.after = page.next;
+        }
+    }
+}
+
+impl Selection {
+    /// Prints the id of each changed dead letter.
+    async fn change_dead_letters(
+        self,
+        client: &Client,
+        output: Output,
+        change: impl AsyncFn(&[DeliveryKey]) -> zoweave_client::Result<BatchResults<DeliveryKey>>,
+    ) -> Result<()> {
+        let mut keys = Vec::new();
+        let add_key = |letter: DeadLetter| {
+            keys.push(letter.message.key());
+            Ok(())
+        };
+        self.filter.visit_dead_letters(client, add_key).await?;
+        let mut errors = Vec::new();
+        for chunk in keys.chunks(MAX_BATCH_ITEMS) {
+            for result in change(chunk).await? {
+                match result {
+                    Ok(key) => output.print(&key, key.id)?,
+                    Err(error) => errors.push(error),
+                }
+            }
+        }
+        ensure!(errors.is_empty(), "{} dead letters are unchanged: {}", errors.len(), errors[0]);
+        Ok(())
+    }
+}

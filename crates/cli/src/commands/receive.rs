@@ -1,0 +1,94 @@
+//! `zoweave receive`: prints messages, and acknowledges each one once it is printed.
+
+use std::fs::File;
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use zoweave_client::types::{Name, ReceivedMessage};
+use zoweave_client::{Agent, Consumer, ConsumerOptions};
+use zoweave_runtime::process::listen_for_stop_signal;
+
+use super::connection::NodeArguments;
+use super::payload::print_message;
+use crate::output::Output;
+
+#[derive(Debug, clap::Args)]
+pub struct ReceiveCommand {
+    /// The receiving agent
+    agent: Name,
+    /// Exit after this many messages
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Continue until Ctrl-C
+    #[arg(long, conflicts_with = "count")]
+    follow: bool,
+    /// Fail if no message arrives for this long
+    #[arg(long)]
+    timeout: Option<humantime::Duration>,
+    /// The queue to read [default: the unnamed queue]
+    #[arg(long)]
+    queue: Option<Name>,
+    /// Answer each request with this text
+    #[arg(long, value_name = "TEXT")]
+    reply: Option<String>,
+    /// Write the payload of one message to a new file
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["count", "follow"])]
+    output_file: Option<PathBuf>,
+    #[command(flatten)]
+    node: NodeArguments,
+}
+
+impl ReceiveCommand {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let client = self.node.create_client()?;
+        let agent = Agent::new(client.clone(), client.get_agent(&self.agent).await?);
+        let stop_signal = listen_for_stop_signal()?;
+        // Opened before the claim, so that a wrong path costs no message.
+        let create_file = |path: &PathBuf| {
+            File::create_new(path).with_context(|| format!("cannot create {}", path.display()))
+        };
+        let file = self.output_file.as_ref().map(create_file).transpose()?;
+        let options = ConsumerOptions {
+            agents: Some(vec![self.agent.clone()]),
+            queue: self.queue.clone(),
+            ..ConsumerOptions::default()
+        };
+        let mut consumer = Consumer::start(client, options);
+        let handle_message = async |message: &ReceivedMessage| {
+            if let Some(mut file) = file.as_ref() {
+                file.write_all(&message.payload.bytes)
+                    .and_then(|()| file.sync_all())
+                    .context("cannot write --output-file")?;
+            }
+            print_message(output, message)?;
+            if let Some(text) = self.reply.as_deref().filter(|_| message.reply_queue.is_some()) {
+                agent.submit(message.build_reply(text)).await?;
+            }
+            Ok(())
+        };
+        let result = self.handle_messages(&mut consumer, stop_signal, handle_message).await;
+        result.and(consumer.close().await.context("the node did not confirm the acknowledgement"))
+    }
+
+    async fn handle_messages(
+        &self,
+        consumer: &mut Consumer,
+        stop_signal: impl Future<Output = ()>,
+        handle_message: impl AsyncFn(&ReceivedMessage) -> Result<()>,
+    ) -> Result<()> {
+        let mut stop_signal = std::pin::pin!(stop_signal);
+        let timeout = self.timeout.unwrap_or(Duration::MAX.into());
+        for _ in 0..if self.follow { u64::MAX } else { self.count } {
+            let delivery = tokio::select! {
+                delivery = consumer.receive_delivery() => delivery?,
+                () = tokio::time::sleep(*timeout) => bail!("no message arrived within {timeout}"),
+                () = &mut stop_signal => break,
+            };
+            handle_message(&delivery.message).await?;
+            delivery.acknowledge();
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,82 @@
+//! `zoweave send`: sends one message.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use zoweave_client::types::{Address, Name, Outcome, SendRequest};
+use zoweave_client::{Agent, Error, to_milliseconds};
+
+use super::connection::NodeArguments;
+use super::payload::{PayloadArguments, print_message};
+use crate::output::Output;
+
+#[derive(Debug, clap::Args)]
+pub struct SendCommand {
+    #[command(flatten)]
+    submission: SubmissionArguments,
+    #[command(flatten)]
+    payload: PayloadArguments,
+    /// The message's lifetime [default: the node's message_ttl; 60s with --request]
+    #[arg(long)]
+    ttl: Option<humantime::Duration>,
+    /// Wait for the outcome, and fail unless the message is delivered
+    #[arg(long)]
+    wait: bool,
+    /// Wait for the recipient's reply, and print it
+    #[arg(long, conflicts_with = "wait")]
+    request: bool,
+    #[command(flatten)]
+    node: NodeArguments,
+}
+
+/// What a new message and a new task have in common.
+#[derive(Debug, clap::Args)]
+pub struct SubmissionArguments {
+    /// The sending agent
+    #[arg(long, value_name = "AGENT")]
+    pub from: Name,
+    /// IDENTIFIER@hub, an alias, or the name of an agent on the node
+    pub to: Address,
+    /// The recipient's queue [default: its unnamed queue]
+    #[arg(long)]
+    pub queue: Option<Name>,
+    /// Repeating the command with the same key sends nothing new
+    #[arg(long, value_name = "KEY")]
+    pub idempotency_key: Option<String>,
+    /// An earlier command with this key may have reached the node
+    #[arg(long, requires = "idempotency_key")]
+    pub retry: bool,
+}
+
+impl SendCommand {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let SubmissionArguments { from, to, queue, idempotency_key, retry } = self.submission;
+        let request = SendRequest {
+            ttl_ms: self.ttl.map(|ttl| to_milliseconds(*ttl)),
+            idempotency_key,
+            retry,
+            queue,
+            ..SendRequest::new(to, self.payload.read_required_payload()?)
+        };
+        let client = self.node.create_client()?;
+        let agent = Agent::new(client.clone(), client.get_agent(&from).await?);
+        if self.request {
+            let printed = async { print_message(output, &agent.request(request).await?) }.await;
+            return printed.and(agent.close().await.map_err(Into::into));
+        }
+
+        let mut outcome = client.send_message(&from, &request, Duration::ZERO).await?;
+        if self.wait {
+            let result = match agent.wait_for_outcome(outcome.id).await {
+                Err(Error::Failed(failure)) => Err(failure),
+                Err(error) => {
+                    return Err(error).context(format!("message {} is queued", outcome.id));
+                }
+                Ok(()) => Ok(()),
+            };
+            outcome = Outcome::from_result(from, outcome.id, result);
+        }
+        output.print(&outcome, format_args!("{} {}", outcome.id, outcome.state))?;
+        outcome.failure.map_or(Ok(()), Err).context("the message failed")
+    }
+}

@@ -1,0 +1,160 @@
+//! `zoweave task`: opens, updates and lists tasks.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+use serde::de::value::{Error as NameError, StrDeserializer};
+use zoweave_client::types::{
+    Name, OpenTaskRequest, TaskId, TaskInfo, TaskState, UpdateTaskRequest,
+};
+use zoweave_client::{Agent, Client, to_milliseconds};
+use zoweave_runtime::process::listen_for_stop_signal;
+
+use super::payload::{PayloadArguments, print_message};
+use super::send::SubmissionArguments;
+use crate::output::{Output, format_optional, format_rows};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum TaskCommand {
+    /// Open a task and print its id. `zoweave receive` prints its updates
+    Open(OpenArguments),
+    /// Send the peer a message, and optionally set the task's state
+    Update {
+        #[command(flatten)]
+        task: TaskArguments,
+        #[command(flatten)]
+        payload: PayloadArguments,
+        /// working, input_required, auth_required, completed, failed, canceled or rejected
+        #[arg(long, value_parser = parse_state)]
+        state: Option<TaskState>,
+    },
+    /// Cancel a task
+    Cancel(TaskArguments),
+    /// Show one task
+    Show(TaskArguments),
+    /// List tasks
+    List {
+        /// Only this agent's tasks
+        #[arg(long)]
+        agent: Option<Name>,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct OpenArguments {
+    #[command(flatten)]
+    submission: SubmissionArguments,
+    #[command(flatten)]
+    payload: PayloadArguments,
+    /// The time until the task's deadline [default: the node's message_ttl]
+    #[arg(long)]
+    timeout: Option<humantime::Duration>,
+    /// Print the updates, and fail unless the task completes. Ctrl-C cancels the task
+    #[arg(long)]
+    wait: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct TaskArguments {
+    id: TaskId,
+    /// The node's agent that takes part in the task
+    #[arg(long)]
+    agent: Name,
+}
+
+impl TaskCommand {
+    pub async fn run(self, client: Client, output: Output) -> Result<()> {
+        match self {
+            Self::Open(arguments) => open_task(client, output, arguments).await,
+            Self::Update { task, payload, state } => {
+                let request = UpdateTaskRequest {
+                    state,
+                    payload: payload.read_payload()?,
+                    ..Default::default()
+                };
+                task.update_task(&client, output, request).await
+            }
+            Self::Cancel(task) => {
+                let request =
+                    UpdateTaskRequest { state: Some(TaskState::Canceled), ..Default::default() };
+                task.update_task(&client, output, request).await
+            }
+            Self::Show(TaskArguments { id, agent }) => {
+                let task = client.get_task(&agent, id, Duration::ZERO).await?;
+                output.print(&task, format_tasks([&task]))
+            }
+            Self::List { agent } => {
+                let tasks = client.list_tasks(agent.as_ref()).await?;
+                output.print(&tasks, format_tasks(&tasks))
+            }
+        }
+    }
+}
+
+impl TaskArguments {
+    async fn update_task(
+        self,
+        client: &Client,
+        output: Output,
+        request: UpdateTaskRequest,
+    ) -> Result<()> {
+        let change = client.update_task(&self.agent, self.id, &request).await?;
+        output.print(&change, format_args!("{} {}", change.task.id, change.task.state))
+    }
+}
+
+async fn open_task(client: Client, output: Output, arguments: OpenArguments) -> Result<()> {
+    let SubmissionArguments { from, to, queue, idempotency_key, retry } = arguments.submission;
+    let request = OpenTaskRequest {
+        timeout_ms: arguments.timeout.map(|timeout| to_milliseconds(*timeout)),
+        idempotency_key,
+        retry,
+        queue,
+        ..OpenTaskRequest::new(to, arguments.payload.read_required_payload()?)
+    };
+    if !arguments.wait {
+        let change = client.open_task(&from, &request).await?;
+        return output.print(&change, change.task.id);
+    }
+    let agent = Agent::new(client.clone(), client.get_agent(&from).await?);
+    let result = follow_task(&agent, output, request).await;
+    result.and(agent.close().await.map_err(Into::into))
+}
+
+async fn follow_task(agent: &Agent, output: Output, request: OpenTaskRequest) -> Result<()> {
+    let task = agent.open_task(request).await?;
+    let print_updates = async {
+        let mut state = TaskState::Submitted;
+        while let Some(message) = task.receive_update().await? {
+            print_message(output, &message)?;
+            state = message.task_state().unwrap_or(state);
+        }
+        anyhow::Ok(state)
+    };
+    let state = tokio::select! {
+        state = print_updates => state?,
+        () = listen_for_stop_signal()? => task.cancel().await.map(|()| TaskState::Canceled)?,
+    };
+    ensure!(state == TaskState::Completed, "task {} ended as {state}", task.id());
+    Ok(())
+}
+
+fn parse_state(text: &str) -> Result<TaskState, NameError> {
+    TaskState::deserialize(StrDeserializer::new(text))
+}
+
+fn format_tasks<'a>(tasks: impl IntoIterator<Item = &'a TaskInfo>) -> String {
+    let rows = tasks.into_iter().map(|task| {
+        [
+            task.id.to_string(),
+            task.agent.to_string(),
+            task.role.to_string(),
+            task.state.to_string(),
+            format_optional(task.reason),
+            task.deadline.to_string(),
+            task.peer.to_string(),
+        ]
+    });
+    format_rows(["ID", "AGENT", "ROLE", "STATE", "REASON", "DEADLINE", "PEER"], rows)
+}

@@ -1,0 +1,63 @@
+//! `zoweave node token`: the API's bearer tokens. A running node applies each change at once.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+use zoweave_node::server::NodeDirectory;
+use zoweave_protocol::Name;
+use zoweave_runtime::http::format_local_url;
+
+use crate::output::{Output, format_optional, format_rows, quote_shell_word};
+
+#[derive(Debug, clap::Args)]
+pub struct TokenArguments {
+    #[arg(env = "ZOWEAVE_NODE")]
+    directory: PathBuf,
+    /// Create a named token. It is printed only this once
+    #[arg(long, value_name = "NAME", group = "action")]
+    create: Option<Name>,
+    /// Limit the new token to one agent. It then cannot create agents, rotate keys or change aliases
+    #[arg(long, requires = "create", conflicts_with_all = ["revoke", "list", "reset"])]
+    agent: Option<Name>,
+    /// Revoke a named token
+    #[arg(long, value_name = "NAME", group = "action")]
+    revoke: Option<Name>,
+    /// List the named tokens
+    #[arg(long, group = "action")]
+    list: bool,
+    /// Replace the default token
+    #[arg(long, group = "action")]
+    reset: bool,
+    /// Print a shell command that sets ZOWEAVE_URL and ZOWEAVE_TOKEN
+    #[arg(long, conflicts_with_all = ["revoke", "list"])]
+    env: bool,
+}
+
+impl TokenArguments {
+    pub fn run(self, output: Output) -> Result<()> {
+        let directory = NodeDirectory::load(&self.directory)?;
+        let tokens = directory.open_tokens();
+        if self.list {
+            let infos = tokens.list_tokens()?;
+            let rows = infos.iter().map(|info| {
+                [format_optional(info.name.as_ref()), info.agent.as_deref().unwrap_or("*").into()]
+            });
+            return output.print(&infos, format_rows(["NAME", "AGENT"], rows));
+        }
+        if let Some(name) = self.revoke {
+            tokens.revoke_token(name.clone())?;
+            return output.print(&json!({ "revoked": name }), format_args!("Revoked {name}."));
+        }
+        let token = match self.create {
+            Some(name) => tokens.create_token(name, self.agent)?,
+            None if self.reset => tokens.reset_default_token()?,
+            None => tokens.read_default_token()?,
+        };
+        let url = format_local_url(directory.listen);
+        let [quoted_url, quoted_token] = [&url, &token].map(|word| quote_shell_word(word));
+        let command = format!("export ZOWEAVE_URL={quoted_url} ZOWEAVE_TOKEN={quoted_token}");
+        output
+            .print(&json!({ "url": url, "token": token }), if self.env { &command } else { &token })
+    }
+}
