@@ -59,3 +59,8 @@ receipts are recovered within 7 s, and a consumer that holds 200 messages for 65
   while each of its consumers has something to claim.
 - **Order across queues.** With one order for each pair of agents, a reply queue whose consumer has gone
   would block the pair's other messages for a day. Order holds within a queue.
+
+One bug got past the first implementation and its tests, and was found by reading it again. The inbox
+stored "below the fence" as a flag on arrival. A restored node could expire a message from its backup
+before the hub's verdict, and then report it as not processed. The comparison with the fence now happens
+when the receipt is sealed.

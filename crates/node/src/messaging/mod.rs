@@ -115,6 +115,11 @@ impl Messaging {
         transport::transmit_receipts(services, transmitter);
         outbox.flush(services, transmitter);
         transmitter.seal_queued(services);
+        for agent in services.tasks.take_changed_agents() {
+            if services.is_attached(agent) {
+                services.identity.advance_version(services.context, agent);
+            }
+        }
     }
 
     /// Sends what [`Messaging::flush`] sealed. The machine calls it after the identity component
@@ -208,6 +213,7 @@ impl Pipeline {
         let reason = services.get_terminal_reason(agent);
         self.end_tasks(services, agent, reason.unwrap_or(FailureReason::Restored));
         let Some(reason) = reason else { return };
+        services.receipts.resume_agent(agent);
         self.inbox.abandon_messages(services, agent);
         // An operator can end a conflict, and the outbox is then resent.
         if services.get_agent_state(agent) != Some(AgentState::Conflict) {

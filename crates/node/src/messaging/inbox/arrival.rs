@@ -3,7 +3,7 @@
 //! A message is new only if the inbox would remember having seen it. Pruning limits that memory by
 //! `expires_at`, and a restore limits it by the fence.
 
-use zoweave_protocol::content::{Disposition, Rejection, TaskPart};
+use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{Failure, FailureReason, TaskState};
 
@@ -11,7 +11,7 @@ use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, State, StoredBody,
     UNFINISHED,
 };
-use super::{Inbox, queue_receipt, store_outcome};
+use super::{Inbox, queue_outcome, queue_receipt, store_outcome};
 use crate::contacts;
 use crate::identity::Agent;
 use crate::messaging::services::Services;
@@ -24,13 +24,13 @@ impl Inbox {
             InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
         let disposition = if let Some(message) = self.get_unfinished(services.store(), key) {
             self.record_later_copy(services, key, message, accepted)
-        } else if let Some(finished) = services.store().get(&FINISHED, &key) {
+        } else if let Some(mut finished) = services.store().get(&FINISHED, &key) {
             // A restored sender gives a retried message a later expiry.
             if header.expires_at > finished.expires_at {
-                let extended = FinishedMessage { expires_at: header.expires_at, ..finished };
-                services.store_mut().put(&FINISHED, &key, &extended);
+                finished.expires_at = header.expires_at;
+                services.store_mut().put(&FINISHED, &key, &finished);
             }
-            Some(Disposition::Finished(finished.result))
+            return queue_outcome(services, key, finished);
         } else if header.expires_at <= self.pruned_until {
             Some(build_uncertain_disposition(FailureReason::Expired))
         } else {
@@ -48,8 +48,8 @@ impl Inbox {
         accepted: AcceptedMessage,
     ) -> Option<Disposition> {
         let fence = services.identity.get_agent(key.agent).map_or(0, Agent::fence);
-        let is_below_fence = accepted.content.recipient_sequence_number < fence;
-        let is_fenced = is_below_fence
+        let recipient_sequence_number = accepted.content.recipient_sequence_number;
+        let is_fenced = recipient_sequence_number < fence
             && accepted.redelivered
             && !mutation::is_removed(Rule::FenceRejectsRedelivery);
         let reason = if is_fenced {
@@ -67,13 +67,18 @@ impl Inbox {
 
         let expires_at = accepted.header.expires_at;
         if let Some(reason) = reason {
-            let result = Err(Failure { reason, may_have_been_processed: is_below_fence });
+            let result = Err(Failure { reason, may_have_been_processed: is_fenced });
             // A fenced message's predecessors are older, so they have arrived or will be fenced too.
             let awaited_predecessor = accepted.content.predecessor.filter(|_| !is_fenced);
-            let finished = FinishedMessage { result, expires_at, awaited_predecessor };
+            let finished = FinishedMessage {
+                result,
+                expires_at,
+                recipient_sequence_number,
+                awaited_predecessor,
+            };
             store_outcome(services, key, accepted.content.task, finished);
         } else {
-            self.insert_message(services, key, accepted, is_below_fence);
+            self.insert_message(services, key, accepted);
         }
         self.expiry.insert(services.store_mut(), expires_at, key);
         self.link_early_successors(services, key);
@@ -85,7 +90,6 @@ impl Inbox {
         services: &mut Services,
         key: InboxKey,
         accepted: AcceptedMessage,
-        is_below_fence: bool,
     ) {
         // A cancellation cannot wait for its claim, since the worker may be too busy to poll.
         let task_context = match accepted.content.task {
@@ -99,7 +103,7 @@ impl Inbox {
             }
             _ => None,
         };
-        let predecessor = accepted.content.predecessor;
+        let MessageContent { predecessor, recipient_sequence_number, .. } = accepted.content;
         let (copy, body) = split_accepted_message(services, accepted);
         let mut message = InboxMessage {
             body_number: self.next_body_number,
@@ -108,7 +112,7 @@ impl Inbox {
             position: None,
             successors: Vec::new(),
             task_context,
-            is_below_fence,
+            recipient_sequence_number,
             is_redelivered: false,
             dead_letter_reason: None,
         };

@@ -243,8 +243,12 @@ impl Inbox {
         self.remove_usage(key, message);
         services.store_mut().delete(&UNFINISHED, &key);
         if message.dead_letter_reason.is_none() {
-            let expires_at = message.copy.expires_at;
-            let finished = FinishedMessage { result, expires_at, awaited_predecessor };
+            let finished = FinishedMessage {
+                result,
+                expires_at: message.copy.expires_at,
+                recipient_sequence_number: message.recipient_sequence_number,
+                awaited_predecessor,
+            };
             store_outcome(services, key, message.copy.task, finished);
         }
         let successors = std::mem::take(&mut message.successors);
@@ -299,7 +303,7 @@ fn store_outcome(
     finished: FinishedMessage,
 ) {
     services.store_mut().put(&FINISHED, &key, &finished);
-    queue_receipt(services, key, finished.expires_at, Disposition::Finished(finished.result));
+    queue_outcome(services, key, finished);
     if let (Some(part), Err(failure)) = (task, finished.result) {
         let task_key = (key.agent, part.compute_task_id(key.sender, key.id));
         services.tasks.handle_failed_message(
@@ -311,12 +315,33 @@ fn store_outcome(
     }
 }
 
+fn queue_outcome(services: &mut Services, key: InboxKey, finished: FinishedMessage) {
+    let receipt = build_receipt(key, finished.expires_at, Disposition::Finished(finished.result));
+    let recipient_sequence_number = finished.recipient_sequence_number;
+    services.receipts.push(Receipt { recipient_sequence_number, ..receipt });
+}
+
 fn queue_receipt(
     services: &mut Services,
     key: InboxKey,
-    message_expires_at: Timestamp,
+    expires_at: Timestamp,
     disposition: Disposition,
 ) {
+    services.receipts.push(build_receipt(key, expires_at, disposition));
+}
+
+fn build_receipt(
+    key: InboxKey,
+    message_expires_at: Timestamp,
+    disposition: Disposition,
+) -> Receipt {
     let InboxKey { agent, sender: peer, id: message_id } = key;
-    services.receipts.push(Receipt { agent, peer, message_id, message_expires_at, disposition });
+    Receipt {
+        agent,
+        peer,
+        message_id,
+        message_expires_at,
+        recipient_sequence_number: 0,
+        disposition,
+    }
 }

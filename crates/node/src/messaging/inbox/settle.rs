@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use zoweave_client::types::{SettleRequest, SettleStatus, Settlement};
 use zoweave_protocol::collections::{Entry, HashMap};
-use zoweave_protocol::content::Disposition;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason, Instant, Name, StateVersion};
 use zoweave_runtime::{RequestId, Timers};
 
 use super::tables::{FINISHED, InboxKey, State};
-use super::{Inbox, queue_receipt};
+use super::{Inbox, queue_outcome};
 use crate::Context;
 use crate::identity::Agent;
 use crate::messaging::services::Services;
@@ -201,7 +200,7 @@ fn repeat_settlement(
     let Some(finished) = services.store().get(&FINISHED, &key) else {
         return SettleStatus::NotClaimed;
     };
-    queue_receipt(services, key, finished.expires_at, Disposition::Finished(finished.result));
+    queue_outcome(services, key, finished);
     match (settlement, finished.result.map_err(|failure| failure.reason)) {
         (Settlement::Acknowledge, Ok(())) | (Settlement::Reject, Err(FailureReason::Rejected)) => {
             SettleStatus::Confirmed

@@ -40,8 +40,7 @@ pub(super) struct InboxMessage {
     pub successors: Vec<MessageId>,
     /// Present once the message has had its effect on its task.
     pub task_context: Option<TaskContext>,
-    /// An earlier state of this node may have processed the message.
-    pub is_below_fence: bool,
+    pub recipient_sequence_number: u32,
     /// A consumer may have acted on the message without acknowledging it.
     pub is_redelivered: bool,
     /// Present for a retried dead letter. Its sender was already told this reason.
@@ -93,6 +92,7 @@ pub(super) struct StoredBody {
 pub(super) struct FinishedMessage {
     pub result: Result<(), Failure>,
     pub expires_at: Timestamp,
+    pub recipient_sequence_number: u32,
     /// The message failed while it waited for this one, so its successors must wait for it too.
     pub awaited_predecessor: Option<MessageId>,
 }
@@ -134,9 +134,9 @@ impl InboxMessage {
         matches!(self.state, State::Claimed { .. })
     }
 
-    /// Returns the failure of a message that no consumer holds.
+    /// Returns the failure of a message that no consumer holds, as far as this state of the node knows.
     pub fn build_failure(&self, reason: FailureReason) -> Failure {
-        Failure { reason, may_have_been_processed: self.is_below_fence || self.is_redelivered }
+        Failure { reason, may_have_been_processed: self.is_redelivered }
     }
 }
 

@@ -177,7 +177,7 @@ fn update_task(
     }
     check_update(services, key, &task, state)?;
     let message = outbox.submit(services, submission)?;
-    services.identity.advance_version(services.context, agent);
+    services.tasks.changed_agents.insert(agent);
     if let Some(state) = state {
         services.tasks.set_state(services.context, key, state, None);
     }

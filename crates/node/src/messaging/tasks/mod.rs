@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_client::types::{EventData, TaskContext, TaskInfo, TaskRole};
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::{
     AgentId, FailureReason, HubId, Instant, Name, TaskId, TaskState, Timestamp,
 };
@@ -78,6 +78,7 @@ pub(super) struct Tasks {
     waiters: HashMap<RequestId, TaskKey>,
     waiters_by_task: BTreeSet<(TaskKey, RequestId)>,
     waiter_timers: Timers<RequestId>,
+    changed_agents: HashSet<AgentId>,
 }
 
 impl Tasks {
@@ -92,7 +93,13 @@ impl Tasks {
             waiters: HashMap::default(),
             waiters_by_task: BTreeSet::new(),
             waiter_timers: Timers::new(),
+            changed_agents: HashSet::default(),
         }
+    }
+
+    /// Returns the agents whose state version must advance because a task opened or changed state.
+    pub fn take_changed_agents(&mut self) -> HashSet<AgentId> {
+        std::mem::take(&mut self.changed_agents)
     }
 
     fn get_task(&self, store: &Store, key: TaskKey) -> Option<Task> {
@@ -243,6 +250,7 @@ impl Tasks {
         context.publish(EventData::Task(task.to_info(key.1)));
         self.by_peer.insert(task.build_peer_index_key(key));
         self.open.insert(key, task);
+        self.changed_agents.insert(key.0);
     }
 
     fn set_state(
@@ -254,6 +262,7 @@ impl Tasks {
     ) {
         let Some(task) = self.open.get_mut(&key).filter(|task| task.state != state) else { return };
         (task.state, task.reason) = (state, reason);
+        self.changed_agents.insert(key.0);
         context.io.store.put(&TASKS, &key, task);
         let info = task.to_info(key.1);
         if state.is_terminal() {

@@ -9,7 +9,8 @@ use zoweave_protocol::{AgentId, MessageId, Timestamp, codec};
 use super::{Transmission, Transmitter};
 use crate::messaging::services::Services;
 
-/// About 14 MiB. Beyond it receipts are dropped, and the senders' resends ask for them again.
+/// About 16 MiB, for the scheduled and for the deferred receipts. Beyond it receipts are dropped,
+/// and the senders' resends ask for them again.
 const MAX_RECEIPT_COUNT: usize = 131_072;
 
 #[derive(Debug, Clone, Copy)]
@@ -20,7 +21,21 @@ pub struct Receipt {
     pub peer: AgentId,
     pub message_id: MessageId,
     pub message_expires_at: Timestamp,
+    /// The message's number, or 0 if it is not known.
+    pub recipient_sequence_number: u32,
     pub disposition: Disposition,
+}
+
+impl Receipt {
+    /// Applies the fence at the transmission, because the node may have decided the outcome before
+    /// it learned of its restore.
+    fn to_content(self, sender_fence: u32) -> ReceiptContent {
+        let mut disposition = self.disposition;
+        if let Disposition::Finished(Err(failure)) = &mut disposition {
+            failure.may_have_been_processed |= self.recipient_sequence_number < sender_fence;
+        }
+        ReceiptContent { sender_fence, disposition }
+    }
 }
 
 #[derive(Default)]
@@ -28,22 +43,31 @@ pub struct ReceiptQueue {
     scheduled: VecDeque<Receipt>,
     /// The receipts of agents that could not transmit.
     deferred: HashMap<AgentId, Vec<Receipt>>,
-    receipt_count: usize,
+    deferred_count: usize,
 }
 
 impl ReceiptQueue {
     pub fn push(&mut self, receipt: Receipt) {
-        if self.receipt_count < MAX_RECEIPT_COUNT {
-            self.receipt_count += 1;
+        if self.scheduled.len() < MAX_RECEIPT_COUNT {
             self.scheduled.push_back(receipt);
         }
     }
 
+    fn defer(&mut self, receipt: Receipt) {
+        if self.deferred_count < MAX_RECEIPT_COUNT {
+            self.deferred_count += 1;
+            self.deferred.entry(receipt.agent).or_default().push(receipt);
+        }
+    }
+
     pub fn resume_agent(&mut self, agent: AgentId) {
-        self.scheduled.extend(self.deferred.swap_remove(&agent).unwrap_or_default());
+        let receipts = self.deferred.swap_remove(&agent).unwrap_or_default();
+        self.deferred_count -= receipts.len();
+        self.scheduled.extend(receipts);
     }
 
     pub fn resume_all(&mut self) {
+        self.deferred_count = 0;
         self.scheduled.extend(std::mem::take(&mut self.deferred).into_values().flatten());
     }
 
@@ -56,14 +80,15 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
     while transmitter.has_capacity()
         && let Some(receipt) = services.receipts.scheduled.pop_front()
     {
-        let Receipt { agent, peer: recipient, message_id, disposition, .. } = receipt;
+        let Receipt { agent, peer: recipient, message_id, .. } = receipt;
         let attached = services.identity.get_attached(agent);
         let Some(attached) = attached.filter(|_| services.pins.is_synchronized()) else {
-            services.receipts.deferred.entry(agent).or_default().push(receipt);
-            services.identity.prioritize_attach(agent);
+            if services.get_terminal_reason(agent).is_none() {
+                services.receipts.defer(receipt);
+                services.identity.prioritize_attach(agent);
+            }
             continue;
         };
-        services.receipts.receipt_count -= 1;
         let expires_at = receipt.message_expires_at + RECEIPT_EXPIRY_EXTENSION;
         if expires_at + services.context.config.settings.max_clock_skew < services.now().wall {
             continue;
@@ -79,7 +104,7 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             expires_at,
             // Receipts are idempotent, so no rule depends on their flag.
             redelivered: true,
-            content: codec::encode(&ReceiptContent { sender_fence: attached.fence, disposition }),
+            content: codec::encode(&receipt.to_content(attached.fence)),
             receipt: Some(receipt),
         };
         transmitter.queue(services, transmission);

@@ -226,6 +226,7 @@ fn reject_envelope(
             peer: sender,
             message_id,
             message_expires_at: header.expires_at,
+            recipient_sequence_number: 0,
             disposition: Disposition::Rejected {
                 sender_sequence_number: header.sender_tip.sequence_number,
                 rejection,

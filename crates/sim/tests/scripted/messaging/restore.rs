@@ -66,6 +66,21 @@ fn message_that_a_backup_holds_as_untransmitted_may_have_been_processed() {
     assert_eq!(get_message_info(&mut simulation, &alice, &outcome).outcome.failure, Some(expected));
 }
 
+#[test]
+fn message_that_expires_before_the_recipients_verdict_may_have_been_processed() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let message = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(10));
+    simulation.run_for(SETTLE_TIME);
+    let backup = simulation.take_backup(BOB_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.set_clock_offset(BOB_NODE, 20_000);
+    simulation.restore_host(BOB_NODE, &backup);
+    assert_failed(&mut simulation, message, FailureReason::Expired, true);
+}
+
 /// Delivers a message, restores `nodes` to before it, and returns the outcome of a retried send.
 fn retry_after_restore(nodes: &[Host]) -> Option<Failure> {
     let (mut simulation, alice, bob) = start_pair();
