@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use zoweave_client::{Client, Error};
 use zoweave_hub::server::HubDirectory;
 use zoweave_hub::status::HubStatus;
-use zoweave_protocol::Alert;
+use zoweave_protocol::{Alert, InvitationId};
 use zoweave_runtime::http::format_local_url;
 
 #[derive(Debug, Clone)]
@@ -27,6 +27,14 @@ impl AdminClient {
 
     pub async fn list_alerts(&self) -> Result<Vec<Alert>> {
         self.get("/v1/alerts").await
+    }
+
+    /// Returns how many links the hub closed, or `None` if it is not running.
+    pub async fn revoke_invitation(&self, id: InvitationId) -> Result<Option<u64>> {
+        match self.0.delete::<serde_json::Value>(&format!("/v1/invitations/{id}")).await {
+            Err(Error::Connect { .. }) => Ok(None),
+            result => Ok(result?["closed_link_count"].as_u64()),
+        }
     }
 
     async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

@@ -79,6 +79,11 @@ impl Client {
         self.send_request(Method::GET, path, Vec::new(), 0).await
     }
 
+    /// Sends a DELETE request to a path that has no method of its own.
+    pub async fn delete<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.send_request(Method::DELETE, path, Vec::new(), 0).await
+    }
+
     /// `wait_ms` is how long the request allows the node to wait.
     pub(crate) async fn post<T: DeserializeOwned>(
         &self,

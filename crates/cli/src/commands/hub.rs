@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use serde_json::json;
 use zoweave_hub::server::{HubDirectory, NewHub, run_hub};
 use zoweave_hub::status::HubStatus;
 
+use super::invitation;
 use super::server::RunArguments;
 use crate::admin_client::AdminClient;
 use crate::output::{Output, format_table};
@@ -21,7 +21,20 @@ pub enum HubCommand {
     /// Show the state of the running hub and its peers
     Status { directory: PathBuf },
     /// Print an invitation that lets a node host agents on this hub
-    Invite { directory: PathBuf },
+    Invite {
+        directory: PathBuf,
+        /// Who gets the invitation, for `zoweave hub invitations`
+        #[arg(long, default_value = "", hide_default_value = true)]
+        label: String,
+    },
+    /// List the issued and revoked invitations
+    Invitations { directory: PathBuf },
+    /// Refuse an invitation from now on, and disconnect the nodes that use it
+    Revoke {
+        directory: PathBuf,
+        /// The invitation's id, or the whole invitation
+        invitation: String,
+    },
 }
 
 #[derive(Debug, clap::Args)]
@@ -57,10 +70,12 @@ impl HubCommand {
                     AdminClient::new(&HubDirectory::load(&directory)?)?.get_status().await?;
                 output.print(&status, format_status(&status))
             }
-            Self::Invite { directory } => {
-                let invitation = HubDirectory::load(&directory)?.create_invitation()?;
-                let value = json!({ "id": invitation.id, "invitation": invitation.to_string() });
-                output.print(&value, invitation)
+            Self::Invite { directory, label } => {
+                invitation::issue_invitation(&directory, label, output)
+            }
+            Self::Invitations { directory } => invitation::list_invitations(&directory, output),
+            Self::Revoke { directory, invitation } => {
+                invitation::revoke_invitation(&directory, &invitation, output).await
             }
         }
     }

@@ -6,6 +6,7 @@ mod contact;
 mod demo;
 mod federation;
 mod hub;
+mod invitation;
 mod key_files;
 mod message;
 mod node;

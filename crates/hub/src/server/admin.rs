@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use axum::extract::{Request, State};
+use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::get;
+use axum::routing::{delete, get};
 use axum::{Json, Router};
-use zoweave_protocol::{Alert, Digest};
+use zoweave_protocol::{Alert, Digest, InvitationId};
 use zoweave_runtime::{Handle, RequestError};
 
 use super::HubDirectory;
@@ -26,6 +26,7 @@ pub(super) fn build_router(hub: Handle<Command, Reply>, directory: HubDirectory)
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/alerts", get(list_alerts))
+        .route("/v1/invitations/{id}", delete(revoke_invitation))
         .route_layer(middleware::from_fn_with_state(state.clone(), check_token))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(check_readiness))
@@ -71,6 +72,19 @@ async fn list_alerts(State(state): State<Arc<AdminState>>) -> Result<Json<Vec<Al
     }
 }
 
+async fn revoke_invitation(
+    State(state): State<Arc<AdminState>>,
+    Path(id): Path<InvitationId>,
+) -> Result<Json<serde_json::Value>, AdminError> {
+    state.directory.record_revocation(id).map_err(AdminError::UnrecordedRevocation)?;
+    match state.hub.request(Command::RevokeInvitation(id)).await? {
+        Reply::InvitationRevoked { link_count } => {
+            Ok(Json(serde_json::json!({ "closed_link_count": link_count })))
+        }
+        _ => Err(AdminError::UnexpectedReply),
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 enum AdminError {
     #[error("the request needs the header \"Authorization: Bearer TOKEN\" with the admin token")]
@@ -81,6 +95,8 @@ enum AdminError {
     Unavailable(#[from] RequestError),
     #[error("the admin token file is unreadable")]
     UnreadableToken(#[from] std::io::Error),
+    #[error(transparent)]
+    UnrecordedRevocation(std::io::Error),
     #[error("the hub's reply does not match the command")]
     UnexpectedReply,
 }
@@ -92,7 +108,7 @@ impl IntoResponse for AdminError {
             Self::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
             Self::NotFound => (StatusCode::NOT_FOUND, "not_found"),
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-            Self::UnreadableToken(_) | Self::UnexpectedReply => {
+            Self::UnreadableToken(_) | Self::UnrecordedRevocation(_) | Self::UnexpectedReply => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "internal")
             }
         };

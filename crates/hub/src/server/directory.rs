@@ -11,6 +11,7 @@ use zoweave_runtime::files;
 
 use crate::HubConfig;
 use crate::relay::Quotas;
+use crate::sessions::SessionLimits;
 
 const KEY_FILE: &str = "hub.key";
 const ADMIN_TOKEN_FILE: &str = "admin.token";
@@ -32,6 +33,7 @@ pub struct HubDirectory {
     pub listen: SocketAddr,
     pub admin_listen: SocketAddr,
     pub quotas: Quotas,
+    pub rate_limits: SessionLimits,
     pub common: CommonConfig,
 }
 
@@ -66,6 +68,7 @@ impl HubDirectory {
             listen: file.take_required("listen")?,
             admin_listen: file.take_required("admin_listen")?,
             quotas: file.take_optional("quotas")?.unwrap_or_default(),
+            rate_limits: file.take_optional("rate_limits")?.unwrap_or_default(),
             common: CommonConfig::take_from(&mut file)?,
         };
         file.reject_unknown_keys()?;
@@ -76,10 +79,15 @@ impl HubDirectory {
     pub fn load_hub_config(&self) -> Result<HubConfig, ConfigError> {
         let key = self.read_key()?;
         let federation = self.common.load_federation_with_hub(key.public_key().into())?;
+        let invitations = self.list_invitations()?.into_iter();
         Ok(HubConfig {
             settings: self.common.settings,
             peer_addresses: self.common.peer_addresses.clone(),
             quotas: self.quotas,
+            session_limits: self.rate_limits,
+            revoked_invitations: invitations
+                .filter_map(|record| record.revoked_at.map(|_| record.id))
+                .collect(),
             ..HubConfig::new(key, federation)
         })
     }

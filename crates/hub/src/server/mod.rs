@@ -2,6 +2,7 @@
 
 mod admin;
 mod directory;
+mod invitations;
 
 use zoweave_runtime::ServerError;
 use zoweave_runtime::driver::{Driver, DriverOptions};
@@ -9,6 +10,7 @@ use zoweave_runtime::http;
 use zoweave_runtime::network::bind_listener;
 
 pub use self::directory::{HubDirectory, NewHub};
+pub use self::invitations::InvitationRecord;
 use crate::Hub;
 
 /// Runs the hub until `stop_signal` completes or its store fails.

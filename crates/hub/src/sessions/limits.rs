@@ -1,8 +1,10 @@
 //! Bounds what the holder of one invitation can make the hub store and queue.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::wire::session::LoginRefusal;
 use zoweave_protocol::{AgentId, Instant, InvitationId};
@@ -20,19 +22,37 @@ const EMERGENCY_COST: u64 = 60;
 const EMERGENCY_BUCKET_CAPACITY: usize = 65_536;
 
 /// Rate limits per invitation.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub struct SessionLimits {
     /// New agents, including those that move in.
-    pub creation_rate: Rate,
-    pub rotation_rate: Rate,
+    pub agents_per_second: NonZeroU64,
+    pub agent_burst: u64,
+    pub rotations_per_second: NonZeroU64,
+    pub rotation_burst: u64,
 }
 
 /// The bursts create a hub's 100,000 agents, and rotate them, more than twice without a delay.
 impl Default for SessionLimits {
     fn default() -> Self {
         Self {
-            creation_rate: Rate { tokens_per_second: 10, burst_tokens: 250_000 },
-            rotation_rate: Rate { tokens_per_second: 100, burst_tokens: 1_000_000 },
+            agents_per_second: const { NonZeroU64::new(10).unwrap() },
+            agent_burst: 250_000,
+            rotations_per_second: const { NonZeroU64::new(100).unwrap() },
+            rotation_burst: 1_000_000,
+        }
+    }
+}
+
+impl SessionLimits {
+    fn creation_rate(self) -> Rate {
+        Rate { tokens_per_second: self.agents_per_second.get(), burst_tokens: self.agent_burst }
+    }
+
+    fn rotation_rate(self) -> Rate {
+        Rate {
+            tokens_per_second: self.rotations_per_second.get(),
+            burst_tokens: self.rotation_burst,
         }
     }
 }
@@ -91,7 +111,7 @@ impl Limiter {
     ) -> Result<(), LoginRefusal> {
         let bucket = &mut self.accounts.entry(invitation).or_default().creation_bucket;
         bucket
-            .try_take(limits.creation_rate, now, 1)
+            .try_take(limits.creation_rate(), now, 1)
             .then_some(())
             .ok_or(LoginRefusal::CreationRateLimit)
     }
@@ -104,7 +124,7 @@ impl Limiter {
         event_count: usize,
     ) -> Result<(), LoginRefusal> {
         let bucket = &mut self.accounts.entry(invitation).or_default().rotation_bucket;
-        let is_admitted = bucket.try_take(limits.rotation_rate, now, event_count as u64);
+        let is_admitted = bucket.try_take(limits.rotation_rate(), now, event_count as u64);
         is_admitted.then_some(()).ok_or(LoginRefusal::RotationRateLimit)
     }
 

@@ -1,10 +1,11 @@
 //! Invitations, the binding of logins to their link, and rate limits.
 
+use std::num::NonZeroU64;
+
 use zoweave_node::keyring::KeyringStorage;
 use zoweave_protocol::wire::session::{Intent, KeyProof, Login, LoginRefusal, Verdict};
 use zoweave_protocol::{Digest, Invitation};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::token_bucket::Rate;
 
 use super::*;
 
@@ -76,8 +77,8 @@ fn revoked_invitation_detaches_its_node_until_it_has_a_new_one() {
 fn rate_limits_delay_creations_and_routine_rotations_but_no_emergency() {
     let mut simulation = Simulation::new(Options { node_hubs: vec![0], ..Options::default() });
     let limits = &mut simulation.hub_config_mut(0).session_limits;
-    limits.creation_rate = Rate { tokens_per_second: 1, burst_tokens: 3 };
-    limits.rotation_rate = limits.creation_rate;
+    (limits.agents_per_second, limits.agent_burst) = (NonZeroU64::MIN, 3);
+    (limits.rotations_per_second, limits.rotation_burst) = (NonZeroU64::MIN, 3);
     simulation.start_stopped_hosts();
     let errors = create_agents(&mut simulation, 10).into_iter().filter_map(Result::err);
     assert_eq!(errors.map(|error| error.code).collect::<Vec<_>>(), [ErrorCode::Backpressure; 7]);

@@ -1,0 +1,61 @@
+//! `zoweave hub invite`, `invitations` and `revoke`.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use zoweave_hub::server::HubDirectory;
+use zoweave_protocol::{Invitation, InvitationId, Timestamp};
+
+use crate::admin_client::AdminClient;
+use crate::output::{Output, format_table};
+
+pub fn issue_invitation(path: &Path, label: String, output: Output) -> Result<()> {
+    let directory = HubDirectory::load(path)?;
+    let invitation = directory.create_invitation()?;
+    directory.record_invitation(invitation.id, label)?;
+    output.print(&json!({ "id": invitation.id, "invitation": invitation.to_string() }), invitation)
+}
+
+pub fn list_invitations(path: &Path, output: Output) -> Result<()> {
+    let records = HubDirectory::load(path)?.list_invitations()?;
+    let format_time =
+        |time: Option<Timestamp>| time.map_or("-".to_owned(), |time| time.to_string());
+    let rows = records.iter().map(|record| {
+        [
+            record.id.to_string(),
+            format_time(record.issued_at),
+            format_time(record.revoked_at),
+            record.label.clone(),
+        ]
+    });
+    let header = ["ID", "ISSUED", "REVOKED", "LABEL"].map(String::from);
+    output.print(&records, format_table([header].into_iter().chain(rows)))
+}
+
+/// `text` is an id from the hub's list, or a whole invitation.
+pub async fn revoke_invitation(path: &Path, text: &str, output: Output) -> Result<()> {
+    let directory = HubDirectory::load(path)?;
+    let id = match text.trim().parse::<InvitationId>() {
+        Ok(id) => {
+            ensure!(
+                directory.list_invitations()?.iter().any(|record| record.id == id),
+                "invitation {id} is not listed by `zoweave hub invitations`; check the id, or pass the whole invitation"
+            );
+            id
+        }
+        Err(_) => {
+            let invitation: Invitation =
+                text.parse().context("expected an invitation or its id")?;
+            let is_own = invitation.hub.public_key() == directory.read_key()?.public_key();
+            ensure!(is_own, "the invitation is from another hub, {}", invitation.hub);
+            invitation.id
+        }
+    };
+    let record = directory.record_revocation(id)?;
+    let effect = match AdminClient::new(&directory)?.revoke_invitation(id).await? {
+        Some(link_count) => format!("The hub closed {link_count} links."),
+        None => "The hub is not running, and refuses it from its next start on.".to_owned(),
+    };
+    output.print(&record, format!("Revoked invitation {id}. {effect}"))
+}
