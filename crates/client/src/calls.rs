@@ -55,15 +55,6 @@ impl Client {
         self.post_and_wait("/v1/batch/rotations", request, wait).await.map(unpack_results)
     }
 
-    /// Moves agents to the inviting hub, and waits up to `wait` until they are attached there.
-    pub async fn move_agents(
-        &self,
-        request: &MoveAgentsRequest,
-        wait: Duration,
-    ) -> Result<BatchResults<AgentInfo>> {
-        self.post_and_wait("/v1/batch/moves", request, wait).await.map(unpack_results)
-    }
-
     /// Takes the agent out of `conflict`, and waits up to `wait` until it is attached.
     pub async fn recover_agent(&self, name: &Name, wait: Duration) -> Result<AgentInfo> {
         self.post_and_wait(&format!("/v1/agents/{name}/recoveries"), &serde_json::Map::new(), wait)
@@ -235,7 +226,7 @@ impl Client {
     }
 
     pub async fn remove_contact(&self, alias: &Name) -> Result<Contact> {
-        self.send_request(Method::DELETE, &format!("/v1/contacts/{alias}"), Vec::new(), 0).await
+        self.delete(&format!("/v1/contacts/{alias}")).await
     }
 
     pub async fn list_contacts(&self) -> Result<Vec<Contact>> {
@@ -249,7 +240,7 @@ impl Client {
     }
 
     pub async fn withdraw_card(&self, agent: &Name) -> Result<Listing> {
-        self.send_request(Method::DELETE, &format!("/v1/directory/{agent}"), Vec::new(), 0).await
+        self.delete(&format!("/v1/directory/{agent}")).await
     }
 
     /// Searches the federation's directories. The node verifies each result.
