@@ -158,9 +158,9 @@ impl Components {
 
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
         let reply = match command {
-            Command::GetStatus => {
-                Reply::Status(HubStatus::collect(context, &self.witness, &self.broadcast).into())
-            }
+            Command::GetStatus => Reply::Status(
+                HubStatus::collect(context, &self.witness, &self.broadcast, &self.relay).into(),
+            ),
             Command::RevokeInvitation(id) => {
                 let link_count = self.sessions.revoke_invitation(context, id);
                 return context.io.reply(request, Reply::InvitationRevoked { link_count });

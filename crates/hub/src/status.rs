@@ -5,7 +5,10 @@ use zoweave_protocol::{HubId, ProcessId};
 
 use crate::Context;
 use crate::broadcast::{Broadcast, BroadcastStatus};
+use crate::relay::{BacklogUsage, Relay, RelayCounters};
 use crate::witness::{GroupStatus, Witness, WitnessStatus};
+
+const LISTED_MAILBOX_COUNT: usize = 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct HubStatus {
@@ -21,6 +24,8 @@ pub struct HubStatus {
     /// The hubs that this process has dialed or heard from, by name.
     pub peers: Vec<PeerInfo>,
     pub broadcast: BroadcastStatus,
+    pub relay: RelayCounters,
+    pub backlog: BacklogUsage,
     pub alert_count: u64,
     pub is_disk_full: bool,
 }
@@ -36,7 +41,12 @@ pub struct PeerInfo {
 }
 
 impl HubStatus {
-    pub(crate) fn collect(context: &Context, witness: &Witness, broadcast: &Broadcast) -> Self {
+    pub(crate) fn collect(
+        context: &Context,
+        witness: &Witness,
+        broadcast: &Broadcast,
+        relay: &Relay,
+    ) -> Self {
         let federation = &*context.federation;
         let get_name = |hub| {
             federation.get_hub(hub).map_or_else(|| hub.to_string(), |entry| entry.name.clone())
@@ -62,6 +72,8 @@ impl HubStatus {
             groups: witness.list_groups(),
             peers,
             broadcast: broadcast.get_status(),
+            relay: relay.counters,
+            backlog: BacklogUsage::read(&context.io.store, LISTED_MAILBOX_COUNT),
             alert_count: context.alerts.next_number(),
             is_disk_full: context.io.is_disk_full,
         }

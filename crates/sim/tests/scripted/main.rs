@@ -3,3 +3,4 @@
 mod identity;
 mod links;
 mod messaging;
+mod relay;

@@ -1,0 +1,291 @@
+//! The hub's relay. The tests play hub 5, and watch what hub 1 transmits to bob's node.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use zoweave_hub::relay::Quotas;
+use zoweave_hub::status::HubStatus;
+use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
+use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer};
+use zoweave_protocol::{
+    AgentId, Digest, Envelope, EnvelopeHeader, EnvelopeKind, Frame, HubId, MessageId, Timestamp,
+    Tip,
+};
+use zoweave_runtime::LinkId;
+use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation, StopKind};
+
+const HUB: Host = Host::Hub(1);
+const NODE: Host = Host::Node(1);
+const PEER_INDEX: usize = 5;
+
+struct Fixture {
+    simulation: Simulation,
+    bob: Agent,
+    link: LinkId,
+    deliveries: Rc<RefCell<Vec<Transfer>>>,
+}
+
+impl Fixture {
+    fn start(quotas: Quotas) -> Self {
+        let mut simulation = Simulation::new(Options::default());
+        simulation.hub_config_mut(1).quotas = quotas;
+        simulation.start_stopped_hosts();
+        let bob = simulation.create_agent(1, "bob");
+        let mut fixture = Self { simulation, bob, link: LinkId(0), deliveries: Rc::default() };
+        fixture.record_deliveries(FrameAction::Deliver);
+        fixture.reconnect();
+        fixture
+    }
+
+    fn start_with_offline_recipient(quotas: Quotas) -> Self {
+        let mut fixture = Self::start(quotas);
+        fixture.simulation.stop_host(NODE, StopKind::Graceful);
+        fixture
+    }
+
+    fn record_deliveries(&mut self, action: FrameAction) {
+        let deliveries = self.deliveries.clone();
+        self.simulation.set_frame_filter(move |_, receiver, frame| match frame {
+            Frame::Relay(RelayFrame::Transfer(transfers)) if receiver == NODE => {
+                deliveries.borrow_mut().extend(transfers.clone());
+                action
+            }
+            _ => FrameAction::Deliver,
+        });
+    }
+
+    fn reconnect(&mut self) {
+        self.link =
+            self.simulation.connect(1, Some(self.simulation.hub_id(PEER_INDEX).public_key()));
+        self.simulation
+            .wait_for_frame(self.link, |frame| matches!(frame, Frame::Hello(_)).then_some(()));
+    }
+
+    fn build_envelope(&self, sender: u8, message_number: u16) -> Envelope {
+        let header = EnvelopeHeader {
+            kind: EnvelopeKind::Message,
+            sender: AgentId([sender; 32]),
+            sender_hub: self.simulation.hub_id(PEER_INDEX),
+            sender_tip: Tip { sequence_number: 0, digest: Digest::MIN },
+            recipient: self.bob.id,
+            recipient_hub: self.simulation.hub_id(1),
+            encryption_sequence_number: 0,
+            message_id: MessageId(u128::from(message_number).to_le_bytes()),
+            expires_at: self.simulation.wall_time() + Duration::from_mins(10),
+        };
+        Envelope { header, credentials: Default::default(), sealed: vec![0; 1024].into() }
+    }
+
+    fn send_envelope(&mut self, envelope: &Envelope, redelivered: bool) -> Result<(), Refusal> {
+        let transfer = Transfer { tag: 0, redelivered, envelope: envelope.clone() };
+        self.simulation.send_frame(self.link, RelayFrame::Transfer(vec![transfer]));
+        self.simulation.wait_for_frame(self.link, |frame| match frame {
+            Frame::Relay(RelayFrame::Acknowledge(acks)) => Some(acks[0].result),
+            _ => None,
+        })
+    }
+
+    /// Returns each delivered envelope with its `redelivered` flag.
+    fn drain_mailbox(&mut self) -> Vec<(Envelope, bool)> {
+        self.simulation.start_stopped_hosts();
+        self.simulation.run_for(Duration::from_secs(5));
+        assert_eq!(self.get_status().backlog.total.envelope_count, 0);
+        self.deliveries
+            .take()
+            .into_iter()
+            .map(|transfer| (transfer.envelope, transfer.redelivered))
+            .collect()
+    }
+
+    fn get_status(&mut self) -> Box<HubStatus> {
+        match self.simulation.call_hub(1, zoweave_hub::Command::GetStatus) {
+            zoweave_hub::Reply::Status(status) => status,
+            reply => panic!("unexpected reply {reply:?}"),
+        }
+    }
+}
+
+#[test]
+fn invalid_envelopes_are_refused_and_not_stored() {
+    type Edit = fn(&mut Envelope);
+    let cases: [(Edit, Refusal); 6] = [
+        (
+            |envelope| envelope.header.sender_hub = envelope.header.recipient_hub,
+            Refusal::SenderNotAuthorized,
+        ),
+        (|envelope| envelope.header.recipient_hub = HubId::MAX, Refusal::UnknownHub),
+        (|envelope| envelope.header.recipient = AgentId::MAX, Refusal::UnknownRecipient),
+        (|envelope| envelope.sealed = vec![0; MAX_ENVELOPE_BYTES].into(), Refusal::TooLarge),
+        (|envelope| envelope.header.expires_at = Timestamp(0), Refusal::InvalidExpiry),
+        (|envelope| envelope.header.expires_at = Timestamp(u64::MAX), Refusal::InvalidExpiry),
+    ];
+    let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
+    for (edit_envelope, expected) in cases {
+        let mut envelope = fixture.build_envelope(1, 1);
+        edit_envelope(&mut envelope);
+        assert_eq!(fixture.send_envelope(&envelope, false), Err(expected));
+    }
+    assert_eq!(fixture.drain_mailbox(), []);
+}
+
+#[test]
+fn stranger_that_sends_an_envelope_is_disconnected_with_an_error() {
+    let mut fixture = Fixture::start(Quotas::default());
+    let transfer = Transfer { tag: 0, redelivered: false, envelope: fixture.build_envelope(1, 1) };
+    let link = fixture.simulation.connect(1, None);
+    fixture.simulation.send_frame(link, RelayFrame::Transfer(vec![transfer]));
+    fixture.simulation.wait_for_frame(link, |frame| matches!(frame, Frame::Error(_)).then_some(()));
+    assert_eq!(fixture.drain_mailbox(), []);
+    assert!(fixture.simulation.get_link(link).is_closed);
+}
+
+#[test]
+fn envelope_for_a_responsive_node_is_not_stored() {
+    let mut fixture = Fixture::start(Quotas::default());
+    let envelope = fixture.build_envelope(1, 1);
+    fixture.send_envelope(&envelope, false).unwrap();
+    assert_eq!(fixture.drain_mailbox(), [(envelope, false)]);
+    assert_eq!(fixture.get_status().relay.stored_count, 0);
+}
+
+#[test]
+fn acknowledged_envelope_survives_a_power_loss_and_is_flagged() {
+    for is_recipient_attached in [false, true] {
+        let start_fixture = if is_recipient_attached {
+            Fixture::start
+        } else {
+            Fixture::start_with_offline_recipient
+        };
+        let mut fixture = start_fixture(Quotas::default());
+        fixture.record_deliveries(FrameAction::Drop);
+        let envelope = fixture.build_envelope(1, 1);
+        fixture.send_envelope(&envelope, false).unwrap();
+        fixture.simulation.stop_host(HUB, StopKind::PowerLoss);
+        fixture.simulation.cut_links(HUB, NODE);
+        fixture.deliveries.take();
+        fixture.record_deliveries(FrameAction::Deliver);
+        assert_eq!(fixture.drain_mailbox(), [(envelope, true)]);
+    }
+}
+
+#[test]
+fn later_copy_takes_the_position_and_the_clear_flag_of_a_queued_copy() {
+    let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
+    let (first, second) = (fixture.build_envelope(1, 1), fixture.build_envelope(1, 2));
+    let later_copy = Envelope { sealed: vec![1].into(), ..first.clone() };
+    for (envelope, redelivered) in [(&first, false), (&second, true), (&later_copy, true)] {
+        fixture.send_envelope(envelope, redelivered).unwrap();
+    }
+    assert_eq!(fixture.drain_mailbox(), [(later_copy, false), (second, true)]);
+}
+
+#[test]
+fn clear_copy_on_an_older_link_is_flagged() {
+    let mut fixture = Fixture::start(Quotas::default());
+    let (older_link, envelope) = (fixture.link, fixture.build_envelope(1, 1));
+    fixture.reconnect();
+    fixture.send_envelope(&envelope, true).unwrap();
+    fixture.link = older_link;
+    fixture.send_envelope(&envelope, false).unwrap();
+    assert_eq!(fixture.drain_mailbox(), [(envelope.clone(), true), (envelope, true)]);
+}
+
+#[test]
+fn quotas_refuse_without_evicting_and_hold_across_a_restart() {
+    let defaults = Quotas::default();
+    for (quotas, refusal, is_other_sender_accepted) in [
+        (Quotas { sender_messages: 2, ..defaults }, Refusal::SenderQuota, true),
+        (Quotas { sender_bytes: "3KiB".parse().unwrap(), ..defaults }, Refusal::SenderQuota, true),
+        (Quotas { peer_messages: 2, ..defaults }, Refusal::PeerQuota, false),
+        (Quotas { mailbox_messages: 2, ..defaults }, Refusal::MailboxQuota, false),
+    ] {
+        let mut fixture = Fixture::start_with_offline_recipient(quotas);
+        let [first, second, third] = [1, 2, 3].map(|number| fixture.build_envelope(1, number));
+        for envelope in [&first, &second, &second] {
+            fixture.send_envelope(envelope, true).unwrap();
+        }
+        fixture.simulation.restart_host(HUB, StopKind::Kill);
+        fixture.reconnect();
+        assert_eq!(fixture.send_envelope(&third, false), Err(refusal));
+        assert_eq!(
+            fixture.send_envelope(&fixture.build_envelope(2, 1), false).is_ok(),
+            is_other_sender_accepted
+        );
+        assert_eq!(fixture.drain_mailbox().len(), 2 + usize::from(is_other_sender_accepted));
+    }
+}
+
+#[test]
+fn full_disk_refuses_until_space_is_freed() {
+    let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
+    let envelope = fixture.build_envelope(1, 1);
+    fixture.simulation.set_disk_full(HUB, true);
+    assert_eq!(fixture.send_envelope(&envelope, false), Err(Refusal::DiskFull));
+    fixture.simulation.set_disk_full(HUB, false);
+    fixture.send_envelope(&envelope, true).unwrap();
+    assert_eq!(fixture.drain_mailbox(), [(envelope, true)]);
+}
+
+#[test]
+fn abandoned_mailbox_is_emptied_at_expiry() {
+    let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
+    fixture.send_envelope(&fixture.build_envelope(1, 1), false).unwrap();
+    fixture.simulation.run_for(Duration::from_mins(10));
+    assert_eq!(fixture.get_status().backlog.largest_mailboxes[0].0, fixture.bob.id);
+    fixture.simulation.run_for(Duration::from_mins(6));
+    assert_eq!(fixture.get_status().backlog, Default::default());
+}
+
+#[test]
+fn queued_flood_does_not_stand_in_front_of_another_sender() {
+    let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
+    for number in 0..1000 {
+        fixture.send_envelope(&fixture.build_envelope(1, number), false).unwrap();
+    }
+    let other = fixture.build_envelope(2, 0);
+    fixture.send_envelope(&other, false).unwrap();
+    let deliveries = fixture.drain_mailbox();
+    assert_eq!(deliveries.len(), 1001);
+    assert!(deliveries[..200].contains(&(other, false)));
+}
+
+#[test]
+fn sender_resends_at_once_what_a_restored_hub_lost() {
+    let Fixture { mut simulation, bob, .. } =
+        Fixture::start_with_offline_recipient(Quotas::default());
+    let alice = simulation.create_agent(0, "alice");
+    let backup = simulation.take_backup(HUB);
+    let messages = ["first", "second"].map(|text| simulation.send_message(&alice, &bob, text));
+    // By now the resend timer has backed off far beyond the wait below.
+    simulation.run_for(Duration::from_secs(200));
+    simulation.restore_host(HUB, &backup);
+    simulation.start_host(NODE);
+    simulation.run_for(Duration::from_secs(2));
+    for message in messages {
+        assert!(simulation.get_result(message).is_some());
+        simulation.assert_delivered(message);
+    }
+}
+
+#[test]
+fn paused_peer_does_not_delay_other_peers() {
+    let Fixture { mut simulation, bob, .. } = Fixture::start(Quotas::default());
+    let (alice, carol) = (simulation.create_agent(0, "alice"), simulation.create_agent(2, "carol"));
+    for recipient in [&bob, &carol] {
+        let message = simulation.send_message(&alice, recipient, "first contact");
+        simulation.assert_delivered(message);
+    }
+    simulation.pause_host(HUB);
+    let stalled: Vec<_> =
+        (0..48).map(|_| simulation.send_message(&alice, &bob, vec![0u8; 1 << 20])).collect();
+    simulation.run_for(Duration::from_millis(300));
+    let unaffected = simulation.send_message(&alice, &carol, "unaffected");
+    simulation.run_for(Duration::from_millis(300));
+    assert!(simulation.get_result(unaffected).is_some());
+    simulation.resume_host(HUB);
+    stalled
+        .into_iter()
+        .chain([unaffected])
+        .for_each(|message| simulation.assert_delivered(message));
+}
