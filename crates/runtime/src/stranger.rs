@@ -12,6 +12,7 @@ use zoweave_protocol::{
     AgentId, Evidence, Federation, Frame, HubId, KeyEvent, KeyState, Notice, Settings,
 };
 
+use crate::federation::FederationClient;
 use crate::network::{ClientLink, LinkClosed};
 
 const REPLY_TIMEOUT: Duration = MAX_NOTICE_WAIT.saturating_add(Duration::from_secs(5));
@@ -22,6 +23,8 @@ const RATE_LIMIT_DELAY: Duration = Duration::from_millis(100);
 pub struct StrangerClient {
     link: ClientLink,
     hub: HubId,
+    /// From the hub's hello, once that has been read.
+    federation_version: u32,
     next_tag: u64,
 }
 
@@ -70,10 +73,19 @@ pub async fn resolve_agent(
     mut home: HubId,
 ) -> Result<ResolvedAgent, StrangerError> {
     let (mut log, mut key_state) = (Vec::new(), None::<KeyState>);
+    let mut federation = federation.clone();
     let status = loop {
         let entry = federation.get_hub(home).ok_or(StrangerError::UnknownHub { hub: home })?;
         let mut client = StrangerClient::connect(&entry.address, home).await?;
-        break match (client.fetch_log(agent, &mut log, &mut key_state).await?, &key_state) {
+        let status = client.fetch_log(agent, &mut log, &mut key_state).await?;
+        // If this fails, a check that needs the later version reports so below.
+        if client.federation_version > federation.version()
+            && let Ok(mut client) = FederationClient::connect(entry).await
+            && let Ok(latest) = client.fetch_latest(federation.clone()).await
+        {
+            federation = latest;
+        }
+        break match (status, &key_state) {
             (AnswerStatus::Duplicitous(evidence), _)
                 if evidence.agent() == agent && evidence.verify().is_ok() =>
             {
@@ -87,7 +99,7 @@ pub async fn resolve_agent(
             (AnswerStatus::Noticed(notice), Some(state)) => {
                 let expected = ExpectedNotice { agent, tip: state.tip, home };
                 let notice = NoticeVerifier::default()
-                    .verify(&notice, expected, federation, settings, SystemTime::now().into())
+                    .verify(&notice, expected, &federation, settings, SystemTime::now().into())
                     .map_err(StrangerError::InvalidNotice)?;
                 ResolvedStatus::Verified(notice.into_inner())
             }
@@ -103,7 +115,7 @@ pub async fn resolve_agent(
 impl StrangerClient {
     pub async fn connect(address: &str, hub: HubId) -> Result<Self, StrangerError> {
         let link = ClientLink::connect(address, hub.public_key(), None).await?;
-        Ok(Self { link, hub, next_tag: 0 })
+        Ok(Self { link, hub, federation_version: 0, next_tag: 0 })
     }
 
     /// Returns the hub's unverified answers in the order of `queries`, whose tags are ignored.
@@ -203,6 +215,7 @@ impl StrangerClient {
                         return Ok(value);
                     }
                 }
+                Frame::Hello(hello) => self.federation_version = hello.federation_version,
                 Frame::Error(error) => {
                     return Err(StrangerError::Refused { message: error.message });
                 }

@@ -103,7 +103,7 @@ impl Command {
             Self::Hub(command) => command.run(output).await?,
             Self::Log(command) => return command.run(output).await,
             Self::Evidence(command) => return command.run(output).await,
-            Self::Federation(command) => command.run(output)?,
+            Self::Federation(command) => command.run(output).await?,
         }
         Ok(ExitCode::SUCCESS)
     }

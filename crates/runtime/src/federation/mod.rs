@@ -3,6 +3,8 @@
 //! Every version stays in the store, so a peer that was restored to any earlier one can follow the
 //! chain of maintainer signatures from there.
 
+mod client;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use zoweave_protocol::federation::{FederationError, FederationFile};
 use zoweave_protocol::wire::FederationFrame;
 use zoweave_protocol::{Federation, Instant};
 
+pub use self::client::{FederationClient, FederationClientError};
 use crate::{Io, LinkId, Store, Table};
 
 const VERSIONS: Table<u32, FederationFile> = Table::new(20, "federation_versions");

@@ -1,0 +1,67 @@
+//! Decides from the hubs' reports whether the next version may be published.
+//!
+//! Hubs verify a version's signatures and structure. The conditions here depend on the state of
+//! many hubs, which no single hub knows.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::wire::federation::{FederationReport, GroupReport};
+use zoweave_protocol::{Federation, Group, HubId};
+
+/// The report of each reachable hub.
+pub type Reports = BTreeMap<HubId, FederationReport>;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnsafeStep {
+    #[error(
+        "the previous change to the group of {hub} is not settled: {threshold} of its cosigners must \
+         be running and have caught up; start them, or pass --skip-group-checks"
+    )]
+    NotSettled { hub: String, threshold: usize },
+    #[error(
+        "the change would leave {hub} with fewer than the {threshold} reachable cosigners that a \
+         round needs; start the others, or pass --skip-group-checks"
+    )]
+    LosesQuorum { hub: String, threshold: usize },
+    #[error(
+        "no member of the group of {hub} confirms that it has no agents left; move or retire them, \
+         or pass --abandon-agents"
+    )]
+    HasAgents { hub: String },
+}
+
+pub fn list_unsafe_steps(
+    current: &Federation,
+    next: &Federation,
+    reports: &Reports,
+) -> Vec<UnsafeStep> {
+    // A hub that this version adds can start only after it is published.
+    let is_available = |hub: &&HubId| reports.contains_key(hub) || current.get_hub(**hub).is_none();
+    let has_quorum =
+        |group: &Group| group.cosigners.iter().filter(is_available).count() >= group.threshold();
+    let check_group = |(old, hub): (&Group, String)| {
+        let Some(new) = next.get_group(old.home) else {
+            let has_agents = list_group_reports(old, reports).all(|report| report.has_agents);
+            return has_agents.then_some(UnsafeStep::HasAgents { hub });
+        };
+        let is_settled = old.previous_cosigner_count.is_none()
+            || list_group_reports(old, reports).any(|report| report.is_settled);
+        if new != old && !is_settled {
+            return Some(UnsafeStep::NotSettled { hub, threshold: old.threshold() });
+        }
+        (has_quorum(old) && !has_quorum(new))
+            .then_some(UnsafeStep::LosesQuorum { hub, threshold: new.threshold() })
+    };
+    current
+        .groups()
+        .zip(current.hubs().iter().map(|hub| hub.name.clone()))
+        .filter_map(check_group)
+        .collect()
+}
+
+/// Lists what the members that know the group's last change say about it.
+fn list_group_reports(group: &Group, reports: &Reports) -> impl Iterator<Item = GroupReport> {
+    (group.members().filter_map(|member| reports.get(&member)))
+        .filter(|report| report.version >= group.version)
+        .filter_map(|report| report.groups.iter().copied().find(|report| report.home == group.home))
+}

@@ -1,0 +1,69 @@
+//! Shows a federation, and every difference that a maintainer's signature would approve.
+
+use zoweave_protocol::federation::FederationFile;
+use zoweave_protocol::{Federation, HubEntry};
+
+use super::plan::Plan;
+use crate::output::{escape_text, format_table};
+
+const FIELD_NAMES: [&str; 4] = ["name", "operator", "address", "cosigners"];
+
+pub fn describe_plan(plan: &Plan) -> String {
+    let header = ["HUB", "OPERATOR", "ADDRESS", "COSIGNERS"].map(String::from);
+    let table = format_table([header].into_iter().chain(plan.base.hubs.iter().map(list_fields)));
+    let verdict = match Federation::new(plan.base.clone()) {
+        Ok(_) => format!("Version {} is signed and valid.", plan.base.version),
+        Err(error) => format!("Not usable yet: {error}."),
+    };
+    let mut lines = vec![table, verdict];
+    for (previous, next) in plan.list_steps() {
+        lines.push(format!("\nPlanned version {}, dated {}:", next.version, next.issued_at));
+        lines.extend(
+            list_changes(previous, next).iter().map(|change| format!("  {}", escape_text(change))),
+        );
+        let results = [previous, next].map(|file| next.verify_signatures(&file.maintainers));
+        lines.push(match results {
+            [Err(error), _] => format!("Not ready: {error}."),
+            [_, Err(error)] => format!("Not ready: {error} of the new maintainers."),
+            _ => "Ready to publish.".to_owned(),
+        });
+    }
+    if !plan.planned_versions.is_empty() {
+        lines.push(format!("\nThe plan is in {}.", plan.plan_path().display()));
+    }
+    lines.join("\n")
+}
+
+fn list_changes(previous: &FederationFile, next: &FederationFile) -> Vec<String> {
+    let mut changes = Vec::new();
+    if next.maintainers != previous.maintainers {
+        changes.push(format!(
+            "require the signatures of {} of these maintainers:",
+            next.maintainers.threshold
+        ));
+        changes.extend(next.maintainers.keys.iter().map(|key| format!("  {key}")));
+    }
+    let removed_hubs =
+        previous.hubs.iter().filter(|old| next.hubs.iter().all(|hub| hub.id != old.id));
+    changes.extend(removed_hubs.map(|hub| format!("remove {}", hub.name)));
+    for hub in &next.hubs {
+        let Some(old) = previous.hubs.iter().find(|old| old.id == hub.id) else {
+            let [name, operator, address, cosigners] = list_fields(hub);
+            changes.push(format!(
+                "add {name} of {operator} at {address}, key {}, cosigners {cosigners}",
+                hub.id
+            ));
+            continue;
+        };
+        for ((field, old), new) in FIELD_NAMES.iter().zip(list_fields(old)).zip(list_fields(hub)) {
+            if old != new {
+                changes.push(format!("{field} of {}: {old} -> {new}", hub.name));
+            }
+        }
+    }
+    changes
+}
+
+fn list_fields(hub: &HubEntry) -> [String; 4] {
+    [hub.name.clone(), hub.operator.clone(), hub.address.clone(), hub.cosigners.join(" ")]
+}

@@ -1,0 +1,169 @@
+//! `zoweave federation`: creates, changes, signs and publishes the federation file.
+
+mod checks;
+mod describe;
+mod plan;
+mod publish;
+
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use zoweave_protocol::federation::{FederationChange, FederationFile, Maintainers};
+use zoweave_protocol::{HubDescriptor, PublicKey, SigningKey};
+use zoweave_runtime::files;
+
+use self::plan::Plan;
+use crate::output::Output;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum FederationCommand {
+    /// Create a federation file with one maintainer and no hubs
+    Init {
+        file: PathBuf,
+        /// The maintainer's private key, which is generated if the file does not exist
+        #[arg(long, value_name = "FILE")]
+        maintainer_key: PathBuf,
+    },
+    /// Add hubs and assign their cosigners
+    AddHub {
+        file: PathBuf,
+        /// The hub.json files that `zoweave hub init` wrote
+        #[arg(required = true)]
+        descriptors: Vec<PathBuf>,
+    },
+    /// Remove hubs, and replace them wherever they are cosigners
+    RemoveHub {
+        file: PathBuf,
+        #[arg(required = true)]
+        hubs: Vec<String>,
+    },
+    /// Change the address of a hub
+    SetAddress {
+        file: PathBuf,
+        hub: String,
+        #[arg(value_name = "HOST:PORT")]
+        address: String,
+    },
+    /// Replace one cosigner of a hub
+    ReplaceCosigner {
+        file: PathBuf,
+        hub: String,
+        cosigner: String,
+        /// The new cosigner [default: the least loaded hub of another operator]
+        #[arg(long = "with", value_name = "HUB")]
+        replacement: Option<String>,
+    },
+    /// Print a maintainer's public key, and generate the private key if the file does not exist
+    MaintainerKey {
+        #[arg(value_name = "FILE")]
+        key_file: PathBuf,
+    },
+    /// Change who signs the federation file
+    SetMaintainers {
+        file: PathBuf,
+        /// The public keys that `zoweave federation maintainer-key` printed
+        #[arg(required = true)]
+        keys: Vec<PublicKey>,
+        /// How many of the keys must sign each version
+        #[arg(long)]
+        threshold: usize,
+    },
+    /// Add a maintainer's signature to the planned versions, or to a new federation file
+    Sign {
+        file: PathBuf,
+        /// The maintainer's private key
+        #[arg(long, value_name = "FILE")]
+        maintainer_key: PathBuf,
+    },
+    /// Collect the signatures from other maintainers' copies of the plan or the new federation file
+    Merge {
+        file: PathBuf,
+        #[arg(required = true)]
+        copies: Vec<PathBuf>,
+    },
+    /// Send the planned versions to the running hubs, one safe step at a time
+    Publish {
+        file: PathBuf,
+        #[command(flatten)]
+        options: publish::PublishOptions,
+    },
+    /// Update a federation file to the latest version that the hubs have
+    Fetch { file: PathBuf },
+    /// Show the hubs and cosigners, the planned changes, and the missing signatures
+    Show { file: PathBuf },
+}
+
+impl FederationCommand {
+    pub async fn run(self, output: Output) -> Result<()> {
+        let plan = match self {
+            Self::Init { file, maintainer_key } => create_federation(&file, &maintainer_key)?,
+            Self::AddHub { file, descriptors } => {
+                let descriptors = descriptors.iter().map(|path| read_descriptor(path));
+                plan_change(&file, FederationChange::AddHubs(descriptors.collect::<Result<_>>()?))?
+            }
+            Self::RemoveHub { file, hubs } => {
+                plan_change(&file, FederationChange::RemoveHubs(hubs))?
+            }
+            Self::SetAddress { file, hub, address } => {
+                plan_change(&file, FederationChange::SetAddress { hub, address })?
+            }
+            Self::ReplaceCosigner { file, hub, cosigner, replacement } => plan_change(
+                &file,
+                FederationChange::ReplaceCosigner { hub, cosigner, replacement },
+            )?,
+            Self::MaintainerKey { key_file } => {
+                let public_key = read_or_create_key(&key_file)?.public_key();
+                return output.print(&serde_json::json!({ "public_key": public_key }), public_key);
+            }
+            Self::SetMaintainers { file, keys, threshold } => {
+                let maintainers = Maintainers { keys: keys.into_iter().collect(), threshold };
+                plan_change(&file, FederationChange::SetMaintainers(maintainers))?
+            }
+            Self::Sign { file, maintainer_key } => {
+                Plan::edit(&file, |plan| plan.sign_versions(&read_key(&maintainer_key)?))?
+            }
+            Self::Merge { file, copies } => Plan::edit(&file, |plan| {
+                copies.iter().try_for_each(|copy| plan.merge_signatures(copy))
+            })?,
+            Self::Publish { file, options } => {
+                publish::publish_plan(Plan::load(&file)?, options).await?
+            }
+            Self::Fetch { file } => publish::fetch_latest(Plan::load(&file)?).await?,
+            Self::Show { file } => Plan::load(&file)?,
+        };
+        output.print(&plan, describe::describe_plan(&plan))
+    }
+}
+
+fn create_federation(path: &Path, key_path: &Path) -> Result<Plan> {
+    ensure!(!path.exists(), "{} already exists; choose another path", path.display());
+    let maintainers =
+        Maintainers { keys: [read_or_create_key(key_path)?.public_key()].into(), threshold: 1 };
+    files::replace_file(
+        path,
+        &FederationFile::new(maintainers, SystemTime::now().into()).to_json(),
+    )?;
+    Plan::load(path)
+}
+
+fn plan_change(path: &Path, change: FederationChange) -> Result<Plan> {
+    Plan::edit(path, |plan| plan.add_change(change))
+}
+
+fn read_descriptor(path: &Path) -> Result<HubDescriptor> {
+    serde_json::from_str(&files::read_text(path)?)
+        .with_context(|| format!("{} is not a hub descriptor (hub.json)", path.display()))
+}
+
+fn read_or_create_key(path: &Path) -> Result<SigningKey> {
+    if !path.exists() {
+        files::create_seed_file(path)?;
+        eprintln!("Back up {}: later versions need its signature.", path.display());
+    }
+    read_key(path)
+}
+
+fn read_key(path: &Path) -> Result<SigningKey> {
+    Ok(SigningKey::from_seed(files::read_seed_file(path)?))
+}
