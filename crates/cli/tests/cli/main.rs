@@ -1,6 +1,7 @@
 //! End-to-end tests of the `zoweave` binary, with hubs and nodes as real processes.
 
 mod demo;
+mod federation_changes;
 mod hostile_input;
 mod manual_setup;
 mod support;

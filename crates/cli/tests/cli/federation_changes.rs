@@ -1,0 +1,193 @@
+//! The procedures of docs/runbooks/ that change the federation, with messages flowing throughout.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use tokio::task::JoinHandle;
+use zoweave::local::{LocalHub, ReservedPorts, WAIT_TIMEOUT, retry_until_ok};
+use zoweave_client::Agent;
+use zoweave_client::types::RotateRequest;
+use zoweave_protocol::Settings;
+use zoweave_runtime::stranger::{ResolvedStatus, resolve_agent};
+
+use crate::support::{
+    EXECUTABLE, TestFederation, assert_command_fails, deliver_text, list_node_alerts, run_command,
+};
+
+const PUBLISH: &str = "federation publish federation.json";
+
+/// Sends messages in both directions, and checks that each is processed once and in order.
+struct Traffic {
+    is_stopping: Arc<AtomicBool>,
+    task: JoinHandle<()>,
+}
+
+impl Traffic {
+    async fn start(federation: &TestFederation) -> (Self, Agent) {
+        let (alice, bob) =
+            (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
+        let is_stopping = Arc::new(AtomicBool::new(false));
+        let (stop_flag, sender) = (is_stopping.clone(), alice.clone());
+        let task = tokio::spawn(async move {
+            for index in 0.. {
+                let is_last = stop_flag.load(Ordering::Relaxed);
+                deliver_text(&sender, &bob, &format!("request {index}")).await;
+                deliver_text(&bob, &sender, &format!("reply {index}")).await;
+                if is_last {
+                    break;
+                }
+            }
+        });
+        (Self { is_stopping, task }, alice)
+    }
+
+    async fn finish(self, federation: &TestFederation) {
+        self.is_stopping.store(true, Ordering::Relaxed);
+        self.task.await.unwrap();
+        for node in &federation.nodes {
+            assert_eq!(list_node_alerts(&node.client).await, []);
+        }
+    }
+}
+
+fn plan_and_sign(directory: &Path, command: &str, arguments: &str) -> String {
+    run_command(directory, &format!("federation {command} federation.json {arguments}"));
+    run_command(directory, "federation sign federation.json --maintainer-key maintainer.key")
+}
+
+/// Needs a round under the latest version.
+async fn rotate_key(agent: &Agent) {
+    assert!(
+        agent
+            .client()
+            .rotate_agent(agent.name(), &RotateRequest::default(), WAIT_TIMEOUT)
+            .await
+            .unwrap()
+            .witnessed
+    );
+}
+
+async fn wait_for_version(hubs: &[LocalHub], version: u32) {
+    for hub in hubs {
+        let check_version = async || {
+            anyhow::ensure!(hub.admin.get_status().await?.federation_version == version);
+            Ok(())
+        };
+        retry_until_ok(check_version).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hubs_join_change_address_and_leave_under_traffic() {
+    let mut federation = TestFederation::start(3, 2).await;
+    let (traffic, alice) = Traffic::start(&federation).await;
+    let directory = &federation.path().to_owned();
+    let mut ports = ReservedPorts::default();
+    let [listen, admin_listen, new_address] =
+        [(); 3].map(|()| ports.reserve_free_address().unwrap());
+
+    let options = format!("--listen {listen} --admin-listen {admin_listen}");
+    run_command(directory, &format!("hub init hub-3 --name hub-3 --operator operator-3 {options}"));
+    let plan = plan_and_sign(directory, "add-hub", "hub-3/hub.json");
+    assert!(plan.contains("cosigners of hub-0: hub-1 hub-2 -> hub-1 hub-2 hub-3"), "{plan}");
+    run_command(directory, PUBLISH);
+    std::fs::copy(federation.federation_path(), directory.join("hub-3/federation.json")).unwrap();
+    federation.hubs.push(LocalHub::open(EXECUTABLE.as_ref(), &directory.join("hub-3")).unwrap());
+    federation.start().await.unwrap();
+
+    plan_and_sign(directory, "set-address", &format!("hub-0 {new_address}"));
+    run_command(directory, PUBLISH);
+    rotate_key(&alice).await;
+    federation.hubs[0].process.stop().await.unwrap();
+    let config_path = directory.join("hub-0/hub.toml");
+    let (config, old_address) =
+        (std::fs::read_to_string(&config_path).unwrap(), federation.hubs[0].directory.listen);
+    std::fs::write(config_path, config.replace(&old_address.to_string(), &new_address.to_string()))
+        .unwrap();
+    federation.start().await.unwrap();
+
+    federation.hubs.remove(2).process.kill().await.unwrap();
+    plan_and_sign(directory, "remove-hub", "hub-2");
+    run_command(directory, PUBLISH);
+    wait_for_version(&federation.hubs, 4).await;
+    rotate_key(&alice).await;
+    traffic.finish(&federation).await;
+
+    let (first_version, settings) = (&federation.federation, Settings::default());
+    let resolved =
+        resolve_agent(first_version, &settings, alice.id(), first_version.hubs()[0].id).await;
+    assert!(
+        matches!(resolved.unwrap().status, ResolvedStatus::Verified(notice) if notice.federation_version() == 4)
+    );
+    let fetched = run_command(directory, "federation fetch node-1/federation.json");
+    assert!(fetched.ends_with("Version 4 is signed and valid."), "{fetched}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_lost_cosigners_are_replaced_in_steps_under_traffic() {
+    let mut federation = TestFederation::start(8, 2).await;
+    let (traffic, alice) = Traffic::start(&federation).await;
+    let directory = &federation.path().to_owned();
+    for index in [3, 2] {
+        federation.hubs.remove(index).process.kill().await.unwrap();
+    }
+    run_command(directory, "federation replace-cosigner federation.json hub-0 hub-2 --with hub-7");
+    plan_and_sign(directory, "remove-hub", "hub-2 hub-3");
+    run_command(directory, PUBLISH);
+    wait_for_version(&federation.hubs, 4).await;
+
+    // Of the first five cosigners of hub-0, only hub-1 remains.
+    for index in [3, 2] {
+        federation.hubs.remove(index).process.kill().await.unwrap();
+    }
+    rotate_key(&alice).await;
+    traffic.finish(&federation).await;
+}
+
+#[tokio::test]
+async fn unsafe_and_conflicting_plans_are_not_published() {
+    let mut federation = TestFederation::start(4, 1).await;
+    federation.open_agent(0, "alice").await;
+    let directory = &federation.path().to_owned();
+    let assert_refused = |command, arguments, expected_message| {
+        plan_and_sign(directory, command, arguments);
+        assert_command_fails(directory, &format!("{PUBLISH} --timeout 1s"), expected_message);
+        std::fs::remove_file(directory.join("federation.plan.json")).unwrap();
+    };
+    assert_refused("remove-hub", "hub-0", "--abandon-agents");
+    federation.hubs[3].process.kill().await.unwrap();
+    assert_refused("remove-hub", "hub-2", "fewer than the 2 reachable cosigners");
+    wait_for_version(&federation.hubs[..3], 1).await;
+
+    federation.hubs[2].process.kill().await.unwrap();
+    assert_refused("remove-hub", "hub-2 hub-3", "is not settled");
+    wait_for_version(&federation.hubs[..2], 2).await;
+
+    std::fs::copy(directory.join("hub-0/federation.json"), federation.federation_path()).unwrap();
+    assert_refused("remove-hub", "hub-3", "has a version 2 that is not in this plan");
+}
+
+#[tokio::test]
+async fn maintainers_sign_separate_copies_of_a_plan() {
+    let federation = TestFederation::start(2, 0).await;
+    let directory = federation.path();
+    let keys = ["second", "third"]
+        .map(|name| run_command(directory, &format!("federation maintainer-key {name}.key")));
+    plan_and_sign(directory, "set-maintainers", &format!("{} --threshold 2", keys.join(" ")));
+    assert_command_fails(directory, PUBLISH, "0 valid maintainer signatures and needs 2");
+
+    for name in ["second", "third"] {
+        for extension in ["json", "plan.json"] {
+            let [source, target] =
+                ["federation", name].map(|stem| directory.join(stem).with_extension(extension));
+            std::fs::copy(source, target).unwrap();
+        }
+        run_command(directory, &format!("federation sign {name}.json --maintainer-key {name}.key"));
+    }
+    run_command(directory, "federation merge federation.json second.plan.json third.plan.json");
+    run_command(directory, PUBLISH);
+    wait_for_version(&federation.hubs, 2).await;
+    let sign = "federation sign federation.json --maintainer-key maintainer.key";
+    assert_command_fails(directory, sign, "is not a maintainer key");
+}

@@ -1,0 +1,187 @@
+//! Changes of the federation file, with traffic, restores and former cosigners.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use zoweave_client::types::{ApiError, IdentityStatus, RotateRequest};
+use zoweave_node::command::PinsCommand;
+use zoweave_protocol::federation::{FederationChange, FederationFile};
+use zoweave_protocol::notice::{Cosignature, EntrySet, RoundCertificate, RoundHeader};
+use zoweave_protocol::wire::federation::{FederationFrame, FederationReport};
+use zoweave_protocol::wire::lookup::{AnswerStatus, LookupFrame};
+use zoweave_protocol::{AlertKind, Frame, HubDescriptor, HubEntry, Settings};
+use zoweave_sim::{FrameAction, Host, Options, Simulation};
+
+/// Publishes the first version that `change` needs at `hub`, and returns it.
+fn publish_change(
+    simulation: &mut Simulation,
+    hub: usize,
+    base: &FederationFile,
+    change: FederationChange,
+) -> FederationFile {
+    let mut file = base.plan_change(change, base.issued_at).unwrap().remove(0);
+    file.sign(&Simulation::maintainer_key());
+    let link = simulation.connect(hub, None);
+    simulation.send_frame(link, FederationFrame::File(file.clone().into()));
+    let announcement = Frame::Federation(FederationFrame::Announce { version: file.version });
+    simulation.wait_for_frame(link, |frame| (*frame == announcement).then_some(()));
+    simulation.close_link(link);
+    file
+}
+
+fn fetch_report(simulation: &mut Simulation, hub: usize) -> FederationReport {
+    let link = simulation.connect(hub, None);
+    simulation.send_frame(link, FederationFrame::RequestReport);
+    let report = simulation.wait_for_frame(link, |frame| match frame {
+        Frame::Federation(FederationFrame::Report(report)) => Some(report.clone()),
+        _ => None,
+    });
+    simulation.close_link(link);
+    report
+}
+
+/// Runs until the groups of hubs 0 and 1, which have the agents, may change again.
+fn wait_until_settled(simulation: &mut Simulation, file: &FederationFile) {
+    let deadline = simulation.now() + Duration::from_mins(2);
+    for hub in [0, 1] {
+        loop {
+            let FederationReport { version, groups, .. } = fetch_report(simulation, hub);
+            let home = simulation.hub_id(hub);
+            if version == file.version
+                && groups.iter().any(|group| group.home == home && group.is_settled)
+            {
+                break;
+            }
+            assert!(simulation.now() < deadline, "hub {hub} is not settled at version {version}");
+            simulation.run_for(Duration::from_millis(20));
+        }
+    }
+}
+
+fn remove_hubs(simulation: &mut Simulation, hubs: &[usize]) {
+    let mut file = simulation.federation().file().clone();
+    for hub in hubs {
+        file = publish_change(
+            simulation,
+            0,
+            &file,
+            FederationChange::RemoveHubs(vec![format!("hub{hub}")]),
+        );
+        wait_until_settled(simulation, &file);
+    }
+}
+
+/// Adds a removed hub again, removes one without agents, or replaces a cosigner of hub 0.
+fn draw_change(
+    rng: &mut ChaCha8Rng,
+    all_hubs: &[HubEntry],
+    file: &FederationFile,
+) -> FederationChange {
+    let HubEntry { name, id, operator, address, .. } = all_hubs[2..].choose(rng).unwrap().clone();
+    let cosigners = &file.hubs[0].cosigners;
+    if file.hubs.iter().all(|hub| hub.id != id) {
+        FederationChange::AddHubs(vec![HubDescriptor { name, id, operator, address }])
+    } else if cosigners.contains(&name) && file.hubs.len() > cosigners.len() + 1 && rng.random() {
+        FederationChange::ReplaceCosigner { hub: "hub0".into(), cosigner: name, replacement: None }
+    } else {
+        FederationChange::RemoveHubs(vec![name])
+    }
+}
+
+/// Each step rotates, publishes a change, and restores two hubs while that change spreads.
+fn run_random_changes(seed: u64) {
+    let options = Options { seed, hub_count: 8, node_hubs: vec![0, 1], ..Options::default() };
+    let (mut simulation, mut rng) = (Simulation::start(options), ChaCha8Rng::seed_from_u64(seed));
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    let mut file = simulation.federation().file().clone();
+    let mut backups: BTreeMap<usize, Vec<_>> = BTreeMap::new();
+    for step in 0..8 {
+        (0..8).for_each(|hub| {
+            backups.entry(hub).or_default().push(simulation.take_backup(Host::Hub(hub)))
+        });
+        let rotated = simulation.rotate_agent(&alice, RotateRequest::default());
+        assert!(rotated.witnessed, "seed {seed} step {step}");
+        let change = draw_change(&mut rng, simulation.federation().hubs(), &file);
+        let request = simulation.send_message(&alice, &bob, format!("request {step}"));
+        file = publish_change(&mut simulation, 1, &file, change);
+        let reply = simulation.send_message(&bob, &alice, format!("reply {step}"));
+        for hub in [rng.random_range(2..8), 0] {
+            simulation.run_for(Duration::from_micros(rng.random_range(0..8000)));
+            simulation.restore_host(Host::Hub(hub), backups[&hub].choose(&mut rng).unwrap());
+        }
+        if let AnswerStatus::Noticed(notice) = simulation.query_hub(0, alice.id).status {
+            assert_eq!(notice.tip, rotated.tip, "seed {seed} step {step}");
+        }
+        wait_until_settled(&mut simulation, &file);
+        [request, reply].into_iter().for_each(|message| simulation.assert_delivered(message));
+    }
+    let alerts = simulation.history().list_alerts();
+    assert!(alerts.iter().all(|(_, alert)| alert.kind == AlertKind::NoSpareCosigner), "{alerts:?}");
+}
+
+#[test]
+fn random_changes_and_restores_lose_no_event_and_no_message() {
+    (0..std::env::var("N").map_or(4, |n| n.parse().unwrap()))
+        .inspect(|s| println!("seed {s}"))
+        .for_each(run_random_changes);
+}
+
+#[test]
+fn notice_from_three_former_cosigners_is_rejected() {
+    let mut simulation = Simulation::start(Options { hub_count: 9, ..Options::default() });
+    let alice = simulation.create_agent(0, "alice");
+    remove_hubs(&mut simulation, &[3, 4, 5]);
+
+    // The home hub answers lookups with notices that its former cosigners sign under version 1.
+    let keys = [0, 3, 4, 5].map(|hub| simulation.hub_key(hub).clone());
+    simulation.set_frame_filter(move |_, _, frame| {
+        if let Frame::Lookup(LookupFrame::Answer(answers)) = frame
+            && let AnswerStatus::Noticed(notice) = &mut answers[0].status
+        {
+            let header = RoundHeader { federation_version: 1, ..notice.certificate.header };
+            let cosign = |(cosigner_index, key)| Cosignature {
+                cosigner_index,
+                signature: header.sign_as_cosigner(key, EntrySet::default()),
+            };
+            let cosignatures = (2..).zip(&keys[1..]).map(cosign).collect();
+            let home_signature = header.sign_as_home(&keys[0], EntrySet::default());
+            notice.certificate = RoundCertificate { header, cosignatures, home_signature }.into();
+        }
+        FrameAction::Deliver
+    });
+    assert_eq!(simulation.resolve_agent(1, &alice).status, IdentityStatus::Verified);
+    advance_clocks_past_notice_ttl(&mut simulation);
+    let error: ApiError = simulation.call_node(2, PinsCommand::Resolve { address: alice.address });
+    assert!(error.message.contains("its group of version 1 was replaced"), "{error}");
+}
+
+#[test]
+fn version_published_long_after_its_date_interrupts_no_traffic() {
+    let mut simulation = Simulation::start(Options::default());
+    advance_clocks_past_notice_ttl(&mut simulation);
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    remove_hubs(&mut simulation, &[5]);
+    let sent_at = simulation.now();
+    let message = simulation.send_message(&alice, &bob, "after the change");
+    simulation.assert_delivered(message);
+    assert!(simulation.now().duration_since(sent_at) < Duration::from_secs(1));
+}
+
+#[test]
+fn node_without_its_home_hub_gets_new_versions_from_another_hub() {
+    let mut simulation = Simulation::start(Options::default());
+    simulation.partition_hosts(&[Host::Node(0)], &[Host::Hub(0)]);
+    remove_hubs(&mut simulation, &[5]);
+    simulation.wait_until(|simulation| {
+        let store = &simulation.node_runner(0).unwrap().io().store;
+        zoweave_runtime::federation::read_version(store, 2).is_some()
+    });
+}
+
+fn advance_clocks_past_notice_ttl(simulation: &mut Simulation) {
+    let offset_ms = Settings::default().notice_ttl.as_millis() as i64 + 1000;
+    simulation.hosts().for_each(|host| simulation.set_clock_offset(host, offset_ms));
+}
