@@ -114,9 +114,10 @@ async fn hubs_join_change_address_and_leave_under_traffic() {
     rotate_key(&alice).await;
     traffic.finish(&federation).await;
 
+    // Version 1 has the old address of hub-0. Hub-1 supplies the referral and the later versions.
     let (first_version, settings) = (&federation.federation, Settings::default());
     let resolved =
-        resolve_agent(first_version, &settings, alice.id(), first_version.hubs()[0].id).await;
+        resolve_agent(first_version, &settings, alice.id(), first_version.hubs()[1].id).await;
     assert!(
         matches!(resolved.unwrap().status, ResolvedStatus::Verified(notice) if notice.federation_version() == 4)
     );

@@ -124,9 +124,7 @@ fn run_random_changes(seed: u64) {
 
 #[test]
 fn random_changes_and_restores_lose_no_event_and_no_message() {
-    (0..std::env::var("N").map_or(4, |n| n.parse().unwrap()))
-        .inspect(|s| println!("seed {s}"))
-        .for_each(run_random_changes);
+    (0..4).for_each(run_random_changes);
 }
 
 #[test]
