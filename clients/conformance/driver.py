@@ -1,0 +1,107 @@
+"""Starts a client's driver program and collects its records."""
+
+import json
+import subprocess
+import sys
+import threading
+from collections import defaultdict
+from typing import Any
+
+from federation import BUILD_DIRECTORY, REPOSITORY, TIMEOUT
+
+DRIVER_COMMANDS = {
+    "rust": [f"{BUILD_DIRECTORY}/examples/conformance_driver"],
+    "python_async": [sys.executable, f"{REPOSITORY}/clients/conformance/drivers/python_async.py"],
+    "python_blocking": [
+        sys.executable,
+        f"{REPOSITORY}/clients/conformance/drivers/python_blocking.py",
+    ],
+    "typescript": ["node", f"{REPOSITORY}/clients/typescript/conformance/dist/driver.js"],
+}
+PYTHON_PATH = {"PYTHONPATH": f"{REPOSITORY}/clients/python/src"}
+
+
+class Driver:
+    def __init__(self, language: str, agent: str, environment: dict[str, str]) -> None:
+        self.records: dict[str, list[Any]] = defaultdict(list)
+        self._has_record = threading.Condition()
+        self._taken_result_count = 0
+        self.process = subprocess.Popen(
+            [*DRIVER_COMMANDS[language], agent],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=environment | PYTHON_PATH,
+        )
+        self._reader = threading.Thread(target=self._read_records, daemon=True)
+        self._reader.start()
+        self.address: str = self.wait_for_records("address", 1)[0]
+
+    def wait_for_records(self, kind: str, count: int) -> list[Any]:
+        with self._has_record:
+            self._has_record.wait_for(
+                lambda: len(self.records[kind]) >= count or self.records["exit"], TIMEOUT
+            )
+        assert len(self.records[kind]) >= count, f"expected {count} {kind} records: {self.records}"
+        return self.records[kind]
+
+    def start_command(self, command: str, **fields: object) -> None:
+        assert self.process.stdin
+        self.process.stdin.write(json.dumps({"command": command} | fields).encode() + b"\n")
+        self.process.stdin.flush()
+
+    def take_result(self) -> Any:
+        self._taken_result_count += 1
+        return self.wait_for_records("result", self._taken_result_count)[
+            self._taken_result_count - 1
+        ]
+
+    def run_command(self, command: str, **fields: object) -> Any:
+        self.start_command(command, **fields)
+        return self.take_result()
+
+    def start_server(
+        self, concurrency: int = 1, lease_ms: int = 60_000, redeliver: bool = False
+    ) -> None:
+        assert (
+            self.run_command(
+                "serve", concurrency=concurrency, lease_ms=lease_ms, redeliver=redeliver
+            )
+            is None
+        )
+
+    def start_sends(
+        self, to: str, texts: list[str], key: str | None = None, ttl_ms: int = 600_000
+    ) -> None:
+        self.start_command(
+            "send", to=to, payloads=[{"text": text} for text in texts], key=key, ttl_ms=ttl_ms
+        )
+
+    def send_texts(self, to: str, texts: list[str], key: str | None = None) -> Any:
+        self.start_sends(to, texts, key)
+        return self.take_result()
+
+    def list_handled_texts(self) -> list[str]:
+        return [payload["text"] for payload in self.records["handled"]]
+
+    def close(self) -> None:
+        """Closes the client. The records are complete afterwards."""
+        assert self.process.stdin
+        self.process.stdin.close()
+        assert self.process.wait(TIMEOUT) == 0
+        self._reader.join()
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+        self._reader.join()
+
+    def _read_records(self) -> None:
+        assert self.process.stdout
+        for line in self.process.stdout:
+            self._add_record(*json.loads(line))
+        self._add_record("exit", True)
+
+    def _add_record(self, kind: str, value: object) -> None:
+        with self._has_record:
+            self.records[kind].append(value)
+            self._has_record.notify_all()

@@ -1,0 +1,56 @@
+"""The input and output formats that both Python drivers share."""
+
+import base64
+import json
+import sys
+from typing import Any
+
+import zoweave
+
+
+def decode_payload(fields: dict[str, Any]) -> object:
+    [(kind, value)] = fields.items()
+    return base64.b64decode(value) if kind == "base64" else value
+
+
+def encode_payload(payload: object) -> dict[str, object]:
+    if isinstance(payload, bytes):
+        return {"base64": base64.b64encode(payload).decode()}
+    return {"text" if isinstance(payload, str) else "json": payload}
+
+
+def build_send_options(command: dict[str, Any]) -> zoweave.SendOptions:
+    options: zoweave.SendOptions = {"ttl": command["ttl_ms"] / 1000}
+    if command["key"]:
+        options["idempotency_key"] = command["key"]
+    return options
+
+
+def build_serve_options(command: dict[str, Any]) -> zoweave.ServeOptions:
+    return {
+        "concurrency": command["concurrency"],
+        "lease": command["lease_ms"] / 1000,
+        "redeliver": command["redeliver"],
+    }
+
+
+def describe_error(error: BaseException) -> dict[str, object]:
+    if isinstance(error, zoweave.DeliveryError | zoweave.TaskError):
+        return {"reason": error.reason, "may_have_been_processed": error.may_have_been_processed}
+    return {"code": error.code} if isinstance(error, zoweave.ApiError) else {"error": repr(error)}
+
+
+def describe_send(result: object) -> object:
+    return describe_error(result) if isinstance(result, BaseException) else "delivered"
+
+
+def record_handler_run(payload: object) -> None:
+    if not (isinstance(payload, str) and payload.startswith("x")):
+        print_record("handled", encode_payload(payload))
+    if payload == "fail":
+        raise RuntimeError("requested failure")
+
+
+def print_record(kind: str, value: object) -> None:
+    sys.stdout.buffer.write(json.dumps([kind, value]).encode() + b"\n")
+    sys.stdout.buffer.flush()

@@ -1,0 +1,81 @@
+"""Each package builds, installs outside the checkout and runs its README's examples."""
+
+import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from federation import REPOSITORY, TARGET_DIRECTORY, Node
+
+# It allows for a first build on a slow machine.
+BUILD_TIMEOUT = 900
+
+
+def run_program(
+    directory: Path, *arguments: str | Path, environment: dict[str, str] | None = None
+) -> str:
+    return subprocess.check_output(
+        arguments, cwd=directory, env=environment, text=True, timeout=BUILD_TIMEOUT
+    )
+
+
+def read_examples(package: Path, language: str) -> list[str]:
+    examples = re.findall(
+        f"```{language}.*?\n(.*?)```", (package / "README.md").read_text(), re.DOTALL
+    )
+    assert examples
+    return examples
+
+
+def test_python_package(alice_node: Node, tmp_path: Path) -> None:
+    package = REPOSITORY / "clients/python"
+    pip = [sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check"]
+    run_program(tmp_path, *pip, "wheel", "--no-deps", package)
+    run_program(tmp_path, *pip, "install", "--target=site", *tmp_path.glob("zoweave-*.whl"))
+    assert (tmp_path / "site/zoweave/py.typed").exists()
+    environment = alice_node.environment | {"PYTHONPATH": str(tmp_path / "site")}
+    for example in read_examples(package, "python"):
+        output = run_program(tmp_path, sys.executable, "-S", "-c", example, environment=environment)
+        assert output == "hello, alice\n"
+
+
+def test_typescript_package(alice_node: Node, tmp_path: Path) -> None:
+    package = REPOSITORY / "clients/typescript"
+    run_program(package, "npm", "pack", "--silent", "--pack-destination", tmp_path)
+    (tmp_path / "package.json").write_text('{"type": "module"}')
+    run_program(
+        tmp_path, "npm", "install", "--silent", "--offline", *tmp_path.glob("zoweave-*.tgz")
+    )
+    compiler = [f"{package}/node_modules/.bin/tsc", "--module", "nodenext", "--types", "node"]
+    for example in read_examples(package, "js"):
+        (tmp_path / "example.ts").write_text(example)
+        run_program(
+            tmp_path, *compiler, "--typeRoots", package / "node_modules/@types", "example.ts"
+        )
+        assert (
+            run_program(tmp_path, "node", "example.js", environment=alice_node.environment)
+            == "hello, alice\n"
+        )
+
+
+def test_rust_package(alice_node: Node, tmp_path: Path) -> None:
+    package = REPOSITORY / "crates/client"
+    (tmp_path / "Cargo.toml").write_text(f"""
+        package = {{ name = "readme-example", edition = "2024" }}
+        bin = [{{ name = "readme-example", path = "main.rs" }}]
+        profile.dev.debug = false
+        [dependencies]
+        tokio = {{ version = "1", features = ["full"] }}
+        zoweave-client.path = '{package}'
+    """)
+    shutil.copy(REPOSITORY / "Cargo.lock", tmp_path)
+    environment = alice_node.environment | {
+        "CARGO_TARGET_DIR": str(TARGET_DIRECTORY / "readme-example")
+    }
+    for example in read_examples(package, "rust"):
+        (tmp_path / "main.rs").write_text(example)
+        assert (
+            run_program(tmp_path, "cargo", "run", "--quiet", environment=environment)
+            == "hello, alice\n"
+        )

@@ -1,0 +1,55 @@
+"""Client of a Zoweave node: sealed, exactly-once messages and tasks between agents."""
+
+from ._agent import AsyncAgent
+from ._blocking import Agent, Client, Server, Task
+from ._client import AsyncClient
+from ._errors import (
+    ApiError,
+    ClosedError,
+    DeliveryError,
+    NodeConnectionError,
+    TaskError,
+    UnconfirmedError,
+    ZoweaveError,
+)
+from ._events import Event, EventStream
+from ._server import AsyncServer
+from ._task import AsyncTask
+from ._types import (
+    Message,
+    Notice,
+    SendOptions,
+    ServeOptions,
+    TaskContext,
+    TaskOptions,
+    TaskState,
+    Tip,
+)
+
+__all__ = [
+    "Agent",
+    "ApiError",
+    "AsyncAgent",
+    "AsyncClient",
+    "AsyncServer",
+    "AsyncTask",
+    "Client",
+    "ClosedError",
+    "DeliveryError",
+    "Event",
+    "EventStream",
+    "Message",
+    "NodeConnectionError",
+    "Notice",
+    "SendOptions",
+    "ServeOptions",
+    "Server",
+    "Task",
+    "TaskContext",
+    "TaskError",
+    "TaskOptions",
+    "TaskState",
+    "Tip",
+    "UnconfirmedError",
+    "ZoweaveError",
+]

@@ -1,0 +1,105 @@
+"""Acting as one agent: messages, requests, tasks and handlers."""
+
+import asyncio
+from contextlib import AsyncExitStack
+from typing import Unpack
+
+from ._router import ReplyQueue, Route
+from ._sender import Sender
+from ._server import AsyncServer, MessageHandler, TaskHandler
+from ._task import AsyncTask
+from ._transport import Transport
+from ._types import JsonObject, Message, SendOptions, ServeOptions, TaskOptions
+
+_DEFAULT_REQUEST_TTL = 60
+
+
+class AsyncAgent:
+    """Calls continue across restarts of the node. A send is repeated for up to five minutes."""
+
+    def __init__(self, transport: Transport, info: JsonObject) -> None:
+        self.name: str = info["name"]
+        self.id: str = info["id"]
+        self.address: str = info["address"]
+        self._sender = Sender(transport, self.name)
+        self._replies = ReplyQueue(transport, self.name)
+        self._servers: list[AsyncServer] = []
+
+    async def send(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
+        """Returns the message's id once it is delivered. Raises DeliveryError if it fails."""
+        message_id = await self._sender.submit_message(to, payload, options)
+        await self.wait_for_outcome(message_id)
+        return message_id
+
+    async def submit(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
+        """Returns the message's id once it is durable in the node's outbox."""
+        return await self._sender.submit_message(to, payload, options)
+
+    async def wait_for_outcome(self, message_id: str) -> None:
+        """Waits until a submitted message is delivered. Raises DeliveryError if it fails."""
+        if error := await self._sender.tracker.wait_for_end(("message", message_id)):
+            raise error
+
+    async def request(self, to: str, payload: object, **options: Unpack[SendOptions]) -> Message:
+        """Returns the recipient's reply. Raises TimeoutError after ttl, by default 60 seconds."""
+        async with asyncio.timeout(options.setdefault("ttl", _DEFAULT_REQUEST_TTL)):
+            with self._replies.expect_route():
+                message_id = await self._sender.submit_message(
+                    to, payload, options, self._replies.name
+                )
+                route = self._replies.add_route(("message", message_id))
+            watcher = asyncio.create_task(self._report_failure(message_id, route))
+            try:
+                recipient = await self._get_recipient(to, message_id)
+                while True:
+                    reply = await route.receive_message()
+                    if reply.sender == recipient:
+                        return reply
+            finally:
+                watcher.cancel()
+
+    async def open_task(
+        self, to: str, payload: object, **options: Unpack[TaskOptions]
+    ) -> AsyncTask:
+        with self._replies.expect_route():
+            task_id = await self._sender.submit_task(to, payload, options, self._replies.name)
+            return AsyncTask(self._sender, task_id, self._replies.add_route(("task", task_id)))
+
+    def serve(
+        self,
+        on_message: MessageHandler | None = None,
+        *,
+        on_task: TaskHandler | None = None,
+        **options: Unpack[ServeOptions],
+    ) -> AsyncServer:
+        """Starts running handlers in the background. What has no handler is rejected.
+
+        A message is acknowledged when on_message returns. If its sender awaits a reply, a result
+        other than None is sent as the reply. An exception rejects the message.
+
+        The result of on_task completes the task, and an exception fails it. on_task is cancelled
+        if the requester or a node ends the task first. No exception's text is sent to the peer.
+        """
+        self._servers.append(AsyncServer(self._sender, on_message, on_task, options))
+        return self._servers[-1]
+
+    async def _close_servers(self, cancel_handlers: bool) -> None:
+        async with AsyncExitStack() as stack:
+            for server in self._servers:
+                stack.push_async_callback(server.close, cancel_handlers=cancel_handlers)
+
+    async def _close(self) -> None:
+        async with AsyncExitStack() as stack:
+            stack.push_async_callback(self._sender.tracker.close)
+            stack.push_async_callback(self._replies.close)
+            await self._sender.wait_until_empty()
+
+    async def _report_failure(self, message_id: str, route: Route) -> None:
+        if error := await self._sender.tracker.wait_for_end(("message", message_id)):
+            route.set_error(error)
+
+    async def _get_recipient(self, address: str, message_id: str) -> str:
+        if "@" in address:
+            return address.strip().partition("@")[0]
+        path = f"/v1/agents/{self.name}/messages/{message_id}"
+        return str((await self._sender.transport.retry_request("GET", path))["recipient"])

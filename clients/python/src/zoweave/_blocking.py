@@ -1,0 +1,206 @@
+"""The blocking interface: the async classes, run on an event loop in a background thread.
+
+Each method has the contract of its async namesake, and any thread may call it.
+"""
+
+import asyncio
+import inspect
+import threading
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, Self, TypeVar, Unpack
+
+from ._agent import AsyncAgent
+from ._client import AsyncClient
+from ._errors import ClosedError
+from ._events import Event
+from ._server import AsyncServer
+from ._task import AsyncTask
+from ._transport import MAX_BATCH_ITEMS
+from ._types import JsonObject, Message, SendOptions, ServeOptions, TaskOptions, TaskState
+
+_T = TypeVar("_T")
+
+
+class _LoopThread:
+    def __init__(self) -> None:
+        # Threads start on demand, so the servers' concurrency is the real limit.
+        self._handler_pool = ThreadPoolExecutor(MAX_BATCH_ITEMS, "zoweave-handler")
+        self._loop = asyncio.new_event_loop()
+        self._is_stopped = asyncio.Event()
+        self._thread = threading.Thread(target=self._run_loop, name="zoweave", daemon=True)
+        self._thread.start()
+
+    def start_coroutine(self, coroutine: Coroutine[Any, Any, _T]) -> Future[_T]:
+        if self._is_stopped.is_set():
+            coroutine.close()
+            raise ClosedError
+        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
+
+    def run_coroutine(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
+        future = self.start_coroutine(coroutine)
+        try:
+            return future.result()
+        finally:
+            future.cancel()
+
+    def run_function(self, function: Callable[[], _T]) -> _T:
+        async def call_function() -> _T:
+            return function()
+
+        return self.run_coroutine(call_function())
+
+    async def run_handler(self, handler: Callable[..., object], *arguments: object) -> object:
+        result = await self._loop.run_in_executor(self._handler_pool, handler, *arguments)
+        if inspect.isawaitable(result):
+            raise TypeError("the handler returned an awaitable; async handlers need AsyncClient")
+        return result
+
+    def stop(self) -> None:
+        if self._thread.is_alive():
+            self._loop.call_soon_threadsafe(self._is_stopped.set)
+            self._thread.join()
+            self._handler_pool.shutdown(wait=False)
+
+    def _run_loop(self) -> None:
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._is_stopped.wait())
+
+
+class Task:
+    """The requester's or the worker's handle of a task. Iterate over it for the peer's messages."""
+
+    def __init__(self, thread: _LoopThread, task: AsyncTask) -> None:
+        self.id = task.id
+        self.interrupted = threading.Event()
+        """Tells a worker's handler to return, because the requester or a node ended the task."""
+        self._thread = thread
+        self._task = task
+
+    def send_update(self, payload: object = "", *, state: TaskState | None = None) -> None:
+        self._thread.run_coroutine(self._task.send_update(payload, state=state))
+
+    def cancel(self) -> None:
+        self._thread.run_coroutine(self._task.cancel())
+
+    def receive_update(self) -> Message | None:
+        return self._thread.run_coroutine(self._task.receive_update())
+
+    def wait_for_result(self) -> Message:
+        return self._thread.run_coroutine(self._task.wait_for_result())
+
+    def __iter__(self) -> Iterator[Message]:
+        return iter(self.receive_update, None)
+
+
+class Server:
+    """Running handlers. Closing the client closes its servers."""
+
+    def __init__(self, thread: _LoopThread, server: AsyncServer) -> None:
+        self._thread = thread
+        self._server = server
+
+    def wait_closed(self) -> None:
+        self._thread.run_coroutine(self._server.wait_closed())
+
+    def close(self, *, cancel_handlers: bool = False) -> None:
+        self._thread.run_coroutine(self._server.close(cancel_handlers=cancel_handlers))
+
+
+class Agent:
+    """Calls continue across restarts of the node. A send is repeated for up to five minutes."""
+
+    def __init__(self, thread: _LoopThread, agent: AsyncAgent) -> None:
+        self.name, self.id, self.address = agent.name, agent.id, agent.address
+        self._thread = thread
+        self._agent = agent
+
+    def send(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
+        return self._thread.run_coroutine(self._agent.send(to, payload, **options))
+
+    def start_send(self, to: str, payload: object, **options: Unpack[SendOptions]) -> Future[str]:
+        """Sends in the background, in the order of the calls. Do not modify payload afterwards."""
+        return self._thread.start_coroutine(self._agent.send(to, payload, **options))
+
+    def submit(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
+        return self._thread.run_coroutine(self._agent.submit(to, payload, **options))
+
+    def wait_for_outcome(self, message_id: str) -> None:
+        self._thread.run_coroutine(self._agent.wait_for_outcome(message_id))
+
+    def request(self, to: str, payload: object, **options: Unpack[SendOptions]) -> Message:
+        return self._thread.run_coroutine(self._agent.request(to, payload, **options))
+
+    def open_task(self, to: str, payload: object, **options: Unpack[TaskOptions]) -> Task:
+        task = self._thread.run_coroutine(self._agent.open_task(to, payload, **options))
+        return Task(self._thread, task)
+
+    def serve(
+        self,
+        on_message: Callable[[Message], object] | None = None,
+        *,
+        on_task: Callable[[Message, Task], object] | None = None,
+        **options: Unpack[ServeOptions],
+    ) -> Server:
+        """Starts running handlers on a thread pool."""
+
+        async def run_message_handler(message: Message) -> object:
+            assert on_message
+            return await self._thread.run_handler(on_message, message)
+
+        async def run_task_handler(request: Message, async_task: AsyncTask) -> object:
+            assert on_task
+            task = Task(self._thread, async_task)
+            try:
+                return await self._thread.run_handler(on_task, request, task)
+            except asyncio.CancelledError:
+                task.interrupted.set()
+                raise
+
+        def start_server() -> AsyncServer:
+            return self._agent.serve(
+                run_message_handler if on_message else None,
+                on_task=run_task_handler if on_task else None,
+                **options,
+            )
+
+        return Server(self._thread, self._thread.run_function(start_server))
+
+
+class Client:
+    """Close it so that its last acknowledgements are sent."""
+
+    def __init__(self, url: str | None = None, token: str | None = None) -> None:
+        """url and token default to the environment variables ZOWEAVE_URL and ZOWEAVE_TOKEN."""
+        self._thread = _LoopThread()
+        try:
+            self._client = self._thread.run_function(lambda: AsyncClient(url, token))
+        except ValueError:
+            self._thread.stop()
+            raise
+
+    def open_agent(self, name: str) -> Agent:
+        return Agent(self._thread, self._thread.run_coroutine(self._client.open_agent(name)))
+
+    def follow_events(
+        self, *, types: Sequence[str] = (), agent: str | None = None
+    ) -> Iterator[Event]:
+        stream = self._thread.run_coroutine(self._client.follow_events(types=types, agent=agent))
+        return iter(lambda: self._thread.run_coroutine(stream.__anext__()), None)
+
+    def call_api(self, method: str, path: str, body: JsonObject | None = None) -> Any:
+        return self._thread.run_coroutine(self._client.call_api(method, path, body))
+
+    def close(self, *, cancel_handlers: bool = False) -> None:
+        try:
+            self._thread.run_coroutine(self._client.close(cancel_handlers=cancel_handlers))
+        except ClosedError:
+            pass
+        finally:
+            self._thread.stop()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, error_type: object, *_: object) -> None:
+        self.close(cancel_handlers=error_type is not None)

@@ -1,0 +1,66 @@
+"""The connection to one node."""
+
+import os
+from collections.abc import Sequence
+from contextlib import AsyncExitStack
+from typing import Any, Self
+from urllib.parse import quote
+
+from ._agent import AsyncAgent
+from ._errors import ApiError
+from ._events import EventStream
+from ._transport import Transport
+from ._types import JsonObject
+
+
+class AsyncClient:
+    """Create it within an event loop, and close it so that its last acknowledgements are sent."""
+
+    def __init__(self, url: str | None = None, token: str | None = None) -> None:
+        """url and token default to the environment variables ZOWEAVE_URL and ZOWEAVE_TOKEN."""
+        self._transport = Transport(_get_setting("url", url), _get_setting("token", token))
+        self._agents: dict[str, AsyncAgent] = {}
+
+    async def open_agent(self, name: str) -> AsyncAgent:
+        """Returns the agent with this name, and creates it if the node has none."""
+        try:
+            info = await self.call_api("GET", f"/v1/agents/{quote(name, safe='')}")
+        except ApiError as error:
+            if error.code != "not_found":
+                raise
+            info = await self.call_api("POST", "/v1/agents", {"name": name})
+        return self._agents.setdefault(info["name"], AsyncAgent(self._transport, info))
+
+    async def follow_events(
+        self, *, types: Sequence[str] = (), agent: str | None = None
+    ) -> EventStream:
+        """Returns the stored alerts and every event after this call, by default of all types."""
+        return await EventStream.open(self._transport, {"types": list(types), "agent": agent})
+
+    async def call_api(self, method: str, path: str, body: JsonObject | None = None) -> Any:
+        """Makes any call of the node's API once, and returns its JSON response."""
+        return await self._transport.send_request(method, path, body)
+
+    async def close(self, *, cancel_handlers: bool = False) -> None:
+        """Closes all servers, and waits until all sends and acknowledgements are durable."""
+        async with AsyncExitStack() as stack:
+            stack.push_async_callback(self._transport.close)
+            for agent in self._agents.values():
+                stack.push_async_callback(agent._close)
+            # These run first, since a handler may send as any agent.
+            for agent in self._agents.values():
+                stack.push_async_callback(agent._close_servers, cancel_handlers)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, error_type: object, *_: object) -> None:
+        await self.close(cancel_handlers=error_type is not None)
+
+
+def _get_setting(name: str, argument: str | None) -> str:
+    variable = f"ZOWEAVE_{name.upper()}"
+    value = os.environ.get(variable) if argument is None else argument
+    if not value:
+        raise ValueError(f"pass {name}, or set the environment variable {variable}")
+    return value

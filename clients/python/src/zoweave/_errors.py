@@ -1,0 +1,70 @@
+"""The ways in which a call can fail."""
+
+from typing import Any
+
+from ._types import TaskState
+
+
+class ZoweaveError(Exception):
+    is_transient = False
+    """The same call can succeed later with no other action."""
+    may_have_been_applied = True
+    """The call may have had its effect, so a repeated send needs retry=True."""
+
+
+class ApiError(ZoweaveError):
+    """The node refused the request."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{message} ({code})")
+        self.code = code
+        self.is_transient = code in ("backpressure", "unavailable", "timeout")
+        self.may_have_been_applied = code in ("unavailable", "timeout", "internal")
+
+
+class NodeConnectionError(ZoweaveError):
+    """The node sent no response."""
+
+    is_transient = True
+
+    def __init__(self, message: str, *, may_have_been_applied: bool) -> None:
+        super().__init__(message)
+        self.may_have_been_applied = may_have_been_applied
+
+
+class UnconfirmedError(ZoweaveError):
+    """The last attempt of a send failed, and an earlier one may have been queued."""
+
+    def __init__(self, cause: Exception) -> None:
+        super().__init__(f"{cause}; an earlier attempt may have reached the node")
+        self.__cause__ = cause
+
+
+class ClosedError(ZoweaveError):
+    def __init__(self) -> None:
+        super().__init__("the client is closed")
+
+
+class DeliveryError(ZoweaveError):
+    """The message failed. If may_have_been_processed is false, sending it again is safe."""
+
+    def __init__(self, message_id: str, reason: str, may_have_been_processed: bool) -> None:
+        super().__init__(f"message {message_id} failed: {reason} ({may_have_been_processed = })")
+        self.message_id = message_id
+        self.reason = reason
+        self.may_have_been_processed = self.may_have_been_applied = may_have_been_processed
+
+
+class TaskError(ZoweaveError):
+    """The task did not complete. It has a reason if a node ended it, else the peer's payload."""
+
+    may_have_been_processed = True
+
+    def __init__(
+        self, task_id: str, state: TaskState, *, reason: str | None = None, payload: Any = None
+    ) -> None:
+        super().__init__(f"task {task_id} ended as {state}" + (f": {reason}" if reason else ""))
+        self.task_id = task_id
+        self.state = state
+        self.reason = reason
+        self.payload = payload

@@ -1,0 +1,127 @@
+"""Learns when an agent's messages and tasks end, through one event stream.
+
+An event can precede its waiter or fall into a gap. So each subject that is still open shortly after
+its registration, or after a gap, is queried once. From then on the stream suffices.
+"""
+
+import asyncio
+from collections import OrderedDict
+
+from ._errors import ApiError, ClosedError, DeliveryError, TaskError
+from ._events import EventStream
+from ._transport import MAX_BATCH_ITEMS, Transport
+from ._types import TERMINAL_STATES, JsonObject, Subject
+
+# Most subjects end within this many seconds, and then need no query.
+_QUERY_DELAY = 0.1
+# Recent endings, for waiters that come late. A miss costs only the time until the query.
+_RECENT_ENDING_CAPACITY = 8192
+
+
+class Tracker:
+    def __init__(self, transport: Transport, agent: str) -> None:
+        self._transport = transport
+        self._agent = agent
+        self._waiters: dict[Subject, list[asyncio.Future[BaseException | None]]] = {}
+        self._unqueried: set[Subject] = set()
+        self._has_unqueried = asyncio.Event()
+        self._recent_endings: OrderedDict[Subject, BaseException | None] = OrderedDict()
+        self._permanent_error: BaseException | None = None
+        self._background: asyncio.Task[None] | None = None
+
+    async def wait_for_end(self, subject: Subject) -> BaseException | None:
+        """Returns None if the message was delivered, or an application ended the task."""
+        if subject in self._recent_endings or self._permanent_error:
+            return self._recent_endings.get(subject, self._permanent_error)
+        self._background = self._background or asyncio.create_task(self._track_subjects())
+        waiter: asyncio.Future[BaseException | None] = asyncio.get_running_loop().create_future()
+        self._waiters.setdefault(subject, []).append(waiter)
+        self._unqueried.add(subject)
+        self._has_unqueried.set()
+        return await waiter
+
+    def forget_ending(self, subject: Subject) -> None:
+        """An application can use an idempotency key again after its first message has expired."""
+        self._recent_endings.pop(subject, None)
+
+    async def close(self) -> None:
+        self._fail_waiters(ClosedError())
+        if self._background:
+            self._background.cancel()
+            await asyncio.wait([self._background])
+
+    async def _track_subjects(self) -> None:
+        try:
+            request = {"agent": self._agent, "types": ["outcome", "task"]}
+            stream = await EventStream.open(self._transport, request)
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._read_events(stream))
+                group.create_task(self._run_queries())
+        except* Exception as errors:
+            self._fail_waiters(errors.exceptions[0])
+
+    async def _read_events(self, stream: EventStream) -> None:
+        async for event in stream:
+            if event["type"] == "outcome":
+                self._record_outcome(event)
+            elif event["type"] == "task":
+                self._record_task(event)
+            elif event["type"] == "gap":
+                self._unqueried.update(self._waiters)
+                self._has_unqueried.set()
+
+    async def _run_queries(self) -> None:
+        while True:
+            subjects, self._unqueried = self._unqueried, set()
+            self._has_unqueried.clear()
+            keys = []
+            for kind, subject_id in subjects:
+                if kind == "task":
+                    await self._query_task(subject_id)
+                else:
+                    keys.append({"agent": self._agent, "id": subject_id})
+            for start in range(0, len(keys), MAX_BATCH_ITEMS):
+                body = {"messages": keys[start : start + MAX_BATCH_ITEMS]}
+                response = await self._transport.retry_request("POST", "/v1/batch/outcomes", body)
+                for outcome in response["items"]:
+                    self._record_outcome(outcome)
+            await self._has_unqueried.wait()
+            await asyncio.sleep(_QUERY_DELAY)
+
+    async def _query_task(self, task_id: str) -> None:
+        try:
+            path = f"/v1/agents/{self._agent}/tasks/{task_id}"
+            self._record_task(await self._transport.retry_request("GET", path))
+        except ApiError as error:
+            if error.code != "not_found":
+                raise
+            self._record_task({"id": task_id, "state": "failed", "reason": "restored"})
+
+    def _record_outcome(self, outcome: JsonObject) -> None:
+        if failure := outcome.get("failure"):
+            error = DeliveryError(
+                outcome["id"], failure["reason"], failure["may_have_been_processed"]
+            )
+            self._record_end(("message", outcome["id"]), error)
+        elif outcome["state"] == "delivered":
+            self._record_end(("message", outcome["id"]), None)
+
+    def _record_task(self, task: JsonObject) -> None:
+        if reason := task.get("reason"):
+            self._record_end(("task", task["id"]), TaskError(task["id"], "failed", reason=reason))
+        elif task["state"] in TERMINAL_STATES:
+            self._record_end(("task", task["id"]), None)
+
+    def _record_end(self, subject: Subject, error: BaseException | None) -> None:
+        self._unqueried.discard(subject)
+        self._recent_endings[subject] = error
+        if len(self._recent_endings) > _RECENT_ENDING_CAPACITY:
+            self._recent_endings.popitem(last=False)
+        for waiter in self._waiters.pop(subject, ()):
+            if not waiter.cancelled():
+                waiter.set_result(error)
+
+    def _fail_waiters(self, error: BaseException) -> None:
+        self._permanent_error = error
+        for subject in list(self._waiters):
+            self._record_end(subject, error)

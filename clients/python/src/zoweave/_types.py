@@ -1,0 +1,136 @@
+"""Received messages, call options, and the JSON form of payloads."""
+
+import base64
+from dataclasses import dataclass
+from typing import Any, Literal, Self, TypeAlias, TypedDict
+
+JsonObject: TypeAlias = dict[str, Any]
+TaskState: TypeAlias = Literal[
+    "submitted",
+    "working",
+    "input_required",
+    "auth_required",
+    "completed",
+    "failed",
+    "canceled",
+    "rejected",
+]
+TERMINAL_STATES = frozenset({"completed", "failed", "canceled", "rejected"})
+
+Subject: TypeAlias = tuple[Literal["message", "task"], str]
+"""A message or a task of one agent, with its id."""
+
+
+class SubmitOptions(TypedDict, total=False):
+    queue: str | None
+    """The recipient's queue. By default, its unnamed queue."""
+    idempotency_key: str
+    """By default, a random key. Set it to repeat a call safely after this process restarts."""
+    retry: bool
+    """Must be true if an earlier call with this idempotency_key may have reached the node."""
+
+
+class SendOptions(SubmitOptions, total=False):
+    ttl: float
+    """The message's lifetime in seconds. By default, the node's message_ttl."""
+    content_type: str
+    reply_to: str
+    """The id of the recipient's message that this one answers."""
+
+
+class TaskOptions(SubmitOptions, total=False):
+    timeout: float
+    """Seconds until the task's deadline. By default, the node's message_ttl."""
+
+
+class ServeOptions(TypedDict, total=False):
+    queue: str
+    """The queue to read. By default, the unnamed queue."""
+    concurrency: int
+    """The most handlers that run at once. The default, 1, handles messages in order."""
+    lease: float
+    """Seconds after this process dies until the node gives up its claims. By default, 15."""
+    redeliver: bool
+    """For idempotent handlers: if this process dies, another one gets its unfinished messages."""
+
+
+class Tip(TypedDict):
+    sequence_number: int
+    digest: str
+
+
+class Notice(TypedDict):
+    tip: Tip
+    home_hub: str
+    issued_at: int
+    encoded: str
+
+
+class TaskContext(TypedDict):
+    id: str
+    role: Literal["requester", "worker"]
+    state: TaskState | None
+    deadline: int
+
+
+@dataclass(slots=True)
+class Message:
+    """A received message and what the node verified. Times are milliseconds since the epoch."""
+
+    agent: str
+    sender: str
+    sender_address: str
+    id: str
+    payload: Any
+    """A str for text, bytes for binary data, or a JSON value."""
+    content_type: str | None
+    sender_tip: Tip
+    notice: Notice
+    accepted_at: int
+    expires_at: int
+    reply_queue: str | None
+    reply_to: str | None
+    task: TaskContext | None
+    redelivered: bool
+
+    @classmethod
+    def from_json(cls, fields: JsonObject) -> Self:
+        return cls(
+            agent=fields["agent"],
+            sender=fields["sender"],
+            sender_address=f"{fields['sender']}@{fields['sender_hub']}",
+            id=fields["id"],
+            payload=decode_payload(fields["payload"]),
+            content_type=fields["payload"].get("content_type"),
+            sender_tip=fields["sender_tip"],
+            notice=fields["notice"],
+            accepted_at=fields["accepted_at"],
+            expires_at=fields["expires_at"],
+            reply_queue=fields.get("reply_queue"),
+            reply_to=fields.get("reply_to"),
+            task=fields.get("task"),
+            redelivered=fields.get("redelivered", False),
+        )
+
+    @property
+    def task_state(self) -> TaskState | None:
+        """The task state that this message sets, if any."""
+        return self.task["state"] if self.task else None
+
+
+def encode_payload(payload: object, content_type: str | None = None) -> JsonObject:
+    if isinstance(payload, str):
+        return {"text": payload, "content_type": content_type}
+    if isinstance(payload, bytes | bytearray | memoryview):
+        return {"base64": base64.b64encode(payload).decode(), "content_type": content_type}
+    return {"json": payload, "content_type": content_type}
+
+
+def decode_payload(fields: JsonObject) -> Any:
+    if "base64" in fields:
+        return base64.b64decode(fields["base64"])
+    return fields["text"] if "text" in fields else fields["json"]
+
+
+def to_milliseconds(seconds: float | None) -> int | None:
+    return None if seconds is None else round(seconds * 1000)

@@ -1,0 +1,135 @@
+/** This package's driver for the conformance suite, whose README defines the commands. */
+
+import { once } from "node:events";
+import { createInterface } from "node:readline";
+
+import { ApiError, Client, DeliveryError, type Message, type Task, TaskError } from "zoweave";
+
+type Payload = { text?: string; json?: unknown; base64?: string };
+type Command =
+  | { command: "serve"; concurrency: number; lease_ms: number; redeliver: boolean }
+  | { command: "resume" }
+  | { command: "send"; to: string; payloads: Payload[]; key: string | null; ttl_ms: number }
+  | { command: "request"; to: string; payloads: Payload[] }
+  | { command: "run_task"; to: string; text: string; cancel: boolean }
+  | { command: "follow_events"; types: string[] }
+  | { command: "measure"; to: string; lane_count: number; message_count: number; size: number };
+
+let resumeHandlers: () => void;
+const resumed = new Promise<void>((resolve) => (resumeHandlers = resolve));
+const client = new Client();
+const agent = await client.openAgent(process.argv[2]!);
+printRecord("address", agent.address);
+for await (const line of createInterface(process.stdin)) {
+  void runCommand(JSON.parse(line) as Command)
+    .catch(describeError)
+    .then((result) => printRecord("result", result));
+}
+await client.close();
+
+async function runCommand(command: Command): Promise<unknown> {
+  switch (command.command) {
+    case "serve": {
+      const { concurrency, lease_ms: leaseMs, redeliver } = command;
+      agent.serve({
+        onMessage: handleMessage,
+        onTask: handleTask,
+        concurrency,
+        leaseMs,
+        redeliver,
+      });
+      return null;
+    }
+    case "resume":
+      return resumeHandlers();
+    case "send": {
+      const options = { idempotencyKey: command.key ?? undefined, ttlMs: command.ttl_ms };
+      const sends = command.payloads.map((payload) =>
+        agent.send(command.to, decodePayload(payload), options),
+      );
+      return Promise.all(sends.map((send) => send.then(() => "delivered", describeError)));
+    }
+    case "request": {
+      const replies = command.payloads.map((payload) =>
+        agent.request(command.to, decodePayload(payload)),
+      );
+      return (await Promise.all(replies)).map(encodePayload);
+    }
+    case "run_task": {
+      const task = await agent.openTask(command.to, command.text);
+      const updates = [];
+      for await (const update of task) {
+        updates.push([update.task?.state, update.payload]);
+        printRecord("update", update.task?.state);
+        if (command.cancel) await task.cancel();
+        else if (update.task?.state === "input_required") await task.sendUpdate("input");
+      }
+      return updates;
+    }
+    case "follow_events": {
+      const stream = await client.followEvents({ types: command.types });
+      printRecord("result", null);
+      for await (const event of stream) printRecord("event", event);
+      return null;
+    }
+    case "measure": {
+      const latencies: number[] = [];
+      const measureLane = async () => {
+        for (let index = 0; index < command.message_count; index++) {
+          const start = performance.now();
+          await agent.send(command.to, "x".repeat(command.size));
+          latencies.push((performance.now() - start) / 1000);
+        }
+      };
+      await Promise.all(Array.from({ length: command.lane_count }, measureLane));
+      return latencies;
+    }
+  }
+}
+
+async function handleMessage(message: Message): Promise<unknown> {
+  const { payload } = message;
+  if (!(typeof payload === "string" && payload.startsWith("x")))
+    printRecord("handled", encodePayload(message));
+  if (payload === "fail") throw new Error("requested failure");
+  if (payload === "block") await resumed;
+  return payload;
+}
+
+async function handleTask(request: Message, task: Task): Promise<unknown> {
+  switch (request.payload) {
+    case "stream":
+      await Promise.all(
+        Array.from({ length: 50 }, (_, index) => task.sendUpdate(`${index}`, "working")),
+      );
+      return "done";
+    case "ask":
+      await task.sendUpdate("question", "input_required");
+      return (await task.receiveUpdate())?.payload;
+    case "block":
+      await Promise.all([once(task.signal, "abort"), task.sendUpdate("started", "working")]);
+      return printRecord("interrupted", true);
+    default:
+      throw new Error("requested failure");
+  }
+}
+
+function decodePayload({ text, json, base64 }: Payload): unknown {
+  return base64 === undefined ? (text ?? json) : Buffer.from(base64, "base64");
+}
+
+function encodePayload({ payload }: Message): Payload {
+  if (payload instanceof Uint8Array) return { base64: Buffer.from(payload).toString("base64") };
+  return typeof payload === "string" ? { text: payload } : { json: payload };
+}
+
+function describeError(error: Error): object {
+  if (error instanceof DeliveryError || error instanceof TaskError) {
+    return { reason: error.reason, may_have_been_processed: error.mayHaveBeenProcessed };
+  }
+  return error instanceof ApiError ? { code: error.code } : { error: error.message };
+}
+
+function printRecord(kind: string, value: unknown): void {
+  console.log(JSON.stringify([kind, value]));
+}

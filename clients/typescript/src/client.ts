@@ -1,0 +1,67 @@
+/** The connection to one node. */
+
+import { Agent, type AgentJson } from "./agent.js";
+import { ApiError } from "./errors.js";
+import { type EventFilter, type NodeEvent, openEventStream } from "./events.js";
+import { Transport } from "./transport.js";
+
+export interface ClientOptions {
+  /** By default, the environment variable `ZOWEAVE_URL`. */
+  url?: string;
+  /** By default, the environment variable `ZOWEAVE_TOKEN`. */
+  token?: string;
+}
+
+/** Close it, so that its last acknowledgements are sent and the process can exit. */
+export class Client {
+  readonly #transport: Transport;
+  readonly #agents = new Map<string, Agent>();
+
+  constructor(options: ClientOptions = {}) {
+    this.#transport = new Transport(getSetting(options, "url"), getSetting(options, "token"));
+  }
+
+  /** Returns the agent with this name, and creates it if the node has none. */
+  async openAgent(name: string): Promise<Agent> {
+    let info: AgentJson;
+    try {
+      info = await this.callApi("GET", `/v1/agents/${encodeURIComponent(name)}`);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+      info = await this.callApi("POST", "/v1/agents", { name });
+    }
+    const agent = this.#agents.get(info.name) ?? new Agent(this.#transport, info);
+    this.#agents.set(agent.name, agent);
+    return agent;
+  }
+
+  /**
+   * Returns the stored alerts and every event after this call. The stream reconnects by itself,
+   * and reports lost events as one of type `gap`.
+   */
+  followEvents(filter: EventFilter = {}): Promise<AsyncGenerator<NodeEvent, never>> {
+    return openEventStream(this.#transport, filter);
+  }
+
+  /** Makes any call of the node's API once, and returns its JSON response. */
+  callApi<T = unknown>(method: string, path: string, body?: object): Promise<T> {
+    return this.#transport.sendRequest(method, path, body);
+  }
+
+  /** Closes all servers, and waits until all sends and acknowledgements are durable. */
+  async close(): Promise<void> {
+    const agents = [...this.#agents.values()];
+    // Servers close first, since a handler may send as any agent.
+    const results = await Promise.allSettled(agents.flatMap((agent) => agent.closeServers()));
+    results.push(...(await Promise.allSettled(agents.map((agent) => agent.close()))));
+    this.#transport.close();
+    for (const result of results) if (result.status === "rejected") throw result.reason;
+  }
+}
+
+function getSetting(options: ClientOptions, name: keyof ClientOptions): string {
+  const variable = `ZOWEAVE_${name.toUpperCase()}`;
+  const value = options[name] ?? process.env[variable];
+  if (!value) throw new TypeError(`pass ${name}, or set the environment variable ${variable}`);
+  return value;
+}

@@ -1,0 +1,79 @@
+/** The ways in which a call can fail. */
+
+import type { TaskState } from "./types.js";
+
+export class ZoweaveError extends Error {
+  override name = this.constructor.name;
+  /** The same call can succeed later with no other action. */
+  isTransient = false;
+  /** The call may have had its effect, so a repeated send needs `retry`. */
+  mayHaveBeenApplied = true;
+}
+
+/** The node refused the request. */
+export class ApiError extends ZoweaveError {
+  constructor(
+    readonly code: string,
+    message: string,
+  ) {
+    super(`${message} (${code})`);
+    this.isTransient = ["backpressure", "unavailable", "timeout"].includes(code);
+    this.mayHaveBeenApplied = ["unavailable", "timeout", "internal"].includes(code);
+  }
+}
+
+/** The node sent no response. */
+export class NodeConnectionError extends ZoweaveError {
+  constructor(url: string, cause: Error) {
+    super(`no response from the node at ${url}: ${cause.message}`, { cause });
+    this.isTransient = true;
+    this.mayHaveBeenApplied = !("code" in cause && cause.code === "ECONNREFUSED");
+  }
+}
+
+/** The last attempt of a send failed, and an earlier one may have been queued. */
+export class UnconfirmedError extends ZoweaveError {
+  constructor(cause: Error) {
+    super(`${cause.message}; an earlier attempt may have reached the node`, { cause });
+  }
+}
+
+export class ClosedError extends ZoweaveError {
+  constructor() {
+    super("the client is closed");
+  }
+}
+
+export class ReplyTimeoutError extends ZoweaveError {
+  constructor(ttlMs: number) {
+    super(`no reply within ttlMs = ${ttlMs}`);
+  }
+}
+
+/** The message failed. If `mayHaveBeenProcessed` is false, sending it again is safe. */
+export class DeliveryError extends ZoweaveError {
+  constructor(
+    readonly messageId: string,
+    readonly reason: string,
+    readonly mayHaveBeenProcessed: boolean,
+  ) {
+    super(
+      `message ${messageId} failed: ${reason} (mayHaveBeenProcessed = ${mayHaveBeenProcessed})`,
+    );
+    this.mayHaveBeenApplied = mayHaveBeenProcessed;
+  }
+}
+
+/** The task did not complete. It has a `reason` if a node ended it, else the peer's `payload`. */
+export class TaskError extends ZoweaveError {
+  readonly mayHaveBeenProcessed = true;
+
+  constructor(
+    readonly taskId: string,
+    readonly state: TaskState,
+    readonly reason?: string,
+    readonly payload?: unknown,
+  ) {
+    super(`task ${taskId} ended as ${state}${reason ? `: ${reason}` : ""}`);
+  }
+}

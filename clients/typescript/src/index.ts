@@ -1,0 +1,17 @@
+/** Client of a Zoweave node: sealed, exactly-once messages and tasks between agents. */
+
+export type { Agent } from "./agent.js";
+export { Client, type ClientOptions } from "./client.js";
+export * from "./errors.js";
+export type { EventFilter, NodeEvent } from "./events.js";
+export type { ServeOptions, Server } from "./server.js";
+export type { Task } from "./task.js";
+export type {
+  Message,
+  Notice,
+  SendOptions,
+  TaskContext,
+  TaskOptions,
+  TaskState,
+  Tip,
+} from "./types.js";

@@ -1,0 +1,136 @@
+/**
+ * Learns when an agent's messages and tasks end, through one event stream.
+ *
+ * An event can precede its waiter or fall into a gap. So each subject that is still open shortly
+ * after its registration, or after a gap, is queried once. From then on the stream suffices.
+ */
+
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { ApiError, DeliveryError, TaskError } from "./errors.js";
+import { openEventStream } from "./events.js";
+import { MAX_BATCH_ITEMS, type Transport } from "./transport.js";
+import { isTerminal, type OutcomeJson, type Subject, type TaskJson } from "./types.js";
+
+/** Most subjects end within this time, and then need no query. */
+const QUERY_DELAY_MS = 100;
+/** Recent endings, for waiters that come late. A miss costs only the time until the query. */
+const RECENT_ENDING_CAPACITY = 8192;
+
+type TrackedEvent =
+  ({ type: "outcome" } & OutcomeJson) | ({ type: "task" } & TaskJson) | { type: "gap" };
+/** Absent if the message was delivered, or an application ended the task. */
+type Ending = Error | undefined;
+
+export class Tracker {
+  readonly #waiters = new Map<Subject, ((ending: Ending) => void)[]>();
+  readonly #unqueried = new Set<Subject>();
+  #recentEndings = new Map<Subject, Ending>();
+  #permanentError?: Error;
+  #isStarted = false;
+  /** Also true until the stream is open, since a query is useless before that. */
+  #isQuerying = true;
+
+  constructor(
+    private readonly transport: Transport,
+    private readonly agent: string,
+  ) {}
+
+  waitForEnd(subject: Subject): Promise<Ending> {
+    if (this.#recentEndings.has(subject)) return Promise.resolve(this.#recentEndings.get(subject));
+    if (this.#permanentError) return Promise.resolve(this.#permanentError);
+    if (!this.#isStarted) {
+      this.#isStarted = true;
+      this.#readEvents().catch((error: Error) => this.#failWaiters(error));
+    }
+    this.#scheduleQuery(subject);
+    return new Promise((resolve) => {
+      this.#waiters.set(subject, [...(this.#waiters.get(subject) ?? []), resolve]);
+    });
+  }
+
+  /** An application can use an idempotency key again after its first message has expired. */
+  forgetEnding(subject: Subject): void {
+    this.#recentEndings.delete(subject);
+  }
+
+  async #readEvents(): Promise<void> {
+    const filter = { agent: this.agent, types: ["outcome", "task"] };
+    const stream = await openEventStream<TrackedEvent>(this.transport, filter);
+    this.#startQueries(0);
+    for await (const event of stream) {
+      if (event.type === "outcome") this.#recordOutcome(event);
+      else if (event.type === "task") this.#recordTask(event);
+      else for (const subject of this.#waiters.keys()) this.#scheduleQuery(subject);
+    }
+  }
+
+  #scheduleQuery(subject: Subject): void {
+    this.#unqueried.add(subject);
+    if (!this.#isQuerying) this.#startQueries(QUERY_DELAY_MS);
+  }
+
+  #startQueries(delayMs: number): void {
+    this.#isQuerying = true;
+    sleep(delayMs)
+      .then(() => this.#runQueries())
+      .catch((error: Error) => this.#failWaiters(error));
+  }
+
+  async #runQueries(): Promise<void> {
+    const subjects = [...this.#unqueried];
+    this.#unqueried.clear();
+    const keys = [];
+    for (const subject of subjects) {
+      const [kind, id] = subject.split("/") as [string, string];
+      if (kind === "task") await this.#queryTask(id);
+      else keys.push({ agent: this.agent, id });
+    }
+    while (keys.length > 0) {
+      const body = { messages: keys.splice(0, MAX_BATCH_ITEMS) };
+      const { items } = await this.transport.retryRequest<{ items: OutcomeJson[] }>(
+        "POST",
+        "/v1/batch/outcomes",
+        body,
+      );
+      for (const outcome of items) this.#recordOutcome(outcome);
+    }
+    if (this.#unqueried.size > 0) this.#startQueries(QUERY_DELAY_MS);
+    else this.#isQuerying = false;
+  }
+
+  async #queryTask(id: string): Promise<void> {
+    try {
+      const path = `/v1/agents/${this.agent}/tasks/${id}`;
+      this.#recordTask(await this.transport.retryRequest("GET", path));
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+      this.#recordTask({ id, state: "failed", reason: "restored" });
+    }
+  }
+
+  #recordOutcome({ id, state, failure }: OutcomeJson): void {
+    const error = failure && new DeliveryError(id, failure.reason, failure.may_have_been_processed);
+    if (state !== "pending") this.#recordEnd(`message/${id}`, error);
+  }
+
+  #recordTask({ id, state, reason }: TaskJson): void {
+    const error = reason ? new TaskError(id, state, reason) : undefined;
+    if (isTerminal(state)) this.#recordEnd(`task/${id}`, error);
+  }
+
+  #recordEnd(subject: Subject, ending: Ending): void {
+    if (this.#recentEndings.size >= RECENT_ENDING_CAPACITY) {
+      this.#recentEndings = new Map([...this.#recentEndings].slice(RECENT_ENDING_CAPACITY / 2));
+    }
+    this.#recentEndings.set(subject, ending);
+    this.#waiters.get(subject)?.forEach((resolve) => resolve(ending));
+    this.#waiters.delete(subject);
+    this.#unqueried.delete(subject);
+  }
+
+  #failWaiters(error: Error): void {
+    this.#permanentError = error;
+    for (const subject of this.#waiters.keys()) this.#recordEnd(subject, error);
+  }
+}

@@ -1,0 +1,166 @@
+/** Received messages, call options, and the JSON form of payloads. */
+
+export type TaskState =
+  | "submitted"
+  | "working"
+  | "input_required"
+  | "auth_required"
+  | "completed"
+  | "failed"
+  | "canceled"
+  | "rejected";
+
+/** A message or a task of one agent, with its id. */
+export type Subject = `${"message" | "task"}/${string}`;
+
+export interface SubmitOptions {
+  /** The recipient's queue. By default, its unnamed queue. */
+  queue?: string;
+  /** By default, a random key. Set it to repeat a call safely after this process restarts. */
+  idempotencyKey?: string;
+  /** Must be true if an earlier call with this `idempotencyKey` may have reached the node. */
+  retry?: boolean;
+}
+
+export interface SendOptions extends SubmitOptions {
+  /** The message's lifetime. By default, the node's `message_ttl`. */
+  ttlMs?: number;
+  contentType?: string;
+  /** The id of the recipient's message that this one answers. */
+  replyTo?: string;
+}
+
+export interface TaskOptions extends SubmitOptions {
+  /** The time until the task's deadline. By default, the node's `message_ttl`. */
+  timeoutMs?: number;
+}
+
+export interface Tip {
+  sequenceNumber: number;
+  digest: string;
+}
+
+export interface Notice {
+  tip: Tip;
+  homeHub: string;
+  issuedAt: number;
+  /** The notice with its signatures, as base64. */
+  encoded: string;
+}
+
+export interface TaskContext {
+  id: string;
+  role: "requester" | "worker";
+  /** The state that the message sets, if any. */
+  state: TaskState | null;
+  deadline: number;
+}
+
+/** A received message and what the node verified. Times are milliseconds since the epoch. */
+export interface Message {
+  agent: string;
+  sender: string;
+  senderAddress: string;
+  id: string;
+  /** A string for text, a `Uint8Array` for binary data, or a JSON value. */
+  payload: unknown;
+  contentType?: string;
+  senderTip: Tip;
+  notice: Notice;
+  acceptedAt: number;
+  expiresAt: number;
+  replyQueue?: string;
+  replyTo?: string;
+  task?: TaskContext;
+  redelivered: boolean;
+}
+
+interface PayloadJson {
+  text?: string;
+  json?: unknown;
+  base64?: string;
+  content_type?: string;
+}
+
+interface TipJson {
+  sequence_number: number;
+  digest: string;
+}
+
+export interface MessageJson {
+  agent: string;
+  sender: string;
+  id: string;
+  payload: PayloadJson;
+  sender_hub: string;
+  sender_tip: TipJson;
+  notice: { tip: TipJson; home_hub: string; issued_at: number; encoded: string };
+  accepted_at: number;
+  expires_at: number;
+  reply_queue?: string;
+  reply_to?: string;
+  task?: TaskContext;
+  redelivered?: boolean;
+}
+
+export interface OutcomeJson {
+  id: string;
+  state: "pending" | "delivered" | "failed";
+  failure?: { reason: string; may_have_been_processed: boolean };
+}
+
+export interface TaskJson {
+  id: string;
+  state: TaskState;
+  reason?: string;
+}
+
+export interface ErrorJson {
+  error: { code: string; message: string };
+}
+
+export function isTerminal(state: TaskState | null | undefined): boolean {
+  return (
+    state === "completed" || state === "failed" || state === "canceled" || state === "rejected"
+  );
+}
+
+export function encodePayload(payload: unknown, contentType?: string): PayloadJson {
+  if (typeof payload === "string") return { text: payload, content_type: contentType };
+  const view = payload instanceof ArrayBuffer ? new Uint8Array(payload) : payload;
+  if (!ArrayBuffer.isView(view)) return { json: payload ?? null, content_type: contentType };
+  const base64 = Buffer.from(view.buffer, view.byteOffset, view.byteLength).toString("base64");
+  return { base64, content_type: contentType };
+}
+
+export function decodeMessage(fields: MessageJson): Message {
+  const { payload, notice } = fields;
+  return {
+    agent: fields.agent,
+    sender: fields.sender,
+    senderAddress: `${fields.sender}@${fields.sender_hub}`,
+    id: fields.id,
+    payload:
+      payload.base64 === undefined
+        ? (payload.text ?? payload.json)
+        : Buffer.from(payload.base64, "base64"),
+    contentType: payload.content_type,
+    senderTip: decodeTip(fields.sender_tip),
+    notice: {
+      tip: decodeTip(notice.tip),
+      homeHub: notice.home_hub,
+      issuedAt: notice.issued_at,
+      encoded: notice.encoded,
+    },
+    acceptedAt: fields.accepted_at,
+    expiresAt: fields.expires_at,
+    replyQueue: fields.reply_queue,
+    replyTo: fields.reply_to,
+    task: fields.task,
+    redelivered: fields.redelivered ?? false,
+  };
+}
+
+function decodeTip(tip: TipJson): Tip {
+  return { sequenceNumber: tip.sequence_number, digest: tip.digest };
+}
