@@ -4,11 +4,13 @@ The same client sends and receives, in one process per side. Each round measures
 """
 
 import json
+import os
 import statistics
 import subprocess
 import tempfile
 import time
 from collections import defaultdict
+from dataclasses import dataclass
 from pathlib import Path
 
 from driver import DRIVER_COMMANDS, Driver
@@ -23,8 +25,21 @@ BATCH_SIZE = 250
 BASELINE = "bare HTTP API"
 
 
-def measure_api(sender: Node, recipient: Node) -> tuple[float, float]:
-    """Returns the median seconds of a lone message, and the seconds of the stream."""
+@dataclass
+class Measurement:
+    lone_latencies: list[float]
+    stream_seconds: float
+    cpu_seconds: tuple[float, ...] = (0, 0)
+    """Of the sending and the receiving client, during the stream."""
+
+
+def read_cpu_seconds(driver: Driver) -> float:
+    fields = Path(f"/proc/{driver.process.pid}/stat").read_text().rpartition(")")[2].split()
+    user_ticks, system_ticks = map(int, fields[11:13])
+    return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
+
+
+def measure_api(sender: Node, recipient: Node) -> Measurement:
 
     def run_baseline(*numbers: int) -> tuple[float, list[float]]:
         output = subprocess.check_output(
@@ -37,11 +52,10 @@ def measure_api(sender: Node, recipient: Node) -> tuple[float, float]:
     _, latencies = run_baseline(1, SEQUENTIAL_MESSAGE_COUNT, 1, PAYLOAD_BYTES)
     batch_count, lane_count = STREAM_MESSAGE_COUNT // STREAM_WINDOW, STREAM_WINDOW // BATCH_SIZE
     elapsed, _ = run_baseline(BATCH_SIZE, batch_count, lane_count, PAYLOAD_BYTES)
-    return statistics.median(latencies), elapsed
+    return Measurement(latencies, elapsed)
 
 
-def measure_client(language: str, sender: Node, recipient: Node) -> tuple[float, float]:
-    """Returns the median seconds of a lone message, and the seconds of the stream."""
+def measure_client(language: str, sender: Node, recipient: Node) -> Measurement:
     alice = Driver(language, "alice", sender.environment)
     bob = Driver(language, "bob", recipient.environment)
     # A blocking handler needs a thread for each concurrent message.
@@ -55,12 +69,14 @@ def measure_client(language: str, sender: Node, recipient: Node) -> tuple[float,
 
     measure_sends(1, SEQUENTIAL_MESSAGE_COUNT)
     latencies = measure_sends(1, SEQUENTIAL_MESSAGE_COUNT)
+    cpu_before = {driver: read_cpu_seconds(driver) for driver in (alice, bob)}
     start = time.perf_counter()
     measure_sends(STREAM_WINDOW, STREAM_MESSAGE_COUNT // STREAM_WINDOW)
     elapsed = time.perf_counter() - start
+    cpu_seconds = tuple(read_cpu_seconds(driver) - cpu_before[driver] for driver in (alice, bob))
     alice.close()
     bob.close()
-    return statistics.median(latencies), elapsed
+    return Measurement(latencies, elapsed, cpu_seconds)
 
 
 def format_range(values: list[float], precision: int) -> str:
@@ -71,26 +87,29 @@ def format_range(values: list[float], precision: int) -> str:
 
 
 def main() -> None:
-    latencies_ms, rates = defaultdict(list), defaultdict(list)
+    results = defaultdict(list)
     with (
         tempfile.TemporaryDirectory() as directory,
         run_federation(Path(directory, "federation")) as federation_directory,
         run_node(federation_directory, 0, Path(directory, "sender")) as sender,
         run_node(federation_directory, 1, Path(directory, "recipient")) as recipient,
     ):
-        for name in [BASELINE, *DRIVER_COMMANDS] * ROUND_COUNT:
-            if name == BASELINE:
-                latency, elapsed = measure_api(sender, recipient)
-            else:
-                latency, elapsed = measure_client(name, sender, recipient)
-            latencies_ms[name].append(1000 * latency)
-            rates[name].append(STREAM_MESSAGE_COUNT / elapsed)
+        for _ in range(ROUND_COUNT):
+            results[BASELINE].append(measure_api(sender, recipient))
+            for language in DRIVER_COMMANDS:
+                results[language].append(measure_client(language, sender, recipient))
 
-    print("| Client | Lone message until delivered, ms | Added, ms | Stream, messages/s |")
-    print("|---|---|---|---|")
-    for name, values in latencies_ms.items():
-        added_ms = statistics.median(values) - statistics.median(latencies_ms[BASELINE])
-        cells = [name, format_range(values, 2), f"{added_ms:.2f}", format_range(rates[name], 0)]
+    print("| Client | Lone message, ms | Stream, messages/s | CPU to send, µs | To handle, µs |")
+    print("|---|---|---|---|---|")
+    for name, rounds in results.items():
+        cells = [
+            name,
+            format_range([1000 * statistics.median(each.lone_latencies) for each in rounds], 2),
+            format_range([STREAM_MESSAGE_COUNT / each.stream_seconds for each in rounds], 0),
+        ]
+        for side in range(2):
+            cpu_seconds = statistics.median(each.cpu_seconds[side] for each in rounds)
+            cells.append(f"{1e6 * cpu_seconds / STREAM_MESSAGE_COUNT:.0f}" if cpu_seconds else "")
         print("|", " | ".join(cells), "|")
 
 

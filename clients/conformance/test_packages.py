@@ -47,7 +47,15 @@ def test_typescript_package(alice_node: Node, tmp_path: Path) -> None:
     run_program(
         tmp_path, "npm", "install", "--silent", "--offline", *tmp_path.glob("zoweave-*.tgz")
     )
-    compiler = [f"{package}/node_modules/.bin/tsc", "--module", "nodenext", "--types", "node"]
+    compiler = [
+        f"{package}/node_modules/.bin/tsc",
+        "--module",
+        "nodenext",
+        "--types",
+        "node",
+        "--lib",
+        "es2023",
+    ]
     for example in read_examples(package, "js"):
         (tmp_path / "example.ts").write_text(example)
         run_program(
@@ -64,15 +72,15 @@ def test_rust_package(alice_node: Node, tmp_path: Path) -> None:
     (tmp_path / "Cargo.toml").write_text(f"""
         package = {{ name = "readme-example", edition = "2024" }}
         bin = [{{ name = "readme-example", path = "main.rs" }}]
-        profile.dev.debug = false
+        # The workspace's profile, so that its built dependencies are reused.
+        profile.dev.debug = "line-tables-only"
+        profile.dev.package."*" = {{ opt-level = 2, debug = false }}
         [dependencies]
         tokio = {{ version = "1", features = ["full"] }}
         zoweave-client.path = '{package}'
     """)
     shutil.copy(REPOSITORY / "Cargo.lock", tmp_path)
-    environment = alice_node.environment | {
-        "CARGO_TARGET_DIR": str(TARGET_DIRECTORY / "readme-example")
-    }
+    environment = alice_node.environment | {"CARGO_TARGET_DIR": str(TARGET_DIRECTORY)}
     for example in read_examples(package, "rust"):
         (tmp_path / "main.rs").write_text(example)
         assert (

@@ -2,10 +2,12 @@
 
 import base64
 import json
-import sys
+import threading
 from typing import Any
 
 import zoweave
+
+_output_lock = threading.Lock()
 
 
 def decode_payload(fields: dict[str, Any]) -> object:
@@ -52,5 +54,5 @@ def record_handler_run(payload: object) -> None:
 
 
 def print_record(kind: str, value: object) -> None:
-    sys.stdout.buffer.write(json.dumps([kind, value]).encode() + b"\n")
-    sys.stdout.buffer.flush()
+    with _output_lock:
+        print(json.dumps([kind, value]), flush=True)

@@ -74,11 +74,14 @@ pub fn escape_text(text: &str) -> String {
     escaped
 }
 
-/// JSON requires escapes only below U+0020. Compact JSON has the other controls only in strings.
+/// JSON requires escapes only below U+0020. The other controls can occur only in strings.
 fn escape_json(json: &str) -> String {
     let mut escaped = String::with_capacity(json.len());
     for character in json.chars() {
-        if can_control_terminal(character) {
+        if character.is_ascii_whitespace() {
+            // A JSON payload keeps its sender's line breaks between tokens.
+            escaped.push(' ');
+        } else if can_control_terminal(character) {
             escaped += &format!("\\u{:04x}", u32::from(character));
         } else {
             escaped.push(character);

@@ -14,7 +14,7 @@ static RESUMED: Semaphore = Semaphore::const_new(0);
 static SERVER: Mutex<Option<Server>> = Mutex::const_new(None);
 
 #[derive(Deserialize)]
-#[serde(tag = "command", rename_all = "snake_case")]
+#[serde(rename_all = "snake_case")]
 enum Command {
     Serve { concurrency: usize, lease_ms: u64, redeliver: bool },
     Resume,
@@ -32,7 +32,7 @@ async fn main() -> Result<(), HandlerError> {
     print_record("address", json!(agent.address()));
     let mut lines = BufReader::new(tokio::io::stdin()).lines();
     while let Some(line) = lines.next_line().await? {
-        let (agent, command) = (agent.clone(), serde_json::from_str(&line)?);
+        let (agent, command) = (agent.clone(), parse_command(&line)?);
         tokio::spawn(async move {
             print_record("result", describe_result(run_command(&agent, command).await))
         });
@@ -41,6 +41,12 @@ async fn main() -> Result<(), HandlerError> {
         server.close().await?;
     }
     Ok(agent.close().await?)
+}
+
+/// Moves the tag out of the object, since an internally tagged enum cannot hold a JSON payload.
+fn parse_command(line: &str) -> serde_json::Result<Command> {
+    let fields: Value = serde_json::from_str(line)?;
+    serde_json::from_value(json!({ fields["command"].as_str().unwrap_or_default(): fields }))
 }
 
 async fn run_command(agent: &Agent, command: Command) -> Result<Value> {

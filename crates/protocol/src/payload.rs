@@ -17,6 +17,8 @@ pub const MAX_CONTENT_TYPE_LENGTH: usize = 255;
 /// With the levels of the enclosing response, this stays below the 128 that serde_json accepts.
 pub const MAX_JSON_DEPTH: usize = 100;
 
+/// A JSON payload keeps its exact text, so serde cannot deserialize one inside a flattened field or
+/// an internally tagged enum.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Payload {
     pub format: PayloadFormat,

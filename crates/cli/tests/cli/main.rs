@@ -1,8 +1,10 @@
 //! End-to-end tests of the `zoweave` binary, with hubs and nodes as real processes.
 
+mod client_commands;
 mod demo;
 mod federation_changes;
 mod hostile_input;
+mod local_api;
 mod manual_setup;
 mod support;
 mod up;
