@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::{
-    AgentId, AlertKind, Federation, Frame, HubId, InvitationId, ProcessId, Settings, SigningKey,
+    AgentId, AlertKind, Federation, HubId, InvitationId, ProcessId, Settings, SigningKey,
 };
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::federation::load_federation;

@@ -61,7 +61,7 @@ fn sum_cpu_ticks(cluster: &Cluster, kind: &str) -> u64 {
 }
 
 /// Returns the user and system time, or 0 if the process is gone.
-pub(super) fn read_cpu_ticks(pid: Pid) -> u64 {
+pub fn read_cpu_ticks(pid: Pid) -> u64 {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
     split_stat_fields(&stat).skip(11).take(2).filter_map(|field| field.parse::<u64>().ok()).sum()
 }
@@ -81,7 +81,7 @@ fn split_stat_fields(stat: &str) -> impl Iterator<Item = &str> {
     stat.rsplit(')').next().unwrap_or_default().split_whitespace()
 }
 
-fn read_proportional_set_size(pid: Pid) -> Option<u64> {
+pub fn read_proportional_set_size(pid: Pid) -> Option<u64> {
     let text = std::fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
     let value = text.lines().find_map(|line| line.strip_prefix("Pss:"))?;
     value.split_whitespace().next()?.parse::<u64>().ok().map(|kibibytes| kibibytes << 10)

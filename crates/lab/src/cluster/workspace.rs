@@ -93,7 +93,8 @@ impl Drop for Workspace {
 pub fn find_binary() -> Result<PathBuf> {
     let manifest_directory = env!("CARGO_MANIFEST_DIR");
     if let Some(cargo) = std::env::var_os("CARGO")
-        && std::env::var("CARGO_MANIFEST_DIR").as_deref() == Ok(manifest_directory)
+        && let Some(running_package) = std::env::var_os("CARGO_MANIFEST_DIR")
+        && Path::new(&running_package).parent() == Path::new(manifest_directory).parent()
     {
         let mut command = Command::new(cargo);
         // Build scripts run again if the variables that describe this package reach them.

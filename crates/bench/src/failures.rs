@@ -1,0 +1,141 @@
+//! Recovery and revocation in the failure scenarios: 40 hubs and 200,000 agents.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use toml::Table;
+use zoweave_lab::report::Report;
+
+use crate::lab::{read_percentile, run_scenario};
+use crate::results::Results;
+use crate::roofline::Primitives;
+
+const HUB_RESTORE: &str = include_str!("../../../scenarios/hub-restore.toml");
+const CLONED_IDENTITY: &str = include_str!("../../../scenarios/cloned-identity.toml");
+const EMERGENCY_ROTATIONS: &str =
+    include_str!("../../../scenarios/benchmarks/emergency-rotations.toml");
+const MASS_ROTATION: &str = include_str!("../../../scenarios/benchmarks/mass-rotation.toml");
+
+/// The attached copy gets this long to rotate before the newcomer recovers.
+const CLONE_RULE_WAIT_MS: f64 = 2000.0;
+
+pub async fn measure_restore(
+    binary: &Path,
+    costs: &Primitives,
+    results: &mut Results,
+) -> Result<()> {
+    let scenario = HUB_RESTORE.parse()?;
+    let report = run_scenario(binary, &scenario).await?;
+    add_recovery(
+        results,
+        "Restore, 8000 agents on 8000 links",
+        &report,
+        costs.estimate_restore_ms(8_000, 8_000),
+    );
+    let memory_bytes: u64 = report.resources.values().map(|totals| totals.peak_memory_bytes).sum();
+    results.add_sample(
+        "Restore: peak memory of all processes, GiB",
+        memory_bytes as f64 / f64::from(1 << 30),
+    );
+    compare_unaffected_traffic(binary, results, "Restore", scenario, &report).await
+}
+
+pub async fn measure_restore_with_shared_links(
+    binary: &Path,
+    costs: &Primitives,
+    results: &mut Results,
+    agent_count: u32,
+) -> Result<()> {
+    let mut scenario: Table = HUB_RESTORE.parse()?;
+    scenario["topology"]["link_per_agent_hubs"] = toml::Value::Array(Vec::new());
+    scenario["topology"]["hub_agents"]["0"] = agent_count.into();
+    let report = run_scenario(binary, &scenario).await?;
+    let name = format!("Restore, {agent_count} agents, one link per node");
+    add_recovery(results, &name, &report, costs.estimate_restore_ms(agent_count, 0));
+    Ok(())
+}
+
+pub async fn measure_revocation(
+    binary: &Path,
+    costs: &Primitives,
+    results: &mut Results,
+) -> Result<()> {
+    let scenario = EMERGENCY_ROTATIONS.parse()?;
+    let report = run_scenario(binary, &scenario).await?;
+    let p99 = read_percentile(report.revocation_ms.p99);
+    results.add_comparison(
+        "Emergency rotations: `revocation_ms.p99`",
+        p99,
+        "roofline",
+        costs.estimate_revocation_ms(),
+    );
+    compare_unaffected_traffic(binary, results, "Emergency rotations", scenario, &report).await
+}
+
+pub async fn measure_mass_rotation(
+    binary: &Path,
+    costs: &Primitives,
+    results: &mut Results,
+) -> Result<()> {
+    let report = run_scenario(binary, &MASS_ROTATION.parse()?).await?;
+    let duration =
+        read_percentile(report.rotation_ms.max).max(read_percentile(report.revocation_ms.max));
+    let name = format!(
+        "{} emergency rotations at once: ms until all are witnessed and revoked",
+        report.rotation_ms.count
+    );
+    results.add_comparison(
+        &name,
+        duration,
+        "roofline",
+        costs.estimate_rotations_ms(report.rotation_ms.count),
+    );
+    Ok(())
+}
+
+pub async fn measure_clone(binary: &Path, results: &mut Results) -> Result<()> {
+    let scenario = CLONED_IDENTITY.parse()?;
+    let report = run_scenario(binary, &scenario).await?;
+    let maximum = read_percentile(report.mailbox_recovery_ms.max);
+    results.add_comparison(
+        "Cloned identity: `mailbox_recovery_ms.max`",
+        maximum,
+        "the clone rule's wait",
+        CLONE_RULE_WAIT_MS,
+    );
+    compare_unaffected_traffic(binary, results, "Cloned identity", scenario, &report).await
+}
+
+fn add_recovery(results: &mut Results, name: &str, report: &Report, roofline_ms: f64) {
+    let (recovery, notices) = (report.recovery_ms.p99, report.notice_recovery_ms.max);
+    results.add_comparison(
+        &format!("{name}: `recovery_ms.p99`"),
+        read_percentile(recovery),
+        "roofline for all agents",
+        roofline_ms,
+    );
+    results.add_sample(&format!("{name}: `notice_recovery_ms.max`"), read_percentile(notices));
+}
+
+/// Runs `scenario` again without its events, and compares the traffic that they should not affect.
+async fn compare_unaffected_traffic(
+    binary: &Path,
+    results: &mut Results,
+    name: &str,
+    mut scenario: Table,
+    report: &Report,
+) -> Result<()> {
+    scenario.retain(|key, _| !matches!(key, "event" | "expect"));
+    let traffic = scenario["traffic"].as_array_mut().context("the scenario has no traffic")?;
+    traffic.retain(|traffic| traffic["name"].as_str() != Some("from-stolen-copy"));
+    let fault_free = run_scenario(binary, &scenario).await?;
+    let [p99, fault_free_p99] = [report, &fault_free]
+        .map(|report| read_percentile(report.traffic["control"].latency_ms.p99));
+    results.add_comparison(
+        &format!("{name}: unaffected traffic, `latency_ms.p99`"),
+        p99,
+        "without faults",
+        fault_free_p99,
+    );
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! Runs the benchmarks, and prints each figure beside a peer's or the roofline from the same run.
+
+mod failures;
+mod federation;
+mod key_events;
+mod lab;
+mod memory;
+mod messages;
+mod nats;
+mod process;
+mod relay;
+mod results;
+mod roofline;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, bail};
+use clap::{Parser, ValueEnum};
+use zoweave_lab::cluster::find_binary;
+use zoweave_runtime::process::{listen_for_stop_signal, raise_descriptor_limit};
+
+use crate::results::Results;
+use crate::roofline::Primitives;
+
+/// Measures Zoweave beside NATS JetStream, keripy and the hardware's limits.
+///
+/// nats-server 2.10 or later is taken from NATS_SERVER or PATH. keripy is installed on first use.
+/// Data goes to the temporary directory, so set TMPDIR to the disk under test.
+#[derive(Parser)]
+struct Arguments {
+    /// The benchmarks to run [default: all, which takes about half an hour]
+    benchmarks: Vec<Benchmark>,
+    /// Run each benchmark this many times, and print medians and ranges
+    #[arg(long, default_value_t = 1)]
+    repeats: u32,
+    /// Also write every sample to this file
+    #[arg(long, value_name = "FILE")]
+    json: Option<PathBuf>,
+    /// The zoweave program [default: the one beside this program, or in PATH]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+}
+
+#[derive(Debug, Clone, Copy, ValueEnum)]
+enum Benchmark {
+    /// A hub with 8,000 agents on 8,000 links is restored
+    Restore,
+    /// The same with one link per node
+    RestoreSharedLinks,
+    /// The same with 100,000 agents
+    RestoreLargeHub,
+    /// Emergency rotations while a thief sends with the old keys
+    Revocation,
+    /// 5,000 emergency rotations at once
+    MassRotation,
+    /// An owner returns while a stolen copy is attached
+    Clone,
+    /// Verify and store key events, against keripy
+    KeyEvents,
+    /// Two hubs at 833 messages a second, against NATS
+    Latency,
+    /// The highest sustainable rate through two hubs, against NATS
+    Throughput,
+    /// One hub, driven with envelopes that were sealed in advance
+    Relay,
+    /// Memory of idle processes
+    Memory,
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    raise_descriptor_limit();
+    let run = async {
+        tokio::select! {
+            result = run_benchmarks(Arguments::parse()) => result,
+            () = listen_for_stop_signal()? => bail!("interrupted"),
+        }
+    };
+    run.await.map_or_else(
+        |error| {
+            eprintln!("error: {error:#}");
+            // Returning would wait for the traffic threads of an interrupted run.
+            std::process::exit(1)
+        },
+        |()| ExitCode::SUCCESS,
+    )
+}
+
+async fn run_benchmarks(arguments: Arguments) -> Result<()> {
+    let binary = &arguments.binary.map_or_else(find_binary, Ok)?;
+    let benchmarks = match arguments.benchmarks.as_slice() {
+        [] => Benchmark::value_variants(),
+        selected => selected,
+    };
+    let results = &mut Results::default();
+    for _ in 0..arguments.repeats {
+        let costs = &Primitives::measure(binary, results).await?;
+        for benchmark in benchmarks {
+            eprintln!("benchmark: {benchmark:?}");
+            match benchmark {
+                Benchmark::Restore => failures::measure_restore(binary, costs, results).await,
+                Benchmark::RestoreSharedLinks => {
+                    failures::measure_restore_with_shared_links(binary, costs, results, 8_000).await
+                }
+                Benchmark::RestoreLargeHub => {
+                    failures::measure_restore_with_shared_links(binary, costs, results, 100_000)
+                        .await
+                }
+                Benchmark::Revocation => failures::measure_revocation(binary, costs, results).await,
+                Benchmark::MassRotation => {
+                    failures::measure_mass_rotation(binary, costs, results).await
+                }
+                Benchmark::Clone => failures::measure_clone(binary, results).await,
+                Benchmark::KeyEvents => key_events::measure_key_events(results).await,
+                Benchmark::Latency => messages::measure_latency(binary, costs, results).await,
+                Benchmark::Throughput => messages::measure_throughput(binary, results).await,
+                Benchmark::Relay => relay::measure_relay(binary, results).await,
+                Benchmark::Memory => memory::measure_memory(binary, results).await,
+            }?;
+            if let Some(path) = &arguments.json {
+                std::fs::write(path, serde_json::to_string_pretty(results)?)?;
+            }
+        }
+    }
+    println!("{results}");
+    Ok(())
+}
