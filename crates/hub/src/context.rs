@@ -10,6 +10,7 @@ use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::federation::load_federation;
 use zoweave_runtime::machine::{Io, LinkId};
 
+use crate::broadcast::ROTATION_QUOTA_BYTES;
 use crate::links::Links;
 use crate::relay::Quotas;
 use crate::sessions::SessionLimits;
@@ -27,6 +28,9 @@ pub struct HubConfig {
     pub session_limits: SessionLimits,
     pub revoked_invitations: BTreeSet<InvitationId>,
     pub quotas: Quotas,
+    /// The stored rotations per origin. Cosigners rely on all hubs having the same value, so it is
+    /// not a setting; only simulations lower it.
+    pub rotation_quota_bytes: u64,
 }
 
 impl HubConfig {
@@ -40,6 +44,7 @@ impl HubConfig {
             session_limits: SessionLimits::default(),
             revoked_invitations: BTreeSet::new(),
             quotas: Quotas::default(),
+            rotation_quota_bytes: ROTATION_QUOTA_BYTES,
         }
     }
 }

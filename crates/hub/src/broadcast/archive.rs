@@ -20,7 +20,7 @@ use crate::Context;
 
 /// Per origin and retention period: over a million rotations, or ten for each agent of the largest
 /// supported hub.
-const ROTATION_QUOTA_BYTES: u64 = 512 << 20;
+pub(crate) const ROTATION_QUOTA_BYTES: u64 = 512 << 20;
 /// Per origin and for ever: tens of thousands of forks, or four of the longest possible log.
 const EVIDENCE_QUOTA_BYTES: u64 = 64 << 20;
 /// Charged per bulletin, for its rows and its entries in memory.
@@ -49,6 +49,7 @@ pub(super) struct Archive {
     next_number: BulletinNumber,
     /// The values are prefixes of the events' digests.
     rotation_index: BTreeMap<IndexKey, u32>,
+    rotation_quota_bytes: u64,
     used_bytes: HashMap<(HubId, Quota), u64>,
     /// Each hub's latest start announcement. They are useless after a restart, so none is stored.
     starts: HashMap<BulletinId, Start>,
@@ -90,6 +91,7 @@ impl Archive {
             entries: HashMap::default(),
             next_number: 0,
             rotation_index: BTreeMap::new(),
+            rotation_quota_bytes: context.config.rotation_quota_bytes,
             used_bytes: HashMap::default(),
             starts: HashMap::default(),
             start_origins: HashMap::default(),
@@ -147,7 +149,7 @@ impl Archive {
 
     /// Whether `origin` has used half of its quota. The other half is its reserve for emergencies.
     pub fn is_using_reserve(&self, origin: HubId, quota: Quota) -> bool {
-        self.get_used_bytes(origin, quota) > quota.limit_bytes() / 2
+        self.get_used_bytes(origin, quota) > self.get_limit_bytes(quota) / 2
     }
 
     /// Returns false if the bulletin is known, expired, far in the future or over its origin's limit.
@@ -170,7 +172,7 @@ impl Archive {
             BulletinContent::HubStart(_) => return self.insert_start(context, id, bulletin),
         };
         let charged_bytes = bulletin.content.len() as u64 + BULLETIN_OVERHEAD_BYTES;
-        if self.get_used_bytes(origin, quota) + charged_bytes > quota.limit_bytes() {
+        if self.get_used_bytes(origin, quota) + charged_bytes > self.get_limit_bytes(quota) {
             tracing::debug!(%origin, ?quota, "dropping a bulletin over its origin's quota");
             return false;
         }
@@ -277,6 +279,13 @@ impl Archive {
         number
     }
 
+    fn get_limit_bytes(&self, quota: Quota) -> u64 {
+        match quota {
+            Quota::Rotations => self.rotation_quota_bytes,
+            Quota::Evidence => EVIDENCE_QUOTA_BYTES,
+        }
+    }
+
     fn get_used_bytes(&self, origin: HubId, quota: Quota) -> u64 {
         self.used_bytes.get(&(origin, quota)).copied().unwrap_or(0)
     }
@@ -311,15 +320,6 @@ impl Archive {
         (self.decoded_events.get(&number)?.iter())
             .find(|event| event.agent() == agent && event.sequence_number() == sequence_number)
             .cloned()
-    }
-}
-
-impl Quota {
-    fn limit_bytes(self) -> u64 {
-        match self {
-            Self::Rotations => ROTATION_QUOTA_BYTES,
-            Self::Evidence => EVIDENCE_QUOTA_BYTES,
-        }
     }
 }
 

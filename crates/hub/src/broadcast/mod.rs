@@ -22,6 +22,7 @@ use zoweave_protocol::{Instant, KeyEvent, parallel};
 use zoweave_runtime::LinkId;
 
 use self::archive::Archive;
+pub(crate) use self::archive::ROTATION_QUOTA_BYTES;
 use self::overlay::Overlay;
 use self::publisher::Publisher;
 use self::reconciler::Reconciler;

@@ -2,6 +2,7 @@
 
 mod federation_changes;
 mod identity;
+mod keys;
 mod links;
 mod messaging;
 mod relay;

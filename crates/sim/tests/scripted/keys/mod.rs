@@ -1,0 +1,8 @@
+//! Key lookups, revocation, the broadcast and the directory.
+
+mod broadcast;
+mod directory;
+mod duplicity;
+mod lookup;
+mod revocation;
+mod support;
