@@ -4,6 +4,7 @@ use anyhow::Result;
 use zoweave_client::Client;
 use zoweave_client::types::{Access, AccessRule, AddContactRequest, Address, Contact, Name};
 
+use super::directory::DirectoryCommand;
 use crate::output::{Output, format_optional, format_rows};
 
 #[derive(Debug, clap::Subcommand)]
@@ -29,6 +30,8 @@ pub enum ContactCommand {
     RemoveRule(RuleArguments),
     /// List the allow and block rules
     ListRules,
+    #[command(flatten)]
+    Directory(DirectoryCommand),
 }
 
 #[derive(Debug, clap::Args)]
@@ -66,6 +69,7 @@ impl ContactCommand {
             Self::Allow(rule) => rule.set_rule(&client, output, Some(Access::Allow)).await,
             Self::Block(rule) => rule.set_rule(&client, output, Some(Access::Block)).await,
             Self::RemoveRule(rule) => rule.set_rule(&client, output, None).await,
+            Self::Directory(command) => command.run(client, output).await,
             Self::ListRules => {
                 let rules = client.list_access_rules(None).await?;
                 output.print(&rules, format_rules(&rules))

@@ -4,6 +4,7 @@ mod agent;
 mod connection;
 mod contact;
 mod demo;
+mod directory;
 mod federation;
 mod hub;
 mod invitation;
@@ -12,6 +13,7 @@ mod message;
 mod node;
 mod payload;
 mod receive;
+mod resolve;
 mod send;
 mod server;
 mod task;
@@ -51,7 +53,9 @@ enum Command {
     Message(WithNode<message::MessageCommand>),
     /// Open, update and list tasks
     Task(WithNode<task::TaskCommand>),
-    /// Manage aliases, and the allow and block lists
+    /// Show an agent's verified key state
+    Resolve(resolve::ResolveCommand),
+    /// Find agents, and manage aliases and the allow and block lists
     Contact(WithNode<contact::ContactCommand>),
     /// Operate a node, which holds agents' keys and messages
     #[command(subcommand)]
@@ -97,6 +101,7 @@ impl Command {
             Self::Contact(WithNode { command, node }) => {
                 command.run(node.create_client()?, output).await?
             }
+            Self::Resolve(command) => return command.run(output).await,
             Self::Send(command) => command.run(output).await?,
             Self::Receive(command) => command.run(output).await?,
             Self::Node(command) => command.run(output).await?,

@@ -3,6 +3,7 @@
 mod client_commands;
 mod demo;
 mod federation_changes;
+mod discovery;
 mod hostile_input;
 mod local_api;
 mod manual_setup;
