@@ -99,11 +99,14 @@ def main() -> None:
             for language in DRIVER_COMMANDS:
                 results[language].append(measure_client(language, sender, recipient))
 
-    print("| Client | Lone message, ms | Stream, messages/s | CPU to send, µs | To handle, µs |")
-    print("|---|---|---|---|---|")
+    print("| Client | Lone p1, ms | Lone p50, ms | Stream, 1/s | Send CPU, µs | Handle CPU, µs |")
+    print("|---|---|---|---|---|---|")
     for name, rounds in results.items():
+        latencies = [latency for each in rounds for latency in each.lone_latencies]
         cells = [
             name,
+            # Other load on the machine affects the first percentile least.
+            f"{1000 * statistics.quantiles(latencies, n=100)[0]:.2f}",
             format_range([1000 * statistics.median(each.lone_latencies) for each in rounds], 2),
             format_range([STREAM_MESSAGE_COUNT / each.stream_seconds for each in rounds], 0),
         ]

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import IO
 
 from driver import PYTHON_PATH
-from federation import REPOSITORY, TIMEOUT, Node, run_node
+from federation import BUILD_DIRECTORY, REPOSITORY, TIMEOUT, Node, run_node
 
 EXAMPLES = REPOSITORY / "examples"
 
@@ -67,3 +67,11 @@ def test_curl_client_reaches_a_javascript_service(
             alice_node, "bash", EXAMPLES / "request.sh", address, "one two three"
         ) as output:
             assert json.load(output) == {"json": {"wordCount": 3}}
+
+
+def test_first_example_of_the_api_page(alice_node: Node, tmp_path: Path) -> None:
+    script = (REPOSITORY / "docs/api.md").read_text().split("```")[1].removeprefix("sh")
+    script = script.replace(".zoweave/node-0", str(alice_node.directory))
+    environment = {"PATH": f"{BUILD_DIRECTORY}:{alice_node.environment['PATH']}"}
+    output = subprocess.check_output(["bash", "-ec", script], cwd=tmp_path, env=environment)
+    assert json.loads(output.splitlines()[-1])["items"][0]["state"] == "delivered"

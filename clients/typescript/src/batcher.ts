@@ -61,11 +61,10 @@ export class Batcher<T> {
       const items = this.#takeBatch();
       const results = await this.#postBatch(items).catch((error: Error) => items.map(() => error));
       const repeatedItems = items.filter((item, index) => !finishItem(item, results[index]!));
+      if (repeatedItems.length < items.length) backoff = new Backoff();
       if (repeatedItems.length > 0) {
         this.#queue = repeatedItems.concat(this.#queue);
         await backoff.sleep();
-      } else {
-        backoff = new Backoff();
       }
     }
     this.#posting = undefined;

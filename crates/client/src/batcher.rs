@@ -143,10 +143,12 @@ async fn post_batches<T: Item>(
             };
             let _ = caller.response.send(result);
         }
-        if queue.len() > waiting_count {
-            backoff.sleep().await;
-        } else {
+        let repeated_count = queue.len() - waiting_count;
+        if repeated_count < item_count {
             backoff = Backoff::default();
+        }
+        if repeated_count > 0 {
+            backoff.sleep().await;
         }
     }
 }

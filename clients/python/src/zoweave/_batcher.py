@@ -83,11 +83,11 @@ class Batcher:
                     repeated_items.append(item)
                 else:
                     item.finish(result)
+            if len(repeated_items) < len(items):
+                backoff = Backoff()
             if repeated_items:
                 self._queue.extendleft(reversed(repeated_items))
                 await backoff.sleep()
-            else:
-                backoff = Backoff()
         self._posting = None
 
     def _take_batch(self) -> list[_Item]:
