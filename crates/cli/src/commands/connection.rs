@@ -23,9 +23,14 @@ pub struct WithNode<C: clap::Subcommand> {
 }
 
 impl NodeArguments {
+    /// Returns `None` if a URL selects the node.
+    pub fn load_directory(&self) -> Result<Option<NodeDirectory>> {
+        Ok(self.node.as_deref().map(NodeDirectory::load).transpose()?)
+    }
+
     pub fn create_client(&self) -> Result<Client> {
-        match &self.node {
-            Some(directory) => Ok(NodeDirectory::load(directory)?.create_client()?),
+        match self.load_directory()? {
+            Some(directory) => Ok(directory.create_client()?),
             None => Client::from_env()
                 .context("pass --node DIRECTORY, or set ZOWEAVE_URL and ZOWEAVE_TOKEN"),
         }

@@ -14,6 +14,7 @@ mod node;
 mod payload;
 mod receive;
 mod resolve;
+mod secret_file;
 mod send;
 mod server;
 mod task;
@@ -43,7 +44,7 @@ enum Command {
     Demo(demo::DemoCommand),
     /// Run a local federation until Ctrl-C, keeping its data between runs
     Up(up::UpCommand),
-    /// Create, list and rotate agents
+    /// Create, rotate, move and recover agents
     Agent(WithNode<agent::AgentCommand>),
     /// Send a message
     Send(send::SendCommand),
@@ -89,9 +90,7 @@ impl Command {
         match self {
             Self::Demo(command) => command.run(output).await?,
             Self::Up(command) => command.run(output).await?,
-            Self::Agent(WithNode { command, node }) => {
-                command.run(node.create_client()?, output).await?
-            }
+            Self::Agent(WithNode { command, node }) => command.run(node, output).await?,
             Self::Message(WithNode { command, node }) => {
                 command.run(node.create_client()?, output).await?
             }

@@ -23,6 +23,8 @@ pub enum NodeCommand {
         #[arg(env = "ZOWEAVE_NODE")]
         directory: PathBuf,
     },
+    /// Copy the rotation secret to a file, to back it up or to keep it off the host
+    ExportSecret(super::secret_file::ExportArguments),
     /// Print the default API token, or create and revoke others
     Token(super::token::TokenArguments),
 }
@@ -49,6 +51,7 @@ impl NodeCommand {
                 let directory = NodeDirectory::load(&arguments.directory)?;
                 Ok(run_node(directory, arguments.set_up_process()?).await?)
             }
+            Self::ExportSecret(arguments) => arguments.run(output),
             Self::Token(arguments) => arguments.run(output),
             Self::Status { directory } => {
                 let status = NodeDirectory::load(&directory)?.create_client()?.get_status().await?;

@@ -5,6 +5,7 @@ mod demo;
 mod federation_changes;
 mod discovery;
 mod hostile_input;
+mod incidents;
 mod local_api;
 mod manual_setup;
 mod support;

@@ -217,6 +217,13 @@ impl Archive {
         }
     }
 
+    /// Whether a stored event claims to be `tip`. It reads only memory.
+    pub fn has_event(&self, agent: AgentId, tip: Tip) -> bool {
+        let build_key = |number| (get_agent_prefix(agent), tip.sequence_number, number);
+        let mut versions = self.rotation_index.range(build_key(0)..=build_key(BulletinNumber::MAX));
+        versions.any(|(_, &digest)| digest == get_digest_prefix(tip.digest))
+    }
+
     /// Whether an event claims to follow `tip` or to conflict with it. It reads only memory.
     pub fn may_revoke(&self, agent: AgentId, tip: Tip) -> bool {
         let first = self.list_later_keys(agent, tip).next();

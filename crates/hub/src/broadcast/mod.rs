@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::MAX_WATCH_ENTRY_COUNT;
-use zoweave_protocol::{Instant, KeyEvent, parallel};
+use zoweave_protocol::{AgentId, Instant, KeyEvent, Tip, parallel};
 use zoweave_runtime::LinkId;
 
 use self::archive::Archive;
@@ -78,6 +78,11 @@ enum Route {
 }
 
 impl Broadcast {
+    /// Whether the broadcast of the event `tip` has reached this hub.
+    pub fn has_event(&self, agent: AgentId, tip: Tip) -> bool {
+        self.archive.has_event(agent, tip)
+    }
+
     /// Whether the hub has merged its neighbors' bulletins since its start, or has waited long
     /// enough for them. Until then it may lack revocations, and so delivers no envelope.
     pub fn is_synchronized(&self) -> bool {

@@ -59,7 +59,7 @@ impl Lookup {
                 context.reject_link(link, "only the side that dialed may send lookup requests");
             }
             (_, LookupFrame::Query(queries)) if queries.len() <= MAX_QUERY_COUNT => {
-                self.handle_queries(context, witness, link, queries);
+                self.handle_queries(context, witness, broadcast, link, queries);
             }
             (_, LookupFrame::Show(submissions)) if is_valid_size(&submissions) => {
                 self.handle_submissions(context, witness, link, submissions);

@@ -12,6 +12,7 @@ use zoweave_runtime::{LinkId, Timers};
 
 use super::Lookup;
 use crate::Context;
+use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
 use crate::witness::{AgentStatus, Witness};
 
@@ -49,6 +50,7 @@ impl Lookup {
         &mut self,
         context: &mut Context,
         witness: &mut Witness,
+        broadcast: &Broadcast,
         link: LinkId,
         queries: Vec<Query>,
     ) {
@@ -56,6 +58,12 @@ impl Lookup {
         for query in queries {
             if !self.limiter.admit_request(context, link, 1) {
                 self.queue_status(context, link, query.tag, AnswerStatus::RateLimited);
+            } else if query.mode == QueryMode::Broadcast && query.home == context.hub_id {
+                let is_received =
+                    query.known_tip.is_some_and(|tip| broadcast.has_event(query.agent, tip));
+                let status =
+                    if is_received { AnswerStatus::Received } else { AnswerStatus::Unknown };
+                self.queue_status(context, link, query.tag, status);
             } else if query.target() == context.hub_id || witness.has_evidence(context, query.agent)
             {
                 self.serve_request(context, witness, Request { link, query, page_length });

@@ -108,7 +108,9 @@ impl Identity {
     /// Says what keeps the agent from attaching, if the node knows.
     pub(super) fn explain_wait(&self, agent: &Agent) -> Option<String> {
         let hub = agent.login_hub();
-        if agent.is_attached() || agent.is_blocked() || agent.key_state().is_retired() {
+        if agent.stored.departure.is_some() {
+            Some("the group that the agent leaves has not yet stored its event".to_owned())
+        } else if agent.is_attached() || agent.is_blocked() || agent.key_state().is_retired() {
             None
         } else if !self.links.has_invitation(hub) {
             Some(format!(

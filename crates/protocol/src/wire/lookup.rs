@@ -49,6 +49,8 @@ pub enum QueryMode {
     AwaitNotice,
     /// The log alone, from `member` of the home hub's group.
     Log { member: HubId },
+    /// Whether the broadcast of the event `known_tip` has reached `home`, which may be any hub.
+    Broadcast,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub enum AnswerStatus {
     Unreachable,
     /// The asker is over its rate limit.
     RateLimited,
+    /// Answers [`QueryMode::Broadcast`]. A hub that lacks the event answers `Unknown`.
+    Received,
 }
 
 /// Shows events to a hub. A hub outside the agent's group passes them on to the group.
@@ -135,7 +139,7 @@ impl Query {
     /// Returns the hub that is to answer.
     pub fn target(&self) -> HubId {
         match self.mode {
-            QueryMode::Notice | QueryMode::AwaitNotice => self.home,
+            QueryMode::Notice | QueryMode::AwaitNotice | QueryMode::Broadcast => self.home,
             QueryMode::Log { member } => member,
         }
     }

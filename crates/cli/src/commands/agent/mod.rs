@@ -1,0 +1,93 @@
+//! `zoweave agent`: the identities that a node holds.
+
+mod rotation;
+mod signing;
+mod spread;
+
+use anyhow::Result;
+use zoweave_client::Client;
+use zoweave_client::types::{AgentInfo, Name};
+
+use self::rotation::{MoveArguments, RecoverArguments, RetireArguments, RotateArguments};
+use self::signing::{SigningArguments, check_results, print_results};
+use super::connection::NodeArguments;
+use crate::output::{Output, format_fields, format_rows};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum AgentCommand {
+    /// Create agents unless they exist, and print their addresses
+    Create {
+        #[arg(required = true)]
+        names: Vec<Name>,
+        /// Create NAME-0 to NAME-(COUNT - 1) for each name
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+        count: Option<u32>,
+        #[command(flatten)]
+        signing: SigningArguments,
+    },
+    /// List the node's agents
+    List,
+    /// Show one agent
+    Show { name: Name },
+    /// Replace agents' keys, which revokes the earlier ones
+    Rotate(RotateArguments),
+    /// Move agents to another hub. They keep their identifiers
+    Move(MoveArguments),
+    /// End agents' key logs for good
+    Retire(RetireArguments),
+    /// Take agents out of `conflict` or `needs_secret`. Any other copy of them loses its mailbox
+    Recover(RecoverArguments),
+}
+
+impl AgentCommand {
+    pub async fn run(self, node: NodeArguments, output: Output) -> Result<()> {
+        let client = node.create_client()?;
+        match self {
+            Self::Create { names, count, signing } => {
+                let signer = signing.load_signer(client)?;
+                let create = async |client: &Client, names: &[Name]| {
+                    client.create_agents(names, signer.timeout).await
+                };
+                let results = signer.run_batches(&expand_names(names, count)?, create).await?;
+                print_results(output, &results, |agent| agent.address.to_string())?;
+                check_results(&results)
+            }
+            Self::List => {
+                let agents = client.list_agents().await?;
+                let rows = agents.iter().map(|AgentInfo { name, state, tip, address, .. }| {
+                    [
+                        name.to_string(),
+                        state.to_string(),
+                        tip.sequence_number.to_string(),
+                        address.to_string(),
+                    ]
+                });
+                output.print(&agents, format_rows(["NAME", "STATE", "ROTATIONS", "ADDRESS"], rows))
+            }
+            Self::Show { name } => {
+                let agent = client.get_agent(&name).await?;
+                let text = format_fields(&[
+                    ("name", &agent.name),
+                    ("address", &agent.address),
+                    ("state", &agent.state),
+                    ("tip", &agent.tip),
+                    ("witnessed", &agent.witnessed),
+                    ("fence", &agent.fence),
+                    ("waits because", &agent.wait_reason.as_deref().unwrap_or("-")),
+                ]);
+                output.print(&agent, text)
+            }
+            Self::Rotate(arguments) => arguments.run(client, node.load_directory()?, output).await,
+            Self::Move(arguments) => arguments.run(client, output).await,
+            Self::Retire(arguments) => arguments.run(client, output).await,
+            Self::Recover(arguments) => arguments.run(client, output).await,
+        }
+    }
+}
+
+fn expand_names(names: Vec<Name>, count: Option<u32>) -> Result<Vec<Name>> {
+    let Some(count) = count else { return Ok(names) };
+    let texts =
+        names.iter().flat_map(|name| (0..count).map(move |index| format!("{name}-{index}")));
+    texts.map(|text| Ok(text.parse()?)).collect()
+}

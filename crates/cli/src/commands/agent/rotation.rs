@@ -1,0 +1,188 @@
+//! `zoweave agent rotate`, `move`, `retire` and `recover`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde_json::json;
+use zoweave_client::Client;
+use zoweave_client::types::*;
+use zoweave_node::server::NodeDirectory;
+use zoweave_runtime::files;
+
+use super::signing::{Selection, Signer, SigningArguments, check_results, print_results};
+use super::spread::measure_spread;
+use crate::output::Output;
+
+/// Bounds the wait for the hub's list of the secret's agents, so that a dead hub delays no recovery.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+const DISCOVERY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, clap::Args)]
+pub struct RotateArguments {
+    #[command(flatten)]
+    selection: Selection,
+    /// A key has leaked: do not wait for the home hub. Needs --keep-secret or --replace-secret
+    #[arg(long, requires = "secret")]
+    emergency: bool,
+    /// The rotation secret has not leaked
+    #[arg(long, group = "secret", requires = "emergency")]
+    keep_secret: bool,
+    /// The rotation secret may have leaked too, so replace it. Needs --all
+    #[arg(long, group = "secret", conflicts_with = "names")]
+    replace_secret: bool,
+    #[command(flatten)]
+    signing: SigningArguments,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct MoveArguments {
+    #[command(flatten)]
+    selection: Selection,
+    /// A file with the output of `zoweave hub invite` at the new hub
+    #[arg(long, value_name = "FILE")]
+    invitation_file: PathBuf,
+    /// Move even if the old hub does not answer. That ends the agents' open tasks
+    #[arg(long)]
+    without_old_hub: bool,
+    #[command(flatten)]
+    signing: SigningArguments,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RetireArguments {
+    #[arg(required = true)]
+    names: Vec<Name>,
+    /// Confirm that the agents can never send or receive again
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    signing: SigningArguments,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct RecoverArguments {
+    #[command(flatten)]
+    selection: Selection,
+    #[command(flatten)]
+    signing: SigningArguments,
+}
+
+impl RotateArguments {
+    /// `directory` provides the federation file, which the report on a revocation needs.
+    pub async fn run(
+        self,
+        client: Client,
+        directory: Option<NodeDirectory>,
+        output: Output,
+    ) -> Result<()> {
+        let Self { selection: Selection { names, all }, emergency, replace_secret, .. } = self;
+        let mut signer = self.signing.load_signer(client)?;
+        if let (true, Some(file)) = (replace_secret, &mut signer.secret_file) {
+            file.add_secret()?;
+        }
+        let rotate = async |client: &Client, names: &[Name]| {
+            let request = RotateRequest { emergency, replace_secret: Some(replace_secret) };
+            client
+                .rotate_agents(
+                    &RotateAgentsRequest { agents: names.to_vec(), all, request },
+                    signer.timeout,
+                )
+                .await
+        };
+        let results = signer.run_batches(&names, rotate).await?;
+        print_results(output, &results, format_tip)?;
+        if replace_secret {
+            let path = signer
+                .secret_file
+                .map_or("the node's secrets/rotation.secret".into(), |file| file.path);
+            eprintln!("The new secret is in {}. Back it up now.", path.display());
+        }
+        let rotated: Vec<_> = results.iter().flatten().collect();
+        match (directory, rotated.iter().map(|agent| agent.cosigner_count).min()) {
+            (Some(directory), Some(_)) if emergency => {
+                let spread = measure_spread(&directory.load_node_config()?, &rotated).await;
+                output.print(&json!({ "spread": spread }), spread)?;
+            }
+            (None, Some(count)) if emergency => {
+                eprintln!(
+                    "At least {count} cosigners store each rotation. With --node, every hub is asked."
+                );
+            }
+            _ => {}
+        }
+        check_results(&results)
+    }
+}
+
+impl MoveArguments {
+    pub async fn run(self, client: Client, output: Output) -> Result<()> {
+        let Self { selection: Selection { names, all }, without_old_hub, .. } = self;
+        let request =
+            MoveRequest { invitation: files::read_text(&self.invitation_file)?, without_old_hub };
+        let signer = self.signing.load_signer(client)?;
+        let move_agents = async |client: &Client, names: &[Name]| {
+            let request =
+                MoveAgentsRequest { agents: names.to_vec(), all, request: request.clone() };
+            client.move_agents(&request, signer.timeout).await
+        };
+        let results = signer.run_batches(&names, move_agents).await?;
+        print_results(output, &results, |agent| format!("{} {}", agent.name, agent.address))?;
+        check_results(&results)
+    }
+}
+
+impl RetireArguments {
+    pub async fn run(self, client: Client, output: Output) -> Result<()> {
+        ensure!(self.yes, "retiring an agent cannot be undone; confirm with --yes");
+        let signer = self.signing.load_signer(client)?;
+        let retire = async |client: &Client, names: &[Name]| {
+            client.retire_agents(names, signer.timeout).await
+        };
+        let results = signer.run_batches(&self.names, retire).await?;
+        print_results(output, &results, |agent| format!("{} {}", agent.name, agent.state))?;
+        check_results(&results)
+    }
+}
+
+impl RecoverArguments {
+    pub async fn run(self, client: Client, output: Output) -> Result<()> {
+        let signer = self.signing.load_signer(client)?;
+        let names = if self.selection.all {
+            list_blocked_agents(&signer).await?
+        } else {
+            self.selection.names
+        };
+        if names.is_empty() {
+            eprintln!("No agent is in conflict or needs the secret.");
+            return Ok(());
+        }
+        let recover = async |client: &Client, names: &[Name]| {
+            client.recover_agents(names, signer.timeout).await
+        };
+        let results = signer.run_batches(&names, recover).await?;
+        print_results(output, &results, format_tip)?;
+        check_results(&results)
+    }
+}
+
+/// Includes the agents that a node with an old or empty disk learns of only through the secret.
+async fn list_blocked_agents(signer: &Signer) -> Result<Vec<Name>> {
+    let client = signer.create_client()?;
+    client.recover_agents(&[], signer.timeout).await?;
+    let deadline = tokio::time::Instant::now() + DISCOVERY_TIMEOUT;
+    while !client.get_status().await?.ready && tokio::time::Instant::now() < deadline {
+        tokio::time::sleep(DISCOVERY_POLL_INTERVAL).await;
+    }
+    let is_blocked = |agent: &AgentInfo| {
+        matches!(
+            agent.state,
+            AgentState::Conflict | AgentState::NeedsSecret | AgentState::Recovering
+        )
+    };
+    Ok(client.list_agents().await?.into_iter().filter(is_blocked).map(|agent| agent.name).collect())
+}
+
+fn format_tip(agent: &AgentInfo) -> String {
+    format!("{} {}", agent.name, agent.tip)
+}

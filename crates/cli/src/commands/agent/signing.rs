@@ -1,0 +1,122 @@
+//! What the commands that sign key events share: the secret, the progress bar and the report.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+use zoweave_client::Client;
+use zoweave_client::types::limits::MAX_BATCH_ITEMS;
+use zoweave_client::types::{AgentInfo, AgentState, BatchResults, Name};
+
+use crate::commands::secret_file::{SecretArguments, SecretFile};
+use crate::output::{Output, escape_text};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// A failure usually has one cause for all agents.
+const MAX_PRINTED_ERROR_COUNT: usize = 10;
+
+#[derive(Debug, clap::Args)]
+pub struct Selection {
+    #[arg(required_unless_present = "all")]
+    pub names: Vec<Name>,
+    /// Every agent of the node
+    #[arg(long, conflicts_with = "names")]
+    pub all: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct SigningArguments {
+    #[command(flatten)]
+    secret: SecretArguments,
+    /// How long to wait for the hubs
+    #[arg(long, default_value = "2m")]
+    timeout: humantime::Duration,
+}
+
+pub struct Signer {
+    client: Client,
+    pub secret_file: Option<SecretFile>,
+    pub timeout: Duration,
+}
+
+impl SigningArguments {
+    pub fn load_signer(self, client: Client) -> Result<Signer> {
+        Ok(Signer { client, secret_file: self.secret.load_file()?, timeout: *self.timeout })
+    }
+}
+
+impl Signer {
+    pub fn create_client(&self) -> Result<Client> {
+        self.secret_file
+            .as_ref()
+            .map_or_else(|| Ok(self.client.clone()), |file| file.supply_to(&self.client))
+    }
+
+    /// Passes `names` to `call` in batches, and shows the progress. No names stands for all agents.
+    pub async fn run_batches(
+        &self,
+        names: &[Name],
+        call: impl AsyncFn(&Client, &[Name]) -> zoweave_client::Result<BatchResults<AgentInfo>>,
+    ) -> Result<BatchResults<AgentInfo>> {
+        let client = self.create_client()?;
+        let agent_count = match names.len() {
+            0 => client.get_status().await?.agent_counts.values().sum(),
+            name_count => name_count as u64,
+        };
+        let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} agents, {elapsed}")?;
+        let bar = ProgressBar::new(agent_count).with_style(style);
+        let mut results = Vec::new();
+        for batch in names.chunks(MAX_BATCH_ITEMS).chain(names.is_empty().then_some(names)) {
+            let started_count =
+                if batch.is_empty() { agent_count } else { (results.len() + batch.len()) as u64 };
+            let show_progress = async {
+                loop {
+                    tokio::time::sleep(PROGRESS_INTERVAL).await;
+                    if let Ok(status) = client.get_status().await {
+                        bar.set_position(
+                            started_count.saturating_sub(status.rotating_agent_count as u64),
+                        );
+                    }
+                }
+            };
+            tokio::select! {
+                batch_results = call(&client, batch) => results.extend(batch_results?),
+                () = show_progress => {}
+            }
+        }
+        Ok(results)
+    }
+}
+
+/// Prints one line per agent, and each error to stderr.
+pub fn print_results(
+    output: Output,
+    results: &BatchResults<AgentInfo>,
+    format_agent: fn(&AgentInfo) -> String,
+) -> Result<()> {
+    for error in
+        results.iter().filter_map(|result| result.as_ref().err()).take(MAX_PRINTED_ERROR_COUNT)
+    {
+        eprintln!("error: {}", escape_text(&error.to_string()));
+    }
+    results.iter().flatten().try_for_each(|agent| output.print(agent, format_agent(agent)))
+}
+
+/// Fails unless every agent's group has acknowledged its tip.
+pub fn check_results(results: &BatchResults<AgentInfo>) -> Result<()> {
+    let (total_count, failed_count) =
+        (results.len(), results.iter().filter(|result| result.is_err()).count());
+    ensure!(failed_count == 0, "{failed_count} of {total_count} agents failed");
+    let is_settled = |agent: &AgentInfo| {
+        agent.witnessed || (agent.state == AgentState::Retired && agent.wait_reason.is_none())
+    };
+    let waiting: Vec<_> = results.iter().flatten().filter(|agent| !is_settled(agent)).collect();
+    let reason = waiting.iter().find_map(|agent| agent.wait_reason.as_deref());
+    ensure!(
+        waiting.is_empty(),
+        "the hub has not yet witnessed {} of {total_count} agents{}; the node keeps trying, and `zoweave node status` shows its progress",
+        waiting.len(),
+        reason.map(|reason| format!(" ({})", escape_text(reason))).unwrap_or_default(),
+    );
+    Ok(())
+}

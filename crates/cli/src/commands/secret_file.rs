@@ -1,0 +1,167 @@
+//! Rotation secrets that are kept away from the node, in plain text or encrypted in the age format.
+
+use std::path::{Path, PathBuf};
+
+use age::secrecy::{ExposeSecret, SecretString};
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use zeroize::Zeroizing;
+use zoweave_client::Client;
+use zoweave_node::keyring::{format_secrets, parse_secrets};
+use zoweave_node::server::NodeDirectory;
+use zoweave_protocol::RotationSecret;
+use zoweave_runtime::{files, process};
+
+use crate::output::Output;
+
+/// How age's binary and armored files start.
+const AGE_PREFIXES: [&str; 2] = ["age-encryption.org/", "-----BEGIN AGE ENCRYPTED FILE-----"];
+/// scrypt's `log2(N)`, which takes 256 MiB. The library would derive it from a timing, so that a
+/// busy machine would write a weak file or refuse to read a strong one.
+const WORK_FACTOR: u8 = 18;
+/// Takes 4 GiB.
+const MAX_WORK_FACTOR: u8 = 22;
+
+#[derive(Debug, clap::Args)]
+pub struct SecretArguments {
+    /// Supply the rotation secret for this command only, from `zoweave node export-secret`
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+    /// Read the passphrase of an encrypted secret file here, and not from the terminal
+    #[arg(long, value_name = "FILE", requires = "secret_file")]
+    passphrase_file: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ExportArguments {
+    directory: PathBuf,
+    /// The file to create
+    file: PathBuf,
+    /// Encrypt the file with a passphrase, in the age format
+    #[arg(long)]
+    encrypt: bool,
+    /// Read the passphrase here, and not from the terminal
+    #[arg(long, value_name = "FILE", requires = "encrypt")]
+    passphrase_file: Option<PathBuf>,
+    /// Delete the node's copy. Creating, rotating and recovering agents then needs --secret-file
+    #[arg(long)]
+    remove: bool,
+}
+
+pub struct SecretFile {
+    pub path: PathBuf,
+    /// From oldest to newest.
+    secrets: Vec<RotationSecret>,
+    passphrase: Option<SecretString>,
+}
+
+impl SecretArguments {
+    pub fn load_file(&self) -> Result<Option<SecretFile>> {
+        let load = |path| SecretFile::load(path, self.passphrase_file.as_deref());
+        self.secret_file.as_deref().map(load).transpose()
+    }
+}
+
+impl ExportArguments {
+    pub fn run(self, output: Output) -> Result<()> {
+        let source =
+            SecretFile::load(&NodeDirectory::load(&self.directory)?.rotation_secret_path(), None)?;
+        let passphrase = self.encrypt.then(|| self.read_new_passphrase()).transpose()?;
+        let export = SecretFile { path: self.file, secrets: source.secrets, passphrase };
+        export.create_file(&export.path)?;
+        let mut text = format!("Wrote the rotation secret to {}.", export.path.display());
+        if self.remove {
+            std::fs::remove_file(&source.path)
+                .map_err(files::add_context("remove", &source.path))?;
+            files::sync_parent_directory(&source.path)?;
+            text += " The node no longer has it, so back that file up.";
+        }
+        output
+            .print(&json!({ "file": export.path.to_string_lossy(), "removed": self.remove }), text)
+    }
+
+    fn read_new_passphrase(&self) -> Result<SecretString> {
+        let passphrase = read_passphrase(self.passphrase_file.as_deref(), "New passphrase: ")?;
+        if self.passphrase_file.is_none() {
+            let repeated = read_passphrase(None, "Repeat the passphrase: ")?;
+            ensure!(
+                repeated.expose_secret() == passphrase.expose_secret(),
+                "the passphrases differ"
+            );
+        }
+        Ok(passphrase)
+    }
+}
+
+impl SecretFile {
+    /// Returns a client that passes the secrets to the node.
+    pub fn supply_to(&self, client: &Client) -> Result<Client> {
+        let list = Zeroizing::new(format_secrets(&self.secrets).trim().replace('\n', ","));
+        Ok(client.with_rotation_secrets(&list)?)
+    }
+
+    /// Adds a new secret and makes the file durable, before any key derives from it.
+    pub fn add_secret(&mut self) -> Result<()> {
+        let path = self.path.canonicalize().ok().filter(|path| path.is_file());
+        let Some(path) = path else {
+            bail!(
+                "{} must be a regular file, since the new secret is added to it",
+                self.path.display()
+            );
+        };
+        self.secrets.push(RotationSecret::from_bytes(process::generate_seed()));
+        let temporary_path = path.with_added_extension(format!("{}.tmp", std::process::id()));
+        self.create_file(&temporary_path)?;
+        std::fs::rename(&temporary_path, &path).map_err(files::add_context("replace", &path))?;
+        Ok(files::sync_parent_directory(&path)?)
+    }
+
+    fn load(path: &Path, passphrase_file: Option<&Path>) -> Result<Self> {
+        let mut bytes =
+            Zeroizing::new(std::fs::read(path).map_err(files::add_context("read", path))?);
+        let is_encrypted = AGE_PREFIXES.iter().any(|prefix| bytes.starts_with(prefix.as_bytes()));
+        let passphrase =
+            is_encrypted.then(|| read_passphrase(passphrase_file, "Passphrase: ")).transpose()?;
+        if let Some(passphrase) = &passphrase {
+            let mut identity = age::scrypt::Identity::new(passphrase.clone());
+            identity.set_max_work_factor(MAX_WORK_FACTOR);
+            let plaintext = age::decrypt(&identity, &bytes);
+            bytes = plaintext
+                .with_context(|| {
+                    format!("cannot decrypt {}; check the passphrase", path.display())
+                })?
+                .into();
+        }
+        let secrets = parse_secrets(&String::from_utf8_lossy(&bytes))
+            .with_context(|| path.display().to_string())?;
+        ensure!(!secrets.is_empty(), "{} contains no rotation secret", path.display());
+        Ok(Self { path: path.to_owned(), secrets, passphrase })
+    }
+
+    fn create_file(&self, path: &Path) -> Result<()> {
+        let mut text = format_secrets(&self.secrets);
+        if let Some(passphrase) = &self.passphrase {
+            let mut recipient = age::scrypt::Recipient::new(passphrase.clone());
+            recipient.set_work_factor(WORK_FACTOR);
+            text = age::encrypt_and_armor(&recipient, text.as_bytes())?.into();
+        }
+        Ok(files::create_secret_file(path, text.trim())?)
+    }
+}
+
+fn read_passphrase(path: Option<&Path>, prompt: &str) -> Result<SecretString> {
+    let passphrase = match path {
+        Some(path) => files::read_text(path)?,
+        None => {
+            let terminal = console::Term::stderr();
+            ensure!(
+                terminal.is_term(),
+                "there is no terminal to ask for the passphrase; pass --passphrase-file"
+            );
+            terminal.write_str(prompt)?;
+            terminal.read_secure_line()?
+        }
+    };
+    ensure!(!passphrase.is_empty(), "the passphrase is empty");
+    Ok(passphrase.into())
+}
