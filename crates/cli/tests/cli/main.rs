@@ -2,8 +2,8 @@
 
 mod client_commands;
 mod demo;
-mod federation_changes;
 mod discovery;
+mod federation_changes;
 mod hostile_input;
 mod incidents;
 mod local_api;

@@ -23,6 +23,8 @@ pub(super) struct PendingLogin {
     pub process_id: ProcessId,
     /// Where the node's events must continue if the hub lacks its tip.
     pub next_event: Option<u32>,
+    /// Whether the login's events merged, and end before its tip.
+    pub is_paging: bool,
     pub probe: Option<Probe>,
     /// Whether a round has stored the tip since the login arrived.
     pub is_tip_witnessed: bool,
@@ -52,6 +54,7 @@ impl Sessions {
                 link,
                 process_id: node.process_id,
                 next_event: None,
+                is_paging: false,
                 probe: None,
                 is_tip_witnessed: false,
                 binding: node.binding,
@@ -107,7 +110,10 @@ impl Sessions {
                 Some(MergeOutcome::Gap { first_missing }) => {
                     pending.next_event = Some(first_missing)
                 }
-                _ => {}
+                _ => {
+                    pending.is_paging =
+                        pending.next_event <= Some(pending.login.tip.sequence_number)
+                }
             }
             self.add_waiting_login(pending);
         }

@@ -75,6 +75,12 @@ impl Sessions {
         let evidence = may_be_duplicitous.then(|| witness.get_evidence(context, agent)).flatten();
         let verdict = match (evidence, entry) {
             (Some(evidence), _) => Verdict::Duplicitous(Box::new(evidence)),
+            // A hub that cosigned for a moved agent has its log, but not the receipts in these pages.
+            _ if let Some(first_sequence_number) = pending.next_event
+                && pending.is_paging =>
+            {
+                Verdict::NeedEvents { first_sequence_number }
+            }
             (_, Some(entry)) if entry.key_state.tip == tip => {
                 return self.try_answer_current_login(context, witness, pending, &entry);
             }
@@ -153,7 +159,7 @@ impl Sessions {
                 Verdict::Refused(LoginRefusal::WrongHub)
             }
             Intent::Inquire | Intent::TakeOver => self.decide_inquiry(context, witness, pending)?,
-            Intent::Attach { fence, version, ref registration } => {
+            Intent::Attach { fence, version, ref registration, first_receipt } => {
                 let (process_id, sequence_number) =
                     (pending.process_id, pending.login.tip.sequence_number);
                 let presented = PresentedState { process_id, sequence_number, fence, version };
@@ -164,7 +170,12 @@ impl Sessions {
                 match check_freshness(presented, last) {
                     Freshness::Stale => Verdict::StaleState,
                     Freshness::Unconfirmed => Verdict::Unconfirmed,
-                    Freshness::Current if has_left => Verdict::Released,
+                    Freshness::Current if has_left => {
+                        require_witnessed_tip(context, witness, pending)?;
+                        let mut events = witness.read_log(context, agent, first_receipt);
+                        events.truncate(MAX_EVENT_COUNT);
+                        Verdict::Released { events }
+                    }
                     Freshness::Current => {
                         if !self.try_resume_session(context, witness, pending, presented) {
                             self.start_session(
@@ -192,10 +203,7 @@ impl Sessions {
         pending: &PendingLogin,
     ) -> Option<Verdict> {
         let agent = pending.login.agent;
-        if !pending.is_tip_witnessed {
-            witness.request_notice(context, agent);
-            return None;
-        }
+        require_witnessed_tip(context, witness, pending)?;
         self.reservations.insert(agent, pending.link);
         self.timers.set(Timer::Reservation(agent), context.io.now.monotonic + RESERVATION_TIMEOUT);
         Some(Verdict::Available)
@@ -208,4 +216,16 @@ impl Sessions {
                 && session.login_number > pending.login.number
         })
     }
+}
+
+/// Starts a round and returns `None`, unless one has stored the login's tip since it arrived.
+fn require_witnessed_tip(
+    context: &mut Context,
+    witness: &mut Witness,
+    pending: &PendingLogin,
+) -> Option<()> {
+    if !pending.is_tip_witnessed {
+        witness.request_notice(context, pending.login.agent);
+    }
+    pending.is_tip_witnessed.then_some(())
 }

@@ -71,6 +71,8 @@ pub(super) struct Departure {
     pub hub: HubId,
     /// Whether `hub` has yet to check the agent's state version.
     pub needs_verdict: bool,
+    /// How many leading events `hub` has returned with its receipts.
+    pub receipt_count: u32,
 }
 
 pub(super) enum Session {

@@ -10,14 +10,15 @@
 use std::time::Duration;
 
 use zoweave_client::types::{ApiError, ErrorCode, MoveAgentsRequest};
-use zoweave_protocol::{AgentId, HubId, Invitation};
+use zoweave_protocol::wire::session::MAX_EVENT_COUNT;
+use zoweave_protocol::{AgentId, HubId, Invitation, KeyEvent};
 use zoweave_runtime::RequestId;
 
 use super::agent::Mode;
 use super::commands::build_keyring_error;
 use super::planner::Action;
 use super::rotation::RotationRequest;
-use super::{Identity, RecoveryCause, Timer};
+use super::{Identity, RecoveryCause, Timer, tables};
 use crate::Context;
 use crate::keyring::{Change, JournalEntry};
 
@@ -129,6 +130,32 @@ impl Identity {
             self.check_waiters(context, id);
         }
         None
+    }
+
+    /// Stores a page of the old hub's receipts. Only that hub has them, and a KERI validator needs
+    /// one for every event.
+    pub(super) fn handle_release(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+        events: &[KeyEvent],
+    ) {
+        let store = &mut context.io.store;
+        for event in events {
+            let stored = tables::read_event(store, id, event.sequence_number());
+            if let Some(merged) = stored.and_then(|stored| stored.merge_attachments(event)) {
+                tables::write_event(store, &merged);
+            }
+        }
+        let stored = &mut self.agents[&id].stored;
+        let Some(departure) = &mut stored.departure else { return };
+        departure.receipt_count += MAX_EVENT_COUNT as u32;
+        self.timers.cancel(&Timer::Departure(id));
+        if departure.receipt_count >= stored.key_state.tip.sequence_number
+            || stored.key_state.is_retired()
+        {
+            self.settle_departure(context, id, None);
+        }
     }
 
     /// Stores the old hub's verdict, or its absence. `cause` is set unless the hub released the agent.

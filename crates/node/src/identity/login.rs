@@ -33,7 +33,9 @@ impl Identity {
     pub(super) fn prepare_attach(&self, id: AgentId) -> Option<LoginJob> {
         let Agent { stored, version, .. } = &self.agents[&id];
         let registration = stored.registration.clone();
-        let intent = Intent::Attach { fence: stored.fence, version: *version, registration };
+        let first_receipt = stored.departure.map_or(0, |departure| departure.receipt_count);
+        let intent =
+            Intent::Attach { fence: stored.fence, version: *version, registration, first_receipt };
         self.prepare_login(id, stored.key_state.tip, intent, stored.keys.signing_key.clone())
     }
 
@@ -149,7 +151,9 @@ impl Identity {
             Verdict::Duplicitous(evidence) => {
                 has_progress = self.handle_evidence(context, id, *evidence)
             }
-            Verdict::Released if is_departing => self.settle_departure(context, id, None),
+            Verdict::Released { events } if is_departing => {
+                self.handle_release(context, id, &events)
+            }
             Verdict::Available if agent.recovery.is_some() => agent.may_sign = true,
             Verdict::StaleState => self.require_recovery(context, id, RecoveryCause::Stale),
             Verdict::Unconfirmed => self.require_recovery(context, id, RecoveryCause::Unconfirmed),
@@ -163,7 +167,7 @@ impl Identity {
                 }
             }
             Verdict::InUse => self.handle_in_use(context, id),
-            Verdict::Attached { .. } | Verdict::Released | Verdict::Available => {
+            Verdict::Attached { .. } | Verdict::Released { .. } | Verdict::Available => {
                 has_progress = false
             }
         }

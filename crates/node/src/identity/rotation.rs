@@ -88,6 +88,10 @@ impl Identity {
         if let change @ Some(_) = self.secrets.get_recorded_change(id, sequence_number + 1) {
             agent.rotation.get_or_insert_default().change = change;
         }
+        if !agent.stored.is_acknowledged && agent.key_state().move_count > 0 {
+            // The new hub may have an earlier part of the log, without the old hub's receipts.
+            agent.first_requested_event = Some(0);
+        }
         if !agent.stored.is_acknowledged
             && let Some(event) = tables::read_event(&context.io.store, id, sequence_number)
             && let Some(Statement { reason: RotationReason::Emergency, .. }) =
@@ -196,7 +200,11 @@ impl Identity {
         agent.stored.registration = build_registration(&job.next_secret, &job.name, event);
         agent.stored.is_acknowledged = false;
         agent.stored.departure = matches!(job.change, Some(Change::Move(_) | Change::Retire))
-            .then_some(Departure { hub: job.prior.home_hub, needs_verdict: !is_recovery });
+            .then_some(Departure {
+                hub: job.prior.home_hub,
+                needs_verdict: !is_recovery,
+                receipt_count: 0,
+            });
         agent.save(&mut context.io.store);
         agent.is_reattaching |= was_attached;
         agent.may_sign = false;

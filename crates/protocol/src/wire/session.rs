@@ -87,6 +87,8 @@ pub enum Intent {
         fence: u32,
         version: StateVersion,
         registration: Registration,
+        /// Where the events of a [`Verdict::Released`] start.
+        first_receipt: u32,
     },
     /// Asks, without attaching, whether the mailbox is in use and the node may sign the next event.
     Inquire,
@@ -129,7 +131,10 @@ pub enum Verdict {
         notice: Notice,
     },
     /// Takes the place of `Attached` if the tip moves the agent to another hub or retires it.
-    Released,
+    Released {
+        /// A page of the log with the hub's KERI receipts, which the agent takes to its new hub.
+        events: Vec<KeyEvent>,
+    },
     /// Answers an inquiry: the group stores the tip, and the hub knows no later event.
     Available,
     /// Another running process is attached with the same key.

@@ -52,13 +52,17 @@ fn agent_moves_on_and_back_with_its_tasks_and_its_old_address() {
 }
 
 #[test]
-fn log_of_several_pages_moves() {
+fn log_of_several_pages_moves_with_its_receipts() {
     let mut simulation = Simulation::start(Options { hub_count: 14, ..Options::default() });
     let alice = simulation.create_agent(0, "alice");
     for _ in 0..70 {
         simulation.rotate_agent(&alice, RotateRequest::default());
     }
-    assert_eq!(move_agent(&mut simulation, &alice, 7).tip.sequence_number, 72);
+    for (hub, expected_length) in [(7, 73), (8, 75), (1, 77), (0, 79)] {
+        move_agent(&mut simulation, &alice, hub);
+        let events = simulation.query_hub(hub, alice.id).events;
+        assert_eq!(events.iter().filter(|event| event.verify_receipt()).count(), expected_length);
+    }
 }
 
 #[test]
