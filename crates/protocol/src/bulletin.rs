@@ -55,7 +55,7 @@ impl Bulletin {
         Self { signature: hub_key.sign(Domain::Bulletin, &unsigned.compute_digest()), ..unsigned }
     }
 
-    /// Whether `origin` signed the bulletin. The caller checks that `origin` is in the federation.
+    /// Whether `origin` signed the bulletin.
     #[must_use]
     pub fn verify_signature(&self) -> bool {
         self.origin.public_key().verify(Domain::Bulletin, &self.compute_digest(), &self.signature)

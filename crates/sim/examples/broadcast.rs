@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use zoweave_client::types::RotateRequest;
+use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::bulletin::BulletinContent;
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::{Frame, codec};
@@ -63,6 +64,16 @@ fn main() {
         experiment.simulation.start_stopped_hosts();
     }
 
+    // Only hubs with agents announce their starts.
+    for &hub in &hubs[ORIGIN_COUNT..] {
+        let node = experiment.simulation.add_node(hub);
+        experiment.simulation.start_host(Host::Node(node));
+        let names = vec!["agent".parse().expect("the name is valid")];
+        experiment
+            .simulation
+            .submit_command(node, IdentityCommand::Create { names, wait: IDLE_TIME });
+    }
+    experiment.simulation.run_for(4 * SETTLING_TIME);
     for &hub in &hubs {
         experiment.simulation.stop_host(Host::Hub(hub), StopKind::Kill);
     }

@@ -33,6 +33,9 @@ const MIN_RETENTION: Duration = Duration::from_mins(10);
 const MAX_VERSION_COUNT: usize = 2;
 /// Per origin. No hub starts more often.
 const START_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 10 };
+/// Stands for every origin outside the federation file, so that a removed hub's rotations and
+/// evidence still reach a restored hub, under one shared quota.
+const OTHER_ORIGIN: HubId = HubId::MIN;
 const DECODED_CACHE_CAPACITY: usize = 16;
 
 const BULLETINS: Table<(Timestamp, Digest), Bulletin> = Table::new(50, "bulletins");
@@ -160,7 +163,8 @@ impl Archive {
         bulletin: &Bulletin,
         content: &BulletinContent,
     ) -> bool {
-        let (origin, quota) = (bulletin.origin, Quota::from(id));
+        let origin = context.federation.get_hub(bulletin.origin).map_or(OTHER_ORIGIN, |hub| hub.id);
+        let quota = Quota::from(id);
         let is_timely = matches!(content, BulletinContent::Evidence(_))
             || get_time_range(context).contains(&id.issued_at);
         if self.contains(id) || !is_timely {
@@ -172,6 +176,10 @@ impl Archive {
             BulletinContent::HubStart(_) => return self.insert_start(context, id, bulletin),
         };
         let charged_bytes = bulletin.content.len() as u64 + BULLETIN_OVERHEAD_BYTES;
+        // Bulletins that were about to expire, and so reached no other hub, must not fill the quota.
+        if self.is_using_reserve(origin, quota) {
+            self.delete_expired(context);
+        }
         if self.get_used_bytes(origin, quota) + charged_bytes > self.get_limit_bytes(quota) {
             tracing::debug!(%origin, ?quota, "dropping a bulletin over its origin's quota");
             return false;
@@ -251,17 +259,17 @@ impl Archive {
     }
 
     /// Whether every hub can be expected to serve `event` for as long as a notice for the key before
-    /// it can be valid. A dishonest origin must not be able to make that appear so, by backdating
+    /// it can be valid. A dishonest origin must not be able to make that appear so, by misdating
     /// its bulletin, by exhausting its quota, or by giving other hubs other versions first.
     pub fn is_covered(&mut self, context: &Context, event: &KeyEvent) -> bool {
-        let oldest_time = context.io.now.wall - get_retention(context) / 2;
+        let (now, max_offset) = (context.io.now.wall, get_retention(context) / 2);
         self.list_versions(event).collect::<Vec<_>>().into_iter().any(|key| {
             let Entry { id, origin, .. } = self.entries[&key.2];
             let is_reliable = origin == context.hub_id
                 || (!self.is_using_reserve(origin, Quota::Rotations)
                     && self.count_versions(event, origin) < MAX_VERSION_COUNT);
             is_reliable
-                && id.issued_at >= oldest_time
+                && (now - max_offset..=now + max_offset).contains(&id.issued_at)
                 && self.read_event(&context.io.store, event.agent(), key).as_ref() == Some(event)
         })
     }

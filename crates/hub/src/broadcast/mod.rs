@@ -221,7 +221,7 @@ impl Broadcast {
             }
             if self.archive.contains(id) {
                 self.forward_bulletin(context, route, id);
-            } else if context.federation.get_hub(bulletin.origin).is_some() {
+            } else {
                 self.arrivals.push(Arrival { link, route, id, bulletin, content });
             }
         }

@@ -6,7 +6,7 @@ use zoweave_hub::{Command, Reply};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
-use zoweave_protocol::{Evidence, Frame, Settings};
+use zoweave_protocol::{Evidence, Frame, Settings, SigningKey};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 use super::support::*;
@@ -148,6 +148,41 @@ fn restored_hub_fetches_only_what_it_lacks() {
     simulation.run_for(SECOND);
     assert_bulletin_count(&mut simulation, 10);
     assert_eq!(get_status(&mut simulation, OTHER_HUB).received_event_count, 3);
+}
+
+#[test]
+fn bulletin_of_a_former_hub_reaches_every_hub() {
+    let (mut simulation, alice, bob) = start_federation();
+    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let content = BulletinContent::Rotations(vec![corrupt_event(&inception, 1)]);
+    let bulletin =
+        Bulletin::sign(&content, simulation.wall_time(), &SigningKey::from_seed([3; 32]));
+    let link = connect_as_hub(&mut simulation, OTHER_HUB, BOB_HUB);
+    simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin]));
+    simulation.run_for(SECOND);
+
+    assert_bulletin_count(&mut simulation, 1);
+    exchange_message(&mut simulation, &alice, &bob);
+}
+
+#[test]
+fn cosigner_publishes_a_rotation_whose_bulletin_is_misdated() {
+    let offset = 2 * Settings::default().notice_ttl - 30 * SECOND;
+    for is_backdated in [true, false] {
+        let (mut simulation, alice, _) = start_federation();
+        let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+        let event = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
+        simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
+        let now = simulation.wall_time();
+        let issued_at = if is_backdated { now - offset } else { now + offset };
+        let content = BulletinContent::Rotations(vec![event]);
+        let bulletin = Bulletin::sign(&content, issued_at, simulation.hub_key(ALICE_HUB));
+        let link = connect_as_hub(&mut simulation, ALICE_HUB, 1);
+        simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin]));
+        simulation.run_for(3 * SECOND);
+
+        assert_bulletin_count(&mut simulation, 2);
+    }
 }
 
 #[test]
