@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use zoweave_protocol::key_log::{Evidence, KeyEvent, MergeOutcome};
 use zoweave_protocol::wire::GroupFrame;
-use zoweave_protocol::{AgentId, AgentRecord, Group, Instant};
+use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant};
 use zoweave_runtime::LinkId;
 
 use self::budget::Budget;
@@ -96,18 +96,21 @@ impl Witness {
         submissions: Vec<LogSubmission>,
     ) -> Vec<Option<MergeOutcome>> {
         let mut outcomes = vec![None; submissions.len()];
-        for member in self.members_mut() {
-            let is_own_group = member.replica.group.home == context.hub_id;
-            let (logs, slots): (Vec<_>, Vec<_>) = (submissions.iter().zip(&mut outcomes))
-                .filter(|(_, outcome)| outcome.is_none())
-                .map(|(LogSubmission { agent, events, may_create }, outcome)| {
-                    let may_create = *may_create && is_own_group;
-                    (replica::IncomingLog { agent: *agent, events, may_create }, outcome)
-                })
-                .unzip();
-            for (slot, outcome) in slots.into_iter().zip(member.replica.merge_logs(context, &logs))
-            {
-                *slot = outcome;
+        // The second pass finds an agent that has moved, or whose events make false claims.
+        for is_first_pass in [true, false] {
+            for member in self.members_mut() {
+                let (home, hub) = (member.replica.group.home, context.hub_id);
+                let (logs, slots): (Vec<_>, Vec<_>) = (submissions.iter().zip(&mut outcomes))
+                    .filter(|(log, outcome)| {
+                        outcome.is_none() && (log.guess_home(hub) == home) == is_first_pass
+                    })
+                    .map(|(LogSubmission { agent, events, may_create }, outcome)| {
+                        let may_create = *may_create && home == hub;
+                        (replica::IncomingLog { agent: *agent, events, may_create }, outcome)
+                    })
+                    .unzip();
+                let merged = member.replica.merge_logs(context, &logs);
+                slots.into_iter().zip(merged).for_each(|(slot, outcome)| *slot = outcome);
             }
         }
         self.propagate_log_changes(context);
@@ -276,6 +279,14 @@ impl Witness {
     fn members_mut(&mut self) -> impl Iterator<Item = &mut Member<dyn Role>> {
         std::iter::once(&mut self.own as _)
             .chain(self.cosigned.iter_mut().map(|member| member as _))
+    }
+}
+
+impl LogSubmission {
+    /// Returns the home hub of the group in which `hub` should look for the agent first.
+    fn guess_home(&self, hub: HubId) -> HubId {
+        let event = self.events.first().filter(|_| !self.may_create);
+        event.map_or(hub, |event| event.previous_hub().unwrap_or(event.home_hub()))
     }
 }
 

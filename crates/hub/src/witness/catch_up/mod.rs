@@ -252,21 +252,23 @@ pub(super) fn serve_fetch(
 ) -> GroupReply {
     let mut batch = UpdateBatch::new(store, replica);
     let mut next_agent = None;
-    let buckets = fetch.buckets.iter();
-    for entry in
-        buckets.flat_map(|&bucket| replica.list_bucket_entries(store, bucket, fetch.first_agent))
-    {
-        budget.charge_rows(1);
-        let agent = entry.key_state.agent;
-        if batch.is_full() {
-            next_agent = Some(agent);
-            break;
-        }
-        let index = fetch.known.binary_search_by_key(&agent, |known| known.agent);
-        match index.map(|index| fetch.known[index]) {
-            Ok(known) if known == entry.summarize() => {}
-            Ok(known) => batch.push_entry(entry, known.sequence_number.saturating_add(1)),
-            Err(_) => batch.push_entry(entry, 0),
+    'buckets: for &bucket in &fetch.buckets {
+        let entries = replica.list_bucket_entries(store, bucket);
+        budget.charge_rows(entries.len());
+        for entry in entries.iter().filter(|entry| entry.key_state.agent >= fetch.first_agent) {
+            let agent = entry.key_state.agent;
+            if batch.is_full() {
+                next_agent = Some(agent);
+                break 'buckets;
+            }
+            let index = fetch.known.binary_search_by_key(&agent, |known| known.agent);
+            match index.map(|index| fetch.known[index]) {
+                Ok(known) if known == entry.summarize() => {}
+                Ok(known) => {
+                    batch.push_entry(entry.clone(), known.sequence_number.saturating_add(1))
+                }
+                Err(_) => batch.push_entry(entry.clone(), 0),
+            }
         }
     }
     budget.charge_rows(batch.count_events());

@@ -5,6 +5,7 @@
 //! when a peer asks. A bucket's fingerprint hashes its sorted entries. An XOR or a sum would update
 //! faster, but the owner of many agents could then make another agent's change cancel out.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use zoweave_protocol::wire::group::{AgentSummary, Bucket, BucketSummary, Fingerp
 use zoweave_protocol::{AgentId, Digest, Instant, codec};
 use zoweave_runtime::{Store, Table};
 
-use super::{AgentEntry, GroupNumber, Replica};
+use super::{AgentEntry, EntryCache, GroupNumber, Replica};
 use crate::Context;
 use crate::witness::budget::Budget;
 
@@ -60,25 +61,25 @@ impl Replica {
             && self.buckets.summaries.get(&summary.bucket) == Some(summary)
     }
 
-    /// Lists the entries of `bucket` from `first_agent` on.
-    pub fn list_bucket_entries(
-        &self,
-        store: &Store,
-        bucket: Bucket,
-        first_agent: AgentId,
-    ) -> Vec<AgentEntry> {
+    /// Lists the entries of `bucket` in ascending order.
+    pub fn list_bucket_entries(&self, store: &Store, bucket: Bucket) -> Cow<'_, [AgentEntry]> {
         if !self.buckets.summaries.contains_key(&bucket) {
-            return Vec::new();
+            return Cow::default();
         }
         let (lowest, highest) = bucket.bounds();
-        let start = Bound::Included(lowest.max(first_agent));
-        self.list_entries(store, start, highest, u32::MAX as usize).collect()
+        match self.cache.get_bucket(bucket) {
+            Some(entries) => entries.into(),
+            None => {
+                self.list_entries(store, Bound::Included(lowest), highest, usize::MAX).collect()
+            }
+        }
     }
 
     /// Summarizes the entries of `bucket`, and brings its fingerprint up to date.
     pub fn summarize_bucket(&mut self, store: &mut Store, bucket: Bucket) -> Vec<AgentSummary> {
-        let entries = self.list_bucket_entries(store, bucket, AgentId::MIN);
-        let agents: Vec<AgentSummary> = entries.iter().map(AgentEntry::summarize).collect();
+        self.cache_bucket(store, bucket);
+        let agents: Vec<AgentSummary> =
+            self.list_bucket_entries(store, bucket).iter().map(AgentEntry::summarize).collect();
         if self.buckets.dirty.remove(&bucket) {
             let fingerprints: Vec<_> = agents.iter().map(|agent| agent.fingerprint).collect();
             let fingerprint = Some(truncate_digest(fingerprints.as_flattened()));
@@ -90,25 +91,29 @@ impl Replica {
     }
 
     /// Continues one ascending pass over the dirty buckets. A bucket that changes behind the cursor
-    /// waits for the next pass, so continuous writes cannot keep a pass running.
-    pub fn rehash_buckets(&mut self, store: &mut Store, budget: &mut Budget) {
+    /// waits for the next pass, so continuous writes cannot keep a pass running. Returns whether
+    /// the pass is complete.
+    pub fn rehash_buckets(&mut self, store: &mut Store, budget: &mut Budget) -> bool {
         while let Some(&bucket) = self.buckets.dirty.range(self.buckets.rehash_cursor..).next() {
             self.buckets.rehash_cursor = bucket;
             if budget.is_exhausted() {
-                return;
+                return false;
             }
             budget.charge_rows(1 + self.summarize_bucket(store, bucket).len());
         }
         self.buckets.rehash_cursor = Bucket(0);
-        self.buckets.rehash_at = None;
+        true
     }
 
     pub fn rehash_if_due(&mut self, context: &mut Context, budget: &mut Budget) {
         let now = context.io.now.monotonic;
-        if self.buckets.rehash_at.is_some_and(|rehash_at| rehash_at <= now) {
-            self.rehash_buckets(&mut context.io.store, budget);
+        if self.buckets.rehash_at.is_some_and(|rehash_at| rehash_at <= now)
+            && self.rehash_buckets(&mut context.io.store, budget)
+        {
+            self.buckets.rehash_at = None;
+            self.cache = EntryCache::default();
         }
-        if !self.buckets.dirty.is_empty() {
+        if !self.buckets.dirty.is_empty() || !self.cache.is_empty() {
             self.buckets.rehash_at.get_or_insert(now + REHASH_DELAY);
         }
     }

@@ -1,10 +1,11 @@
 //! This hub's copy of one group's replicated state.
 //!
 //! The state is a join-semilattice: logs only grow, and every other value merges by maximum. Entries
-//! and logs stay in the store. Memory holds only the bucket fingerprints, so neither the start time
-//! nor the memory of a hub grows with the number of agents that it cosigns for.
+//! and logs stay in the store. When idle, memory holds only the bucket fingerprints, so neither the
+//! start time nor the memory of a hub grows with the number of agents that it cosigns for.
 
 mod buckets;
+mod cache;
 mod merge;
 mod updates;
 
@@ -14,11 +15,12 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::key_log::{KeyEvent, KeyState};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::group::GroupCounters;
+use zoweave_protocol::wire::group::{Bucket, GroupCounters};
 use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, OwnerTag, Tip, parallel};
 use zoweave_runtime::{Store, Table};
 
 use self::buckets::BucketIndex;
+use self::cache::EntryCache;
 pub(super) use self::merge::IncomingLog;
 pub(super) use self::updates::UpdateBatch;
 use super::LogSource;
@@ -57,6 +59,7 @@ pub(super) struct Replica {
     initial_counters: GroupCounters,
     is_own_group: bool,
     buckets: BucketIndex,
+    cache: EntryCache,
     log_changes: LogChanges,
     recovered_event_count: u64,
 }
@@ -96,6 +99,7 @@ impl Replica {
             initial_counters: row.counters,
             is_own_group: group.home == context.hub_id,
             buckets: BucketIndex::load(store, row.number),
+            cache: EntryCache::default(),
             log_changes: LogChanges::default(),
             recovered_event_count: 0,
             group,
@@ -149,7 +153,10 @@ impl Replica {
     }
 
     pub fn get_entry(&self, store: &Store, agent: AgentId) -> Option<AgentEntry> {
-        store.get(&ENTRIES, &(self.row.number, agent))
+        match self.cache.get_entry(agent) {
+            Some(entry) => entry.cloned(),
+            None => store.get(&ENTRIES, &(self.row.number, agent)),
+        }
     }
 
     /// Lists the entries from `start` up to and including `last`, in ascending order.
@@ -200,7 +207,7 @@ impl Replica {
 
     /// Gives this hub's KERI receipt to each event of `entries` that names it as the witness.
     /// Ed25519 is deterministic, so a restored hub makes the same receipts again.
-    pub fn add_receipts(&self, context: &mut Context, entries: Vec<AgentEntry>) {
+    pub fn add_receipts(&mut self, context: &mut Context, entries: Vec<AgentEntry>) {
         let store = &mut context.io.store;
         let mut events = Vec::new();
         for mut entry in entries {
@@ -210,7 +217,7 @@ impl Replica {
                     .filter_map(|sequence_number| self.get_event(store, agent, sequence_number));
                 events.extend(new_events.filter(|event| event.home_hub() == self.group.home));
                 entry.receipt_count = length;
-                store.put(&ENTRIES, &(self.row.number, agent), &entry);
+                self.write_entry(store, &entry);
             }
         }
         let key = &context.config.key;
@@ -235,12 +242,24 @@ impl Replica {
         store.put(&EVENTS, &(self.row.number, event.agent(), event.sequence_number()), event);
     }
 
+    /// Loads a bucket that is about to be read repeatedly.
+    fn cache_bucket(&mut self, store: &Store, bucket: Bucket) {
+        if self.cache.can_add_bucket(bucket) {
+            self.cache.add_bucket(bucket, self.list_bucket_entries(store, bucket).into_owned());
+        }
+    }
+
+    fn write_entry(&mut self, store: &mut Store, entry: &AgentEntry) {
+        store.put(&ENTRIES, &(self.row.number, entry.key_state.agent), entry);
+        self.cache.put_entry(entry);
+    }
+
     /// Stores `entry` if it differs from `stored`, the agent's entry in the store.
     fn put_entry(&mut self, store: &mut Store, stored: Option<&AgentEntry>, entry: &AgentEntry) {
         if stored == Some(entry) {
             return;
         }
-        store.put(&ENTRIES, &(self.row.number, entry.key_state.agent), entry);
+        self.write_entry(store, entry);
         self.invalidate_bucket(store, entry.key_state.agent, stored.is_none());
         let was_resident = stored.is_some_and(|stored| stored.is_resident_at(self.group.home));
         if was_resident != entry.is_resident_at(self.group.home) {
