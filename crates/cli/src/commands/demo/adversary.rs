@@ -9,15 +9,16 @@ use zoweave_protocol::content::{MessageBody, MessageContent};
 use zoweave_protocol::credentials::Credentials;
 use zoweave_protocol::key_log::{Evidence, KeyState, RotationKind, RotationReason, Statement};
 use zoweave_protocol::sealing::{SealRequest, Sealer};
-use zoweave_protocol::wire::lookup::{AnswerStatus, Query, QueryMode, Submission};
+use zoweave_protocol::wire::lookup::{AnswerStatus, Query, QueryMode};
 use zoweave_protocol::wire::relay::Transfer;
-use zoweave_protocol::wire::{Hello, LookupFrame, RelayFrame};
+use zoweave_protocol::wire::{Hello, RelayFrame};
 use zoweave_protocol::{
     AgentId, Envelope, EnvelopeHeader, EnvelopeKind, Frame, HubEntry, HubId, Instant, MessageId,
     ProcessId, RotationSecret, SigningKey, codec,
 };
 use zoweave_runtime::files;
 use zoweave_runtime::network::ClientLink;
+use zoweave_runtime::stranger::StrangerClient;
 
 use crate::local::{LocalNode, WAIT_TIMEOUT};
 
@@ -44,12 +45,10 @@ impl StolenIdentity {
     ) -> Result<Envelope> {
         let name = self.agent.name.as_str();
         let content = MessageContent {
-            sender_fence: 0,
             recipient_sequence_number: recipient_keys.tip.sequence_number,
-            predecessor: None,
-            queue: None,
-            task: None,
+
             body: MessageBody { payload: "forged".into(), ..MessageBody::default() },
+            ..MessageContent::default()
         };
         let request = SealRequest {
             header: EnvelopeHeader {
@@ -84,13 +83,9 @@ impl StolenIdentity {
             RotationKind::ReplaceSecret(&RotationSecret::from_bytes(rand::random())),
             Statement { fence: 0, reason: RotationReason::Routine },
         )?;
-        let submission = Submission {
-            tag: 0,
-            agent: self.agent.id,
-            home: self.home,
-            events: vec![inception, fork],
-        };
-        exchange_frames(hub, None, [LookupFrame::Show(vec![submission]).into()]).await.map(drop)
+        let mut client = StrangerClient::connect(&hub.address, hub.id).await?;
+        client.show_events(self.home, &[inception, fork]).await?;
+        Ok(())
     }
 }
 
@@ -101,15 +96,19 @@ pub async fn inject_envelope(
     process_id: ProcessId,
     envelope: Envelope,
 ) -> Result<()> {
-    let hello = Hello { process_id, federation_version: 1, sent_at: SystemTime::now().into() };
-    let transfer = RelayFrame::Transfer(vec![Transfer { tag: 0, redelivered: false, envelope }]);
-    match exchange_frames(hub, Some(hub_key), [hello.into(), transfer.into()]).await? {
-        Frame::Relay(RelayFrame::Acknowledge(acks))
-            if acks.iter().all(|ack| ack.result.is_ok()) =>
-        {
-            Ok(())
+    let mut link = ClientLink::connect(&hub.address, hub.id.public_key(), Some(hub_key)).await?;
+    link.send(Hello { process_id, federation_version: 1, sent_at: SystemTime::now().into() });
+    link.send(RelayFrame::Transfer(vec![Transfer { tag: 0, redelivered: false, envelope }]));
+    loop {
+        match tokio::time::timeout(WAIT_TIMEOUT, link.receive()).await?? {
+            Frame::Hello(_) => {}
+            Frame::Relay(RelayFrame::Acknowledge(acks))
+                if acks.iter().all(|ack| ack.result.is_ok()) =>
+            {
+                return Ok(());
+            }
+            reply => bail!("{} did not queue the envelope: {reply:?}", hub.name),
         }
-        reply => bail!("{} did not queue the envelope: {reply:?}", hub.name),
     }
 }
 
@@ -117,28 +116,9 @@ pub async fn inject_envelope(
 pub async fn query_evidence(hub: &HubEntry, agent: AgentId, home: HubId) -> Result<Evidence> {
     let query =
         Query { tag: 0, agent, home, known_tip: None, mode: QueryMode::Log { member: hub.id } };
-    let reply = exchange_frames(hub, None, [LookupFrame::Query(vec![query]).into()]).await?;
-    if let Frame::Lookup(LookupFrame::Answer(answers)) = &reply
-        && let Some(AnswerStatus::Duplicitous(evidence)) =
-            answers.first().map(|answer| &answer.status)
-    {
-        return Ok(evidence.clone());
-    }
-    bail!("{} answered without evidence: {reply:?}", hub.name)
-}
-
-/// Sends `frames` on a new link, and returns the first reply after the hub's hello.
-async fn exchange_frames(
-    hub: &HubEntry,
-    client_key: Option<SigningKey>,
-    frames: impl IntoIterator<Item = Frame>,
-) -> Result<Frame> {
-    let mut link = ClientLink::connect(&hub.address, hub.id.public_key(), client_key).await?;
-    frames.into_iter().for_each(|frame| link.send(frame));
-    loop {
-        match tokio::time::timeout(WAIT_TIMEOUT, link.receive()).await?? {
-            Frame::Hello(_) => {}
-            reply => return Ok(reply),
-        }
+    let mut client = StrangerClient::connect(&hub.address, hub.id).await?;
+    match client.send_queries(&[query]).await?.remove(0).status {
+        AnswerStatus::Duplicitous(evidence) => Ok(evidence),
+        status => bail!("{} answered {status:?}, without evidence", hub.name),
     }
 }
