@@ -14,19 +14,23 @@ pub fn read_text(path: &Path) -> io::Result<String> {
 }
 
 /// Writes a public file, so that a crash leaves either the old or the new contents.
-pub fn replace_file(path: &Path, contents: &str) -> io::Result<()> {
+pub fn replace_file(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> io::Result<()> {
     let temporary_path = path.with_added_extension("tmp");
     File::create(&temporary_path)
-        .and_then(|file| write_and_sync(file, contents))
-        .and_then(|()| std::fs::rename(&temporary_path, path))
+        .and_then(|file| write_and_sync(file, contents.as_ref()))
         .map_err(add_context("write", path))?;
-    sync_parent_directory(path)
+    rename_durably(&temporary_path, path)
+}
+
+pub fn rename_durably(source: &Path, target: &Path) -> io::Result<()> {
+    std::fs::rename(source, target).map_err(add_context("rename", source))?;
+    sync_parent_directory(target)
 }
 
 /// Creates a file with mode 0600 that holds one line. It never overwrites an existing secret.
 pub fn create_secret_file(path: &Path, secret: &str) -> io::Result<()> {
     (OpenOptions::new().write(true).create_new(true).mode(0o600).open(path))
-        .and_then(|file| write_and_sync(file, &Zeroizing::new(format!("{secret}\n"))))
+        .and_then(|file| write_and_sync(file, Zeroizing::new(format!("{secret}\n")).as_bytes()))
         .map_err(add_context("create", path))?;
     sync_parent_directory(path)
 }
@@ -73,7 +77,7 @@ pub fn add_context(action: &str, path: &Path) -> impl FnOnce(io::Error) -> io::E
     }
 }
 
-fn write_and_sync(mut file: File, contents: &str) -> io::Result<()> {
-    file.write_all(contents.as_bytes())?;
+fn write_and_sync(mut file: File, contents: &[u8]) -> io::Result<()> {
+    file.write_all(contents)?;
     file.sync_all()
 }

@@ -33,8 +33,6 @@ pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long writes that no output waits for may stay unsynced, so that they share a later sync.
 const LAZY_SYNC_DELAY: Duration = Duration::from_millis(100);
-/// While the disk is this far behind, the driver takes no input, which pushes back on peers.
-const MAX_WRITE_BACKLOG_BYTES: usize = 64 << 20;
 /// How long the machine may take to stop. It bounds its own waits to less.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the last frames may take to leave after the machine has stopped.
@@ -172,7 +170,7 @@ impl<M: Machine> Driver<M> {
     }
 
     async fn wait_for_input(&mut self) {
-        let has_capacity = self.has_write_capacity();
+        let has_capacity = self.writer.has_capacity();
         let connection = self.listener.as_mut().map(LinkListener::wait_for_connection);
         tokio::select! {
             _ = self.writer_status.changed() => {}
@@ -182,19 +180,15 @@ impl<M: Machine> Driver<M> {
         }
     }
 
-    fn has_write_capacity(&self) -> bool {
-        self.writer.backlog_bytes() < MAX_WRITE_BACKLOG_BYTES
-    }
-
     fn compute_deadline(&self) -> Instant {
-        let machine_deadline = self.runner.next_timeout().filter(|_| self.has_write_capacity());
+        let machine_deadline = self.runner.next_timeout().filter(|_| self.writer.has_capacity());
         let deadlines = [machine_deadline, self.sync_deadline];
         deadlines.into_iter().flatten().fold(self.maintenance_deadline, Instant::min)
     }
 
     fn run_step(&mut self) -> Result<(), StoreError> {
         self.accept_connections();
-        let has_capacity = self.has_write_capacity();
+        let has_capacity = self.writer.has_capacity();
         if has_capacity {
             self.network.take_inputs(&mut self.inputs);
         }
@@ -203,6 +197,7 @@ impl<M: Machine> Driver<M> {
             self.requests.take_inputs(&mut self.inputs, refusal);
         }
         let now = self.clock.read_time();
+        self.writer.advance_checkpoints();
         if self.inputs.is_empty() && now.monotonic < self.compute_deadline() {
             self.network.finish_step();
             return Ok(());
@@ -254,8 +249,8 @@ impl<M: Machine> Driver<M> {
     /// Returns whether it released any.
     fn release_durable_outputs(&mut self) -> Result<bool, StoreError> {
         let status = self.writer_status.borrow_and_update().clone();
-        let was_blocked = std::mem::replace(&mut self.is_writer_blocked, status.error.is_some());
-        match status.error {
+        let was_blocked = std::mem::replace(&mut self.is_writer_blocked, status.error().is_some());
+        match status.error().cloned() {
             Some(StoreError::DiskFull) if !was_blocked => {
                 self.check_disk_space();
                 let requests = self.requests.interrupt_all().into_iter();

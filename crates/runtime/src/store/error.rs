@@ -18,6 +18,8 @@ pub enum StoreError {
          upgrade zoweave (nothing was changed)"
     )]
     NewerFormat { found: u32, supported: u32 },
+    #[error("{directory} holds no store")]
+    NotFound { directory: PathBuf },
     #[error("storage I/O failed: {detail}")]
     Io { detail: String },
 }

@@ -44,7 +44,7 @@ impl Backend for Snapshot {
         })
     }
 
-    fn apply(&mut self, _commit: CommitNumber, write: Write) {
+    fn apply(&mut self, write: Write) {
         let rows = Arc::make_mut(&mut self.rows);
         match write.value {
             Some(value) => rows.insert(write.key, value),
@@ -86,7 +86,7 @@ impl MemoryDisk {
     pub fn sync_prefix(&mut self, batch_count: usize) -> CommitNumber {
         for batch in self.unsynced.drain(..batch_count.min(self.unsynced.len())) {
             for write in batch.writes {
-                self.durable.apply(batch.commit, write);
+                self.durable.apply(write);
             }
             self.durable_commit = batch.commit;
         }

@@ -112,7 +112,7 @@ pub(crate) type Row = (Bytes, Bytes);
 pub(crate) trait Backend: Send {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
 
-    /// Returns the first `limit` rows of a non-empty `range` in the order of `direction`.
+    /// Returns the first `limit > 0` rows of a non-empty `range` in the order of `direction`.
     fn scan(
         &self,
         range: KeyRange,
@@ -120,11 +120,13 @@ pub(crate) trait Backend: Send {
         limit: usize,
     ) -> Result<Vec<Row>, StoreError>;
 
-    /// Makes `write`, which belongs to the batch `commit`, visible to reads.
-    fn apply(&mut self, commit: CommitNumber, write: Write);
+    /// Makes `write` visible to reads.
+    fn apply(&mut self, write: Write);
 
     /// Runs between steps, when no batch is partially applied.
-    fn finish_step(&mut self) {}
+    fn finish_step(&mut self) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 pub struct Store {
@@ -207,7 +209,8 @@ impl Store {
 
     /// Returns the writes since the previous call. The runner calls it at the end of each step.
     pub fn take_batch(&mut self) -> Option<Batch> {
-        self.backend.finish_step();
+        let result = self.backend.finish_step();
+        self.check_read(result);
         if self.writes.is_empty() {
             return None;
         }
@@ -217,7 +220,7 @@ impl Store {
 
     fn write(&mut self, key: &[u8], value: Option<Bytes>) {
         let write = Write { key: Bytes::copy_from_slice(key), value };
-        self.backend.apply(self.last_commit + 1, write.clone());
+        self.backend.apply(write.clone());
         self.writes.push(write);
     }
 
@@ -228,7 +231,7 @@ impl Store {
         direction: Direction,
         limit: usize,
     ) -> Vec<(K, V)> {
-        if range.start >= range.end {
+        if limit == 0 || range.start >= range.end {
             return Vec::new();
         }
         let rows = self.check_read(self.backend.scan(range, direction, limit)).unwrap_or_default();

@@ -5,6 +5,8 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+use super::encoding::{append_checksum, decode_bytes, encode_bytes, strip_checksum};
+
 /// Leaves room for the range and SQLite's cell header in a 4 KiB page.
 const MAX_BLOCK_BYTES: usize = 3700;
 /// A smaller block is merged with its successor.
@@ -39,11 +41,6 @@ impl Block {
     /// Returns the only block of an empty store.
     pub fn new_initial() -> Self {
         Self { start: Bytes::new(), end: Self::END_OF_KEYS.into(), entries: Vec::new() }
-    }
-
-    pub fn find_value(&self, key: &[u8]) -> Option<&Value> {
-        let index = self.entries.binary_search_by(|entry| entry.0.as_ref().cmp(key)).ok()?;
-        Some(&self.entries[index].1)
     }
 
     pub fn compute_size(&self) -> usize {
@@ -87,32 +84,31 @@ impl Block {
                 }
             }
         }
-        buffer.put_u32_le(crc32fast::hash(&buffer));
-        buffer
+        append_checksum(buffer)
     }
 
-    /// Returns `None` unless `bytes` is an intact block.
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (body, checksum) = bytes.split_last_chunk()?;
-        if crc32fast::hash(body) != u32::from_le_bytes(*checksum) {
-            return None;
-        }
-        let body = &mut Bytes::copy_from_slice(body);
+    /// Decodes the entries whose keys pass `filter`. It returns `None` unless the block is intact.
+    pub fn decode(bytes: &[u8], filter: impl Fn(&[u8]) -> bool) -> Option<Self> {
+        let shared = Bytes::copy_from_slice(strip_checksum(bytes)?);
+        let body = &mut shared.as_ref();
         let (start, end) = (decode_bytes(body)?, decode_bytes(body)?);
         let mut entries = Vec::new();
         while body.has_remaining() {
             let key = decode_bytes(body)?;
             let value = match body.try_get_u8().ok()? {
-                INLINE_TAG => Value::Inline(decode_bytes(body)?),
-                EXTERNAL_TAG => Value::External {
-                    id: body.try_get_i64_le().ok()?,
-                    checksum: body.try_get_u32_le().ok()?,
-                },
+                INLINE_TAG => {
+                    let value = decode_bytes(body)?;
+                    filter(key).then(|| Value::Inline(shared.slice_ref(value)))
+                }
+                EXTERNAL_TAG => {
+                    let (id, checksum) = (body.try_get_i64_le().ok()?, body.try_get_u32_le().ok()?);
+                    filter(key).then_some(Value::External { id, checksum })
+                }
                 _ => return None,
             };
-            entries.push((key, value));
+            entries.extend(value.map(|value| (shared.slice_ref(key), value)));
         }
-        Some(Self { start, end, entries })
+        Some(Self { start: shared.slice_ref(start), end: shared.slice_ref(end), entries })
     }
 }
 
@@ -122,15 +118,4 @@ fn compute_entry_size((key, value): &Entry) -> usize {
         Value::External { .. } => size_of::<i64>() + size_of::<u32>(),
     };
     size_of::<u32>() + key.len() + size_of::<u8>() + value_size
-}
-
-/// Appends a 32-bit length and `bytes`.
-pub fn encode_bytes(bytes: &[u8], buffer: &mut Vec<u8>) {
-    buffer.put_u32_le(bytes.len().try_into().expect("a key or value is below 4 GiB"));
-    buffer.put_slice(bytes);
-}
-
-pub fn decode_bytes(buffer: &mut Bytes) -> Option<Bytes> {
-    let length = buffer.try_get_u32_le().ok()? as usize;
-    (length <= buffer.len()).then(|| buffer.split_to(length))
 }

@@ -4,6 +4,7 @@ use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use super::log::{Generation, LogFile};
 use crate::files;
 use crate::store::StoreError;
 
@@ -20,6 +21,10 @@ pub struct DataDirectory(pub PathBuf);
 impl DataDirectory {
     pub fn database_path(&self) -> PathBuf {
         self.0.join("store.sqlite")
+    }
+
+    pub fn get_log_path(&self, generation: Generation) -> PathBuf {
+        self.0.join(format!("redo-{}", generation % 2))
     }
 
     /// The version has its own file so that a newer store is refused before SQLite touches it.
@@ -53,8 +58,12 @@ impl DataDirectory {
         Ok(Some(found))
     }
 
-    pub fn write_format_version(&self, version: u32) -> Result<(), StoreError> {
-        Ok(files::replace_file(&self.format_path(), &(format_version_line(version) + "\n"))?)
+    /// Adds the empty log and then the format version to a directory with a new database.
+    pub fn complete_creation(&self) -> Result<(), StoreError> {
+        for generation in [0, 1] {
+            LogFile::create(&self.get_log_path(generation), generation)?;
+        }
+        Ok(files::replace_file(&self.format_path(), &(format_version_line(FORMAT_VERSION) + "\n"))?)
     }
 }
 

@@ -1,0 +1,223 @@
+//! The redo log. Its generations alternate between two files, which are overwritten in place so
+//! that a sync changes no file system metadata.
+//!
+//! ```text
+//! file    generation:u64 marker:[u8; 8] crc:u32, then records
+//! record  marker:[u8; 8] length:u64 body_crc:u32 crc:u32, then the writes of one group commit
+//! ```
+//!
+//! The marker is random per generation, so neither an old record nor a payload that imitates one
+//! is mistaken for a record. After each sync the writer stores the next record's marker, and the
+//! file always has room for that record's header. Recovery can therefore tell the cases apart: an
+//! invalid record with no marker after it was never acknowledged, while an invalid record with a
+//! marker after it, or one that reaches the end of the file, is damage.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use bytes::{Buf, BufMut, Bytes};
+
+use super::encoding::{append_checksum, decode_bytes, encode_bytes, strip_checksum};
+use crate::files;
+use crate::store::{StoreError, Write};
+
+/// Counts checkpoints. The database holds all generations up to some number, and the log the rest.
+pub type Generation = u64;
+
+type Marker = [u8; 8];
+
+const FILE_HEADER_BYTES: usize = 20;
+const RECORD_HEADER_BYTES: usize = 24;
+/// The size of an idle log file.
+const MIN_FILE_BYTES: u64 = 64 << 10;
+/// A file doubles until it grows by this much at a time, which delays one commit by a few ms.
+const MAX_GROWTH_BYTES: u64 = 2 << 20;
+
+pub struct LogFile {
+    file: File,
+    marker: Marker,
+    /// The offset of the next record.
+    position: u64,
+    /// The durable length of the file.
+    file_length: u64,
+}
+
+impl LogFile {
+    /// Creates the file with an empty `generation`, unless it exists.
+    pub fn create(path: &Path, generation: Generation) -> Result<(), StoreError> {
+        if !path.try_exists()? {
+            let mut contents = encode_file_header(generation, rand::random());
+            contents.resize(MIN_FILE_BYTES as usize, 0);
+            files::replace_file(path, &contents)?;
+        }
+        Ok(())
+    }
+
+    /// Reuses a file whose generation is in the database, and shrinks it to fit `expected_bytes`.
+    pub fn reuse(
+        path: &Path,
+        generation: Generation,
+        expected_bytes: u64,
+    ) -> Result<Self, StoreError> {
+        let (file, marker) = (File::options().write(true).open(path)?, rand::random());
+        file.write_all_at(&encode_file_header(generation, marker), 0)?;
+        let mut file_length = file.metadata()?.len();
+        if file_length > 4 * expected_bytes.max(MIN_FILE_BYTES) {
+            file_length = MIN_FILE_BYTES.max(2 * expected_bytes);
+            file.set_len(file_length)?;
+        }
+        file.sync_data()?;
+        Ok(Self { file, marker, position: FILE_HEADER_BYTES as u64, file_length })
+    }
+
+    /// Continues after the last valid record of `contents`.
+    pub fn resume(path: &Path, contents: &LogContents) -> Result<Self, StoreError> {
+        let file = File::options().write(true).open(path)?;
+        // A killed process can leave a complete record that is only in the page cache.
+        file.sync_data()?;
+        let (marker, position) = (contents.marker, contents.end_position);
+        file.write_all_at(&marker, position)?;
+        Ok(Self { file_length: file.metadata()?.len(), file, marker, position })
+    }
+
+    pub fn position(&self) -> u64 {
+        self.position
+    }
+
+    /// Makes `writes` durable, atomically. It can be repeated after [`StoreError::DiskFull`].
+    pub fn append<'a>(
+        &mut self,
+        writes: impl Iterator<Item = &'a Write> + Clone,
+    ) -> Result<(), StoreError> {
+        let record = encode_record(self.marker, writes);
+        let end_position = self.position + record.len() as u64;
+        self.reserve_space(end_position + RECORD_HEADER_BYTES as u64)?;
+        self.file.write_all_at(&record, self.position)?;
+        self.file.sync_data()?;
+        self.file.write_all_at(&self.marker, end_position)?;
+        self.position = end_position;
+        Ok(())
+    }
+
+    /// Writes real zeros, since the first write to space from `fallocate` still changes metadata.
+    fn reserve_space(&mut self, required_length: u64) -> std::io::Result<()> {
+        if required_length > self.file_length {
+            let new_length = required_length + self.file_length.min(MAX_GROWTH_BYTES);
+            let zeros = vec![0; (new_length - self.file_length) as usize];
+            self.file.write_all_at(&zeros, self.file_length)?;
+            self.file.sync_data()?;
+            self.file_length = new_length;
+        }
+        Ok(())
+    }
+}
+
+/// The valid records of one generation.
+pub struct LogContents {
+    marker: Marker,
+    pub end_position: u64,
+    pub writes: Vec<Write>,
+}
+
+impl LogContents {
+    pub fn read(path: &Path, generation: Generation) -> Result<Self, StoreError> {
+        let bytes = std::fs::read(path).map_err(|error| convert_read_error(path, error))?;
+        let (_, marker) = (decode_file_header(&bytes).filter(|header| header.0 == generation))
+            .ok_or_else(|| {
+                report_damage(path, &format!("does not hold generation {generation}"))
+            })?;
+        let (mut position, mut writes) = (FILE_HEADER_BYTES, Vec::new());
+        while let Some(body) = decode_record(&bytes[position..], marker)
+            .map_err(|problem| report_damage(path, &format!("{problem} at offset {position}")))?
+        {
+            position += RECORD_HEADER_BYTES + body.len();
+            decode_writes(body, &mut writes)
+                .ok_or_else(|| report_damage(path, "has a malformed record"))?;
+        }
+        Ok(Self { marker, end_position: position as u64, writes })
+    }
+}
+
+/// Returns the generation that the file at `path` holds.
+pub fn read_generation(path: &Path) -> Result<Generation, StoreError> {
+    let mut header = [0; FILE_HEADER_BYTES];
+    File::open(path)
+        .and_then(|file| file.read_exact_at(&mut header, 0))
+        .map_err(|error| convert_read_error(path, error))?;
+    Ok(decode_file_header(&header).ok_or_else(|| report_damage(path, "has an invalid header"))?.0)
+}
+
+/// Returns the size of `write` in a record.
+pub fn compute_write_size(write: &Write) -> usize {
+    let value_size = write.value.as_ref().map_or(0, |value| size_of::<u32>() + value.len());
+    size_of::<u32>() + write.key.len() + size_of::<u8>() + value_size
+}
+
+fn encode_file_header(generation: Generation, marker: Marker) -> Vec<u8> {
+    append_checksum([generation.to_le_bytes(), marker].concat())
+}
+
+fn decode_file_header(bytes: &[u8]) -> Option<(Generation, Marker)> {
+    let mut fields = strip_checksum(bytes.get(..FILE_HEADER_BYTES)?)?;
+    Some((fields.get_u64_le(), fields.try_into().ok()?))
+}
+
+fn encode_record<'a>(marker: Marker, writes: impl Iterator<Item = &'a Write> + Clone) -> Vec<u8> {
+    let body_length: usize = writes.clone().map(compute_write_size).sum();
+    let mut record = Vec::with_capacity(RECORD_HEADER_BYTES + body_length);
+    record.resize(RECORD_HEADER_BYTES, 0);
+    for Write { key, value } in writes {
+        encode_bytes(key, &mut record);
+        record.put_u8(value.is_some().into());
+        if let Some(value) = value {
+            encode_bytes(value, &mut record);
+        }
+    }
+    let mut header = marker.to_vec();
+    header.put_u64_le(body_length as u64);
+    header.put_u32_le(crc32fast::hash(&record[RECORD_HEADER_BYTES..]));
+    record[..RECORD_HEADER_BYTES].copy_from_slice(&append_checksum(header));
+    record
+}
+
+/// Returns the body of the record that starts `bytes`, or `None` at the end of the log.
+fn decode_record(bytes: &[u8], marker: Marker) -> Result<Option<&[u8]>, &'static str> {
+    const TRUNCATED: &str = "is truncated";
+    let (header, remainder) = bytes.split_at_checked(RECORD_HEADER_BYTES).ok_or(TRUNCATED)?;
+    if let Some(mut fields) = strip_checksum(header).and_then(|header| header.strip_prefix(&marker))
+    {
+        let (length, checksum) = (fields.get_u64_le() as usize, fields.get_u32_le());
+        let (body, _) = remainder.split_at_checked(length).ok_or(TRUNCATED)?;
+        if crc32fast::hash(body) == checksum {
+            return Ok(Some(body));
+        }
+    }
+    match memchr::memmem::find(remainder, &marker) {
+        Some(_) => Err("has a damaged record"),
+        None => Ok(None),
+    }
+}
+
+/// Copies each key and value, so that no row keeps the whole file in memory.
+fn decode_writes(mut body: &[u8], writes: &mut Vec<Write>) -> Option<()> {
+    let copy_field = |body: &mut &[u8]| decode_bytes(body).map(Bytes::copy_from_slice);
+    while body.has_remaining() {
+        let key = copy_field(&mut body)?;
+        let value = if body.try_get_u8().ok()? == 0 { None } else { Some(copy_field(&mut body)?) };
+        writes.push(Write { key, value });
+    }
+    Some(())
+}
+
+fn convert_read_error(path: &Path, error: std::io::Error) -> StoreError {
+    match error.kind() {
+        std::io::ErrorKind::NotFound => report_damage(path, "is missing"),
+        std::io::ErrorKind::UnexpectedEof => report_damage(path, "is truncated"),
+        _ => files::add_context("read", path)(error).into(),
+    }
+}
+
+fn report_damage(path: &Path, problem: &str) -> StoreError {
+    StoreError::from_corruption(format!("{} {problem}", path.display()))
+}

@@ -1,0 +1,41 @@
+//! Finds the writes that the database lacks.
+//!
+//! If the database holds generation `n`, one log file holds `n + 1`, because a checkpoint starts
+//! only after the next generation's header is durable. The other file holds `n + 2`, or still `n`,
+//! because a file is reused only after its checkpoint has committed. Any other state is damage.
+
+use super::directory::DataDirectory;
+use super::log::{Generation, LogContents, read_generation};
+use crate::store::StoreError;
+
+pub struct RecoveredLog {
+    /// The generation of `current`.
+    pub generation: Generation,
+    /// The generation before it, if its checkpoint has not committed.
+    pub previous: Option<LogContents>,
+    pub current: LogContents,
+}
+
+impl RecoveredLog {
+    /// While another process writes, it returns an error or a prefix of that process's commits: a
+    /// generation is complete before the next header appears, and the headers are checked again.
+    pub fn read(directory: &DataDirectory, checkpointed: Generation) -> Result<Self, StoreError> {
+        let read_header = |generation| read_generation(&directory.get_log_path(generation));
+        let report_mismatch = |found| {
+            StoreError::from_corruption(format!(
+                "log generation {found} does not follow database generation {checkpointed}"
+            ))
+        };
+        let read_contents = |generation| {
+            let contents = LogContents::read(&directory.get_log_path(generation), generation)?;
+            let found = read_header(generation)?;
+            if found == generation { Ok(contents) } else { Err(report_mismatch(found)) }
+        };
+        let (generation, previous) = match read_header(checkpointed)? {
+            found if found == checkpointed => (checkpointed + 1, None),
+            found if found == checkpointed + 2 => (found, Some(read_contents(checkpointed + 1)?)),
+            found => return Err(report_mismatch(found)),
+        };
+        Ok(Self { generation, previous, current: read_contents(generation)? })
+    }
+}
