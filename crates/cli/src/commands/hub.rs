@@ -7,7 +7,9 @@ use anyhow::{Result, ensure};
 use zoweave_hub::server::{HubDirectory, NewHub, run_hub};
 use zoweave_hub::status::HubStatus;
 
+use super::backup::{BackupArguments, Owner, RestoreArguments};
 use super::invitation;
+use super::recovery_progress::wait_for_hub;
 use super::server::RunArguments;
 use crate::admin_client::AdminClient;
 use crate::output::{Output, format_table};
@@ -18,8 +20,17 @@ pub enum HubCommand {
     Init(InitArguments),
     /// Run the hub until SIGINT or SIGTERM
     Run(RunArguments),
+    /// Copy the hub's data consistently, whether or not it is running
+    Backup(BackupArguments),
+    /// Check a backup and put it in place of the stopped hub's data, which is kept
+    Restore(RestoreArguments),
     /// Show the state of the running hub and its peers
-    Status { directory: PathBuf },
+    Status {
+        directory: PathBuf,
+        /// First show the progress until the hub has caught up in all its groups
+        #[arg(long)]
+        wait: bool,
+    },
     /// Print an invitation that lets a node host agents on this hub
     Invite {
         directory: PathBuf,
@@ -61,14 +72,21 @@ impl HubCommand {
     pub async fn run(self, output: Output) -> Result<()> {
         match self {
             Self::Init(arguments) => create_hub(arguments, output),
+            Self::Backup(arguments) => {
+                let directory = HubDirectory::load(&arguments.directory)?;
+                arguments.create_backup(
+                    Owner::Hub(directory.read_key()?.public_key().into()),
+                    &directory.common.data_directory,
+                    output,
+                )
+            }
+            Self::Restore(arguments) => restore_hub(arguments, output).await,
             Self::Run(arguments) => {
                 let directory = HubDirectory::load(&arguments.directory)?;
                 Ok(run_hub(directory, arguments.set_up_process()?).await?)
             }
-            Self::Status { directory } => {
-                let status =
-                    AdminClient::new(&HubDirectory::load(&directory)?)?.get_status().await?;
-                output.print(&status, format_status(&status))
+            Self::Status { directory, wait } => {
+                print_status(&HubDirectory::load(&directory)?, wait, output).await
             }
             Self::Invite { directory, label } => {
                 invitation::issue_invitation(&directory, label, output)
@@ -111,6 +129,28 @@ fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
         path = path.display(),
     );
     output.print(&descriptor, text)
+}
+
+async fn restore_hub(arguments: RestoreArguments, output: Output) -> Result<()> {
+    let directory = HubDirectory::load(&arguments.directory)?;
+    arguments.restore_backup(
+        Owner::Hub(directory.read_key()?.public_key().into()),
+        &directory.common.data_directory,
+        output,
+    )?;
+    if arguments.should_wait() {
+        print_status(&directory, true, output).await?;
+    }
+    Ok(())
+}
+
+async fn print_status(directory: &HubDirectory, should_wait: bool, output: Output) -> Result<()> {
+    let status = if should_wait {
+        wait_for_hub(directory).await?
+    } else {
+        AdminClient::new(directory)?.get_status().await?
+    };
+    output.print(&status, format_status(&status))
 }
 
 fn format_status(status: &HubStatus) -> String {

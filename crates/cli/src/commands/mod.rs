@@ -1,6 +1,7 @@
 //! The command list. Each command has its own module.
 
 mod agent;
+mod backup;
 mod connection;
 mod contact;
 mod demo;
@@ -13,6 +14,7 @@ mod message;
 mod node;
 mod payload;
 mod receive;
+mod recovery_progress;
 mod resolve;
 mod secret_file;
 mod send;

@@ -5,10 +5,12 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use serde_json::json;
-use zoweave_client::types::NodeStatus;
+use zoweave_client::types::{AgentInfo, NodeStatus};
 use zoweave_node::server::{NodeDirectory, run_node};
 use zoweave_runtime::{config, files, http};
 
+use super::backup::{BackupArguments, Owner, RestoreArguments};
+use super::recovery_progress::wait_for_node;
 use super::server::RunArguments;
 use crate::output::{Output, format_table};
 
@@ -18,10 +20,17 @@ pub enum NodeCommand {
     Init(InitArguments),
     /// Run the node until SIGINT or SIGTERM
     Run(RunArguments),
+    /// Copy the node's data consistently, whether or not it is running
+    Backup(BackupArguments),
+    /// Check a backup and put it in place of the stopped node's data, which is kept
+    Restore(RestoreArguments),
     /// Show the state of the running node
     Status {
         #[arg(env = "ZOWEAVE_NODE")]
         directory: PathBuf,
+        /// First show the progress until no agent is attaching or recovering
+        #[arg(long)]
+        wait: bool,
     },
     /// Copy the rotation secret to a file, to back it up or to keep it off the host
     ExportSecret(super::secret_file::ExportArguments),
@@ -47,15 +56,19 @@ impl NodeCommand {
     pub async fn run(self, output: Output) -> Result<()> {
         match self {
             Self::Init(arguments) => create_node(arguments, output),
+            Self::Backup(arguments) => {
+                let directory = NodeDirectory::load(&arguments.directory)?;
+                arguments.create_backup(Owner::Node, &directory.common.data_directory, output)
+            }
+            Self::Restore(arguments) => restore_node(arguments, output).await,
             Self::Run(arguments) => {
                 let directory = NodeDirectory::load(&arguments.directory)?;
                 Ok(run_node(directory, arguments.set_up_process()?).await?)
             }
             Self::ExportSecret(arguments) => arguments.run(output),
             Self::Token(arguments) => arguments.run(output),
-            Self::Status { directory } => {
-                let status = NodeDirectory::load(&directory)?.create_client()?.get_status().await?;
-                output.print(&status, format_status(&status))
+            Self::Status { directory, wait } => {
+                print_status(&NodeDirectory::load(&directory)?, wait, output).await
             }
         }
     }
@@ -78,6 +91,29 @@ fn create_node(arguments: InitArguments, output: Output) -> Result<()> {
     );
     output
         .print(&json!({ "url": url, "rotation_secret_file": secret_path.to_string_lossy() }), text)
+}
+
+async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()> {
+    let directory = NodeDirectory::load(&arguments.directory)?;
+    arguments.restore_backup(Owner::Node, &directory.common.data_directory, output)?;
+    if arguments.should_wait() {
+        print_status(&directory, true, output).await?;
+        let agents = directory.create_client()?.list_agents().await?;
+        let is_recovered =
+            |agent: &&AgentInfo| agent.fence > 0 && agent.fence == agent.tip.sequence_number;
+        let recovered_count = agents.iter().filter(is_recovered).count();
+        eprintln!("{recovered_count} of {} agents have a new key from a recovery.", agents.len());
+    }
+    Ok(())
+}
+
+async fn print_status(directory: &NodeDirectory, should_wait: bool, output: Output) -> Result<()> {
+    let status = if should_wait {
+        wait_for_node(directory).await?
+    } else {
+        directory.create_client()?.get_status().await?
+    };
+    output.print(&status, format_status(&status))
 }
 
 fn format_status(status: &NodeStatus) -> String {
