@@ -92,3 +92,55 @@ async fn run_handshake<T>(
             _ => error.into(),
         })
 }
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::SigningKey;
+
+    use super::*;
+    use crate::network::tls;
+
+    /// Returns the version that the server and the client each selected.
+    async fn negotiate_version(
+        server_versions: &[&str],
+        client_versions: &[&str],
+    ) -> [Option<Vec<u8>>; 2] {
+        let key = SigningKey::from_seed([1; 32]);
+        let mut server = tls::build_server_config(&key);
+        let mut client = tls::build_client_config(key.public_key(), None);
+        server.alpn_protocols = server_versions.iter().map(|name| Vec::from(*name)).collect();
+        client.alpn_protocols = client_versions.iter().map(|name| Vec::from(*name)).collect();
+
+        let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let accept = async {
+            let socket = listener.accept().await?.0.into_std()?;
+            establish_session(Origin::Accepted { socket, config: server.into() }).await
+        };
+        let dial = establish_session(Origin::Dialed { address, config: client.into() });
+        <[_; 2]>::from(tokio::join!(accept, dial)).map(|result| match result {
+            Err(ConnectionError::NoCommonWireVersion) => None,
+            result => Some(result.unwrap().1.alpn_protocol().unwrap().to_vec()),
+        })
+    }
+
+    #[tokio::test]
+    async fn peers_select_the_highest_common_wire_version() {
+        let (old, both, new) =
+            (&["zoweave/1"][..], &["zoweave/2", "zoweave/1"][..], &["zoweave/2"][..]);
+        for (server, client, expected) in [
+            (old, both, Some("zoweave/1")),
+            (both, old, Some("zoweave/1")),
+            (both, both, Some("zoweave/2")),
+            (old, new, None),
+            (old, &[], None),
+        ] {
+            let actual = negotiate_version(server, client).await;
+            assert_eq!(
+                actual,
+                [expected; 2].map(|name| name.map(Vec::from)),
+                "{server:?} {client:?}"
+            );
+        }
+    }
+}

@@ -111,3 +111,25 @@ fn move_events(source: &mut VecDeque<LinkEvent>, target: &mut Vec<LinkEvent>, ma
         target.push(event);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn steps_take_control_events_first_and_a_bounded_amount() {
+        let queue = EventQueue::default();
+        for (number, lane) in (0..).zip([Lane::Bulk, Lane::Bulk, Lane::Control, Lane::Control]) {
+            let kind = LinkEventKind::Closed { reason: String::new() };
+            queue.push(
+                lane,
+                LinkEvent { link: LinkId(number), kind, cost: MAX_CONTROL_BYTES_PER_STEP },
+            );
+        }
+        let take_numbers = || Vec::from_iter(queue.take_batch().iter().map(|event| event.link.0));
+        assert_eq!(
+            [take_numbers(), take_numbers(), take_numbers()],
+            [vec![2], vec![3, 0], vec![1]]
+        );
+    }
+}
