@@ -1,12 +1,9 @@
 //! The record of a simulation. It is kept outside the processes, where no restore can erase it.
 
 use zoweave_client::types::{ApiError, EventData, Outcome, ReceivedMessage, SettleStatus};
-use zoweave_protocol::wire::lookup::AnswerStatus;
-use zoweave_protocol::wire::session::Verdict;
-use zoweave_protocol::wire::{LookupFrame, SessionFrame};
-use zoweave_protocol::{Alert, Frame, Instant, Notice, TaskId};
+use zoweave_protocol::{AgentId, Alert, HubId, Instant, MessageId, Notice, TaskId};
 
-use crate::{Agent, Host, MessageRequest, StopKind};
+use crate::{Agent, Backup, Host, MessageRequest, StopKind};
 
 /// Numbers the messages of a simulation in the order in which applications sent them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -30,13 +27,13 @@ pub enum Observation {
     /// The host's disk was replaced with a backup.
     Restored {
         host: Host,
-        backup_time: Instant,
+        backup: Backup,
     },
     /// A new node was created from a backup of `original`.
     Cloned {
         original: usize,
         clone: usize,
-        backup_time: Instant,
+        backup: Backup,
     },
     Alert {
         host: Host,
@@ -47,6 +44,54 @@ pub enum Observation {
         hub: usize,
         receiver: Host,
         notice: Notice,
+    },
+    ClockSet {
+        host: Host,
+        offset_ms: i64,
+    },
+    AgentCreated {
+        agent: Agent,
+    },
+    /// `hub` showed that it is current in the group of `home`.
+    CaughtUp {
+        hub: usize,
+        home: HubId,
+    },
+    /// A home hub started a round for this tip, which it therefore stores.
+    TipProposed {
+        hub: usize,
+        agent: AgentId,
+        sequence_number: u32,
+    },
+    LoginSent {
+        hub: usize,
+        agent: AgentId,
+        sequence_number: u32,
+    },
+    /// A hub told a running node process that it is attached.
+    Attached {
+        hub: usize,
+        node: usize,
+        agent: AgentId,
+        sequence_number: u32,
+        fence: u32,
+    },
+    /// A dishonest home hub has `t` cosignatures for a round that it started at `start_index`.
+    CosignaturesCollected {
+        hub: usize,
+        sequence_number: u32,
+        start_index: usize,
+    },
+    /// Someone with the rotation secret signed a second branch of the log.
+    LogForked {
+        agent: AgentId,
+    },
+    /// A dishonest hub gave `node` a message that no application sent. If `has_stolen_key`, the
+    /// signing key of the tip that the envelope names has signed it.
+    EnvelopeForged {
+        node: usize,
+        id: MessageId,
+        has_stolen_key: bool,
     },
     /// The application queued a message for its node.
     MessageCreated {
@@ -76,7 +121,8 @@ pub enum Observation {
         message: Option<MessageIndex>,
         status: SettleStatus,
     },
-    ConsumerRestarted {
+    /// The consumer died or stopped polling, so its lease may expire.
+    ConsumerStopped {
         node: usize,
     },
     /// The application read an event from its node. A crash can lose events, but no alerts.
@@ -145,39 +191,5 @@ impl History {
 
     pub(crate) fn append_record(&mut self, time: Instant, observation: Observation) {
         self.records.push(Record { time, observation });
-    }
-
-    pub(crate) fn record_frame(
-        &mut self,
-        time: Instant,
-        sender: Host,
-        receiver: Host,
-        frame: &Frame,
-    ) {
-        let Host::Hub(hub) = sender else { return };
-        let mut record_notice = |notice: &Notice| {
-            let notice = notice.clone();
-            self.append_record(time, Observation::NoticeSent { hub, receiver, notice });
-        };
-        match frame {
-            Frame::Session(SessionFrame::Notices(notices)) => {
-                notices.iter().for_each(record_notice)
-            }
-            Frame::Session(SessionFrame::LoginReplies(replies)) => {
-                for reply in replies {
-                    if let Verdict::Attached { notice, .. } = &reply.verdict {
-                        record_notice(notice);
-                    }
-                }
-            }
-            Frame::Lookup(LookupFrame::Answer(answers)) => {
-                for answer in answers {
-                    if let AnswerStatus::Noticed(notice) = &answer.status {
-                        record_notice(notice);
-                    }
-                }
-            }
-            _ => {}
-        }
     }
 }

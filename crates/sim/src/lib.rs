@@ -1,12 +1,16 @@
 //! Runs the real hub and node state machines on virtual time, links and disks.
 //!
-//! A test scripts a [`Simulation`] directly. `ZOWEAVE_SIM_TRACE=1` prints every frame, command and
-//! fault. docs/simulator.md describes the model.
+//! A test scripts a [`Simulation`] directly, and [`random`] derives a script from a seed.
+//! [`checker`] checks the promises against the history of either. `ZOWEAVE_SIM_TRACE=1` prints every
+//! frame, command and fault. docs/simulator.md describes the model.
 
 mod application;
+pub mod checker;
 pub mod history;
+mod monitor;
 mod network;
 mod process;
+pub mod random;
 mod simulation;
 mod world;
 

@@ -56,6 +56,16 @@ enum EndState {
     Closed,
 }
 
+/// One direction of a connection.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Path {
+    pub sender: Host,
+    pub receiver: Host,
+    pub connection: u64,
+    /// Clear once the receiver has closed its end, or has stopped.
+    pub is_open: bool,
+}
+
 pub(crate) struct Arrival {
     pub end: EndId,
     pub host: Host,
@@ -106,8 +116,18 @@ impl Network {
         Self { hub_keys, ..Self::default() }
     }
 
-    pub fn get_peer(&self, host: Host, link: LinkId) -> Option<Host> {
-        self.open_ends.get(&(host, link)).map(|end| self.ends[&end.peer()].host)
+    /// Returns `None` if `link` is closed.
+    pub fn get_path(&self, sender: Host, link: LinkId) -> Option<Path> {
+        let end = self.open_ends.get(&(sender, link))?;
+        let End { host: receiver, state, .. } = self.ends[&end.peer()];
+        Some(Path { sender, receiver, connection: end.0 / 2, is_open: state != EndState::Closed })
+    }
+
+    pub fn list_links(&self, host: Host, peer: Host) -> Vec<LinkId> {
+        let ends = self.open_ends.iter();
+        let ends =
+            ends.filter(|((own, _), end)| (*own, self.ends[&end.peer()].host) == (host, peer));
+        ends.map(|((_, link), _)| *link).collect()
     }
 
     pub fn dial_hub(

@@ -7,7 +7,7 @@ use rand::RngExt;
 use zoweave_protocol::{Instant, Now, PublicKey, Timestamp};
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::machine::{Runner, Step};
-use zoweave_runtime::store::{MemoryDisk, Snapshot};
+use zoweave_runtime::store::{CommitNumber, MemoryDisk, Snapshot};
 use zoweave_runtime::{Input, LinkId, Machine, Output, RequestId};
 
 use crate::network::Packet;
@@ -23,10 +23,18 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_IMMEDIATE_STEP_COUNT: u32 = 20_000;
 
 /// A copy of a process's durable rows. The default value is an empty disk.
-#[derive(Debug, Clone, Default)]
+#[derive(Clone, Default)]
 pub struct Backup {
     pub snapshot: Snapshot,
     pub taken_at: Instant,
+    /// How many records the history had. Unlike the time, this orders simultaneous events.
+    pub history_length: usize,
+}
+
+impl Debug for Backup {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Backup(taken_at={:?})", self.taken_at.duration_since(Instant(0)))
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -56,6 +64,8 @@ pub(crate) struct Process<M: Machine> {
 #[derive(Default)]
 pub(crate) struct Hardware {
     pub disk: MemoryDisk,
+    /// If present, each sync adds a backup.
+    pub disk_states: Option<Vec<Backup>>,
     pub is_disk_full: bool,
     pub clock_offset_ms: i64,
 }
@@ -195,12 +205,13 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
         let Some(run) = self.run.take() else { return };
         self.next_event_time = None;
         self.replies.extend(run.open_requests.iter().map(|&request| (request, None)));
-        let disk = &mut self.hardware.disk;
-        disk.sync_prefix(match kind {
-            StopKind::Graceful | StopKind::Suspension => usize::MAX,
-            StopKind::Kill => world.rng.random_range(0..=disk.unsynced_batch_count()),
+        let unsynced_count = self.hardware.disk.unsynced_batch_count();
+        let surviving_count = match kind {
+            StopKind::Graceful | StopKind::Suspension => unsynced_count,
+            StopKind::Kill => world.rng.random_range(0..=unsynced_count),
             StopKind::PowerLoss => 0,
-        });
+        };
+        self.hardware.sync_disk(world, surviving_count);
         let has_power = kind != StopKind::PowerLoss;
         let arrival = has_power.then(|| world.draw_deadline(|timing| &timing.link_latency));
         world.network.close_all_links(self.host, arrival);
@@ -295,7 +306,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
     fn handle_event(&mut self, world: &mut World) {
         let Some(run) = &mut self.run else { return };
         if let Some((_, batch_count)) = run.sync.take_if(|(time, _)| *time <= world.now) {
-            let outputs = run.runner.mark_durable(self.hardware.disk.sync_prefix(batch_count));
+            let outputs = run.runner.mark_durable(self.hardware.sync_disk(world, batch_count));
             self.perform_outputs(world, outputs);
         } else if run.next_step.is_some_and(|time| time <= world.now) {
             run.runner.io_mut().is_disk_full = self.hardware.is_disk_full;
@@ -313,6 +324,20 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
 }
 
 impl Hardware {
+    pub fn take_backup(&self, world: &World) -> Backup {
+        let history_length = world.history.records().len();
+        Backup { snapshot: self.disk.take_snapshot(), taken_at: world.now, history_length }
+    }
+
+    fn sync_disk(&mut self, world: &World, batch_count: usize) -> CommitNumber {
+        let commit = self.disk.sync_prefix(batch_count);
+        let backup = self.take_backup(world);
+        if let Some(disk_states) = &mut self.disk_states {
+            disk_states.push(backup);
+        }
+        commit
+    }
+
     fn read_clocks(&self, world: &World, started_at: Instant) -> Now {
         Now {
             monotonic: Instant(0) + world.now.duration_since(started_at),

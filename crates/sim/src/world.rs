@@ -10,6 +10,7 @@ use zoweave_protocol::{Frame, Instant, PublicKey, Timestamp};
 use zoweave_runtime::LinkId;
 
 use crate::history::{History, Observation};
+use crate::monitor::FrameMonitor;
 use crate::network::Network;
 
 /// The wall clock at the start of every simulation: 2030-01-01.
@@ -59,6 +60,7 @@ pub(crate) struct World {
     pub rng: ChaCha8Rng,
     pub timing: Timing,
     pub network: Network,
+    pub monitor: FrameMonitor,
     pub history: History,
     pub is_tracing: bool,
 }
@@ -70,6 +72,7 @@ impl World {
             rng: ChaCha8Rng::seed_from_u64(seed),
             timing,
             network: Network::new(hub_keys),
+            monitor: FrameMonitor::default(),
             history: History::default(),
             is_tracing: std::env::var_os("ZOWEAVE_SIM_TRACE").is_some(),
         }
@@ -91,9 +94,11 @@ impl World {
     }
 
     pub fn send_frame(&mut self, host: Host, link: LinkId, frame: Frame) {
-        let Some(peer) = self.network.get_peer(host, link) else { return };
-        self.print_trace(format_args!("{host:?} -> {peer:?} link {link}: {frame:?}"));
-        self.history.record_frame(self.now, host, peer, &frame);
+        let Some(path) = self.network.get_path(host, link) else { return };
+        self.print_trace(format_args!("{host:?} -> {:?} link {link}: {frame:?}", path.receiver));
+        self.monitor.inspect_frame(path, &frame, |observation| {
+            self.history.append_record(self.now, observation)
+        });
         let arrival = self.draw_deadline(|timing| &timing.link_latency);
         let bulk_delay = self.rng.random_range(self.timing.bulk_delay.clone());
         self.network.send_frame(host, link, frame, arrival, bulk_delay);

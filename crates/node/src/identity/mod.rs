@@ -37,7 +37,7 @@ use self::cosigners::Cosigners;
 use self::creation::{Creation, Discovery};
 use self::departure::PendingMove;
 use self::secrets::Secrets;
-pub use self::tables::{StoredKeys, read_stored_keys};
+pub use self::tables::{StoredKeys, read_log, read_stored_keys};
 use self::waiters::Waiters;
 use crate::keyring::JournalEntry;
 use crate::links::Links;

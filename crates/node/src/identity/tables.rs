@@ -37,7 +37,8 @@ pub fn read_stored_keys(store: &Store) -> Vec<StoredKeys> {
     store.scan(&AGENTS, .., usize::MAX).into_iter().map(|(_, agent)| convert(agent)).collect()
 }
 
-pub(super) fn read_log(store: &Store, agent: AgentId, first: u32, limit: usize) -> Vec<KeyEvent> {
+/// Reads at most `limit` events of an agent of this node, from the sequence number `first` on.
+pub fn read_log(store: &Store, agent: AgentId, first: u32, limit: usize) -> Vec<KeyEvent> {
     (first..=u32::MAX).take(limit).map_while(|number| read_event(store, agent, number)).collect()
 }
 

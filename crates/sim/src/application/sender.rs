@@ -10,7 +10,7 @@ use zoweave_client::types::{
 };
 use zoweave_node::command::{OutboxCommand, TasksCommand};
 use zoweave_node::{Command, Reply};
-use zoweave_protocol::{AgentId, MessageId, TaskId};
+use zoweave_protocol::{AgentId, MessageId, Payload, TaskId};
 
 use super::Call;
 use crate::world::World;
@@ -51,6 +51,14 @@ pub(crate) struct Sender {
 }
 
 impl MessageRequest {
+    pub fn payload(&self) -> &Payload {
+        match self {
+            Self::Send(request) => &request.payload,
+            Self::OpenTask(request) => &request.payload,
+            Self::UpdateTask(_, request) => &request.payload,
+        }
+    }
+
     fn idempotency_fields(&mut self) -> (&mut Option<String>, &mut bool) {
         match self {
             Self::Send(request) => (&mut request.idempotency_key, &mut request.retry),

@@ -8,7 +8,7 @@ use zoweave_client::types::{
 };
 use zoweave_node::command::{IdentityCommand, PinsCommand, TasksCommand};
 use zoweave_node::{Command, Reply};
-use zoweave_protocol::{AgentId, Name, Payload, TaskId};
+use zoweave_protocol::{AgentId, MessageId, Name, Payload, TaskId};
 use zoweave_runtime::RequestId;
 
 use super::{Simulation, WAIT_TIMEOUT};
@@ -85,7 +85,9 @@ impl Simulation {
         let mut results: BatchResults<AgentInfo> =
             self.call_node(node, IdentityCommand::Create { names, wait: ROUND_WAIT });
         let AgentInfo { name, id, address, .. } = results.remove(0).expect("the agent is created");
-        Agent { node, name, id, address }
+        let agent = Agent { node, name, id, address };
+        self.world.record_observation(Observation::AgentCreated { agent: agent.clone() });
+        agent
     }
 
     #[track_caller]
@@ -174,6 +176,10 @@ impl Simulation {
         let node = self.messages.get_message(message).sender.node;
         self.nodes[node].application.sender.enqueue_message(message);
         self.run_application(node);
+    }
+
+    pub fn get_message_id(&self, message: MessageIndex) -> MessageId {
+        self.messages.get_message(message).id
     }
 
     /// Returns the final outcome or the node's refusal, once the application has learned it.

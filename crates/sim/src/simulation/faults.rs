@@ -60,9 +60,14 @@ impl Simulation {
 
     /// Copies the durable rows. Writes that no output waits for become durable within about 100 ms.
     pub fn take_backup(&mut self, host: Host) -> Backup {
-        self.control_host(host, |process, world| Backup {
-            snapshot: process.hardware().disk.take_snapshot(),
-            taken_at: world.now,
+        self.control_host(host, |process, world| process.hardware().take_backup(world))
+    }
+
+    /// Returns a backup of each durable state that the disk has had since the first call.
+    pub(crate) fn list_disk_states(&mut self, host: Host) -> Vec<Backup> {
+        self.control_host(host, |process, world| {
+            let current = process.hardware().take_backup(world);
+            process.hardware().disk_states.get_or_insert_with(|| vec![current]).clone()
         })
     }
 
@@ -71,7 +76,7 @@ impl Simulation {
         self.control_host(host, |process, world| {
             process.stop(world, StopKind::Kill);
             process.hardware().disk.restore(backup.snapshot.clone());
-            world.record_observation(Observation::Restored { host, backup_time: backup.taken_at });
+            world.record_observation(Observation::Restored { host, backup: backup.clone() });
         });
     }
 
@@ -91,12 +96,13 @@ impl Simulation {
         let clone =
             self.add_configured_node(NodeConfig { keyring: keyring.clone(), ..config }, keyring);
         self.nodes[clone].process.hardware().disk.restore(backup.snapshot.clone());
-        let backup_time = backup.taken_at;
-        self.world.record_observation(Observation::Cloned { original, clone, backup_time });
+        let backup = backup.clone();
+        self.world.record_observation(Observation::Cloned { original, clone, backup });
         clone
     }
 
     pub fn set_clock_offset(&mut self, host: Host, offset_ms: i64) {
+        self.world.record_observation(Observation::ClockSet { host, offset_ms });
         self.control_host(host, |process, _| process.hardware().clock_offset_ms = offset_ms);
     }
 
@@ -153,12 +159,23 @@ impl Simulation {
         self.world.network.set_filter(Some(Box::new(filter)), self.world.now);
     }
 
+    /// Sends `frame` on each open link from `sender` to `receiver`, without the sender's machine.
+    pub fn inject_frame(&mut self, sender: Host, receiver: Host, frame: impl Into<Frame>) {
+        let frame = frame.into();
+        for link in self.world.network.list_links(sender, receiver) {
+            self.world.send_frame(sender, link, frame.clone());
+        }
+    }
+
     /// Releases the held frames.
     pub fn clear_frame_filter(&mut self) {
         self.world.network.set_filter(None, self.world.now);
     }
 
     pub fn set_consumer_mode(&mut self, node: usize, mode: ConsumerMode) {
+        if mode == ConsumerMode::Idle {
+            self.world.record_observation(Observation::ConsumerStopped { node });
+        }
         self.nodes[node].application.consumer.mode = mode;
         self.cancel_calls(node, |call| mode == ConsumerMode::Idle && *call == Call::PollInbox);
         self.run_application(node);
@@ -166,7 +183,7 @@ impl Simulation {
 
     /// Kills the consumer in its handlers, and starts another. The first one's lease is 5 s.
     pub fn restart_consumer(&mut self, node: usize) {
-        self.world.record_observation(Observation::ConsumerRestarted { node });
+        self.world.record_observation(Observation::ConsumerStopped { node });
         self.cancel_calls(node, |call| matches!(call, Call::PollInbox | Call::Acknowledge(_)));
         self.nodes[node].application.consumer.restart();
         self.run_application(node);

@@ -164,6 +164,10 @@ impl Simulation {
         &self.federation
     }
 
+    pub fn settings(&self) -> Settings {
+        self.settings
+    }
+
     pub fn hub_id(&self, hub: usize) -> HubId {
         self.hub_key(hub).public_key().into()
     }

@@ -1,0 +1,50 @@
+//! No false alert: each alert follows a fault of the kind that it reports.
+
+use zoweave_protocol::{AgentId, AlertKind};
+
+use super::{Check, Model, ensure};
+use crate::history::Record;
+use crate::{Host, Observation};
+
+pub(super) struct AlertCheck;
+
+impl Check<'_> for AlertCheck {
+    fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
+        let Observation::Alert { host, ref alert } = record.observation else { return Ok(()) };
+        let uptime = record.time.duration_since(model.get_host(host).started_at);
+        let has_cause = match (alert.kind, alert.agent) {
+            (AlertKind::Unverifiable, _) => uptime >= model.settings.recovery_timeout,
+            (kind, Some(agent)) => {
+                model.is_unprotected(agent) || has_cause(model, host, kind, agent)
+            }
+            (_, None) => true,
+        };
+        ensure!(
+            has_cause,
+            "{host:?} raised {:?} for {:?}: {}",
+            alert.kind,
+            alert.agent,
+            alert.detail
+        );
+        Ok(())
+    }
+}
+
+fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool {
+    let attach_index = match host {
+        Host::Node(node) => model.get_attach(node, agent).index,
+        _ => 0,
+    };
+    let is_restarted = |host| model.get_host(host).start_index > attach_index;
+    match kind {
+        AlertKind::Duplicity => model.may_be_forked(agent),
+        AlertKind::Clone => model.is_cloned(agent) || model.may_be_forked(agent),
+        AlertKind::Rollback => model.max_clock_offset * 2 > model.settings.max_clock_skew,
+        AlertKind::Restored => model.has_diverged_since(agent, attach_index),
+        AlertKind::Unconfirmed => {
+            (is_restarted(host) || model.is_cloned(agent) || model.has_group_loss(agent))
+                && model.list_home_hubs(agent).map(Host::Hub).any(is_restarted)
+        }
+        _ => true,
+    }
+}

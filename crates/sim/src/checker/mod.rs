@@ -1,0 +1,105 @@
+//! Checks promises P1 to P5, and the absence of false alerts, at every record of a history.
+//!
+//! The checks use what peers and applications saw, and what the faults did. They never ask a
+//! machine for its opinion. Where the documented limits allow a violation, [`Model`] says so.
+
+mod alerts;
+mod duplicity;
+mod messages;
+mod model;
+mod notices;
+mod restores;
+mod senders;
+
+use std::fmt;
+
+use zoweave_protocol::{Federation, Instant, Settings};
+
+pub(crate) use self::model::Model;
+use crate::Simulation;
+use crate::history::Record;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Property {
+    /// No hub signs a notice for a tip that it has seen replaced.
+    P1,
+    /// No message is accepted under a revoked key or without a matching, fresh notice.
+    P2,
+    /// A restored node recovers, and its tasks end.
+    P3,
+    /// Messages are processed at most once and in order, and outcomes are true and on time.
+    P4,
+    /// A fork is reported, and neither branch is used afterwards.
+    P5,
+    NoFalseAlert,
+    /// Once the faults have ended, agents attach and messages are delivered.
+    Progress,
+    /// No assertion fails, in a machine or in the simulator.
+    NoPanic,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Violation {
+    pub property: Property,
+    pub time: Instant,
+    pub detail: String,
+}
+
+/// Checks one property. `model` reflects the records before `record`.
+trait Check<'a> {
+    fn check_record(&mut self, model: &Model<'a>, record: &'a Record) -> Result<(), String>;
+}
+
+/// Returns the formatted description of a violation unless `condition` holds.
+macro_rules! ensure {
+    ($condition:expr, $($format_arguments:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err(format!($($format_arguments)+));
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// Returns the first violation in `records`.
+pub fn check_history(
+    records: &[Record],
+    federation: &Federation,
+    settings: Settings,
+) -> Result<(), Violation> {
+    let mut model = Model::new(federation, settings);
+    let mut checks: [(Property, &mut dyn Check); 6] = [
+        (Property::P1, &mut notices::NoticeCheck::default()),
+        (Property::P2, &mut senders::SenderCheck::default()),
+        (Property::P3, &mut restores::RestoreCheck::default()),
+        (Property::P4, &mut messages::MessageCheck::default()),
+        (Property::P5, &mut duplicity::DuplicityCheck::default()),
+        (Property::NoFalseAlert, &mut alerts::AlertCheck),
+    ];
+    for record in records {
+        for (property, check) in &mut checks {
+            let result = check.check_record(&model, record);
+            result.map_err(|detail| Violation {
+                property: *property,
+                time: record.time,
+                detail,
+            })?;
+        }
+        model.apply_record(record);
+    }
+    Ok(())
+}
+
+impl Simulation {
+    /// Returns the first violation so far.
+    pub fn check_promises(&self) -> Result<(), Violation> {
+        check_history(self.history().records(), self.federation(), self.settings())
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seconds = self.time.duration_since(Instant(0)).as_secs_f64();
+        write!(formatter, "{:?} violated at {seconds:.6} s: {}", self.property, self.detail)
+    }
+}

@@ -1,0 +1,92 @@
+//! P1: a hub never signs a notice for a tip shorter than one that it has signed or was shown.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::AgentId;
+
+use super::{Check, Model, ensure};
+use crate::history::Record;
+use crate::{Host, Observation};
+
+#[derive(Default)]
+pub(super) struct NoticeCheck {
+    signed_tips: BTreeMap<(usize, AgentId), SignedTip>,
+    /// The highest sequence number that each hub has stored since its last restore.
+    shown_tips: BTreeMap<(usize, AgentId), u32>,
+    /// For each sequence number, the start and the end of the first round in which a dishonest
+    /// home hub collected enough cosignatures for it.
+    collected_rounds: BTreeMap<u32, (usize, usize)>,
+}
+
+#[derive(Clone, Copy)]
+struct SignedTip {
+    sequence_number: u32,
+    index: usize,
+    /// The lowest sequence number with which a node has logged in since.
+    lowest_login: u32,
+}
+
+impl Check<'_> for NoticeCheck {
+    fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
+        match record.observation {
+            Observation::NoticeSent { hub, ref notice, .. }
+                if notice.home() == model.get_hub_id(hub) =>
+            {
+                self.check_notice(model, hub, notice.agent, notice.tip.sequence_number)?;
+            }
+            Observation::CosignaturesCollected { hub, sequence_number, start_index } => {
+                for (later, &(start, end)) in self.collected_rounds.range(sequence_number + 1..) {
+                    ensure!(
+                        start_index <= end || model.has_double_restore_since(hub, start),
+                        "dishonest hub {hub} got a notice for tip {sequence_number} after one for {later}"
+                    );
+                }
+                self.collected_rounds.entry(sequence_number).or_insert((start_index, model.index));
+            }
+            Observation::TipProposed { hub, agent, sequence_number } => {
+                let shown = self.shown_tips.entry((hub, agent)).or_default();
+                *shown = sequence_number.max(*shown);
+            }
+            Observation::LoginSent { hub, agent, sequence_number } => {
+                if let Some(signed) = self.signed_tips.get_mut(&(hub, agent)) {
+                    signed.lowest_login = signed.lowest_login.min(sequence_number);
+                }
+            }
+            Observation::Restored { host: Host::Hub(restored_hub), .. } => {
+                self.shown_tips.retain(|(hub, _), _| *hub != restored_hub);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl NoticeCheck {
+    fn check_notice(
+        &mut self,
+        model: &Model,
+        hub: usize,
+        agent: AgentId,
+        sequence_number: u32,
+    ) -> Result<(), String> {
+        let shown = self.shown_tips.get(&(hub, agent)).copied().unwrap_or(0);
+        ensure!(
+            sequence_number >= shown,
+            "hub {hub} served a notice for tip {sequence_number} of {agent} while it held tip {shown}"
+        );
+        let new_tip = SignedTip { sequence_number, index: model.index, lowest_login: u32::MAX };
+        let signed = self.signed_tips.entry((hub, agent)).or_insert(new_tip);
+        // Once all signers have lost an event, nothing can expose a login with the key before it.
+        let is_excused =
+            model.has_group_loss_since(hub, signed.index) && signed.lowest_login <= sequence_number;
+        ensure!(
+            sequence_number >= signed.sequence_number || is_excused,
+            "hub {hub} signed a notice for tip {sequence_number} of {agent} after one for tip {}",
+            signed.sequence_number
+        );
+        if sequence_number > signed.sequence_number {
+            *signed = new_tip;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,137 @@
+//! Reads the frames that processes send. No other part of the checker knows the wire format.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest};
+use zoweave_protocol::wire::lookup::AnswerStatus;
+use zoweave_protocol::wire::session::{Intent, Login, LoginReply, Verdict};
+use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame};
+use zoweave_protocol::{Frame, Notice};
+
+use crate::network::Path;
+use crate::{Host, Observation};
+
+/// The steps of the protocol right after which a fault is most likely to matter.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Activity {
+    Login,
+    Verdict,
+    VersionReport,
+    Transfer,
+    Proposal,
+    Cosignature,
+    CatchUp,
+    Broadcast,
+}
+
+#[derive(Default)]
+pub(crate) struct FrameMonitor {
+    /// The fence that each login presented, by connection and login number.
+    presented_fences: BTreeMap<(u64, u64), u32>,
+    /// If present, it collects the activity for the random driver.
+    pub activity: Option<Vec<(Activity, Path)>>,
+}
+
+impl FrameMonitor {
+    pub fn inspect_frame(
+        &mut self,
+        path: Path,
+        frame: &Frame,
+        mut record: impl FnMut(Observation),
+    ) {
+        if let Some(activity) = &mut self.activity {
+            activity.extend(classify_frame(frame).map(|kind| (kind, path)));
+        }
+        if let Host::Hub(hub) = path.sender {
+            for notice in list_notices(frame).into_iter().cloned() {
+                record(Observation::NoticeSent { hub, receiver: path.receiver, notice });
+            }
+        }
+        match (path.sender, path.receiver, frame) {
+            (Host::Node(_), Host::Hub(hub), Frame::Session(SessionFrame::Login(logins))) => {
+                for &Login { number, agent, tip, ref intent, .. } in logins {
+                    record(Observation::LoginSent {
+                        hub,
+                        agent,
+                        sequence_number: tip.sequence_number,
+                    });
+                    if let Intent::Attach { fence, .. } = *intent {
+                        self.presented_fences.insert((path.connection, number), fence);
+                    }
+                }
+            }
+            (
+                Host::Hub(hub),
+                Host::Node(node),
+                Frame::Session(SessionFrame::LoginReplies(replies)),
+            ) => {
+                for &LoginReply { number, agent, ref verdict } in replies {
+                    if let Verdict::Attached { notice, .. } = verdict
+                        && let Some(fence) =
+                            self.presented_fences.remove(&(path.connection, number))
+                        && path.is_open
+                    {
+                        let sequence_number = notice.tip.sequence_number;
+                        record(Observation::Attached { hub, node, agent, sequence_number, fence });
+                    }
+                }
+            }
+            (Host::Hub(hub), _, Frame::Group(frame)) => inspect_group_frame(hub, frame, record),
+            _ => {}
+        }
+    }
+}
+
+fn inspect_group_frame(hub: usize, frame: &GroupFrame, mut record: impl FnMut(Observation)) {
+    let is_current = match &frame.body {
+        GroupBody::Request(GroupRequest::Propose(proposal)) => {
+            for update in proposal.updates.iter() {
+                let (agent, sequence_number) = (update.agent, update.tip.sequence_number);
+                record(Observation::TipProposed { hub, agent, sequence_number });
+            }
+            true
+        }
+        GroupBody::Reply(GroupReply::Cosigned { .. } | GroupReply::CaughtUp) => true,
+        GroupBody::Reply(GroupReply::Summary(summary)) => summary.state.is_current(),
+        _ => false,
+    };
+    if is_current {
+        record(Observation::CaughtUp { hub, home: frame.home });
+    }
+}
+
+fn list_notices(frame: &Frame) -> Vec<&Notice> {
+    match frame {
+        Frame::Session(SessionFrame::Notices(notices)) => notices.iter().collect(),
+        Frame::Session(SessionFrame::LoginReplies(replies)) => (replies.iter())
+            .filter_map(|reply| match &reply.verdict {
+                Verdict::Attached { notice, .. } => Some(notice),
+                _ => None,
+            })
+            .collect(),
+        Frame::Lookup(LookupFrame::Answer(answers)) => (answers.iter())
+            .filter_map(|answer| match &answer.status {
+                AnswerStatus::Noticed(notice) => Some(notice),
+                _ => None,
+            })
+            .collect(),
+        _ => Vec::new(),
+    }
+}
+
+fn classify_frame(frame: &Frame) -> Option<Activity> {
+    Some(match frame {
+        Frame::Session(SessionFrame::Login(_)) => Activity::Login,
+        Frame::Session(SessionFrame::LoginReplies(_)) => Activity::Verdict,
+        Frame::Session(SessionFrame::ReportVersions(_)) => Activity::VersionReport,
+        Frame::Relay(RelayFrame::Transfer(_)) => Activity::Transfer,
+        Frame::Broadcast(_) => Activity::Broadcast,
+        Frame::Group(frame) => match frame.body {
+            GroupBody::Request(GroupRequest::Propose(_)) => Activity::Proposal,
+            GroupBody::Reply(GroupReply::Cosigned { .. }) => Activity::Cosignature,
+            GroupBody::Reply(GroupReply::Fetched { .. }) => Activity::CatchUp,
+            _ => return None,
+        },
+        _ => return None,
+    })
+}

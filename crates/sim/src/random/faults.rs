@@ -1,0 +1,320 @@
+//! The faults of honest processes, their disks, clocks and links.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use zoweave_node::keyring::KeyringStorage;
+use zoweave_protocol::RotationSecret;
+
+use super::Driver;
+use super::profile::choose_weighted;
+use crate::{Backup, ConsumerMode, Host, Observation, StopKind};
+
+const MAX_CLONE_COUNT: usize = 2;
+
+/// Ends one fault.
+#[derive(Debug)]
+pub(super) enum Repair {
+    Start(Host),
+    Resume(Host),
+    Unblock(Vec<(Host, Host)>),
+    ResetClock(Host),
+    FreeDisk(Host),
+    ReturnSecrets(usize, Vec<RotationSecret>),
+    ResumeConsumer(usize),
+    ClearFrameFilter,
+}
+
+impl Driver {
+    pub(super) fn stop_hub(&mut self) {
+        let hub = self.choose_hub();
+        self.stop_host(Host::Hub(hub));
+    }
+
+    pub(super) fn stop_node(&mut self) {
+        let node = self.choose_node();
+        self.stop_host(Host::Node(node));
+    }
+
+    pub(super) fn stop_node_and_hub(&mut self) {
+        let node = self.choose_node();
+        self.stop_host(Host::Node(node));
+        self.stop_host(Host::Hub(self.find_home_hub(node)));
+    }
+
+    pub(super) fn pause_host(&mut self) {
+        let host = self.choose_host();
+        self.simulation.pause_host(host);
+        self.schedule_repair(1, Repair::Resume(host));
+    }
+
+    pub(super) fn restore_hub(&mut self) {
+        let host = Host::Hub(self.choose_hub());
+        let backup = self.choose_backup(host);
+        self.restore_host(host, &backup);
+    }
+
+    /// Restores about half of the hubs, or all, to one moment.
+    pub(super) fn restore_several_hubs(&mut self) {
+        let history_length = self.choose_backup(Host::Hub(0)).history_length;
+        let probability = self.choose_item(&[0.6, 1.0]);
+        for host in (0..self.simulation.hub_count()).map(Host::Hub) {
+            if self.rng.random_bool(probability) {
+                let mut states = self.simulation.list_disk_states(host).into_iter();
+                let backup = states.rfind(|state| state.history_length <= history_length);
+                self.restore_host(host, &backup.unwrap_or_default());
+            }
+        }
+    }
+
+    pub(super) fn restore_node(&mut self) {
+        let host = Host::Node(self.choose_node());
+        let backup = self.choose_backup(host);
+        self.restore_host(host, &backup);
+    }
+
+    pub(super) fn restore_node_and_stop_hub(&mut self) {
+        let node = self.choose_node();
+        let backup = self.choose_backup(Host::Node(node));
+        self.restore_host(Host::Node(node), &backup);
+        self.stop_host(Host::Hub(self.find_home_hub(node)));
+    }
+
+    pub(super) fn clone_node(&mut self) {
+        if self.clones.len() < MAX_CLONE_COUNT {
+            let original = self.choose_agent().node;
+            let backup = self.choose_backup(Host::Node(original));
+            let clone = self.simulation.clone_node(original, &backup, self.rng.random_ratio(2, 3));
+            self.clones.push((clone, original));
+            self.simulation.list_disk_states(Host::Node(clone));
+            self.schedule_repair(0, Repair::Start(Host::Node(clone)));
+        }
+    }
+
+    pub(super) fn block_path(&mut self) {
+        let (sender, receiver) = self.choose_path();
+        let reverse_path = self.rng.random_ratio(2, 3).then_some((receiver, sender));
+        self.block_paths([(sender, receiver)].into_iter().chain(reverse_path).collect());
+    }
+
+    pub(super) fn isolate_host(&mut self) {
+        let host = self.choose_host();
+        let paths = self.simulation.hosts().flat_map(|other| [(host, other), (other, host)]);
+        self.block_paths(paths.collect());
+    }
+
+    pub(super) fn cut_links(&mut self) {
+        let (sender, receiver) = self.choose_path();
+        self.simulation.cut_links(sender, receiver);
+    }
+
+    /// The sender may give up on the link and use a new one, which then overtakes the old one.
+    pub(super) fn delay_frames(&mut self) {
+        let (sender, receiver) = self.choose_path();
+        let max_delay =
+            self.choose_item(&[self.profile.compute_hop_time() * 10, Duration::from_secs(8)]);
+        self.simulation.delay_frames(
+            sender,
+            receiver,
+            self.rng.random_range(Duration::ZERO..max_delay),
+        );
+        if self.rng.random() {
+            self.simulation.reset_links(sender, receiver);
+        }
+    }
+
+    /// Most steps keep all clocks within `max_clock_skew` of each other.
+    pub(super) fn step_clock(&mut self) {
+        let host = self.choose_host();
+        let skew_ms = self.profile.options.settings.max_clock_skew.as_millis() as i64;
+        let limit_ms = choose_weighted(&mut self.rng, &[(skew_ms / 3, 6), (skew_ms * 8, 1)]);
+        self.simulation.set_clock_offset(host, self.rng.random_range(-limit_ms..=limit_ms));
+        self.schedule_repair(1, Repair::ResetClock(host));
+    }
+
+    pub(super) fn fill_disk(&mut self) {
+        let host = self.choose_host();
+        self.simulation.set_disk_full(host, true);
+        self.schedule_repair(1, Repair::FreeDisk(host));
+    }
+
+    pub(super) fn remove_secret(&mut self) {
+        let node = self.choose_node();
+        let secrets = self.simulation.keyring(node).take_secrets();
+        self.schedule_repair(1, Repair::ReturnSecrets(node, secrets));
+    }
+
+    pub(super) fn restart_consumer(&mut self) {
+        let node = self.choose_node();
+        self.simulation.restart_consumer(node);
+    }
+
+    pub(super) fn stall_consumer(&mut self) {
+        let node = self.choose_node();
+        let mode = self.choose_item(&[ConsumerMode::Hold, ConsumerMode::Idle]);
+        self.simulation.set_consumer_mode(node, mode);
+        self.schedule_repair(1, Repair::ResumeConsumer(node));
+    }
+
+    pub(super) fn disconnect_application(&mut self) {
+        let node = self.choose_node();
+        self.simulation.disconnect_application(node);
+    }
+
+    /// Ends the fault after at least `min_length` further actions.
+    pub(super) fn schedule_repair(&mut self, min_length: u32, repair: Repair) {
+        let max_length = if self.rng.random() { min_length } else { self.profile.max_fault_length };
+        self.simulation.world.print_trace(format_args!("## until {repair:?}"));
+        self.repairs.push((self.rng.random_range(min_length..=max_length), repair));
+    }
+
+    pub(super) fn apply_due_repairs(&mut self) {
+        for (remaining_count, repair) in std::mem::take(&mut self.repairs) {
+            match remaining_count.checked_sub(1) {
+                Some(remaining_count) => self.repairs.push((remaining_count, repair)),
+                None => self.apply_repair(repair),
+            }
+        }
+    }
+
+    pub(super) fn apply_repair(&mut self, repair: Repair) {
+        let simulation = &mut self.simulation;
+        simulation.world.print_trace(format_args!("## {repair:?}"));
+        match repair {
+            // A graceful stop that has not ended yet is cut short.
+            Repair::Start(host) => simulation.restart_host(host, StopKind::Kill),
+            Repair::Resume(host) => simulation.resume_host(host),
+            Repair::Unblock(paths) => {
+                for (sender, receiver) in paths {
+                    simulation.set_path_blocked(sender, receiver, false);
+                }
+            }
+            Repair::ResetClock(host) => simulation.set_clock_offset(host, 0),
+            Repair::FreeDisk(host) => simulation.set_disk_full(host, false),
+            Repair::ReturnSecrets(node, secrets) => {
+                for secret in &secrets {
+                    simulation
+                        .keyring(node)
+                        .append_secret(secret)
+                        .expect("the keyring is in memory");
+                }
+            }
+            Repair::ResumeConsumer(node) => {
+                simulation.set_consumer_mode(node, ConsumerMode::Acknowledge);
+            }
+            Repair::ClearFrameFilter => simulation.clear_frame_filter(),
+        }
+    }
+
+    /// Returns the hub that last attached an agent of `node`.
+    pub(super) fn find_home_hub(&self, node: usize) -> usize {
+        let mut observations = self.simulation.history().observations().rev();
+        let hub = observations.find_map(|observation| match *observation {
+            Observation::Attached { hub, node: attached_node, .. } if attached_node == node => {
+                Some(hub)
+            }
+            _ => None,
+        });
+        hub.unwrap_or(0)
+    }
+
+    pub(super) fn choose_hub(&mut self) -> usize {
+        match self.choose_trigger_host(|host| matches!(host, Host::Hub(_))) {
+            Some(Host::Hub(hub)) => hub,
+            // The cosigners matter as much as the first home hub.
+            _ if self.rng.random_ratio(1, 3) => {
+                self.rng.random_range(..self.simulation.hub_count())
+            }
+            _ => self.choose_biased_index(self.simulation.hub_count()),
+        }
+    }
+
+    fn choose_node(&mut self) -> usize {
+        match self.choose_trigger_host(|host| matches!(host, Host::Node(_))) {
+            Some(Host::Node(node)) => node,
+            _ => self.choose_biased_index(self.simulation.node_count()),
+        }
+    }
+
+    fn choose_host(&mut self) -> Host {
+        if self.rng.random() {
+            Host::Hub(self.choose_hub())
+        } else {
+            Host::Node(self.choose_node())
+        }
+    }
+
+    fn choose_trigger_host(&mut self, is_eligible: fn(&Host) -> bool) -> Option<Host> {
+        let path = self.trigger.filter(|_| self.rng.random_ratio(3, 4))?;
+        let hosts = if self.rng.random() {
+            [path.sender, path.receiver]
+        } else {
+            [path.receiver, path.sender]
+        };
+        hosts.into_iter().find(is_eligible)
+    }
+
+    fn choose_path(&mut self) -> (Host, Host) {
+        if let Some(path) = self.trigger.filter(|_| self.rng.random_ratio(3, 4)) {
+            return (path.sender, path.receiver);
+        }
+        let host = self.choose_host();
+        let hub = match host {
+            Host::Node(node) => self.find_home_hub(node),
+            _ => self.rng.random_range(..self.simulation.hub_count()),
+        };
+        if self.rng.random() { (host, Host::Hub(hub)) } else { (Host::Hub(hub), host) }
+    }
+
+    /// Any earlier durable state can return, including one that a restore has discarded.
+    fn choose_backup(&mut self, host: Host) -> Backup {
+        let states = self.simulation.list_disk_states(host);
+        let recent_count =
+            choose_weighted(&mut self.rng, &[(0, 1), (3, 4), (12, 5), (usize::MAX, 8)]);
+        match &states[states.len().saturating_sub(recent_count)..] {
+            [] => Backup::default(),
+            recent_states => self.choose_item(recent_states),
+        }
+    }
+
+    fn stop_host(&mut self, host: Host) {
+        let kind = self.choose_item(&[
+            StopKind::Graceful,
+            StopKind::Kill,
+            StopKind::Kill,
+            StopKind::PowerLoss,
+        ]);
+        if kind != StopKind::Graceful {
+            self.maybe_lose_sent_frames(host);
+        }
+        self.simulation.request_stop(host, kind);
+        self.schedule_start(host, (kind == StopKind::Graceful).into());
+    }
+
+    fn restore_host(&mut self, host: Host, backup: &Backup) {
+        self.maybe_lose_sent_frames(host);
+        self.simulation.restore_disk(host, backup);
+        self.schedule_start(host, 0);
+    }
+
+    /// What a process sent just before its crash may not have left its buffers.
+    fn maybe_lose_sent_frames(&mut self, host: Host) {
+        let probability = self.choose_item(&[0.0, 0.5, 1.0]);
+        for peer in self.simulation.hosts().filter(|_| self.rng.random_bool(probability)) {
+            self.simulation.reset_links(peer, host);
+        }
+    }
+
+    fn schedule_start(&mut self, host: Host, min_length: u32) {
+        self.repairs
+            .retain(|(_, repair)| !matches!(repair, Repair::Start(other) if *other == host));
+        self.schedule_repair(min_length, Repair::Start(host));
+    }
+
+    fn block_paths(&mut self, paths: Vec<(Host, Host)>) {
+        for &(sender, receiver) in &paths {
+            self.simulation.set_path_blocked(sender, receiver, true);
+        }
+        self.schedule_repair(1, Repair::Unblock(paths));
+    }
+}

@@ -1,0 +1,191 @@
+//! Derives a federation, a workload and a sequence of faults from one seed.
+//!
+//! A run alternates between a wait and an action. Most interesting interleavings are a few
+//! milliseconds wide, so a wait often ends at a chosen step of the protocol, and the next fault
+//! then prefers the two hosts that took part in it. Faults end after a number of further actions
+//! rather than after a time, so they overlap whatever the waits are.
+
+mod dishonest_home;
+mod faults;
+mod forgery;
+mod healing;
+mod profile;
+mod sweep;
+mod workload;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::LookupFrame;
+use zoweave_protocol::wire::lookup::{Query, QueryMode};
+use zoweave_protocol::{AgentId, KeyEvent, TaskId};
+use zoweave_runtime::LinkId;
+
+use self::dishonest_home::DishonestHome;
+use self::faults::Repair;
+use self::profile::{Profile, Wait};
+pub use self::sweep::{Sweep, SweepReport};
+use crate::checker::{Property, Violation};
+use crate::monitor::Activity;
+use crate::network::Path;
+use crate::{Agent, Host, MessageIndex, Simulation};
+
+/// Keeps a hub that withholds a notice from being queried in an endless loop.
+const MAX_PROBES_PER_WAIT: usize = 4;
+
+/// Runs one seed, without `removed_rule` if there is one. Returns the simulation at its end, and
+/// the first violation.
+pub fn run_seed(seed: u64, removed_rule: Option<Rule>) -> (Simulation, Result<(), Violation>) {
+    let mut driver = Driver::new(seed);
+    mutation::set_removed_rule(removed_rule);
+    let result = catch_unwind(AssertUnwindSafe(|| driver.run()));
+    mutation::set_removed_rule(None);
+    let result = result.unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();
+        Err((Property::NoPanic, message.to_owned()))
+    });
+    let simulation = driver.simulation;
+    let time = simulation.now();
+    let result = result.map_err(|(property, detail)| Violation { property, time, detail });
+    let result = simulation.check_promises().and(result);
+    (simulation, result)
+}
+
+struct Driver {
+    simulation: Simulation,
+    /// Apart from the simulation's own, so that a change of timing keeps the sequence of actions.
+    rng: ChaCha8Rng,
+    profile: Profile,
+    agents: Vec<Agent>,
+    /// Each clone, and the node that it copies.
+    clones: Vec<(usize, usize)>,
+    /// Each task, with its requester and its worker.
+    tasks: Vec<(TaskId, [Agent; 2])>,
+    /// Each message, with its sender and its recipient.
+    messages: Vec<(MessageIndex, [Agent; 2])>,
+    retiring_agents: Vec<AgentId>,
+    forks: Vec<Vec<KeyEvent>>,
+    dishonest_home: Option<DishonestHome>,
+    /// Each active fault's repair, and how many more actions precede it.
+    repairs: Vec<(u32, Repair)>,
+    /// The frame that ended the last wait.
+    trigger: Option<Path>,
+    /// For each hub, the link on which a stranger asks it for notices.
+    probe_links: Vec<Option<LinkId>>,
+}
+
+impl Driver {
+    fn new(seed: u64) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        rng.set_stream(1);
+        let profile = Profile::draw(&mut rng, seed);
+        let simulation = Simulation::new(profile.options.clone());
+        simulation.world.print_trace(format_args!("{profile:?}"));
+        Self {
+            probe_links: vec![None; simulation.hub_count()],
+            simulation,
+            rng,
+            profile,
+            agents: Vec::new(),
+            clones: Vec::new(),
+            tasks: Vec::new(),
+            messages: Vec::new(),
+            retiring_agents: Vec::new(),
+            forks: Vec::new(),
+            dishonest_home: None,
+            repairs: Vec::new(),
+            trigger: None,
+        }
+    }
+
+    fn run(&mut self) -> Result<(), (Property, String)> {
+        self.create_agents();
+        for host in self.simulation.hosts() {
+            self.simulation.list_disk_states(host);
+        }
+        self.simulation.world.monitor.activity = Some(Vec::new());
+        for _ in 0..self.profile.action_count {
+            let (name, action) = self.profile.draw_action(&mut self.rng);
+            self.simulation.world.print_trace(format_args!("## {name}"));
+            action(self);
+            self.apply_due_repairs();
+            let wait = self.profile.draw_wait(&mut self.rng);
+            self.run_wait(wait);
+        }
+        self.heal_and_require_progress()
+    }
+
+    fn create_agents(&mut self) {
+        for node in 0..self.simulation.node_count() {
+            let config = self.simulation.node_config_mut(node);
+config.agents_per_link = self.profile.agents_per_link;
+config.inbox_capacity = self.profile.inbox_capacity;
+        }
+        self.simulation.start_stopped_hosts();
+        for (index, &node) in self.profile.agent_nodes.iter().enumerate() {
+            self.agents.push(self.simulation.create_agent(node, &format!("agent{index}")));
+        }
+    }
+
+    fn run_wait(&mut self, Wait { timeout, mut trigger }: Wait) {
+        let deadline = self.simulation.now() + timeout;
+        let mut probe_count = 0;
+        self.trigger = None;
+        while self.trigger.is_none() && self.simulation.run_next_event(deadline) {
+            while let Some((activity, path)) = self.pop_activity() {
+                if let Some((expected, skip_count)) = &mut trigger
+                    && *expected == activity
+                {
+                    self.trigger = self.trigger.or((*skip_count == 0).then_some(path));
+                    *skip_count = skip_count.saturating_sub(1);
+                }
+                // A round shows that the hub has begun to sign, or is about to change a tip.
+                if let (Activity::Proposal, Host::Hub(hub)) = (activity, path.sender)
+                    && path.receiver == Host::Hub((hub + 1) % self.simulation.hub_count())
+                    && probe_count < MAX_PROBES_PER_WAIT
+                {
+                    probe_count += 1;
+                    self.probe_hub(hub);
+                }
+            }
+        }
+        if let Some(dishonest_home) = &mut self.dishonest_home {
+            dishonest_home.count_cosignatures(&mut self.simulation);
+        }
+    }
+
+    fn pop_activity(&mut self) -> Option<(Activity, Path)> {
+        self.simulation.world.monitor.activity.as_mut()?.pop()
+    }
+
+    /// Asks `hub` for every agent's notice, as a stranger would. The history records the answers.
+    fn probe_hub(&mut self, hub: usize) {
+        let link = self.probe_links[hub].filter(|link| !self.simulation.get_link(*link).is_closed);
+        let link = link.unwrap_or_else(|| self.simulation.connect(hub, None));
+        self.probe_links[hub] = Some(link);
+        let (home, mode) = (self.simulation.hub_id(hub), QueryMode::AwaitNotice);
+        let queries = (self.agents.iter()).map(|agent| Query {
+            tag: 0,
+            agent: agent.id,
+            home,
+            known_tip: None,
+            mode,
+        });
+        self.simulation.take_frames(link);
+        self.simulation.send_frame(link, LookupFrame::Query(queries.collect()));
+    }
+
+    fn choose_item<T: Clone>(&mut self, items: &[T]) -> T {
+        items.choose(&mut self.rng).expect("items is not empty").clone()
+    }
+
+    /// Returns an index below `count`. The first is the most likely, so that faults accumulate on
+    /// one agent, its node and its home hub.
+    fn choose_biased_index(&mut self, count: usize) -> usize {
+        if self.rng.random_bool(self.profile.bias) { 0 } else { self.rng.random_range(..count) }
+    }
+}

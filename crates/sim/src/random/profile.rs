@@ -1,0 +1,220 @@
+//! Chooses the shape of one run.
+//!
+//! A run that mixes all faults evenly rarely repeats any of them, and one fault often masks another:
+//! any recovery clears a stale node. So each seed enables only a random subset of the actions, with
+//! random weights (swarm testing).
+
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use zoweave_protocol::Settings;
+use zoweave_protocol::settings::SettingOverrides;
+
+use super::Driver;
+use crate::monitor::Activity;
+use crate::{Options, Timing};
+
+pub(super) type Action = (&'static str, fn(&mut Driver));
+
+/// The part of the system that a run concentrates on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Focus {
+    Group,
+    Node,
+    Everything,
+}
+
+/// Each action, with the percentage of runs that enable it under each [`Focus`].
+macro_rules! define_actions {
+    ($($method:ident $percentages:expr,)*) => {
+        const ACTIONS: &[(Action, [u32; 3])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
+    };
+}
+
+define_actions! {
+    send_message           [ 10,  95, 100],
+    open_task              [  0,  30,  60],
+    update_task            [  0,  40,  80],
+    rotate_routinely       [ 90,  40,  60],
+    rotate_in_emergency    [ 30,  30,  50],
+    replace_secret         [  5,   8,  20],
+    move_agent             [  8,   8,  25],
+    retire_agent           [  2,   2,   8],
+    resolve_agent          [ 20,   5,  30],
+    query_notices          [ 40,   0,  20],
+    recover_agent          [  0,  10,  20],
+    stop_hub               [ 30,  45,  50],
+    stop_node              [ 60,  45,  50],
+    stop_node_and_hub      [  5,  20,  20],
+    pause_host             [ 15,  15,  30],
+    restore_hub            [ 85,  25,  50],
+    restore_several_hubs   [ 55,   3,  15],
+    restore_node           [ 10,  75,  50],
+    restore_node_and_stop_hub [ 3, 30, 15],
+    clone_node             [  2,  20,  20],
+    block_path             [ 50,  25,  40],
+    isolate_host           [ 40,  20,  30],
+    cut_links              [ 15,  35,  40],
+    delay_frames           [ 20,  35,  40],
+    step_clock             [ 10,  10,  25],
+    fill_disk              [  2,   3,  10],
+    remove_secret          [  0,   5,  10],
+    restart_consumer       [  0,  15,  25],
+    stall_consumer         [  0,  20,  30],
+    disconnect_application [  0,  20,  25],
+    fork_log               [  5,   2,  10],
+    forge_envelope         [  5,  10,  30],
+    tamper_with_envelopes  [  0,   5,  15],
+    propose_dishonestly    [ 25,   0,  10],
+}
+
+const TRIGGERS: [Activity; 8] = [
+    Activity::Login,
+    Activity::Verdict,
+    Activity::VersionReport,
+    Activity::Transfer,
+    Activity::Proposal,
+    Activity::Cosignature,
+    Activity::CatchUp,
+    Activity::Broadcast,
+];
+
+/// A wait ends after `timeout`, or at a frame of the given kind after skipping that many.
+pub(super) struct Wait {
+    pub timeout: Duration,
+    pub trigger: Option<(Activity, u32)>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum WaitKind {
+    None,
+    /// Ends within a round or a delivery.
+    Short,
+    /// Lets both complete.
+    Settle,
+    /// Lets links time out and background reconciliation run.
+    Long,
+    Until(Activity),
+}
+
+#[derive(Debug)]
+pub(super) struct Profile {
+    pub options: Options,
+    /// The node of each agent.
+    pub agent_nodes: Vec<usize>,
+    pub agents_per_link: NonZeroUsize,
+    pub inbox_capacity: u64,
+    pub action_count: usize,
+    /// The probability with which an action takes the first agent, node or hub.
+    pub bias: f64,
+    /// The most further actions that a fault lasts for.
+    pub max_fault_length: u32,
+    /// Indexes into [`ACTIONS`], with their weights.
+    actions: Vec<(usize, u32)>,
+    waits: Vec<(WaitKind, u32)>,
+}
+
+impl Profile {
+    pub fn draw(rng: &mut ChaCha8Rng, seed: u64) -> Self {
+        let focus =
+            choose_weighted(rng, &[(Focus::Group, 3), (Focus::Node, 5), (Focus::Everything, 2)]);
+        let hub_count = match focus {
+            Focus::Group => choose_weighted(rng, &[(2, 2), (3, 2), (4, 6), (5, 1), (6, 2)]),
+            Focus::Node => choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)]),
+            Focus::Everything => choose_weighted(rng, &[(2, 3), (3, 3), (4, 4), (6, 2), (8, 1)]),
+        };
+        let node_count = choose_weighted(rng, &[(2, 4), (3, 1)]);
+        let node_hubs = (0..node_count).map(|node| match node {
+            0 | 1 if rng.random_ratio(4, 5) => node,
+            0 => 0,
+            _ => rng.random_range(..hub_count),
+        });
+        let node_hubs = node_hubs.collect();
+        let mut actions: Vec<(usize, u32)> = Vec::new();
+        for (index, (_, percentages)) in ACTIONS.iter().enumerate() {
+            if rng.random_ratio(percentages[focus as usize], 100) {
+                actions.push((index, rng.random_range(1..=4) * (20 + percentages[focus as usize])));
+            }
+        }
+        actions.push((0, 1));
+        let mut waits = vec![
+            (WaitKind::None, rng.random_range(0..3)),
+            (WaitKind::Short, rng.random_range(0..6)),
+            (WaitKind::Settle, rng.random_range(1..10)),
+            (WaitKind::Long, rng.random_range(0..3)),
+        ];
+        let triggers =
+            TRIGGERS.map(|activity| (WaitKind::Until(activity), rng.random_range(0..10)));
+        waits.extend(triggers.into_iter().filter(|_| rng.random_ratio(1, 3)));
+        let (settings, timing) = (draw_settings(rng), draw_timing(rng));
+        Self {
+            options: Options { seed, hub_count, node_hubs, settings, timing },
+            agent_nodes: (0..node_count).chain(rng.random_ratio(1, 5).then_some(0)).collect(),
+            agents_per_link: if rng.random() { NonZeroUsize::MIN } else { NonZeroUsize::MAX },
+            inbox_capacity: choose_weighted(rng, &[(2, 1), (1000, 5)]),
+action_count: rng.random_range(10..=60),
+            bias: choose_weighted(rng, &[(0.0, 1), (0.4, 2), (0.8, 2)]),
+            max_fault_length: choose_weighted(rng, &[(1, 2), (3, 3), (8, 2), (30, 1)]),
+            actions,
+            waits,
+        }
+    }
+
+    pub fn draw_action(&self, rng: &mut ChaCha8Rng) -> Action {
+        ACTIONS[choose_weighted(rng, &self.actions)].0
+    }
+
+    pub fn draw_wait(&self, rng: &mut ChaCha8Rng) -> Wait {
+        let hop = self.compute_hop_time();
+        let (range, trigger) = match choose_weighted(rng, &self.waits) {
+            WaitKind::None => (Duration::ZERO..=Duration::ZERO, None),
+            WaitKind::Short => (Duration::ZERO..=hop * 5, None),
+            WaitKind::Settle => (hop * 10..=hop * 20 + Duration::from_millis(700), None),
+            WaitKind::Long => (Duration::from_secs(2)..=Duration::from_secs(40), None),
+            WaitKind::Until(activity) => {
+                let skip_count =
+                    choose_weighted(rng, &[(0, 4), (1, 3), (2, 2), (3, 1), (4, 1), (6, 1)]);
+                let timeout = hop * 20 + Duration::from_millis(700);
+                (timeout..=timeout, Some((activity, skip_count)))
+            }
+        };
+        Wait { timeout: rng.random_range(range), trigger }
+    }
+
+    /// The longest time for a frame to be released and to arrive.
+    pub fn compute_hop_time(&self) -> Duration {
+        *self.options.timing.link_latency.end() + *self.options.timing.sync_latency.end()
+    }
+}
+
+pub(super) fn choose_weighted<T: Copy>(rng: &mut ChaCha8Rng, items: &[(T, u32)]) -> T {
+    items.choose_weighted(rng, |(_, weight)| *weight).expect("a weight is positive").0
+}
+
+/// Short lifetimes let notices expire and `recovery_timeout` pass within a run.
+fn draw_settings(rng: &mut ChaCha8Rng) -> Settings {
+    let overrides = SettingOverrides {
+        notice_ttl: rng.random_ratio(1, 6).then_some(Duration::from_secs(60)),
+        recovery_timeout: rng.random_ratio(1, 4).then_some(Duration::from_secs(10)),
+        ..SettingOverrides::default()
+    };
+    Settings::new(overrides).expect("the overrides are within their limits")
+}
+
+fn draw_timing(rng: &mut ChaCha8Rng) -> Timing {
+    let mut draw_range = |maximums_us: &[(u64, u32)]| -> RangeInclusive<Duration> {
+        let maximum = Duration::from_micros(choose_weighted(rng, maximums_us));
+        maximum / 20..=maximum
+    };
+    Timing {
+        link_latency: draw_range(&[(200, 2), (2000, 4), (20_000, 3), (150_000, 1)]),
+        bulk_delay: draw_range(&[(0, 3), (2000, 2), (100_000, 1)]),
+        step_delay: draw_range(&[(100, 3), (2000, 1)]),
+        sync_latency: draw_range(&[(200, 2), (2000, 4), (30_000, 2)]),
+        handler_duration: draw_range(&[(0, 2), (2000, 3), (200_000, 1)]),
+    }
+}

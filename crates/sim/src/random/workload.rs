@@ -1,0 +1,147 @@
+//! The actions of applications and operators.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use zoweave_client::types::{
+    MoveAgentsRequest, MoveRequest, OpenTaskRequest, RotateRequest, SendRequest, UpdateTaskRequest,
+};
+use zoweave_node::command::{IdentityCommand, PinsCommand};
+use zoweave_protocol::{TaskId, TaskState};
+
+use super::Driver;
+use super::profile::choose_weighted;
+use crate::{Agent, MessageRequest};
+
+/// Commands take effect whether or not their caller waits for it.
+const NO_WAIT: Duration = Duration::ZERO;
+
+impl Driver {
+    pub(super) fn send_message(&mut self) {
+        let [sender, recipient] = self.choose_pair();
+        for _ in 0..choose_weighted(&mut self.rng, &[(1, 6), (3, 1)]) {
+            let request = SendRequest {
+                ttl_ms: self.draw_ttl_ms(),
+                ..SendRequest::new(recipient.address.clone(), self.format_payload())
+            };
+            self.send_request([sender.clone(), recipient.clone()], MessageRequest::Send(request));
+        }
+    }
+
+    pub(super) fn open_task(&mut self) {
+        let agents = self.choose_pair();
+        let request = OpenTaskRequest {
+            timeout_ms: self.draw_ttl_ms(),
+            ..OpenTaskRequest::new(agents[1].address.clone(), self.format_payload())
+        };
+        let message = self.simulation.send_request(&agents[0], MessageRequest::OpenTask(request));
+        let task = TaskId::from_request(agents[0].id, self.simulation.get_message_id(message));
+        self.messages.push((message, agents.clone()));
+        self.tasks.push((task, agents));
+    }
+
+    pub(super) fn update_task(&mut self) {
+        if self.tasks.is_empty() {
+            return self.open_task();
+        }
+        let index = self.tasks.len() - 1 - self.choose_biased_index(self.tasks.len());
+        let (task, [requester, worker]) = self.tasks[index].clone();
+        let (agents, final_state) = match self.rng.random() {
+            true => ([requester, worker], TaskState::Canceled),
+            false => ([worker, requester], TaskState::Completed),
+        };
+        let request = UpdateTaskRequest {
+            state: self.rng.random_ratio(1, 6).then_some(final_state),
+            payload: self.format_payload().into(),
+            ..UpdateTaskRequest::default()
+        };
+        self.send_request(agents, MessageRequest::UpdateTask(task, request));
+    }
+
+    pub(super) fn rotate_routinely(&mut self) {
+        let agent = self.choose_agent_on_any_copy();
+        self.simulation.submit_rotation(&agent, RotateRequest::default());
+    }
+
+    pub(super) fn rotate_in_emergency(&mut self) {
+        let agent = self.choose_agent_on_any_copy();
+        self.simulation.submit_rotation(&agent, RotateRequest::emergency(false));
+    }
+
+    pub(super) fn replace_secret(&mut self) {
+        let agent = self.choose_agent();
+        self.simulation.submit_rotation(&agent, RotateRequest::emergency(true));
+    }
+
+    pub(super) fn move_agent(&mut self) {
+        let Agent { node, name, .. } = self.choose_agent();
+        let hub = self.rng.random_range(..self.simulation.hub_count());
+        let invitation = self.simulation.create_invitation(hub).to_string();
+        let request = MoveRequest { invitation, without_old_hub: self.rng.random() };
+        let all = self.rng.random_ratio(1, 4);
+        let request =
+            MoveAgentsRequest { agents: Vec::from_iter((!all).then_some(name)), all, request };
+        self.simulation.submit_command(node, IdentityCommand::Move { request, wait: NO_WAIT });
+    }
+
+    pub(super) fn retire_agent(&mut self) {
+        let Agent { node, name, id, .. } = self.agents.last().cloned().expect("a run has agents");
+        self.retiring_agents.push(id);
+        let command = IdentityCommand::Retire { agents: vec![name], wait: NO_WAIT };
+        self.simulation.submit_command(node, command);
+    }
+
+    pub(super) fn recover_agent(&mut self) {
+        let Agent { node, name, .. } = self.choose_agent_on_any_copy();
+        let command = IdentityCommand::Recover { agents: vec![name], wait: NO_WAIT };
+        self.simulation.submit_command(node, command);
+    }
+
+    pub(super) fn resolve_agent(&mut self) {
+        let [resolver, Agent { address, .. }] = self.choose_pair();
+        self.simulation.submit_command(resolver.node, PinsCommand::Resolve { address });
+    }
+
+    pub(super) fn query_notices(&mut self) {
+        let hub = self.choose_biased_index(self.simulation.hub_count());
+        self.probe_hub(hub);
+    }
+
+    pub(super) fn choose_agent(&mut self) -> Agent {
+        let index = self.choose_biased_index(self.agents.len());
+        self.agents[index].clone()
+    }
+
+    /// Returns a sender and another agent as the recipient.
+    pub(super) fn choose_pair(&mut self) -> [Agent; 2] {
+        let first = self.choose_biased_index(self.agents.len());
+        let second = (first + self.rng.random_range(1..self.agents.len())) % self.agents.len();
+        let indexes = if self.rng.random_ratio(1, 4) { [first, second] } else { [second, first] };
+        let [sender, recipient] = indexes.map(|index| self.agents[index].clone());
+        [self.choose_copy(sender), recipient]
+    }
+
+    fn choose_agent_on_any_copy(&mut self) -> Agent {
+        let agent = self.choose_agent();
+        self.choose_copy(agent)
+    }
+
+    fn choose_copy(&mut self, agent: Agent) -> Agent {
+        let clones = self.clones.iter().filter(|(_, original)| *original == agent.node);
+        let nodes: Vec<usize> = clones.map(|(clone, _)| *clone).chain([agent.node]).collect();
+        agent.on_node(self.choose_item(&nodes))
+    }
+
+    fn send_request(&mut self, agents: [Agent; 2], request: MessageRequest) {
+        self.messages.push((self.simulation.send_request(&agents[0], request), agents));
+    }
+
+    /// Most messages outlive the run, so that only a lack of progress can keep them from finishing.
+    fn draw_ttl_ms(&mut self) -> Option<u64> {
+        self.rng.random_ratio(1, 6).then(|| 1 << self.rng.random_range(2..16))
+    }
+
+    fn format_payload(&self) -> String {
+        format!("payload {}", self.messages.len())
+    }
+}
