@@ -72,7 +72,12 @@ async fn attach_agents(link: &mut ClientLink, hub: HubId) -> Result<Vec<Attached
             owner_tag: secret.derive_owner_tag(),
             encrypted_name,
         };
-        let intent = Intent::Attach { fence: 0, version: Default::default(), registration };
+        let intent = Intent::Attach {
+            fence: 0,
+            version: Default::default(),
+            registration,
+            first_receipt: 0,
+        };
         let proof = KeyProof::new(&derive_keys(number).signing_key, link.binding(), agent, tip);
         Login { number, agent, tip, intent, events: vec![inception], proof }
     };

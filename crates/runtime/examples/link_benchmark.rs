@@ -80,3 +80,9 @@ async fn main() -> Result<(), Box<dyn Error>> {
     runtime.shutdown_background();
     Ok(())
 }
+
+async fn measure_round_trip(link: &mut ClientLink) -> Result<Duration, LinkClosed> {
+    let started_at = Instant::now();
+    link.send(LinkError { message: String::new() });
+    link.receive().await.map(|_| started_at.elapsed())
+}

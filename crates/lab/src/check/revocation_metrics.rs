@@ -13,7 +13,11 @@ impl Checker<'_> {
     pub(super) fn measure_revocation(&mut self) {
         let index = self.index;
         for (_, records) in index.list_covered_agents() {
-            for rotation in records.rotations.iter().filter(|rotation| rotation.called >= 0 && rotation.tip.is_some()) {
+            for rotation in records
+                .rotations
+                .iter()
+                .filter(|rotation| rotation.called >= 0 && rotation.tip.is_some())
+            {
                 self.summary
                     .rotation
                     .add_value(rotation.witnessed.then_some(rotation.time - rotation.called));

@@ -122,8 +122,8 @@ impl Driver {
     fn create_agents(&mut self) {
         for node in 0..self.simulation.node_count() {
             let config = self.simulation.node_config_mut(node);
-config.agents_per_link = self.profile.agents_per_link;
-config.inbox_capacity = self.profile.inbox_capacity;
+            config.agents_per_link = self.profile.agents_per_link;
+            config.inbox_capacity = self.profile.inbox_capacity;
         }
         self.simulation.start_stopped_hosts();
         for (index, &node) in self.profile.agent_nodes.iter().enumerate() {

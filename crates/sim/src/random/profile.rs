@@ -156,7 +156,7 @@ impl Profile {
             agent_nodes: (0..node_count).chain(rng.random_ratio(1, 5).then_some(0)).collect(),
             agents_per_link: if rng.random() { NonZeroUsize::MIN } else { NonZeroUsize::MAX },
             inbox_capacity: choose_weighted(rng, &[(2, 1), (1000, 5)]),
-action_count: rng.random_range(10..=60),
+            action_count: rng.random_range(10..=60),
             bias: choose_weighted(rng, &[(0.0, 1), (0.4, 2), (0.8, 2)]),
             max_fault_length: choose_weighted(rng, &[(1, 2), (3, 3), (8, 2), (30, 1)]),
             actions,

@@ -98,7 +98,7 @@ impl Home {
     fn sign_entries(
         &mut self,
         context: &mut Context,
-        replica: &Replica,
+        replica: &mut Replica,
         round_id: u64,
         approved: EntrySet,
     ) {
