@@ -1,0 +1,1 @@
+//! Gateways between other agent protocols and Zoweave. They are clients of a node's local API.
