@@ -3,6 +3,7 @@
 mod assignment;
 mod file;
 mod planning;
+mod publication;
 mod succession;
 
 use std::sync::Arc;
@@ -11,6 +12,7 @@ pub use self::file::{
     FederationError, FederationFile, FormerGroup, HubDescriptor, HubEntry, Maintainers,
 };
 pub use self::planning::FederationChange;
+pub use self::publication::{Reports, UnsafeStep, list_unsafe_steps};
 use crate::collections::HashMap;
 use crate::{HubId, Timestamp};
 

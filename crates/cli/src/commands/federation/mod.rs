@@ -1,6 +1,5 @@
 //! `zoweave federation`: creates, changes, signs and publishes the federation file.
 
-mod checks;
 mod describe;
 mod plan;
 mod publish;

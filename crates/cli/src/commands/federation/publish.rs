@@ -5,11 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
-use zoweave_protocol::federation::FederationFile;
+use zoweave_protocol::federation::{FederationFile, Reports, UnsafeStep, list_unsafe_steps};
 use zoweave_protocol::{Federation, HubEntry};
 use zoweave_runtime::federation::{FederationClient, FederationClientError};
 
-use super::checks::{Reports, UnsafeStep, list_unsafe_steps};
 use super::plan::Plan;
 
 const MAX_CONCURRENT_CONNECTION_COUNT: usize = 128;

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use zoweave_protocol::wire::federation::{FederationReport, GroupReport};
-use zoweave_protocol::{Federation, Group, HubId};
+use crate::wire::federation::{FederationReport, GroupReport};
+use crate::{Federation, Group, HubId};
 
 /// The report of each reachable hub.
 pub type Reports = BTreeMap<HubId, FederationReport>;
