@@ -33,10 +33,8 @@ pub enum Event {
         agent: AgentId,
         version: StateVersion,
     },
-    /// The agent has new keys. Its undelivered messages must be sealed again after the next attach.
-    AgentRotated {
-        agent: AgentId,
-    },
+    /// A local agent was created or has rotated.
+    AgentKeysAdded,
     /// This step is the agent's recovery commit: its open tasks end, their unfinished messages
     /// fail, and its unfinished inbox messages become dead letters.
     AgentRecovered {

@@ -15,6 +15,7 @@ pub mod ids;
 pub mod invitation;
 pub mod key_log;
 pub mod limits;
+mod merkle;
 pub mod mutation;
 pub mod name;
 pub mod notice;

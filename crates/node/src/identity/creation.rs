@@ -19,7 +19,7 @@ use super::agent::{Agent, Mode, StoredAgent, build_registration};
 use super::planner::MAX_BATCH_AGENT_COUNT;
 use super::waiters::Goal;
 use super::{Identity, RecoveryCause, Timer, tables};
-use crate::Context;
+use crate::{Context, Event};
 
 /// A creation waits at least this long for the hub's list, however short its own wait is.
 const MIN_DISCOVERY_WAIT: Duration = Duration::from_secs(10);
@@ -210,6 +210,7 @@ impl Identity {
         let agent = Agent::new(stored, StateVersion::default());
         tables::write_event(&mut context.io.store, inception);
         agent.save(&mut context.io.store);
+        context.emit(Event::AgentKeysAdded);
         self.add_agent(context, agent);
     }
 

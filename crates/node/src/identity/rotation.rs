@@ -220,7 +220,7 @@ impl Identity {
             tip: event.tip(),
             emergency,
         });
-        context.emit(Event::AgentRotated { agent: id });
+        context.emit(Event::AgentKeysAdded);
         self.continue_rotation(context, job);
         if event.is_retirement() {
             self.report_blocked(context, id);

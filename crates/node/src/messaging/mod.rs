@@ -177,6 +177,7 @@ impl Pipeline {
                 self.outbox.resend_from_agent(agent);
                 self.inbox.handle_attach(services, agent);
             }
+            Event::AgentKeysAdded => self.transmitter.discard_process_keys(),
             Event::AgentDetached { agent } => self.inbox.handle_detach(services, agent),
             Event::VersionConfirmed { agent, .. } => {
                 self.inbox.handle_confirmation(services, agent)

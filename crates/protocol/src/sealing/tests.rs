@@ -1,9 +1,13 @@
+use bytes::Bytes;
 use proptest::prelude::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::*;
-use crate::{AgentId, Digest, EnvelopeKind, HubId, MessageId, Timestamp, Tip};
+use crate::{
+    AgentId, DecryptionKey, Digest, EncryptionKey, Envelope, EnvelopeHeader, EnvelopeKind, HubId,
+    Instant, MessageId, SigningKey, Timestamp, Tip,
+};
 
 /// Both sides of the size at which a batch shares one signature, and a batch of several trees.
 const BATCH_SIZES: [usize; 4] = [1, 3, 20, 300];
@@ -132,6 +136,24 @@ fn holder_of_the_recipient_keys_cannot_forge_a_sender() {
         let forgery = seal_in_batch(&forger, &bob, batch_size);
         assert_eq!(open_envelope(opener, &forgery, &alice, &bob), Err(OpenError::InvalidSignature));
     }
+}
+
+#[test]
+fn process_keys_change_when_discarded_and_when_expired() {
+    let (alice, bob) = (create_agent(1), create_agent(2));
+    let (sealer, rng) = (&mut Sealer::default(), &mut ChaCha20Rng::seed_from_u64(1));
+    let mut read_wrapped_key = |sealer: &mut Sealer, minutes| {
+        let now = Instant(0) + std::time::Duration::from_mins(minutes);
+        let envelope =
+            sealer.seal_batch(now, rng, vec![build_request(&alice, &bob, b"")]).remove(0);
+        envelope.unwrap().sealed.slice(..size_of::<transport_key::WrappedKey>())
+    };
+    let first = read_wrapped_key(sealer, 0);
+    assert_eq!(read_wrapped_key(sealer, 14), first);
+    let second = read_wrapped_key(sealer, 15);
+    assert_ne!(second, first);
+    sealer.discard_keys();
+    assert_ne!(read_wrapped_key(sealer, 15), second);
 }
 
 #[test]

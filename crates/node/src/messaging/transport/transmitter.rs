@@ -69,6 +69,11 @@ impl Transmitter {
         self.unanswered.contains_key(&transfer)
     }
 
+    /// See [`Sealer::discard_keys`].
+    pub fn discard_process_keys(&mut self) {
+        self.sealer.discard_keys();
+    }
+
     /// Notes which of the recipient's keys an authenticated envelope was sealed to.
     pub(super) fn record_peer_pin(&mut self, header: &EnvelopeHeader) {
         let EnvelopeHeader { recipient, sender, encryption_sequence_number, .. } = *header;

@@ -175,3 +175,22 @@ fn message_info_follows_a_message_to_its_consumer() {
     simulation.set_consumer_mode(1, ConsumerMode::Hold);
     assert_waiting_for(&mut simulation, "the acknowledgement");
 }
+
+#[test]
+fn rotation_replaces_the_process_keys_that_seal_envelopes() {
+    let (mut simulation, alice, bob) = start_pair();
+    let encapsulations = Rc::new(std::cell::RefCell::new(Vec::new()));
+    let recorded = encapsulations.clone();
+    intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, move |_, transfer| {
+        recorded.borrow_mut().push(transfer.envelope.sealed.slice(..32));
+    });
+    for is_rotation_due in [false, false, true] {
+        if is_rotation_due {
+            simulation.rotate_agent(&alice, Default::default());
+        }
+        let message = simulation.send_message(&alice, &bob, "text");
+        assert_eq!(simulation.wait_for_outcome(message).failure, None);
+    }
+    let [first, second, third] = <[_; 3]>::try_from(encapsulations.take()).unwrap();
+    assert!(first == second && second != third);
+}

@@ -1,0 +1,56 @@
+//! A binary Merkle tree, with which one signature covers a batch of notices or envelopes.
+//!
+//! The bytes of a leaf must start with [`LEAF_PREFIX`], so that no leaf can pass for an inner node.
+
+use crate::Digest;
+
+pub(crate) const LEAF_PREFIX: u8 = 0;
+const PARENT_PREFIX: u8 = 1;
+/// The sibling of a level's last node if the level has an odd length, and the root of no leaves.
+const PADDING: Digest = Digest::MIN;
+
+#[derive(Debug, Clone)]
+pub(crate) struct DigestTree {
+    /// The leaves come first, and the root last.
+    levels: Vec<Vec<Digest>>,
+}
+
+impl DigestTree {
+    pub fn new(leaves: Vec<Digest>) -> Self {
+        let levels = std::iter::successors(Some(leaves), |level| {
+            let hash_pair =
+                |pair: &[Digest]| hash_parent(&pair[0], pair.get(1).unwrap_or(&PADDING));
+            (level.len() > 1).then(|| level.chunks(2).map(hash_pair).collect())
+        });
+        Self { levels: levels.collect() }
+    }
+
+    pub fn root(&self) -> Digest {
+        self.levels.last().and_then(|level| level.first()).copied().unwrap_or(PADDING)
+    }
+
+    /// Returns the siblings on the path from the leaf at `index` to the root.
+    pub fn build_proof(&self, index: u8) -> Vec<Digest> {
+        (self.levels[..self.levels.len() - 1].iter().enumerate())
+            .map(|(height, level)| level.get((usize::from(index) >> height) ^ 1))
+            .map(|sibling| sibling.copied().unwrap_or(PADDING))
+            .collect()
+    }
+}
+
+/// Returns the root that `proof` leads to, or `None` if it is longer than `index` has bits.
+pub(crate) fn compute_root(leaf: Digest, index: u8, proof: &[Digest]) -> Option<Digest> {
+    let hash_with_sibling = |node, (height, sibling)| match (index >> height) & 1u8 {
+        0 => hash_parent(&node, sibling),
+        _ => hash_parent(sibling, &node),
+    };
+    (proof.len() <= u8::BITS as usize)
+        .then(|| proof.iter().enumerate().fold(leaf, hash_with_sibling))
+}
+
+fn hash_parent(left: &Digest, right: &Digest) -> Digest {
+    let mut bytes = [PARENT_PREFIX; 65];
+    bytes[1..33].copy_from_slice(&left.0);
+    bytes[33..].copy_from_slice(&right.0);
+    Digest::hash_bytes(&bytes)
+}

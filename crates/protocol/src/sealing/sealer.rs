@@ -1,0 +1,185 @@
+//! The sending side.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{CryptoRng, RngExt};
+
+use super::CACHE_CAPACITY;
+use super::authentication::{Authentication, Delegation, Salt, SignedValue, hash_leaf};
+use super::transport_key::TransportKey;
+use crate::collections::Cache;
+use crate::crypto::Seed;
+use crate::merkle::DigestTree;
+use crate::{
+    Digest, Domain, EncryptionKey, Envelope, EnvelopeHeader, Instant, Signature, SigningKey, codec,
+    parallel,
+};
+
+/// Bounds how much recorded traffic a later theft of the sender's memory can decrypt.
+const KEY_LIFETIME: Duration = Duration::from_mins(15);
+/// A smaller batch usually has no two envelopes for one node, so a shared signature would save no
+/// verification and add that of the delegation.
+const MIN_SHARED_SIGNATURE_COUNT: usize = 4;
+/// A proof then has at most 256 bytes.
+const MAX_TREE_LEAF_COUNT: usize = 256;
+
+pub struct SealRequest<'a> {
+    pub header: EnvelopeHeader,
+    pub credentials: Bytes,
+    pub content: Vec<u8>,
+    /// The sender's key at `header.sender_tip`.
+    pub signing_key: &'a SigningKey,
+    /// The recipient's key at `header.encryption_sequence_number`.
+    pub encryption_key: EncryptionKey,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("encryption_key {0} is a point of small order")]
+pub struct SealError(EncryptionKey);
+
+/// Seals the envelopes of one node process.
+#[derive(Default)]
+pub struct Sealer {
+    keys: Option<ProcessKeys>,
+}
+
+/// Random keys that exist only in memory.
+struct ProcessKeys {
+    expires_at: Instant,
+    signing_key: SigningKey,
+    delegations: Cache<SignedValue, Signature>,
+    /// Transport keys derive from it and the recipient's encryption key.
+    transport_secret: Seed,
+    transport_keys: Cache<EncryptionKey, TransportKey>,
+}
+
+/// A request with the results of its cached public-key operations.
+struct PreparedRequest<'a> {
+    request: SealRequest<'a>,
+    salt: Salt,
+    transport_key: Option<TransportKey>,
+    delegation: Option<Delegation>,
+}
+
+impl Sealer {
+    /// Must follow each creation and rotation of a local agent. Whoever stole a signing key from
+    /// memory has the process keys too, and a newer signing key must not delegate to those.
+    pub fn discard_keys(&mut self) {
+        self.keys = None;
+    }
+
+    /// Returns one result per request, in order.
+    pub fn seal_batch(
+        &mut self,
+        now: Instant,
+        rng: &mut impl CryptoRng,
+        requests: Vec<SealRequest<'_>>,
+    ) -> Vec<Result<Envelope, SealError>> {
+        self.keys.take_if(|keys| keys.expires_at <= now);
+        let keys = self.keys.get_or_insert_with(|| ProcessKeys::generate(now, rng));
+        let transport_keys = keys.load_transport_keys(&requests);
+        let is_shared = requests.len() >= MIN_SHARED_SIGNATURE_COUNT;
+        let mut delegations =
+            if is_shared { keys.load_delegations(&requests) } else { Vec::new() }.into_iter();
+        let prepared: Vec<_> = std::iter::zip(requests, transport_keys)
+            .map(|(request, transport_key)| PreparedRequest {
+                request,
+                salt: rng.random(),
+                transport_key,
+                delegation: delegations.next(),
+            })
+            .collect();
+        prepared
+            .chunks(if is_shared { MAX_TREE_LEAF_COUNT } else { 1 })
+            .flat_map(|chunk| {
+                seal_tree(
+                    chunk,
+                    if is_shared { &keys.signing_key } else { chunk[0].request.signing_key },
+                )
+            })
+            .collect()
+    }
+}
+
+impl ProcessKeys {
+    fn generate(now: Instant, rng: &mut impl CryptoRng) -> Self {
+        Self {
+            expires_at: now + KEY_LIFETIME,
+            signing_key: SigningKey::from_seed(rng.random()),
+            delegations: Cache::new(CACHE_CAPACITY),
+            transport_secret: Seed(rng.random()),
+            transport_keys: Cache::new(CACHE_CAPACITY),
+        }
+    }
+
+    fn load_transport_keys(&mut self, requests: &[SealRequest]) -> Vec<Option<TransportKey>> {
+        let create_key = |&SealRequest { encryption_key, .. }: &SealRequest| {
+            let secret =
+                Seed(blake3::keyed_hash(&self.transport_secret.0, &encryption_key.0).into());
+            TransportKey::wrap(secret, encryption_key)
+        };
+        parallel::map_cached(
+            &mut self.transport_keys,
+            requests,
+            |request| request.encryption_key,
+            create_key,
+        )
+    }
+
+    fn load_delegations(&mut self, requests: &[SealRequest]) -> Vec<Delegation> {
+        let process_key = self.signing_key.public_key();
+        let build_value =
+            |request: &SealRequest| SignedValue::build_delegation(&request.header, process_key);
+        let sign_value = |request: &SealRequest| {
+            Some(request.signing_key.sign(Domain::Envelope, &build_value(request)))
+        };
+        let signatures =
+            parallel::map_cached(&mut self.delegations, requests, build_value, sign_value);
+        signatures
+            .into_iter()
+            .flatten()
+            .map(|signature| Delegation { process_key, signature })
+            .collect()
+    }
+}
+
+fn seal_tree(
+    batch: &[PreparedRequest],
+    signing_key: &SigningKey,
+) -> Vec<Result<Envelope, SealError>> {
+    let headers: Vec<_> = batch.iter().map(|item| codec::encode(&item.request.header)).collect();
+    let leaves: Vec<_> = std::iter::zip(batch, &headers)
+        .map(|(item, header)| hash_leaf(&item.salt, header, &item.request.content))
+        .collect();
+    let tree = DigestTree::new(leaves);
+    let root_signature = signing_key.sign(Domain::Envelope, &SignedValue::Root(tree.root()));
+    (batch.iter().zip(&headers).zip(0..=u8::MAX))
+        .map(|((item, encoded_header), leaf_index)| {
+            let PreparedRequest { ref request, salt, delegation, .. } = *item;
+            let transport_key =
+                item.transport_key.as_ref().ok_or(SealError(request.encryption_key))?;
+            let proof = tree.build_proof(leaf_index);
+            let authentication = codec::encode(&Authentication {
+                salt,
+                leaf_index,
+                proof,
+                root_signature,
+                delegation,
+            });
+            // The signature depends on every leaf and on the signer, so it determines the plaintext.
+            let plaintext_digest =
+                Digest::hash_bytes(&[&root_signature.0[..32], &[leaf_index]].concat());
+            let sealed = transport_key.encrypt(
+                encoded_header,
+                plaintext_digest,
+                [&authentication, &request.content],
+            );
+            Ok(Envelope {
+                header: request.header,
+                credentials: request.credentials.clone(),
+                sealed: sealed.into(),
+            })
+        })
+        .collect()
+}
