@@ -13,7 +13,7 @@ use zoweave_runtime::{RequestId, Table};
 pub(crate) use self::access::AccessRules;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;
-use crate::{Context, Reply};
+use crate::{Context, Reply, pins};
 
 /// An identifier, and the hub to ask first.
 type Destination = (AgentId, Option<HubId>);
@@ -31,9 +31,13 @@ pub fn resolve_address(
         Address::Identifier { id, hub: None } => Ok((*id, get_own_hub(*id))),
         Address::Identifier { id, hub: Some(name) } => match context.federation.find_hub(name) {
             Some(hub) => Ok((*id, Some(hub.id))),
-            None => {
-                Err(ApiError::invalid_request(format!("the federation has no hub named {name:?}")))
+            // An address outlives the hub that its agent moved away from. The log names the new one.
+            None if get_own_hub(*id).is_some() || pins::is_pinned(&context.io.store, *id) => {
+                Ok((*id, get_own_hub(*id)))
             }
+            None => Err(ApiError::invalid_request(format!(
+                "the federation has no hub named {name:?}; if the agent moved, use its new address"
+            ))),
         },
         Address::Name(name) => {
             let destination = context.io.store.get(&ALIASES, name);

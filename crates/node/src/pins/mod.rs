@@ -172,3 +172,8 @@ fn is_emergency_rotation(event: &KeyEvent) -> bool {
     let is_emergency = |statement: Statement| statement.reason == RotationReason::Emergency;
     event.unverified_statement().is_some_and(is_emergency) && event.verify_statement().is_some()
 }
+
+/// Returns whether the node stores a verified log of `agent`.
+pub fn is_pinned(store: &zoweave_runtime::Store, agent: AgentId) -> bool {
+    table::get_event(store, agent, 0).is_some()
+}
