@@ -20,7 +20,7 @@ pub enum StoreError {
     NewerFormat { found: u32, supported: u32 },
     #[error("{directory} holds no store")]
     NotFound { directory: PathBuf },
-    #[error("storage I/O failed: {detail}")]
+    #[error("storage I/O failed: {detail}; see docs/runbooks/repair.md")]
     Io { detail: String },
 }
 

@@ -73,8 +73,12 @@ impl LogFile {
 
     /// Continues after the last valid record of `contents`.
     pub fn resume(path: &Path, contents: &LogContents) -> Result<Self, StoreError> {
-        let file = File::options().write(true).open(path)?;
-        // A killed process can leave a complete record that is only in the page cache.
+        let file = File::options().read(true).write(true).open(path)?;
+        // A killed process can leave a complete record that is only in the page cache. After a
+        // failed sync Linux marks those pages as clean, so a sync needs them written again.
+        let mut record = vec![0; (contents.end_position - contents.last_record_position) as usize];
+        file.read_exact_at(&mut record, contents.last_record_position)?;
+        file.write_all_at(&record, contents.last_record_position)?;
         file.sync_data()?;
         let (marker, position) = (contents.marker, contents.end_position);
         file.write_all_at(&marker, position)?;
@@ -116,6 +120,8 @@ impl LogFile {
 /// The valid records of one generation.
 pub struct LogContents {
     marker: Marker,
+    /// 0, where the file header is, if there is no record.
+    last_record_position: u64,
     pub end_position: u64,
     pub writes: Vec<Write>,
 }
@@ -128,14 +134,16 @@ impl LogContents {
                 report_damage(path, &format!("does not hold generation {generation}"))
             })?;
         let (mut position, mut writes) = (FILE_HEADER_BYTES, Vec::new());
+        let mut last_record_position = 0;
         while let Some(body) = decode_record(&bytes[position..], marker)
             .map_err(|problem| report_damage(path, &format!("{problem} at offset {position}")))?
         {
+            last_record_position = position as u64;
             position += RECORD_HEADER_BYTES + body.len();
             decode_writes(body, &mut writes)
                 .ok_or_else(|| report_damage(path, "has a malformed record"))?;
         }
-        Ok(Self { marker, end_position: position as u64, writes })
+        Ok(Self { marker, last_record_position, end_position: position as u64, writes })
     }
 }
 
