@@ -121,11 +121,12 @@ impl Backlog {
         summary: &EnvelopeSummary,
         envelope: &Envelope,
         replaced: Option<(Position, EnvelopeSummary)>,
+        usable_disk_bytes: u64,
     ) -> Result<(), Refusal> {
         if let Some((_, previous)) = &replaced {
             self.accounts.release_envelope(store, previous);
         }
-        if let Err(refusal) = self.accounts.check_quotas(store, summary) {
+        if let Err(refusal) = self.accounts.check_quotas(store, summary, usable_disk_bytes) {
             if let Some((_, previous)) = &replaced {
                 self.accounts.charge_envelope(store, previous);
             }

@@ -351,9 +351,14 @@ impl Relay {
             Some(_) => summary.clear_for = None,
             None => {}
         }
-        if let Err(refusal) =
-            self.backlog.insert(store, (queue, position), &summary, envelope, copy)
-        {
+        if let Err(refusal) = self.backlog.insert(
+            store,
+            (queue, position),
+            &summary,
+            envelope,
+            copy,
+            context.io.usable_disk_bytes,
+        ) {
             return self.refuse_transfer(source, refusal);
         }
         if !matches!(progress, Progress::Received { .. }) {

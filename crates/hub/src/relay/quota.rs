@@ -2,7 +2,8 @@
 //!
 //! A quota refuses new envelopes and never evicts one. The default for a sender is below that for
 //! a peer hub, which is below that for a mailbox. So one sender cannot use up its hub's share, and
-//! one hub cannot fill a mailbox.
+//! one hub cannot fill a mailbox. On a small disk the byte quotas shrink with the free space, in the
+//! same order, so that none of them lets one party fill the disk.
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,20 @@ impl Default for Quotas {
     }
 }
 
+impl Quotas {
+    /// An account that may hold `n` times the space that is left stops at `n / (n + 1)` of the disk.
+    fn limit_to_disk(self, usable_disk_bytes: u64) -> Self {
+        let limit_quota =
+            |quota: ByteSize, factor| quota.min(ByteSize(usable_disk_bytes.saturating_mul(factor)));
+        Self {
+            sender_bytes: limit_quota(self.sender_bytes, 1),
+            peer_bytes: limit_quota(self.peer_bytes, 2),
+            mailbox_bytes: limit_quota(self.mailbox_bytes, 3),
+            ..self
+        }
+    }
+}
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub envelope_count: u64,
@@ -72,8 +87,9 @@ impl Accounts {
         &mut self,
         store: &Store,
         summary: &EnvelopeSummary,
+        usable_disk_bytes: u64,
     ) -> Result<(), Refusal> {
-        let quotas = self.quotas;
+        let quotas = self.quotas.limit_to_disk(usable_disk_bytes);
         for account in self.list_accounts(summary) {
             let (max_count, max_bytes, refusal) = match account.0 {
                 MAILBOX => (quotas.mailbox_messages, quotas.mailbox_bytes, Refusal::MailboxQuota),

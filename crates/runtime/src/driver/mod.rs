@@ -4,6 +4,7 @@
 //! therefore grow with the load, and nothing waits for a batch to fill.
 
 mod clock;
+mod disk_space;
 mod handle;
 
 use std::net::TcpListener;
@@ -17,6 +18,7 @@ use tokio::sync::watch;
 use zoweave_protocol::{Instant, SigningKey};
 
 use self::clock::Clock;
+pub use self::disk_space::measure_usable_bytes;
 use self::handle::Requests;
 pub use self::handle::{Handle, RequestError};
 use crate::config::CommonConfig;
@@ -212,10 +214,9 @@ impl<M: Machine> Driver<M> {
     }
 
     fn accept_connections(&mut self) {
-        /// Takes a few milliseconds, and empties a default-sized kernel backlog in a few steps.
-        const MAX_ACCEPTS_PER_STEP: usize = 1024;
         let Some(listener) = &mut self.listener else { return };
-        for origin in std::iter::from_fn(|| listener.try_accept()).take(MAX_ACCEPTS_PER_STEP) {
+        let max_accept_count = self.network.max_accepts_per_step();
+        for origin in std::iter::from_fn(|| listener.try_accept()).take(max_accept_count) {
             self.network.accept(self.runner.io_mut().allocate_link_id(), origin);
         }
     }
@@ -280,7 +281,9 @@ impl<M: Machine> Driver<M> {
     }
 
     fn check_disk_space(&mut self) {
-        let is_full = self.is_writer_blocked || disk::is_disk_almost_full(&self.data_directory);
+        let usable_bytes = measure_usable_bytes(&self.data_directory);
+        self.runner.io_mut().usable_disk_bytes = usable_bytes;
+        let is_full = self.is_writer_blocked || usable_bytes == 0;
         let directory = self.data_directory.display();
         match (std::mem::replace(&mut self.runner.io_mut().is_disk_full, is_full), is_full) {
             (false, true) => tracing::error!(%directory, "{}", StoreError::DiskFull),

@@ -99,6 +99,8 @@ pub struct Io<R> {
     pub rng: ChaCha20Rng,
     /// Set while the disk is almost out of space. The machine then refuses work that adds data.
     pub is_disk_full: bool,
+    /// How much more the disk takes before it counts as full, as of at most a second ago.
+    pub usable_disk_bytes: u64,
     last_link: LinkId,
     early_outputs: Vec<Output<R>>,
     durable_outputs: Vec<Output<R>>,
@@ -111,6 +113,7 @@ impl<R> Io<R> {
             store,
             rng: ChaCha20Rng::from_seed(rng_seed),
             is_disk_full: false,
+            usable_disk_bytes: u64::MAX,
             last_link: LinkId(0),
             early_outputs: Vec::new(),
             durable_outputs: Vec::new(),

@@ -101,6 +101,12 @@ impl Network {
         }
     }
 
+    /// An evicted link keeps its descriptor until its task next runs, so one step must accept
+    /// fewer links than the descriptors that the limit leaves free. 1,024 take a few milliseconds.
+    pub fn max_accepts_per_step(&self) -> usize {
+        self.max_unauthenticated_links.div_ceil(16)
+    }
+
     pub fn mark_authenticated(&mut self, link: LinkId) {
         self.unauthenticated_links.remove(&link);
         if let Some(Link { shared, .. }) = self.links.get(&link) {

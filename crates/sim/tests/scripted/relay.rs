@@ -251,6 +251,39 @@ fn queued_flood_does_not_stand_in_front_of_another_sender() {
 }
 
 #[test]
+fn queued_flood_from_many_senders_of_one_hub_delays_no_sender_of_another_hub() {
+    let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
+    let sealed = vec![0; 64 << 10].into();
+    let template = Envelope { sealed, ..fixture.build_envelope(0, 0) };
+    for number in 0..640 {
+        let mut header = fixture.build_envelope(number as u8, number).header;
+        if number >= 512 {
+            header.kind = EnvelopeKind::Receipt;
+        }
+        fixture.send_envelope(&Envelope { header, ..template.clone() }, false).unwrap();
+    }
+    for peer_index in [0, 2, 3, 4] {
+        let hub = fixture.simulation.hub_id(peer_index);
+        fixture.link = fixture.simulation.connect(1, Some(hub.public_key()));
+        for number in 0..17 {
+            let mut envelope = fixture.build_envelope(number as u8, number);
+            envelope.header.sender_hub = hub;
+            if number == 16 {
+                envelope.header.kind = EnvelopeKind::Receipt;
+            }
+            fixture.send_envelope(&envelope, false).unwrap();
+        }
+    }
+
+    let is_flood = |(envelope, _): &(Envelope, _)| envelope.sealed == template.sealed;
+    let deliveries = fixture.drain_mailbox();
+    let overtaken_count = deliveries.iter().rev().take_while(|item| is_flood(item)).count();
+    assert_eq!(deliveries.len(), 640 + 4 * 17);
+    // Each of the flood's 17 queues gets at most one turn of 4 envelopes first.
+    assert!(overtaken_count >= 640 - 17 * 4, "{overtaken_count}");
+}
+
+#[test]
 fn sender_resends_at_once_what_a_restored_hub_lost() {
     let Fixture { mut simulation, bob, .. } =
         Fixture::start_with_offline_recipient(Quotas::default());

@@ -2,7 +2,7 @@
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use super::log::{Generation, LogFile};
 use crate::files;
@@ -10,10 +10,6 @@ use crate::store::StoreError;
 
 /// Raise it with any change to the file layout, a table's key or a stored value's encoding.
 pub const FORMAT_VERSION: u32 = 1;
-
-/// Below this much free space the machine refuses new work, so that the work it has already
-/// accepted, which includes deletions, can still commit.
-const RESERVED_BYTES: u64 = 64 << 20;
 
 #[derive(Debug, Clone)]
 pub struct DataDirectory(pub PathBuf);
@@ -70,13 +66,4 @@ impl DataDirectory {
 /// The checksum tells a damaged digit from a newer version.
 fn format_version_line(version: u32) -> String {
     format!("zoweave-store {version} {:08x}", crc32fast::hash(&version.to_le_bytes()))
-}
-
-/// Returns whether the file system of `directory` is almost out of space.
-pub fn is_disk_almost_full(directory: &Path) -> bool {
-    rustix::fs::statvfs(directory).is_ok_and(|statistics| {
-        let total_bytes = statistics.f_blocks.saturating_mul(statistics.f_frsize);
-        let available_bytes = statistics.f_bavail.saturating_mul(statistics.f_frsize);
-        available_bytes < RESERVED_BYTES.min(total_bytes / 4)
-    })
 }

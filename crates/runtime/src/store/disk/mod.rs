@@ -23,7 +23,7 @@ use std::path::Path;
 pub use self::backup::copy_store;
 use self::database::Database;
 use self::directory::DataDirectory;
-pub use self::directory::{FORMAT_VERSION, is_disk_almost_full};
+pub use self::directory::FORMAT_VERSION;
 use self::memtable::SharedMemtables;
 use self::reader::Reader;
 pub use self::threads::WriterStatus;
