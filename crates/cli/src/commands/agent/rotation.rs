@@ -7,11 +7,13 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use zoweave_client::Client;
 use zoweave_client::types::*;
+use zoweave_node::NodeConfig;
 use zoweave_node::server::NodeDirectory;
 use zoweave_runtime::files;
 
 use super::signing::{Selection, Signer, SigningArguments, check_results, print_results};
 use super::spread::measure_spread;
+use crate::commands::federation::fetch_latest_version;
 use crate::output::Output;
 
 /// Bounds the wait for the hub's list of the secret's agents, so that a dead hub delays no recovery.
@@ -77,7 +79,7 @@ impl RotateArguments {
         output: Output,
     ) -> Result<()> {
         let Self { selection: Selection { names, all }, emergency, replace_secret, .. } = self;
-        let mut signer = self.signing.load_signer(client)?;
+        let mut signer = self.signing.load_signer(client.clone())?;
         if let (true, Some(file)) = (replace_secret, &mut signer.secret_file) {
             file.add_secret()?;
         }
@@ -101,7 +103,8 @@ impl RotateArguments {
         let rotated: Vec<_> = results.iter().flatten().collect();
         match (directory, rotated.iter().map(|agent| agent.cosigner_count).min()) {
             (Some(directory), Some(_)) if emergency => {
-                let spread = measure_spread(&directory.load_node_config()?, &rotated).await;
+                let config = load_current_config(&directory, &client).await?;
+                let spread = measure_spread(&config, &rotated).await;
                 output.print(&json!({ "spread": spread }), spread)?;
             }
             (None, Some(count)) if emergency => {
@@ -164,6 +167,21 @@ impl RecoverArguments {
         print_results(output, &results, format_tip)?;
         check_results(&results)
     }
+}
+
+/// The directory has only the federation version that the node started from.
+async fn load_current_config(directory: &NodeDirectory, client: &Client) -> Result<NodeConfig> {
+    let mut config = directory.load_node_config()?;
+    let version = config.federation.version();
+    if client.get_status().await?.federation_version > version.into() {
+        match fetch_latest_version(&config.federation).await {
+            Ok(federation) => config.federation = federation,
+            Err(error) => {
+                eprintln!("Asking only the hubs of federation version {version}: {error}")
+            }
+        }
+    }
+    Ok(config)
 }
 
 /// Includes the agents that a node with an old or empty disk learns of only through the secret.

@@ -13,6 +13,7 @@ use zoweave_protocol::{HubDescriptor, PublicKey, SigningKey};
 use zoweave_runtime::files;
 
 use self::plan::Plan;
+pub use self::publish::fetch_latest_version;
 use crate::output::Output;
 
 #[derive(Debug, clap::Subcommand)]

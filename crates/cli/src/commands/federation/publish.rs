@@ -77,7 +77,14 @@ pub async fn publish_plan(mut plan: Plan, options: PublishOptions) -> Result<Pla
 
 /// Advances the base to the latest version that a reachable hub can prove.
 pub async fn fetch_latest(mut plan: Plan) -> Result<Plan> {
-    let base = Federation::new(plan.base.clone())?;
+    let latest = fetch_latest_version(&Federation::new(plan.base.clone())?).await?;
+    plan.set_base(latest.file().clone())?;
+    plan.save()?;
+    Ok(plan)
+}
+
+/// Returns the latest successor of `base` that a reachable hub can prove.
+pub async fn fetch_latest_version(base: &Federation) -> Result<Federation> {
     let reports = collect_reports(&base.hubs().iter().collect::<Vec<_>>(), None).await?;
     let mut latest = base.clone();
     for hub in base.hubs() {
@@ -90,9 +97,7 @@ pub async fn fetch_latest(mut plan: Plan) -> Result<Plan> {
             }
         }
     }
-    plan.set_base(latest.file().clone())?;
-    plan.save()?;
-    Ok(plan)
+    Ok(latest)
 }
 
 async fn wait_until_safe(
