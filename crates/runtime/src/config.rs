@@ -10,6 +10,7 @@ use zoweave_protocol::settings::{SettingError, SettingOverrides};
 use zoweave_protocol::{Federation, HubId, Settings};
 
 use crate::files;
+use crate::process::LogFormat;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -110,6 +111,9 @@ pub struct CommonConfig {
     pub secrets_directory: PathBuf,
     pub federation_file: PathBuf,
     pub settings: Settings,
+    /// A level, or a list such as `warn,zoweave_hub=debug`.
+    pub log_filter: String,
+    pub log_format: LogFormat,
     /// Addresses by lowercase hub name, which replace those of the federation file.
     pub peer_addresses: BTreeMap<String, String>,
     /// For tests: a file with a signed number of milliseconds that is added to the wall clock.
@@ -132,13 +136,10 @@ impl CommonConfig {
         Ok(secrets_directory)
     }
 
-    /// Loads the federation file, which must list `hub` and every name in `peer_addresses`.
-    pub fn load_federation_with_hub(&self, hub: HubId) -> Result<Federation, ConfigError> {
+    /// Loads the federation file, which must list every name in `peer_addresses`.
+    pub fn load_federation(&self) -> Result<Federation, ConfigError> {
         let path = self.federation_file.clone();
         let federation = load_federation(&path)?;
-        if federation.get_hub(hub).is_none() {
-            return Err(ConfigError::HubNotListed { path, hub });
-        }
         match self.peer_addresses.keys().find(|name| federation.find_hub(name).is_none()) {
             Some(name) => Err(ConfigError::UnknownPeer { path, name: name.clone() }),
             None => Ok(federation),
@@ -160,6 +161,8 @@ impl CommonConfig {
                 recovery_timeout: file.take_duration("recovery_timeout")?,
                 message_ttl: file.take_duration("message_ttl")?,
             })?,
+            log_filter: file.take_optional("log")?.unwrap_or_else(|| "info".to_owned()),
+            log_format: file.take_optional("log_format")?.unwrap_or(LogFormat::Text),
             peer_addresses: (peer_addresses.into_iter())
                 .map(|(name, address)| (name.to_ascii_lowercase(), address))
                 .collect(),

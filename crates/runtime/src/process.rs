@@ -7,23 +7,23 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-/// Logs to stderr. `ZOWEAVE_LOG` is a filter such as `warn,zoweave_hub=debug`, and
-/// `ZOWEAVE_LOG_FORMAT` is `text` or `json`.
-pub fn initialize_logging() -> io::Result<()> {
-    let filter = std::env::var("ZOWEAVE_LOG").unwrap_or_else(|_| "info".to_owned());
+#[derive(Debug, Clone, Copy, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    Json,
+}
+
+/// Logs to stderr. `filter` is a level, or a list such as `warn,zoweave_hub=debug`.
+pub fn initialize_logging(filter: &str, format: LogFormat) -> io::Result<()> {
     let targets: Targets = filter
         .parse()
-        .map_err(|error| io::Error::other(format!("invalid ZOWEAVE_LOG {filter:?}: {error}")))?;
+        .map_err(|error| io::Error::other(format!("invalid value {filter:?} for log: {error}")))?;
     // A full disk or a closed pipe must not stop the process.
     let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
-    let layer = match std::env::var("ZOWEAVE_LOG_FORMAT").as_deref() {
-        Ok("json") => layer.json().boxed(),
-        Ok("text") | Err(_) => layer.with_ansi(io::stderr().is_terminal()).boxed(),
-        Ok(other) => {
-            return Err(io::Error::other(format!(
-                "ZOWEAVE_LOG_FORMAT {other:?} must be text or json"
-            )));
-        }
+    let layer = match format {
+        LogFormat::Json => layer.json().boxed(),
+        LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
     };
     tracing_subscriber::registry().with(layer).with(targets).try_init().map_err(io::Error::other)
 }

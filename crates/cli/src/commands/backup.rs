@@ -8,12 +8,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tempfile::TempDir;
-use zoweave_protocol::{HubId, Timestamp};
+use zoweave_protocol::{HubId, OwnerTag, Timestamp};
 use zoweave_runtime::files;
 use zoweave_runtime::store::disk;
 
@@ -48,11 +48,12 @@ pub struct RestoreArguments {
 }
 
 /// Whose data a store holds.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Owner {
     Hub(HubId),
-    Node,
+    /// The tags of the node's rotation secrets. There are none if it keeps them off the host.
+    Node(Vec<OwnerTag>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,7 +122,7 @@ impl std::fmt::Display for Owner {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::Hub(id) => write!(formatter, "the hub with key {id}"),
-            Self::Node => formatter.write_str("a node"),
+            Self::Node(_) => formatter.write_str("a node"),
         }
     }
 }
@@ -132,7 +133,16 @@ fn check_owner(backup: &Path, expected: Owner) -> Result<()> {
     if path.try_exists()? {
         let Manifest { owner, .. } =
             serde_json::from_str(&files::read_text(&path)?).context(MANIFEST_FILE)?;
-        ensure!(owner == expected, "it is a backup of {owner}, not of {expected}");
+        match (&owner, &expected) {
+            (Owner::Hub(id), Owner::Hub(expected_id)) if id == expected_id => {}
+            (Owner::Node(tags), Owner::Node(expected_tags)) => ensure!(
+                tags.is_empty()
+                    || expected_tags.is_empty()
+                    || tags.iter().any(|tag| expected_tags.contains(tag)),
+                "it is a backup of a node with another rotation secret, and would clone that node"
+            ),
+            _ => bail!("it is a backup of {owner}, not of {expected}"),
+        }
     }
     Ok(())
 }

@@ -83,7 +83,8 @@ impl HubCommand {
             Self::Restore(arguments) => restore_hub(arguments, output).await,
             Self::Run(arguments) => {
                 let directory = HubDirectory::load(&arguments.directory)?;
-                Ok(run_hub(directory, arguments.set_up_process()?).await?)
+                let stop_signal = arguments.set_up_process(&directory.common)?;
+                Ok(run_hub(directory, stop_signal).await?)
             }
             Self::Status { directory, wait } => {
                 print_status(&HubDirectory::load(&directory)?, wait, output).await

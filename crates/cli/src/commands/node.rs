@@ -6,7 +6,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde_json::json;
 use zoweave_client::types::{AgentInfo, NodeStatus};
+use zoweave_node::keyring::{FileKeyring, KeyringStorage};
 use zoweave_node::server::{NodeDirectory, run_node};
+use zoweave_protocol::RotationSecret;
 use zoweave_runtime::{config, files, http};
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
@@ -58,12 +60,17 @@ impl NodeCommand {
             Self::Init(arguments) => create_node(arguments, output),
             Self::Backup(arguments) => {
                 let directory = NodeDirectory::load(&arguments.directory)?;
-                arguments.create_backup(Owner::Node, &directory.common.data_directory, output)
+                arguments.create_backup(
+                    read_owner(&directory)?,
+                    &directory.common.data_directory,
+                    output,
+                )
             }
             Self::Restore(arguments) => restore_node(arguments, output).await,
             Self::Run(arguments) => {
                 let directory = NodeDirectory::load(&arguments.directory)?;
-                Ok(run_node(directory, arguments.set_up_process()?).await?)
+                let stop_signal = arguments.set_up_process(&directory.common)?;
+                Ok(run_node(directory, stop_signal).await?)
             }
             Self::ExportSecret(arguments) => arguments.run(output),
             Self::Token(arguments) => arguments.run(output),
@@ -93,9 +100,14 @@ fn create_node(arguments: InitArguments, output: Output) -> Result<()> {
         .print(&json!({ "url": url, "rotation_secret_file": secret_path.to_string_lossy() }), text)
 }
 
+fn read_owner(directory: &NodeDirectory) -> Result<Owner> {
+    let secrets = FileKeyring::new(&directory.common.secrets_directory).load_secrets()?;
+    Ok(Owner::Node(secrets.iter().map(RotationSecret::derive_owner_tag).collect()))
+}
+
 async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()> {
     let directory = NodeDirectory::load(&arguments.directory)?;
-    arguments.restore_backup(Owner::Node, &directory.common.data_directory, output)?;
+    arguments.restore_backup(read_owner(&directory)?, &directory.common.data_directory, output)?;
     if arguments.should_wait() {
         print_status(&directory, true, output).await?;
         let agents = directory.create_client()?.list_agents().await?;

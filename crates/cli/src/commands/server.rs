@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::process;
 
 #[derive(Debug, clap::Args)]
@@ -16,8 +17,11 @@ pub struct RunArguments {
 
 impl RunArguments {
     /// Sets up logging and limits, and returns a future that completes when the server must stop.
-    pub fn set_up_process(&self) -> Result<impl Future<Output = ()>> {
-        process::initialize_logging()?;
+    pub fn set_up_process(
+        &self,
+        config: &CommonConfig,
+    ) -> Result<impl Future<Output = ()> + use<'_>> {
+        process::initialize_logging(&config.log_filter, config.log_format)?;
         process::raise_descriptor_limit();
         let stop_signal = process::listen_for_stop_signal()?;
         Ok(async {

@@ -78,7 +78,13 @@ impl HubDirectory {
     /// Reads the key and the federation file, and checks that the file lists this hub.
     pub fn load_hub_config(&self) -> Result<HubConfig, ConfigError> {
         let key = self.read_key()?;
-        let federation = self.common.load_federation_with_hub(key.public_key().into())?;
+        let (hub, federation) = (key.public_key().into(), self.common.load_federation()?);
+        if federation.get_hub(hub).is_none() {
+            return Err(ConfigError::HubNotListed {
+                path: self.common.federation_file.clone(),
+                hub,
+            });
+        }
         let invitations = self.list_invitations()?.into_iter();
         Ok(HubConfig {
             settings: self.common.settings,

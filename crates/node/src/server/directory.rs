@@ -71,13 +71,14 @@ impl NodeDirectory {
         Ok(directory)
     }
 
-    /// Reads the invitation and the federation file, and checks that the file lists the inviting hub.
+    /// Reads the invitation and the federation file. The inviting hub may have left the federation
+    /// since, before or after the agents moved away from it.
     pub fn load_node_config(&self) -> Result<NodeConfig, ConfigError> {
         let path = self.common.secrets_directory.join(INVITATION_FILE);
         let invitation: Invitation = (files::read_text(&path)?.parse())
             .map_err(io::Error::other)
             .map_err(files::add_context("read", &path))?;
-        let federation = self.common.load_federation_with_hub(invitation.hub)?;
+        let federation = self.common.load_federation()?;
         let keyring = Arc::new(FileKeyring::new(&self.common.secrets_directory));
         Ok(NodeConfig {
             settings: self.common.settings,
