@@ -2,6 +2,7 @@
 
 mod agent;
 mod backup;
+mod completions;
 mod connection;
 mod contact;
 mod demo;
@@ -75,6 +76,8 @@ enum Command {
     /// Maintain the federation file
     #[command(subcommand)]
     Federation(federation::FederationCommand),
+    /// Print a shell's completion script
+    Completions(completions::CompletionsCommand),
 }
 
 impl Cli {
@@ -110,6 +113,7 @@ impl Command {
             Self::Log(command) => return command.run(output).await,
             Self::Evidence(command) => return command.run(output).await,
             Self::Federation(command) => command.run(output).await?,
+            Self::Completions(command) => command.run()?,
         }
         Ok(ExitCode::SUCCESS)
     }
