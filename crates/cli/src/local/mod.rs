@@ -2,6 +2,7 @@
 //!
 //! Hub `i` has the directory `hub-i`. Node `i` has `node-i`, and its home is hub `i % hub_count`.
 
+pub mod adversary;
 mod layout;
 mod ports;
 mod process;

@@ -3,6 +3,7 @@
 //! The child stops when its stdin closes, so it cannot outlive its parent, even after a SIGKILL.
 //! It has its own process group, so Ctrl-C reaches only the parent, which chooses the stop order.
 
+use std::ffi::OsStr;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
@@ -58,8 +59,16 @@ impl ServerProcess {
 
     /// Starts the process unless it is running.
     pub fn start(&mut self) -> Result<()> {
+        self.start_with_launcher(&[])
+    }
+
+    /// As [`Self::start`], with a command line such as `prlimit --nofile=256` before the executable.
+    pub fn start_with_launcher(&mut self, launcher: &[&str]) -> Result<()> {
         if self.child.is_none() {
-            let child = Command::new(&self.executable)
+            let words = launcher.iter().map(OsStr::new).chain([self.executable.as_os_str()]);
+            let words: Vec<_> = words.collect();
+            let child = Command::new(words[0])
+                .args(&words[1..])
                 .args([self.role.as_str(), "run", "--stop-on-stdin-close", "--"])
                 .arg(&self.directory)
                 .stdin(Stdio::piped())

@@ -1,65 +1,29 @@
-//! The backup, restore, repair and upgrade runbooks, with their commands.
+//! The backup, restore and repair runbooks, with their commands.
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::process::Stdio;
 
-use tokio::task::JoinHandle;
-use zoweave_client::types::SendRequest;
-use zoweave_client::{Agent, Consumer, ConsumerOptions};
+use zoweave::local::LocalNode;
 use zoweave_protocol::AlertKind;
 
-use crate::support::{
-    TestFederation, assert_command_fails, deliver_text, list_node_alerts, run_command,
-    run_with_timeout,
-};
+use crate::support::*;
+use crate::traffic::Traffic;
 
-/// Sends numbered messages until it is finished, and checks that each is delivered once, in order.
-struct Traffic {
-    is_finished: Arc<AtomicBool>,
-    task: JoinHandle<()>,
-}
+type Damage = fn(&mut Vec<u8>);
 
-impl Traffic {
-    fn start(sender: &Agent, recipient: &Agent) -> Self {
-        let is_finished = Arc::new(AtomicBool::new(false));
-        let (sender, address, is_last) =
-            (sender.clone(), recipient.address().clone(), is_finished.clone());
-        let mut consumer = Consumer::start(recipient.client().clone(), ConsumerOptions::default());
-        let task = tokio::spawn(async move {
-            for number in 0u32.. {
-                let (text, is_last) = (number.to_string(), is_last.load(Ordering::Relaxed));
-                let send = sender.send(SendRequest::new(address.clone(), text.as_str()));
-                let receive = async { Ok(consumer.receive_delivery().await?.acknowledge()) };
-                let (_, message) = tokio::try_join!(send, receive).unwrap();
-                assert_eq!(message.payload.as_text(), Some(text.as_str()));
-                if is_last {
-                    break;
-                }
-            }
-        });
-        Self { is_finished, task }
+const BIT_FLIPS: Damage = |bytes| bytes.iter_mut().skip(120).step_by(7).for_each(|byte| *byte ^= 1);
+const TRUNCATION: Damage = |bytes| bytes.truncate(120);
+
+/// Damages every file that holds rows.
+fn damage_store(directory: &Path, damage: Damage) {
+    for path in list_entries(directory) {
+        if !path.ends_with("FORMAT") && !path.ends_with("backup.json") {
+            let mut bytes = std::fs::read(&path).unwrap();
+            damage(&mut bytes);
+            std::fs::write(path, bytes).unwrap();
+        }
     }
-
-    async fn finish(self) {
-        self.is_finished.store(true, Ordering::Relaxed);
-        run_with_timeout(self.task).await.unwrap();
-    }
-}
-
-async fn start_federation() -> (TestFederation, Agent, Agent) {
-    let federation = TestFederation::start(3, 2).await;
-    let (alice, bob) =
-        tokio::join!(federation.open_agent(0, "alice"), federation.open_agent(1, "bob"));
-    (federation, alice, bob)
-}
-
-fn flip_bits(data_directory: &Path) {
-    let path = data_directory.join("store.sqlite");
-    let mut bytes = std::fs::read(&path).unwrap();
-    bytes.iter_mut().skip(4096).step_by(7).for_each(|byte| *byte ^= 1);
-    std::fs::write(path, bytes).unwrap();
 }
 
 fn list_entries(directory: &Path) -> BTreeSet<PathBuf> {
@@ -68,7 +32,7 @@ fn list_entries(directory: &Path) -> BTreeSet<PathBuf> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn hub_backup_restore_and_rolling_restart_lose_no_message() {
-    let (mut federation, alice, bob) = start_federation().await;
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(3).await;
     let traffic = Traffic::start(&alice, &bob);
     run_command(federation.path(), "hub backup hub-1 backups/hub");
     run_command(federation.path(), "agent rotate bob --node node-1");
@@ -88,21 +52,22 @@ async fn hub_backup_restore_and_rolling_restart_lose_no_message() {
         federation.nodes[index].process.start().unwrap();
     }
 
-    traffic.finish().await;
-    assert_eq!(list_node_alerts(alice.client()).await, []);
-    assert_eq!(list_node_alerts(bob.client()).await, []);
+    traffic.stop_and_verify().await;
 }
 
 #[tokio::test]
 async fn node_restore_checks_the_backup_and_keeps_the_previous_data() {
-    let (mut federation, alice, bob) = start_federation().await;
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(3).await;
     let root = &federation.path().to_owned();
-    for arguments in
-        ["node backup node-1 intact", "node backup node-1 damaged", "hub backup hub-1 hub"]
-    {
+    for arguments in [
+        "node backup node-1 intact",
+        "node backup node-1 damaged",
+        "node backup node-0 other",
+        "hub backup hub-1 hub",
+    ] {
         run_command(root, arguments);
     }
-    flip_bits(&root.join("damaged"));
+    damage_store(&root.join("damaged"), BIT_FLIPS);
     deliver_text(&alice, &bob, "after the backup").await;
 
     let entries = list_entries(&root.join("node-1"));
@@ -111,38 +76,76 @@ async fn node_restore_checks_the_backup_and_keeps_the_previous_data() {
     federation.nodes[1].process.stop().await.unwrap();
     assert_command_fails(root, "node restore node-1 damaged", "the store is corrupt");
     assert_command_fails(root, "node restore node-1 hub", "not of a node");
+    assert_command_fails(root, "node restore node-1 other", "another rotation secret");
     assert_command_fails(root, "node restore node-1 missing", "holds no store");
     assert_eq!(list_entries(&root.join("node-1")), entries);
 
-    let output: serde_json::Value =
-        serde_json::from_str(&run_command(root, "node restore node-1 intact --json")).unwrap();
-    assert!(
-        Path::new(output["previous_data_directory"].as_str().unwrap())
-            .join("store.sqlite")
-            .exists()
-    );
+    let mut restore = build_command(root, "node restore node-1 intact --wait");
+    let restore = restore.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let has_kept_previous_data = async || {
+        let is_previous = |path: &PathBuf| path.to_string_lossy().contains("data.replaced-");
+        let previous = list_entries(&root.join("node-1")).into_iter().find(is_previous);
+        let has_store = |path: PathBuf| path.join("FORMAT").exists();
+        Ok(previous.is_some_and(has_store) && has_store(root.join("node-1/data")))
+    };
+    wait_until(has_kept_previous_data).await;
     federation.nodes[1].start().await.unwrap();
+    let progress = String::from_utf8(restore.wait_with_output().unwrap().stderr).unwrap();
+    assert!(progress.contains("1 of 1 agents have a new key from a recovery"), "{progress}");
     assert_eq!(list_node_alerts(bob.client()).await, [AlertKind::Restored]);
     deliver_text(&alice, &bob, "after the restore").await;
 }
 
 #[tokio::test]
-async fn corrupt_stores_are_refused_and_repaired_without_a_backup() {
-    let (mut federation, alice, bob) = start_federation().await;
+async fn damaged_stores_are_refused_and_repaired_without_a_backup() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(3).await;
     let root = &federation.path().to_owned();
+    for (role, damage) in
+        [("hub", BIT_FLIPS), ("hub", TRUNCATION), ("node", BIT_FLIPS), ("node", TRUNCATION)]
+    {
+        match role {
+            "hub" => federation.hubs[1].process.stop().await.unwrap(),
+            _ => federation.nodes[1].process.stop().await.unwrap(),
+        }
+        damage_store(&root.join(format!("{role}-1/data")), damage);
+        assert_command_fails(root, &format!("{role} run {role}-1"), "docs/runbooks/repair.md");
 
-    federation.hubs[1].process.stop().await.unwrap();
-    flip_bits(&root.join("hub-1/data"));
-    assert_command_fails(root, "hub run hub-1", "docs/runbooks/repair.md");
-    run_command(root, "hub restore hub-1 --empty");
-    federation.hubs[1].start().await.unwrap();
-    deliver_text(&alice, &bob, "after the hub's repair").await;
+        run_command(root, &format!("{role} restore {role}-1 --empty"));
+        federation.start().await.unwrap();
+        deliver_text(&alice, &bob, &format!("after the repair of the {role}")).await;
+    }
+}
 
+#[tokio::test]
+async fn new_host_recovers_the_agents_and_their_mail_from_the_rotation_secret_alone() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let root = &federation.path().to_owned();
+    run_command(root, "node export-secret node-1 offline.secret");
+    run_command(root, "agent create worker --count 20 --node node-1");
+    run_command(root, "agent rotate bob --node node-1");
+    let list_addresses = || {
+        let agents = run_json_command(root, "agent list --node node-1");
+        Vec::from_iter(agents.as_array().unwrap().iter().map(|agent| agent["address"].clone()))
+    };
+    let expected_addresses = list_addresses();
     federation.nodes[1].process.stop().await.unwrap();
-    flip_bits(&root.join("node-1/data"));
-    assert_command_fails(root, "node run node-1", "docs/runbooks/repair.md");
-    run_command(root, "node restore node-1 --empty");
-    federation.nodes[1].start().await.unwrap();
-    assert_eq!(bob.client().get_agent(bob.name()).await.unwrap().id, bob.id());
-    deliver_text(&alice, &bob, "after the node's repair").await;
+    std::fs::remove_dir_all(root.join("node-1")).unwrap();
+    let message = submit_text(&alice, &bob, "while the host was lost").await;
+    let hub = &federation.hubs[1].admin;
+    wait_until(async || Ok(hub.get_status().await?.backlog.total.envelope_count == 1)).await;
+
+    std::fs::create_dir_all(root.join("node-1/secrets")).unwrap();
+    std::fs::copy(root.join("offline.secret"), root.join("node-1/secrets/rotation.secret"))
+        .unwrap();
+    save_command_output(root, "hub invite hub-1", "invitation.txt");
+    let files = "--federation federation.json --invitation-file invitation.txt";
+    let listen = federation.nodes[1].directory.listen;
+    run_command(root, &format!("node init node-1 {files} --listen {listen}"));
+    federation.nodes[1] = LocalNode::open(EXECUTABLE.as_ref(), &root.join("node-1")).unwrap();
+    federation.start().await.unwrap();
+
+    assert_eq!(list_addresses(), expected_addresses);
+    let mut consumer = start_consumer(&federation.open_agent(1, "bob").await);
+    assert_eq!(receive_text(&mut consumer).await, "while the host was lost");
+    run_with_timeout(alice.wait_for_outcome(message)).await.unwrap();
 }

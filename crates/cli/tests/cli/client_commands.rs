@@ -3,9 +3,11 @@
 use std::path::Path;
 use std::process::{Child, Stdio};
 
-use serde_json::{Value, json};
+use serde_json::json;
 
-use crate::support::{TestFederation, assert_command_fails, build_command, run_command};
+use crate::support::{
+    TestFederation, assert_command_fails, build_command, run_command, run_json_command,
+};
 
 /// Returns a federation with alice on `node-0`, where the alias bob names an agent on `node-1`.
 async fn start_federation() -> TestFederation {
@@ -17,10 +19,6 @@ async fn start_federation() -> TestFederation {
 }
 
 #[track_caller]
-fn run_json_command(directory: &Path, arguments: &str) -> Value {
-    serde_json::from_str(&run_command(directory, &format!("{arguments} --json"))).unwrap()
-}
-
 fn start_command(directory: &Path, arguments: &str) -> Child {
     build_command(directory, arguments).stdout(Stdio::piped()).spawn().unwrap()
 }

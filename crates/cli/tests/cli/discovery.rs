@@ -1,14 +1,8 @@
 //! `zoweave resolve`, and the directory commands of `zoweave contact`.
 
-use std::path::Path;
+use serde_json::json;
 
-use serde_json::{Value, json};
-
-use crate::support::{TestFederation, assert_command_fails, run_command};
-
-fn run_json_command(directory: &Path, arguments: &str) -> Value {
-    serde_json::from_str(&run_command(directory, &format!("{arguments} --json"))).unwrap()
-}
+use crate::support::{TestFederation, assert_command_fails, run_command, run_json_command};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn resolve_gives_the_same_key_state_with_and_without_a_node() {

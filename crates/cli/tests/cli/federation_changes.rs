@@ -1,55 +1,17 @@
 //! The procedures of docs/runbooks/ that change the federation, with messages flowing throughout.
 
 use std::path::Path;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
-use tokio::task::JoinHandle;
-use zoweave::local::{LocalHub, ReservedPorts, WAIT_TIMEOUT, retry_until_ok};
+use zoweave::local::{LocalHub, ReservedPorts, WAIT_TIMEOUT};
 use zoweave_client::Agent;
 use zoweave_client::types::RotateRequest;
 use zoweave_protocol::Settings;
 use zoweave_runtime::stranger::{ResolvedStatus, resolve_agent};
 
-use crate::support::{
-    EXECUTABLE, TestFederation, assert_command_fails, deliver_text, list_node_alerts, run_command,
-};
+use crate::support::*;
+use crate::traffic::Traffic;
 
 const PUBLISH: &str = "federation publish federation.json";
-
-/// Sends messages in both directions, and checks that each is processed once and in order.
-struct Traffic {
-    is_stopping: Arc<AtomicBool>,
-    task: JoinHandle<()>,
-}
-
-impl Traffic {
-    async fn start(federation: &TestFederation) -> (Self, Agent) {
-        let (alice, bob) =
-            (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
-        let is_stopping = Arc::new(AtomicBool::new(false));
-        let (stop_flag, sender) = (is_stopping.clone(), alice.clone());
-        let task = tokio::spawn(async move {
-            for index in 0.. {
-                let is_last = stop_flag.load(Ordering::Relaxed);
-                deliver_text(&sender, &bob, &format!("request {index}")).await;
-                deliver_text(&bob, &sender, &format!("reply {index}")).await;
-                if is_last {
-                    break;
-                }
-            }
-        });
-        (Self { is_stopping, task }, alice)
-    }
-
-    async fn finish(self, federation: &TestFederation) {
-        self.is_stopping.store(true, Ordering::Relaxed);
-        self.task.await.unwrap();
-        for node in &federation.nodes {
-            assert_eq!(list_node_alerts(&node.client).await, []);
-        }
-    }
-}
 
 fn plan_and_sign(directory: &Path, command: &str, arguments: &str) -> String {
     run_command(directory, &format!("federation {command} federation.json {arguments}"));
@@ -70,18 +32,33 @@ async fn rotate_key(agent: &Agent) {
 
 async fn wait_for_version(hubs: &[LocalHub], version: u32) {
     for hub in hubs {
-        let check_version = async || {
-            anyhow::ensure!(hub.admin.get_status().await?.federation_version == version);
-            Ok(())
-        };
-        retry_until_ok(check_version).await.unwrap();
+        wait_until(async || Ok(hub.admin.get_status().await?.federation_version == version)).await;
     }
+}
+
+/// Moves agents of `node-0`, and returns how many addresses at `hub` the command printed.
+fn move_agents(directory: &Path, arguments: &str, hub: &str) -> usize {
+    save_command_output(directory, &format!("hub invite {hub}"), "invitation.txt");
+    let command = format!("agent move {arguments} --invitation-file invitation.txt --node node-0");
+    run_command(directory, &command).matches(&format!("@{hub}")).count()
+}
+
+/// Removes `hub-0`, and restarts `node-0` with a federation file that lacks its inviting hub.
+async fn remove_first_hub(federation: &mut TestFederation) {
+    plan_and_sign(federation.path(), "remove-hub", "hub-0");
+    run_command(federation.path(), PUBLISH);
+    federation.hubs.remove(0).process.stop().await.unwrap();
+    run_command(federation.path(), "federation fetch node-0/federation.json");
+    federation.nodes[0].process.stop().await.unwrap();
+    federation.start().await.unwrap();
+    let address = run_command(federation.path(), "agent create newcomer --node node-0");
+    assert!(address.ends_with("@hub-2"), "{address}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn hubs_join_change_address_and_leave_under_traffic() {
-    let mut federation = TestFederation::start(3, 2).await;
-    let (traffic, alice) = Traffic::start(&federation).await;
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(3).await;
+    let traffic = Traffic::start(&alice, &bob);
     let directory = &federation.path().to_owned();
     let mut ports = ReservedPorts::default();
     let [listen, admin_listen, new_address] =
@@ -112,7 +89,10 @@ async fn hubs_join_change_address_and_leave_under_traffic() {
     run_command(directory, PUBLISH);
     wait_for_version(&federation.hubs, 4).await;
     rotate_key(&alice).await;
-    traffic.finish(&federation).await;
+    traffic.stop_and_verify().await;
+
+    let spread = run_command(directory, "agent rotate bob --emergency --keep-secret --node node-1");
+    assert!(spread.contains("has reached 3 of 3 hubs"), "{spread}");
 
     // Version 1 has the old address of hub-0. Hub-1 supplies the referral and the later versions.
     let (first_version, settings) = (&federation.federation, Settings::default());
@@ -127,8 +107,8 @@ async fn hubs_join_change_address_and_leave_under_traffic() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn two_lost_cosigners_are_replaced_in_steps_under_traffic() {
-    let mut federation = TestFederation::start(8, 2).await;
-    let (traffic, alice) = Traffic::start(&federation).await;
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(8).await;
+    let traffic = Traffic::start(&alice, &bob);
     let directory = &federation.path().to_owned();
     for index in [3, 2] {
         federation.hubs.remove(index).process.kill().await.unwrap();
@@ -143,7 +123,52 @@ async fn two_lost_cosigners_are_replaced_in_steps_under_traffic() {
         federation.hubs.remove(index).process.kill().await.unwrap();
     }
     rotate_key(&alice).await;
-    traffic.finish(&federation).await;
+    traffic.stop_and_verify().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hub_is_emptied_and_removed_under_traffic() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(4).await;
+    let traffic = Traffic::start(&alice, &bob);
+    let directory = &federation.path().to_owned();
+    let retired = run_command(directory, "agent create obsolete --node node-0");
+    run_command(directory, "agent create worker --count 20 --node node-0");
+
+    assert_command_fails(directory, "agent retire obsolete --node node-0", "--yes");
+    run_command(directory, "agent retire obsolete --yes --node node-0");
+    let identity = run_json_command(directory, &format!("resolve {retired} --node node-1"));
+    assert_eq!(identity["status"], "retired");
+    let send = format!("send --from bob {retired} hello --wait --node node-1");
+    assert_command_fails(directory, &send, "retired");
+    assert_eq!(move_agents(directory, "alice", "hub-3"), 1);
+    assert_eq!(move_agents(directory, "--all", "hub-2"), 21);
+    remove_first_hub(&mut federation).await;
+
+    traffic.stop_and_verify().await;
+}
+
+#[tokio::test]
+async fn agents_leave_a_dead_hub_and_each_waiting_message_gets_an_outcome() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(4).await;
+    let directory = &federation.path().to_owned();
+    run_command(directory, "agent create worker --count 20 --node node-0");
+    deliver_text(&bob, &alice, "before the failure").await;
+    federation.hubs[0].process.kill().await.unwrap();
+    let outbound = submit_text(&alice, &bob, "during the outage").await;
+    let inbound = submit_text(&bob, &alice, "during the outage").await;
+
+    assert_eq!(move_agents(directory, "--all --without-old-hub", "hub-2"), 21);
+
+    let mut consumer = start_consumer(&bob);
+    assert_eq!(receive_text(&mut consumer).await, "during the outage");
+    consumer.close().await.unwrap();
+    run_with_timeout(alice.wait_for_outcome(outbound)).await.unwrap();
+    // The move counts as a recovery, so alice cannot rule out that she processed an earlier copy.
+    let error = run_with_timeout(bob.wait_for_outcome(inbound)).await.unwrap_err();
+    assert!(error.to_string().contains("outcome_unknown"), "{error}");
+    remove_first_hub(&mut federation).await;
+    deliver_text(&alice, &bob, "from the new hub").await;
+    deliver_text(&bob, &alice, "to the original address").await;
 }
 
 #[tokio::test]

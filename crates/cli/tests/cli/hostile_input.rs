@@ -2,11 +2,12 @@
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use zoweave_protocol::wire::LinkError;
+use zoweave_protocol::wire::{LinkError, RelayFrame};
 use zoweave_protocol::{Frame, HubEntry, SigningKey};
 use zoweave_runtime::network::{ClientLink, MAX_UNAUTHENTICATED_FRAME_BYTES};
 
-use crate::support::{TestFederation, deliver_text, run_with_timeout};
+use crate::support::{TestFederation, deliver_text, run_command, run_with_timeout};
+use crate::traffic::Traffic;
 
 /// Sends `request`, and returns all that the server sends before it closes the connection.
 async fn exchange_bytes(address: std::net::SocketAddr, request: &str) -> Vec<u8> {
@@ -30,17 +31,19 @@ async fn provoke_link_error(hub: &HubEntry, key: Option<SigningKey>, frame: Fram
 
 #[tokio::test]
 async fn bad_input_on_links_and_apis_is_refused() {
-    let federation = TestFederation::start(2, 2).await;
-    let (alice, bob) =
-        (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
+    let (federation, alice, bob) = TestFederation::start_with_agents(2).await;
     let (hub, node) = (&federation.hubs[0].directory, &federation.nodes[0].directory);
 
     const TLS_ALERT_RECORD: u8 = 21;
     assert_eq!(exchange_bytes(hub.listen, "GET / HTTP/1.1\r\n\r\n").await[0], TLS_ALERT_RECORD);
-    let build_frame = |length| Frame::from(LinkError { message: "x".repeat(length) });
+    let oversized = LinkError { message: "x".repeat(2 * MAX_UNAUTHENTICATED_FRAME_BYTES) };
     for (key, frame, expected_message) in [
-        (None, build_frame(2 * MAX_UNAUTHENTICATED_FRAME_BYTES), "a frame exceeds"),
-        (Some(SigningKey::from_seed([1; 32])), build_frame(1), "federation"),
+        (None, oversized.into(), "a frame exceeds"),
+        (
+            Some(SigningKey::from_seed([1; 32])),
+            RelayFrame::Transfer(Vec::new()).into(),
+            "not allowed",
+        ),
     ] {
         let message = provoke_link_error(&federation.federation.hubs()[0], key, frame).await;
         assert!(message.contains(expected_message), "{message}");
@@ -72,4 +75,29 @@ async fn bad_input_on_links_and_apis_is_refused() {
 
     assert_eq!(alice.client().list_agents().await.unwrap().len(), 1);
     deliver_text(&alice, &bob, "still working").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_connections_exhaust_no_descriptors_and_lock_nobody_out() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let traffic = Traffic::start(&alice, &bob);
+    let hub = &mut federation.hubs[0];
+    hub.process.stop().await.unwrap();
+    hub.process.start_with_launcher(&["prlimit", "--nofile=256"]).unwrap();
+    hub.start().await.unwrap();
+
+    // The paused hub finds all connections in its backlog at once.
+    hub.process.pause().unwrap();
+    let connections = (0..400).map(|_| TcpStream::connect(hub.directory.listen));
+    let mut sockets = futures_util::future::try_join_all(connections).await.unwrap();
+    hub.process.resume().unwrap();
+    assert_eq!(run_with_timeout(sockets[0].read(&mut [0])).await.unwrap(), 0);
+
+    let log_path = hub.process.log_path();
+    federation.nodes[0].process.stop().await.unwrap();
+    federation.start().await.unwrap();
+    let rotate = "agent rotate alice --emergency --keep-secret --node node-0";
+    assert!(run_command(federation.path(), rotate).contains("has reached 2 of 2 hubs"));
+    traffic.stop_and_verify().await;
+    assert!(!std::fs::read_to_string(log_path).unwrap().contains("Too many open files"));
 }

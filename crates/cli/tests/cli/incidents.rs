@@ -1,32 +1,29 @@
-//! The commands of the runbooks for keys, secrets, moves and invitations.
+//! The commands of the runbooks for keys, secrets, clones, forks and invitations.
 
 use std::path::Path;
 
 use serde_json::Value;
-use zoweave::local::retry_until_ok;
+use zoweave::local::adversary::StolenIdentity;
 use zoweave_client::types::{AgentInfo, AgentState};
+use zoweave_client::{Agent, Client};
 
 use crate::support::*;
+use crate::traffic::Traffic;
 
 fn show_agent(path: &Path, name: &str) -> AgentInfo {
-    serde_json::from_str(&run_command(path, &format!("agent show {name} --node node-0 --json")))
-        .unwrap()
+    let output = run_json_command(path, &format!("agent show {name} --node node-0"));
+    serde_json::from_value(output).unwrap()
 }
 
-fn save_invitation(path: &Path, hub: &str, file_name: &str) {
-    std::fs::write(
-        path.join(file_name),
-        run_command(path, &format!("hub invite {hub} --label test")),
-    )
-    .unwrap();
+async fn wait_for_state(client: &Client, agent: &Agent, state: AgentState) {
+    wait_until(async || Ok(client.get_agent(agent.name()).await?.state == state)).await;
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn emergency_rotation_replaces_the_secret_and_reports_its_spread() {
-    let mut federation = TestFederation::start(4, 2).await;
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(4).await;
     let path = &federation.path().to_owned();
-    let (alice, bob) =
-        (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
+    let traffic = Traffic::start(&alice, &bob);
     run_command(path, "agent create worker --count 20 --node node-0");
     federation.hubs[3].process.kill().await.unwrap();
 
@@ -38,15 +35,13 @@ async fn emergency_rotation_replaces_the_secret_and_reports_its_spread() {
     );
     let secrets = std::fs::read_to_string(path.join("node-0/secrets/rotation.secret")).unwrap();
     assert_eq!(secrets.lines().count(), 2);
-    deliver_text(&alice, &bob, "signed with the new key").await;
+    traffic.stop_and_verify().await;
 }
 
 #[tokio::test]
 async fn encrypted_secret_off_the_host_is_replaced_and_recovers_a_lost_disk() {
-    let mut federation = TestFederation::start(2, 2).await;
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
     let path = &federation.path().to_owned();
-    let (alice, bob) =
-        (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
     std::fs::write(path.join("passphrase"), "correct passphrase\r\n").unwrap();
     run_command(
         path,
@@ -74,34 +69,82 @@ async fn encrypted_secret_off_the_host_is_replaced_and_recovers_a_lost_disk() {
 }
 
 #[tokio::test]
-async fn agents_move_under_traffic_leave_a_dead_hub_and_retire() {
-    let mut federation = TestFederation::start(4, 2).await;
+async fn restored_node_waits_in_needs_secret_until_the_secret_is_supplied() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let path = &federation.path().to_owned();
+    run_command(path, "node export-secret node-0 offline.secret --remove");
+    run_command(path, "node backup node-0 backup");
+    deliver_text(&bob, &alice, "after the backup").await;
+    federation.nodes[0].process.stop().await.unwrap();
+    run_command(path, "node restore node-0 backup");
+    federation.start().await.unwrap();
+    wait_for_state(alice.client(), &alice, AgentState::NeedsSecret).await;
+    submit_text(&bob, &alice, "waits in the mailbox").await;
+
+    let recover = "agent recover --all --node node-0";
+    assert_command_fails(path, recover, "--secret-file");
+    let with_other_secret = format!("{recover} --secret-file node-1/secrets/rotation.secret");
+    assert_command_fails(path, &with_other_secret, "rotation secret");
+    run_command(path, &format!("{recover} --secret-file offline.secret"));
+
+    assert_eq!(receive_text(&mut start_consumer(&alice)).await, "waits in the mailbox");
+}
+
+#[tokio::test]
+async fn owner_leaves_conflict_and_locks_out_a_clone_that_has_the_secret() {
+    let mut federation = TestFederation::start(2, 3).await;
     let path = &federation.path().to_owned();
     let (alice, bob) =
-        (federation.open_agent(0, "alice").await, federation.open_agent(1, "bob").await);
-    save_invitation(path, "hub-2", "first");
-    save_invitation(path, "hub-3", "second");
+        tokio::join!(federation.open_agent(0, "alice"), federation.open_agent(1, "bob"));
+    federation.nodes[0].process.stop().await.unwrap();
+    federation.nodes[2].process.replace_data_with(&path.join("node-0/data")).await.unwrap();
+    let [secret, copy] =
+        [0, 2].map(|index| federation.nodes[index].directory.rotation_secret_path());
+    std::fs::copy(secret, copy).unwrap();
+    federation.nodes[2].start().await.unwrap();
+    federation.nodes[0].start().await.unwrap();
+    let clone = &federation.nodes[2].client;
+    wait_for_state(alice.client(), &alice, AgentState::Conflict).await;
 
-    let mut command = build_command(path, "agent move alice --invitation-file first --node node-0");
-    let move_task = tokio::task::spawn_blocking(move || command.output().unwrap());
-    while !move_task.is_finished() {
-        deliver_text(&bob, &alice, "during the move").await;
+    run_command(path, "agent recover --all --node node-0");
+    wait_for_state(clone, &alice, AgentState::Conflict).await;
+    run_command(path, "agent recover --all --node node-2");
+    wait_for_state(alice.client(), &alice, AgentState::Conflict).await;
+
+    run_command(path, "agent rotate --all --emergency --replace-secret --node node-0");
+    wait_for_state(clone, &alice, AgentState::Conflict).await;
+    assert_command_fails(path, "agent recover --all --node node-2", "1 of 1 agents failed");
+    deliver_text(&alice, &bob, "from the owner").await;
+    deliver_text(&bob, &alice, "to the owner").await;
+}
+
+#[tokio::test]
+async fn frozen_identity_yields_evidence_and_is_replaced_under_its_alias() {
+    let (federation, alice, bob) = TestFederation::start_with_agents(3).await;
+    let (path, hubs) = (federation.path(), federation.federation.hubs());
+    run_command(path, &format!("contact add alice {} --node node-1", alice.address()));
+    run_command(path, "agent rotate alice --node node-0");
+    deliver_text(&bob, &alice, "before the fork").await;
+    let info = show_agent(path, "alice");
+    let stolen = StolenIdentity::read_from_node(&federation.nodes[0], &info, hubs[0].id).unwrap();
+    stolen.show_fork(&hubs[2]).await.unwrap();
+    wait_for_state(alice.client(), &alice, AgentState::Duplicitous).await;
+    wait_until(async || Ok(!bob.client().list_evidence().await?.is_empty())).await;
+
+    let id = alice.id().to_string();
+    for node in ["node-0", "node-1"] {
+        assert_eq!(run_json_command(path, &format!("evidence list --node {node}"))[0]["id"], id);
+        save_command_output(path, &format!("evidence export {id} --node {node}"), "fork.cesr");
+        assert_eq!(run_json_command(path, "evidence verify fork.cesr")["prefix"], id);
     }
-    let output = move_task.await.unwrap();
-    assert!(output.status.success() && output.stdout.ends_with(b"@hub-2\n"), "{output:?}");
+    assert_command_fails(path, "send --from bob alice hello --wait --node node-1", "duplicitous");
 
-    federation.hubs[2].process.kill().await.unwrap();
-    let text = run_command(
-        path,
-        "agent move --all --without-old-hub --invitation-file second --node node-0",
-    );
-    assert!(text.ends_with("@hub-3"), "{text}");
-    deliver_text(&alice, &bob, "from the new hub").await;
-    deliver_text(&bob, &alice, "to the original address").await;
-    assert_eq!(list_node_alerts(alice.client()).await, []);
-
-    assert_command_fails(path, "agent retire alice --node node-0", "--yes");
-    assert_eq!(run_command(path, "agent retire alice --yes --node node-0"), "alice retired");
+    run_command(path, "agent rotate --all --emergency --replace-secret --node node-0");
+    let address = run_command(path, "agent create alice-2 --node node-0");
+    run_command(path, &format!("contact add alice {address} --replace --node node-1"));
+    run_command(path, "send --from bob alice welcome --node node-1");
+    let mut consumer = start_consumer(&federation.open_agent(0, "alice-2").await);
+    assert_eq!(receive_text(&mut consumer).await, "welcome");
 }
 
 #[tokio::test]
@@ -121,17 +164,12 @@ async fn revocation_of_an_invitation_survives_a_hub_restore() {
     federation.hubs[0].start().await.unwrap();
     federation.nodes[0].process.start().unwrap();
 
-    retry_until_ok(async || {
+    wait_until(async || {
         let reason = federation.nodes[0].client.get_agent(&"alice".parse()?).await?.wait_reason;
-        anyhow::ensure!(
-            reason.as_ref().is_some_and(|reason| reason.contains("revoked")),
-            "{reason:?}"
-        );
-        Ok(())
+        Ok(reason.is_some_and(|reason| reason.contains("revoked")))
     })
-    .await
-    .unwrap();
-    save_invitation(path, "hub-0", "node-0/secrets/invitation");
+    .await;
+    save_command_output(path, "hub invite hub-0", "node-0/secrets/invitation");
     federation.nodes[0].process.stop().await.unwrap();
     federation.nodes[0].start().await.unwrap();
     assert_eq!(show_agent(path, "alice").state, AgentState::Attached);

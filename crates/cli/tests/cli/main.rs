@@ -9,5 +9,8 @@ mod hostile_input;
 mod incidents;
 mod local_api;
 mod manual_setup;
+mod storage_faults;
 mod support;
+mod traffic;
 mod up;
+mod upgrades;

@@ -62,7 +62,12 @@ async fn assembled_federation_delivers_and_keeps_its_secrets() {
         assert!(!log.contains("confidential"));
         for entry in process.directory().join("secrets").read_dir().unwrap() {
             let path = entry.unwrap().path();
-            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{path:?}");
+            let mode = path.metadata().unwrap().permissions().mode() & 0o777;
+            if path.is_dir() {
+                assert_eq!(mode, 0o700, "{path:?}");
+                continue;
+            }
+            assert_eq!(mode, 0o600, "{path:?}");
             let secret = std::fs::read_to_string(&path).unwrap();
             assert!(secret.lines().all(|line| !log.contains(line)), "{path:?} was logged");
         }

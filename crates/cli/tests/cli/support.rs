@@ -4,9 +4,10 @@ use std::ops::{Deref, DerefMut};
 use std::path::Path;
 use std::process::Command;
 
+use anyhow::Context;
 use tempfile::TempDir;
-use zoweave::local::{LocalFederation, Topology, WAIT_TIMEOUT};
-use zoweave_client::types::{EventData, EventsRequest, SendRequest};
+use zoweave::local::{LocalFederation, Topology, WAIT_TIMEOUT, retry_until_ok};
+use zoweave_client::types::{EventData, EventsRequest, MessageId, SendRequest};
 use zoweave_client::{Agent, Client, Consumer, ConsumerOptions};
 use zoweave_protocol::AlertKind;
 
@@ -20,12 +21,24 @@ pub struct TestFederation {
 
 impl TestFederation {
     pub async fn start(hub_count: usize, node_count: usize) -> Self {
-        let directory = tempfile::tempdir().unwrap();
         let topology = Topology { hub_count, node_count };
-        let local = LocalFederation::open(EXECUTABLE.as_ref(), directory.path(), topology).unwrap();
-        let mut federation = Self { local, directory };
+        let mut federation = Self::open(tempfile::tempdir().unwrap(), topology);
         federation.local.start().await.unwrap();
         federation
+    }
+
+    /// Starts two nodes, and returns the agents `alice` of `node-0` and `bob` of `node-1` too.
+    pub async fn start_with_agents(hub_count: usize) -> (Self, Agent, Agent) {
+        let federation = Self::start(hub_count, 2).await;
+        let (alice, bob) =
+            tokio::join!(federation.open_agent(0, "alice"), federation.open_agent(1, "bob"));
+        (federation, alice, bob)
+    }
+
+    /// Starts no process. `topology` applies only if `directory` is empty.
+    pub fn open(directory: TempDir, topology: Topology) -> Self {
+        let local = LocalFederation::open(EXECUTABLE.as_ref(), directory.path(), topology).unwrap();
+        Self { local, directory }
     }
 
     /// The directory that holds `hub-0`, `node-0` and so on.
@@ -82,6 +95,18 @@ pub fn run_command(directory: &Path, arguments: &str) -> String {
     String::from_utf8(output.stdout).unwrap().trim().to_owned()
 }
 
+/// Runs a command that must succeed with `--json`, and parses its stdout.
+#[track_caller]
+pub fn run_json_command(directory: &Path, arguments: &str) -> serde_json::Value {
+    serde_json::from_str(&run_command(directory, &format!("{arguments} --json"))).unwrap()
+}
+
+/// Runs a command that must succeed, and writes its stdout to `file_name` in `directory`.
+#[track_caller]
+pub fn save_command_output(directory: &Path, arguments: &str, file_name: &str) {
+    std::fs::write(directory.join(file_name), run_command(directory, arguments)).unwrap();
+}
+
 /// Runs a command that must fail with `expected_message` in its stderr.
 #[track_caller]
 pub fn assert_command_fails(directory: &Path, arguments: &str, expected_message: &str) {
@@ -95,11 +120,32 @@ pub async fn run_with_timeout<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(WAIT_TIMEOUT, future).await.expect("the operation timed out")
 }
 
+/// Repeats `check_condition` until it returns `Ok(true)`.
+pub async fn wait_until(mut check_condition: impl AsyncFnMut() -> anyhow::Result<bool>) {
+    let attempt = async || check_condition().await?.then_some(()).context("the condition is false");
+    retry_until_ok(attempt).await.unwrap();
+}
+
+pub fn start_consumer(agent: &Agent) -> Consumer {
+    let agents = Some(vec![agent.name().clone()]);
+    Consumer::start(agent.client().clone(), ConsumerOptions { agents, ..Default::default() })
+}
+
+/// Acknowledges the consumer's next message, and returns its payload.
+pub async fn receive_text(consumer: &mut Consumer) -> String {
+    let message = run_with_timeout(consumer.receive_delivery()).await.unwrap().acknowledge();
+    message.payload.as_text().unwrap().to_owned()
+}
+
+/// Returns once `text` is in the sender's outbox.
+pub async fn submit_text(sender: &Agent, recipient: &Agent, text: &str) -> MessageId {
+    let request = SendRequest::new(recipient.address().clone(), text);
+    run_with_timeout(sender.submit(request)).await.unwrap()
+}
+
 /// Sends `text`, checks that it is the recipient's next message, and waits for `delivered`.
 pub async fn deliver_text(sender: &Agent, recipient: &Agent, text: &str) {
-    let options =
-        ConsumerOptions { agents: Some(vec![recipient.name().clone()]), ..Default::default() };
-    let mut consumer = Consumer::start(recipient.client().clone(), options);
+    let mut consumer = start_consumer(recipient);
     let send = sender.send(SendRequest::new(recipient.address().clone(), text));
     let receive = async { Ok(consumer.receive_delivery().await?.acknowledge()) };
     let (_, message) = run_with_timeout(async { tokio::try_join!(send, receive) }).await.unwrap();

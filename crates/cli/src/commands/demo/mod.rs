@@ -2,7 +2,6 @@
 //!
 //! Each line is printed only after the result that it reports was observed and checked.
 
-mod adversary;
 mod application;
 mod report;
 mod scenario;

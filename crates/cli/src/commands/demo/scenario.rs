@@ -8,9 +8,9 @@ use zoweave_client::types::{
 };
 use zoweave_protocol::AlertKind;
 
-use super::adversary::{StolenIdentity, inject_envelope, query_evidence};
 use super::application::{Application, wait_for_event};
 use super::report::Report;
+use crate::local::adversary::{StolenIdentity, inject_envelope, query_evidence};
 use crate::local::{LocalFederation, retry_until_ok};
 
 const ALICE: usize = 0;

@@ -1,0 +1,194 @@
+//! Full disks and failing system calls. `unshare` supplies a small file system, `strace` the errors.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::PathBuf;
+use std::process::Stdio;
+
+use tokio::io::AsyncReadExt;
+use tokio::process::{Child, Command};
+use zoweave::local::{LocalHub, ServerProcess};
+
+use crate::support::*;
+use crate::traffic::Traffic;
+
+/// A tmpfs over a process's data directory, in a private mount namespace that outlives the process.
+struct SmallDisk {
+    namespace_holder: Child,
+    filler_path: PathBuf,
+}
+
+impl SmallDisk {
+    /// Mounts `size`, such as `8m`, and copies the data of the stopped `process` onto it.
+    async fn mount(process: &ServerProcess, size: &str) -> Self {
+        let data_directory = process.directory().join("data");
+        let script = r#"cd "$0" && mount -t tmpfs -o "size=$1" tmpfs "$0" && cp ./* "$0" && echo && exec cat"#;
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script]);
+        command.arg(&data_directory).arg(size).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut holder = command.kill_on_drop(true).spawn().unwrap();
+        let ready_signal = holder.stdout.as_mut().unwrap().read_u8().await;
+        ready_signal.expect("this test needs permission to create user namespaces");
+        let root = format!("/proc/{}/root", holder.id().unwrap());
+        let filler_path = format!("{root}{}/filler", data_directory.display()).into();
+        Self { namespace_holder: holder, filler_path }
+    }
+
+    fn start_process(&self, process: &mut ServerProcess) {
+        let target = &format!("--target={}", self.namespace_holder.id().unwrap());
+        let launcher = ["nsenter", target, "--user", "--mount", "--preserve-credentials"];
+        process.start_with_launcher(&launcher).unwrap();
+    }
+
+    fn fill_space(&self) {
+        let mut filler = File::create(&self.filler_path).unwrap();
+        let error = std::io::copy(&mut std::io::repeat(0).take(1 << 30), &mut filler).unwrap_err();
+        assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    }
+
+    fn free_space(&self) {
+        std::fs::remove_file(&self.filler_path).unwrap();
+    }
+
+    /// Fills the disk under the running `process`, then kills it and starts it on the full disk.
+    async fn fill_and_restart(&self, process: &mut ServerProcess) {
+        self.fill_space();
+        wait_for_log_lines(process, "the disk is full", 1).await;
+        process.check_running().unwrap();
+        process.kill().await.unwrap();
+        self.start_process(process);
+        wait_for_log_lines(process, "the disk is full", 2).await;
+    }
+}
+
+async fn wait_for_log_lines(process: &ServerProcess, text: &str, line_count: usize) {
+    let path = &process.log_path();
+    wait_until(async || Ok(std::fs::read_to_string(path)?.matches(text).count() >= line_count))
+        .await;
+}
+
+/// Starts `process` under `strace` with `options`, and returns the path of the trace.
+fn start_traced(process: &mut ServerProcess, options: &[&str]) -> PathBuf {
+    let path = process.directory().join("trace");
+    let output = &format!("--output={}", path.display());
+    let launcher = ["strace", "--follow-forks", "--seccomp-bpf", "--decode-fds=path", output];
+    process.start_with_launcher(&[&launcher, options].concat()).unwrap();
+    path
+}
+
+async fn count_acknowledged_envelopes(hub: &LocalHub) -> anyhow::Result<u64> {
+    let status = hub.admin.get_status().await?;
+    Ok(status.relay.forwarded_count + status.backlog.total.envelope_count)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hub_survives_a_full_disk_and_a_restart_on_it_under_traffic() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let traffic = Traffic::start(&alice, &bob);
+    let hub = &mut federation.hubs[1];
+    hub.process.stop().await.unwrap();
+    let disk = SmallDisk::mount(&hub.process, "8m").await;
+    disk.start_process(&mut hub.process);
+    hub.start().await.unwrap();
+
+    disk.fill_and_restart(&mut hub.process).await;
+    disk.free_space();
+
+    traffic.stop_and_verify().await;
+    federation.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn one_sender_cannot_fill_a_disk_that_is_smaller_than_its_quota() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let flooder = federation.open_agent(0, "flooder").await;
+    federation.nodes[1].process.stop().await.unwrap();
+    let hub = &mut federation.hubs[1];
+    hub.process.stop().await.unwrap();
+    let disk = SmallDisk::mount(&hub.process, "4m").await;
+    disk.start_process(&mut hub.process);
+    hub.start().await.unwrap();
+
+    submit_text(&flooder, &bob, &"x".repeat(4 << 20)).await;
+    wait_until(async || Ok(hub.admin.get_status().await?.relay.refused_count > 0)).await;
+    submit_text(&alice, &bob, "small").await;
+
+    wait_until(async || Ok(hub.admin.get_status().await?.backlog.total.envelope_count == 1)).await;
+    assert!(!hub.admin.get_status().await.unwrap().is_disk_full);
+}
+
+#[tokio::test]
+async fn node_refuses_sends_on_a_full_disk_and_keeps_its_outbox() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let path = &federation.path().to_owned();
+    federation.stop().await.unwrap();
+    let process = &mut federation.nodes[0].process;
+    let disk = SmallDisk::mount(process, "8m").await;
+    disk.start_process(process);
+    submit_text(&alice, &bob, "accepted").await;
+
+    disk.fill_and_restart(process).await;
+    let send = format!("send --from alice {} refused --node node-0", bob.address());
+    assert_command_fails(path, &send, "disk is full");
+    disk.free_space();
+    federation.start().await.unwrap();
+
+    submit_text(&alice, &bob, "with free space").await;
+    let mut consumer = start_consumer(&bob);
+    assert_eq!(receive_text(&mut consumer).await, "accepted");
+    assert_eq!(receive_text(&mut consumer).await, "with free space");
+}
+
+#[tokio::test]
+async fn hub_acknowledges_no_envelope_whose_write_failed() {
+    // The log alternates between a record and a marker, so one of two adjacent writes is a record.
+    for (system_call, call_number) in [("pwrite64", 100), ("pwrite64", 101), ("fdatasync", 50)] {
+        let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+        federation.nodes[1].process.stop().await.unwrap();
+        let [sending_hub, hub] = &mut federation.hubs[..] else { unreachable!() };
+        hub.process.stop().await.unwrap();
+        let trace = format!("--trace={system_call}");
+        let fault = format!("--inject={system_call}:error=EIO:when={call_number}");
+        start_traced(&mut hub.process, &[&trace, &fault]);
+        hub.start().await.unwrap();
+
+        let mut sent_count = 0;
+        let exit_error = loop {
+            submit_text(&alice, &bob, &sent_count.to_string()).await;
+            sent_count += 1;
+            wait_until(async || Ok(count_acknowledged_envelopes(sending_hub).await? >= sent_count))
+                .await;
+            if let Err(error) = hub.process.check_running() {
+                break error.to_string();
+            }
+        };
+        assert!(exit_error.contains("storage I/O failed"), "{exit_error}");
+
+        // With the sender offline, nobody resends an envelope that a hub acknowledged and lost.
+        federation.nodes.remove(0).process.stop().await.unwrap();
+        federation.start().await.unwrap();
+        let mut consumer = start_consumer(&bob);
+        for number in 0..sent_count {
+            assert_eq!(receive_text(&mut consumer).await, number.to_string());
+        }
+    }
+}
+
+#[tokio::test]
+async fn killed_hub_rewrites_and_syncs_its_last_record_before_it_opens_a_link() {
+    let (mut federation, ..) = TestFederation::start_with_agents(2).await;
+    let hub = &mut federation.hubs[0];
+    hub.process.kill().await.unwrap();
+    let trace_path =
+        start_traced(&mut hub.process, &["--trace=pwrite64,fdatasync,connect,accept4"]);
+    hub.start().await.unwrap();
+    hub.process.stop().await.unwrap();
+
+    let trace = std::fs::read_to_string(trace_path).unwrap();
+    let log_calls: Vec<_> = (trace.lines())
+        .take_while(|line| !line.contains("socket:"))
+        .filter(|line| line.contains("/redo-"))
+        .filter_map(|line| line.split_whitespace().nth(1)?.split('(').next())
+        .collect();
+    assert!(log_calls.starts_with(&["pwrite64", "fdatasync"]), "{log_calls:?}");
+}
