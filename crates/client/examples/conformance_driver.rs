@@ -17,7 +17,7 @@ static SERVER: Mutex<Option<Server>> = Mutex::const_new(None);
 #[serde(rename_all = "snake_case")]
 enum Command {
     Serve { concurrency: usize, lease_ms: u64, redeliver: bool },
-    Resume,
+    Resume {},
     Send { to: Address, payloads: Vec<Payload>, key: Option<String>, ttl_ms: u64 },
     Request { to: Address, payloads: Vec<Payload> },
     RunTask { to: Address, text: String, cancel: bool },
@@ -63,7 +63,7 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
             *SERVER.lock().await =
                 Some(builder.on_message(handle_message).on_task(handle_task).start());
         }
-        Command::Resume => RESUMED.add_permits(1),
+        Command::Resume {} => RESUMED.add_permits(1),
         Command::Send { to, payloads, key, ttl_ms } => {
             let sends = payloads.into_iter().map(|payload| {
                 let request = SendRequest::new(to.clone(), payload);
