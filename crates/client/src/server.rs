@@ -158,7 +158,7 @@ impl ServerBuilder {
             update = self.compute_last_update(request, &task) => Some(update),
             () = task.wait_for_interruption() => None,
         };
-        if let Some((state, payload)) = last_update.filter(|_| !task.is_finished())
+        if let Some((state, payload)) = last_update.filter(|_| task.needs_last_update())
             && let Err(error) = task.send_update(Some(state), payload).await
             && error.code() != Some(ErrorCode::TaskEnded)
         {

@@ -28,6 +28,7 @@ struct Shared {
     is_finished: watch::Sender<bool>,
     /// Set before this side submits a terminal state, whose event can overtake the response.
     is_finishing: AtomicBool,
+    is_detached: AtomicBool,
     /// A worker holds the claim of the request while it works, so that its death fails the task.
     request_claim: Mutex<Option<SettlementGuard>>,
 }
@@ -46,6 +47,7 @@ impl Task {
             route: route.into(),
             is_finished,
             is_finishing: AtomicBool::new(false),
+            is_detached: AtomicBool::new(false),
             request_claim: request_claim.into(),
         }))
     }
@@ -75,6 +77,11 @@ impl Task {
 
     pub async fn cancel(&self) -> Result<()> {
         self.send_update(Some(TaskState::Canceled), Payload::default()).await
+    }
+
+    /// Leaves the task open when its handler returns. The handler's result is then ignored.
+    pub fn detach(&self) {
+        self.0.is_detached.store(true, Ordering::SeqCst);
     }
 
     /// Returns the peer's next message, or `None` after a terminal state was sent or returned.
@@ -122,8 +129,8 @@ impl Task {
         }
     }
 
-    pub(crate) fn is_finished(&self) -> bool {
-        *self.0.is_finished.borrow()
+    pub(crate) fn needs_last_update(&self) -> bool {
+        !(*self.0.is_finished.borrow() || self.0.is_detached.load(Ordering::SeqCst))
     }
 
     pub(crate) fn acknowledge_request(&self) {

@@ -1,5 +1,6 @@
 //! The command list. Each command has its own module.
 
+mod a2a;
 mod agent;
 mod backup;
 mod completions;
@@ -61,6 +62,8 @@ enum Command {
     Resolve(resolve::ResolveCommand),
     /// Find agents, and manage aliases and the allow and block lists
     Contact(WithNode<contact::ContactCommand>),
+    /// Connect unmodified A2A clients and agents through the federation
+    A2a(WithNode<a2a::A2aCommand>),
     /// Operate a node, which holds agents' keys and messages
     #[command(subcommand)]
     Node(node::NodeCommand),
@@ -103,6 +106,9 @@ impl Command {
                 command.run(node.create_client()?, output).await?
             }
             Self::Contact(WithNode { command, node }) => {
+                command.run(node.create_client()?, output).await?
+            }
+            Self::A2a(WithNode { command, node }) => {
                 command.run(node.create_client()?, output).await?
             }
             Self::Resolve(command) => return command.run(output).await,

@@ -1,0 +1,113 @@
+//! `zoweave a2a`: runs either half of the A2A gateway.
+
+use std::net::{SocketAddr, TcpListener};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use zoweave_client::types::limits::MAX_BATCH_ITEMS;
+use zoweave_client::types::{Address, AgentId, Name};
+use zoweave_client::{Agent, Client};
+use zoweave_gateway::a2a::{AllowedPeers, Connector, Exposer, Upstream};
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
+use zoweave_runtime::{http, process};
+
+use crate::output::Output;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum A2aCommand {
+    /// Let peers call a local A2A agent. Prints its address
+    Expose(ExposeArguments),
+    /// Serve a remote A2A agent to local A2A clients. Prints the URL for them
+    Connect(ConnectArguments),
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ExposeArguments {
+    /// The agent that receives the calls
+    agent: Name,
+    /// The A2A agent's base URL, such as http://127.0.0.1:9999
+    url: String,
+    /// A peer that may call the agent. Can be repeated
+    #[arg(long, value_name = "ADDRESS", required_unless_present = "allow_all")]
+    allow: Vec<Address>,
+    /// Let every agent of the federation call it
+    #[arg(long, conflicts_with = "allow")]
+    allow_all: bool,
+    /// The most calls in progress, including open streams
+    #[arg(long, default_value_t = 256)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_ITEMS as i64))]
+    concurrency: u16,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ConnectArguments {
+    /// The agent that makes the calls
+    agent: Name,
+    /// The address of the agent that runs `zoweave a2a expose`
+    peer: Address,
+    /// Whoever reaches this address can call the peer as the agent
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
+    listen: SocketAddr,
+    /// The longest call, including its wait for an offline peer
+    #[arg(long, default_value = "24h")]
+    timeout: humantime::Duration,
+}
+
+impl A2aCommand {
+    pub async fn run(self, client: Client, output: Output) -> Result<()> {
+        process::initialize_logging()?;
+        process::raise_descriptor_limit();
+        match self {
+            Self::Expose(arguments) => arguments.run(client, output).await,
+            Self::Connect(arguments) => arguments.run(client, output).await,
+        }
+    }
+}
+
+impl ExposeArguments {
+    async fn run(self, client: Client, output: Output) -> Result<()> {
+        let upstream = Upstream::new(&self.url)?;
+        let agent = Agent::new(client.clone(), client.get_agent(&self.agent).await?);
+        let lookups = self.allow.iter().map(|address| resolve_identifier(&client, address));
+        let peers = futures_util::future::try_join_all(lookups).await?;
+        let allowed_peers =
+            if self.allow_all { AllowedPeers::All } else { AllowedPeers::Only(peers) };
+        upstream.wait_until_ready().await;
+        let stop_signal = process::listen_for_stop_signal()?;
+        output.print(&json!({ "address": agent.address() }), agent.address())?;
+        let concurrency = self.concurrency.into();
+        Ok(Exposer { agent, upstream, allowed_peers, concurrency }.run_until(stop_signal).await?)
+    }
+}
+
+impl ConnectArguments {
+    async fn run(self, client: Client, output: Output) -> Result<()> {
+        let Self { agent, peer, listen, timeout } = self;
+        ensure!(
+            timeout.as_millis() > 0 && *timeout <= MAX_MESSAGE_TTL,
+            "--timeout {timeout} must be from 1ms to {}",
+            humantime::format_duration(MAX_MESSAGE_TTL)
+        );
+        let agent = Agent::new(client.clone(), client.get_agent(&agent).await?);
+        resolve_identifier(&client, &peer).await?;
+        let listener =
+            TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
+        listener.set_nonblocking(true)?;
+        let url = http::format_local_url(listener.local_addr()?);
+        let is_loopback = listen.ip().is_loopback();
+        let connector = Connector { agent: agent.clone(), peer, timeout: *timeout, is_loopback };
+        let server = http::spawn_server(listener, connector.into_router())?;
+        let stop_signal = process::listen_for_stop_signal()?;
+        output.print(&json!({ "url": url }), &url)?;
+        stop_signal.await;
+        drop(server);
+        Ok(agent.close().await?)
+    }
+}
+
+async fn resolve_identifier(client: &Client, address: &Address) -> Result<AgentId> {
+    match address {
+        Address::Identifier { id, .. } => Ok(*id),
+        Address::Name(_) => Ok(client.resolve_identity(address).await?.id),
+    }
+}

@@ -1,0 +1,156 @@
+//! The client's half of the gateway: a local HTTP server that stands for one remote A2A agent.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use hyper::header::{AUTHORIZATION, HOST, ORIGIN};
+use hyper::http::request::Parts;
+use hyper::http::uri::Authority;
+use hyper::{HeaderMap, StatusCode, Uri};
+use tokio::sync::Mutex;
+use zoweave_client::types::{Address, OpenTaskRequest};
+use zoweave_client::{Agent, Task, to_milliseconds};
+use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+
+use super::card::{CARD_PATHS, Card, rewrite_card};
+use super::exchange::start_exchange;
+use super::registry::TaskRegistry;
+use super::wire::{Frame, Headers, Request, Response, encode_payload, get_queue_name};
+
+/// After this time the last known card is served, so that a client can go on to queue its calls.
+const CARD_REFRESH_WAIT: Duration = Duration::from_secs(2);
+/// How long the request behind such an answer stays in an offline agent's mailbox.
+const CARD_REFRESH_TIMEOUT: Duration = Duration::from_mins(10);
+
+pub struct Connector {
+    pub agent: Agent,
+    pub peer: Address,
+    /// The longest call, including its wait in the peer's mailbox.
+    pub timeout: Duration,
+    /// Whether the server listens on loopback. It then refuses host names other than `localhost`.
+    pub is_loopback: bool,
+}
+
+pub(super) struct ConnectorState {
+    pub connector: Connector,
+    pub tasks: TaskRegistry,
+    last_card: Mutex<Option<Response>>,
+}
+
+/// The scheme and authority under which the client reached this server.
+struct LocalOrigin(String);
+
+impl Connector {
+    /// Returns the routes to serve, and starts to fetch the peer's card.
+    pub fn into_router(self) -> Router {
+        let (tasks, last_card) = Default::default();
+        let state = Arc::new(ConnectorState { connector: self, tasks, last_card });
+        tokio::spawn(state.clone().fetch_card(HeaderMap::new(), CARD_REFRESH_TIMEOUT));
+        (CARD_PATHS.into_iter())
+            .fold(Router::new(), |router, path| router.route(path, get(serve_card)))
+            .fallback(post(serve_call))
+            .layer(DefaultBodyLimit::max(MAX_PAYLOAD_BYTES))
+            .with_state(state)
+    }
+
+    pub(super) async fn open_carrier(
+        &self,
+        request: Request,
+        timeout: Duration,
+    ) -> zoweave_client::Result<Task> {
+        let request = OpenTaskRequest {
+            timeout_ms: Some(to_milliseconds(timeout)),
+            queue: Some(get_queue_name()),
+            ..OpenTaskRequest::new(self.peer.clone(), encode_payload(&request))
+        };
+        self.agent.open_task(request).await
+    }
+}
+
+impl ConnectorState {
+    async fn fetch_card(self: Arc<Self>, headers: HeaderMap, timeout: Duration) -> Response {
+        let path = CARD_PATHS[0].to_owned();
+        let request = Request { path, query: None, headers: Headers::from(&headers), body: None };
+        let result =
+            async { self.connector.open_carrier(request, timeout).await?.wait_for_result().await };
+        let response = match result.await.map(|message| message.payload.parse_json()) {
+            Ok(Ok(Frame::Response(response))) => response,
+            Ok(_) => Response::from_text(StatusCode::BAD_GATEWAY, "the peer is no A2A gateway"),
+            Err(error) => {
+                let text = format!("cannot fetch the card of {}: {error}", self.connector.peer);
+                Response::from_text(StatusCode::BAD_GATEWAY, text)
+            }
+        };
+        if response.status == StatusCode::OK && !headers.contains_key(AUTHORIZATION) {
+            *self.last_card.lock().await = Some(response.clone());
+        }
+        response
+    }
+}
+
+/// The server has no token, so it must not act for a web page: neither for another site's request
+/// (`Origin`), nor under a name that a site has pointed at loopback (`Host`).
+impl FromRequestParts<Arc<ConnectorState>> for LocalOrigin {
+    type Rejection = Response;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        state: &Arc<ConnectorState>,
+    ) -> Result<Self, Response> {
+        let refuse = |text| Err(Response::from_text(StatusCode::FORBIDDEN, text));
+        if parts.headers.contains_key(ORIGIN) {
+            return refuse("requests with an Origin header, as from a web page, are refused");
+        }
+        let host_header = parts.headers.get(HOST).map(|host| Authority::try_from(host.as_bytes()));
+        let Some(Ok(authority)) = host_header else { return refuse("the Host header is invalid") };
+        let host = authority.host().trim_matches(['[', ']']);
+        let is_literal = host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok();
+        if state.connector.is_loopback && !is_literal {
+            return refuse("the Host header must be localhost or an IP address");
+        }
+        Ok(Self(format!("http://{authority}")))
+    }
+}
+
+async fn serve_card(
+    State(state): State<Arc<ConnectorState>>,
+    LocalOrigin(origin): LocalOrigin,
+    headers: HeaderMap,
+) -> Response {
+    let last_card = state.last_card.lock().await.clone();
+    let timeout = if last_card.is_some() { CARD_REFRESH_TIMEOUT } else { state.connector.timeout };
+    let fetch = tokio::spawn(state.fetch_card(headers, timeout));
+    let mut response = match last_card {
+        None => fetch.await.expect("fetch_card does not panic"),
+        Some(last_card) => match tokio::time::timeout(CARD_REFRESH_WAIT, fetch).await {
+            Ok(Ok(response)) if response.status != StatusCode::BAD_GATEWAY => response,
+            _ => last_card,
+        },
+    };
+    if response.status == StatusCode::OK {
+        let Ok(mut card) = serde_json::from_str::<Card>(&response.body) else {
+            return Response::from_text(StatusCode::BAD_GATEWAY, "the card is not a JSON object");
+        };
+        rewrite_card(&mut card, &origin);
+        response.body = serde_json::Value::Object(card).to_string();
+    }
+    response
+}
+
+async fn serve_call(
+    State(state): State<Arc<ConnectorState>>,
+    LocalOrigin(origin): LocalOrigin,
+    uri: Uri,
+    headers: HeaderMap,
+    body: String,
+) -> axum::response::Response {
+    let (path, query) = (uri.path().to_owned(), uri.query().map(str::to_owned));
+    let head = Request { path, query, headers: Headers::from(&headers), body: None };
+    let response = start_exchange(state, origin, head, body).await;
+    response.unwrap_or_else(|_| StatusCode::BAD_GATEWAY.into_response())
+}

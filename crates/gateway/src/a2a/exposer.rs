@@ -1,0 +1,202 @@
+//! The agent's half of the gateway: it turns each carrier into one HTTP request.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use a2a::A2AError;
+use futures_util::stream::FuturesOrdered;
+use futures_util::{StreamExt, TryStreamExt};
+use hyper::StatusCode;
+use hyper::body::Incoming;
+use hyper::header::CONTENT_TYPE;
+use sse_stream::{Sse, SseStream};
+use tokio_util::sync::CancellationToken;
+use zoweave_client::types::{Address, AgentId, Payload, ReceivedMessage, TaskState};
+use zoweave_client::{Agent, ConsumerOptions, HandlerError, Task};
+use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+
+use super::failure::{OUTCOME_UNKNOWN, extract_task_failure};
+use super::rpc::{Call, Operation, TaskSnapshot};
+use super::upstream::{Upstream, UpstreamError, read_response};
+use super::wire::{Frame, Request, Response, encode_payload, get_queue_name};
+
+/// How long a stopping exposer waits for the calls in progress.
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The events of one stream that may await the node's commit. They form batches meanwhile.
+const MAX_UNCOMMITTED_EVENT_COUNT: usize = 64;
+
+pub enum AllowedPeers {
+    All,
+    Only(Vec<AgentId>),
+}
+
+pub struct Exposer {
+    pub agent: Agent,
+    pub upstream: Upstream,
+    pub allowed_peers: AllowedPeers,
+    /// The most calls in progress, including open streams. Further ones wait in the inbox.
+    pub concurrency: usize,
+}
+
+/// One call of a peer.
+struct Forwarder {
+    exposer: Arc<Exposer>,
+    carrier: Task,
+    sender: Address,
+    /// The request without its body.
+    head: Request,
+    call: Call,
+    /// The latest state of the A2A task that the call's message started or continued.
+    task: Option<TaskSnapshot>,
+}
+
+impl Exposer {
+    /// Serves until `shutdown` completes, or until the node refuses to be polled.
+    pub async fn run_until(self, shutdown: impl Future) -> zoweave_client::Result<()> {
+        let options = ConsumerOptions {
+            queue: Some(get_queue_name()),
+            max_in_flight: self.concurrency,
+            ..ConsumerOptions::default()
+        };
+        let builder = self.agent.build_server().with_options(options);
+        let (exposer, abort) = (Arc::new(self), CancellationToken::new());
+        let handler_abort = abort.clone();
+        let handler = move |message, carrier| {
+            exposer.clone().handle_carrier(message, carrier, handler_abort.clone())
+        };
+        let start_shutdown = async {
+            shutdown.await;
+            tokio::spawn(async move {
+                tokio::time::sleep(STOP_TIMEOUT).await;
+                abort.cancel();
+            });
+        };
+        builder.on_task(handler).start().run_until(start_shutdown).await
+    }
+
+    async fn handle_carrier(
+        self: Arc<Self>,
+        message: ReceivedMessage,
+        carrier: Task,
+        abort: CancellationToken,
+    ) -> Result<Payload, HandlerError> {
+        let sender = message.sender_address();
+        if let AllowedPeers::Only(peers) = &self.allowed_peers
+            && !peers.contains(&message.sender)
+        {
+            let text = format!("the agent's gateway does not allow calls from {sender}");
+            let response = Response::from_text(StatusCode::FORBIDDEN, text);
+            return Ok(encode_payload(&Frame::Response(response)));
+        }
+        let mut head: Request = message.payload.parse_json()?;
+        let (body, call) = (head.body.take(), Call::default());
+        let mut forwarder = Forwarder { exposer: self, carrier, sender, head, call, task: None };
+        let result = abort.run_until_cancelled(forwarder.forward_call(body)).await;
+        let result = result.unwrap_or_else(|| Err("the gateway is stopping".into()));
+        let Forwarder { carrier, task, .. } = forwarder;
+        let (state, payload) = match result.and_then(|frame| Ok(encode_frame(&frame)?)) {
+            Ok(payload) if task.is_some_and(|task| !task.is_terminal) => {
+                (TaskState::Working, payload)
+            }
+            Ok(payload) => return Ok(payload),
+            Err(error) => {
+                tracing::warn!(task_id = %carrier.id(), %error, "the call's outcome is unknown");
+                (TaskState::Failed, encode_payload(&Frame::Failure(OUTCOME_UNKNOWN)))
+            }
+        };
+        carrier.send_update(Some(state), payload).await?;
+        carrier.detach();
+        Ok(Payload::default())
+    }
+}
+
+impl Forwarder {
+    /// Sends all frames but the last, which it returns.
+    async fn forward_call(&mut self, body: Option<String>) -> Result<Frame, HandlerError> {
+        if let Some(body) = &body
+            && let Err(error) = self.check_call(body)
+        {
+            return Ok(Frame::Response(Response::from_json(self.call.format_error(&error))));
+        }
+        let request = Request { body, ..self.head.clone() };
+        let response = match self.exposer.upstream.forward_request(request, &self.sender).await {
+            Ok(response) if is_event_stream(&response) => {
+                return self.forward_events(response).await;
+            }
+            Ok(response) => read_response(response).await?,
+            Err(error @ UpstreamError::Connection(_)) => return Err(error.into()),
+            Err(error @ UpstreamError::UnknownPath(_)) => {
+                Response::from_text(StatusCode::NOT_FOUND, error.to_string())
+            }
+            Err(error) => Response::from_text(StatusCode::BAD_GATEWAY, error.to_string()),
+        };
+        self.observe_response(&response.body);
+        Ok(Frame::Response(response))
+    }
+
+    fn check_call(&mut self, body: &str) -> Result<(), A2AError> {
+        self.call = Call::parse(body)?;
+        // A webhook would carry content past the seal, to any URL that the peer chooses.
+        if self.call.operation == Operation::ConfigurePush {
+            return Err(A2AError::push_notification_not_supported());
+        }
+        Ok(())
+    }
+
+    async fn forward_events(
+        &mut self,
+        response: hyper::Response<Incoming>,
+    ) -> Result<Frame, HandlerError> {
+        let start = encode_frame(&Frame::StreamStart(response.headers().into()))?;
+        let mut commits = FuturesOrdered::from_iter([self.carrier.send_update(None, start)]);
+        let mut events = SseStream::new(response.into_body());
+        while let Some(event) = events.next().await {
+            let Sse { event, id, data: Some(data), .. } = event? else { continue };
+            self.observe_response(&data);
+            let payload = encode_frame(&Frame::Event { event, id, data })?;
+            commits.push_back(self.carrier.send_update(None, payload));
+            if commits.len() >= MAX_UNCOMMITTED_EVENT_COUNT {
+                commits.try_next().await?;
+            }
+        }
+        commits.try_collect::<()>().await?;
+        Ok(Frame::StreamEnd)
+    }
+
+    fn observe_response(&mut self, response: &str) {
+        if self.call.operation.sends_message()
+            && let Some(task) = TaskSnapshot::from_response(response)
+        {
+            if self.task.is_none() && !task.is_terminal {
+                self.cancel_task_on_failure(&task.id);
+            }
+            self.task = Some(task);
+        }
+    }
+
+    /// Stops the agent's work if a node ends the carrier, since the client then sees a failed task.
+    fn cancel_task_on_failure(&self, task_id: &str) {
+        let body = Some(self.call.format_cancellation(task_id));
+        let request = Request { body, ..self.head.clone() };
+        let (exposer, carrier) = (self.exposer.clone(), self.carrier.clone());
+        let sender = self.sender.clone();
+        tokio::spawn(async move {
+            if extract_task_failure(carrier.wait_for_end().await).is_some()
+                && let Err(error) = exposer.upstream.forward_request(request, &sender).await
+            {
+                tracing::warn!(%error, "cannot cancel the A2A task of a failed call");
+            }
+        });
+    }
+}
+
+fn encode_frame(frame: &Frame) -> Result<Payload, UpstreamError> {
+    let payload = encode_payload(frame);
+    if payload.bytes.len() > MAX_PAYLOAD_BYTES { Err(UpstreamError::TooLarge) } else { Ok(payload) }
+}
+
+fn is_event_stream(response: &hyper::Response<Incoming>) -> bool {
+    let content_type = response.headers().get(CONTENT_TYPE).map(|value| value.as_bytes());
+    response.status() == StatusCode::OK
+        && content_type.unwrap_or_default().to_ascii_lowercase().starts_with(b"text/event-stream")
+}

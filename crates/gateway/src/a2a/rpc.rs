@@ -1,0 +1,197 @@
+//! The few fields of JSON-RPC requests and responses that the gateway reads, in A2A 1.0 and 0.3.
+
+use a2a::{A2AError, error_code, methods};
+use serde_json::{Value, json};
+
+/// Task and context ids are kept in memory, so a task with a longer one is not tracked.
+const MAX_ID_BYTES: usize = 512;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Version {
+    V0_3,
+    #[default]
+    V1_0,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Operation {
+    SendMessage,
+    StreamMessage,
+    GetTask,
+    ListTasks,
+    CancelTask,
+    SubscribeToTask,
+    GetExtendedCard,
+    /// Any call that reads or sets a webhook, including a message that brings one.
+    ConfigurePush,
+    #[default]
+    Other,
+}
+
+/// A JSON-RPC request. The default value stands for one that could not be parsed.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Call {
+    pub id: Value,
+    pub operation: Operation,
+    pub version: Version,
+    pub task_id: Option<String>,
+    pub context_id: Option<String>,
+    tenant: Option<String>,
+}
+
+/// What a response or a stream event says about an A2A task.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct TaskSnapshot {
+    pub id: String,
+    pub context_id: Option<String>,
+    pub is_terminal: bool,
+}
+
+impl Operation {
+    pub fn sends_message(self) -> bool {
+        matches!(self, Self::SendMessage | Self::StreamMessage)
+    }
+
+    pub fn is_streaming(self) -> bool {
+        matches!(self, Self::StreamMessage | Self::SubscribeToTask)
+    }
+
+    fn from_method(method: &str) -> Self {
+        match method {
+            methods::SEND_MESSAGE | "message/send" => Self::SendMessage,
+            methods::SEND_STREAMING_MESSAGE | "message/stream" => Self::StreamMessage,
+            methods::GET_TASK | "tasks/get" => Self::GetTask,
+            methods::LIST_TASKS => Self::ListTasks,
+            methods::CANCEL_TASK | "tasks/cancel" => Self::CancelTask,
+            methods::SUBSCRIBE_TO_TASK | "tasks/resubscribe" => Self::SubscribeToTask,
+            methods::GET_EXTENDED_AGENT_CARD | "agent/getAuthenticatedExtendedCard" => {
+                Self::GetExtendedCard
+            }
+            _ if names_push_notifications(method) => Self::ConfigurePush,
+            _ => Self::Other,
+        }
+    }
+}
+
+impl Call {
+    pub fn parse(body: &str) -> Result<Self, A2AError> {
+        let request: Value = serde_json::from_str(body).map_err(|error| {
+            A2AError::new(error_code::PARSE_ERROR, format!("invalid JSON: {error}"))
+        })?;
+        if !request.is_object() {
+            return Err(A2AError::new(error_code::INVALID_REQUEST, "the request is not an object"));
+        }
+        let (method, params) = (request["method"].as_str().unwrap_or(""), &request["params"]);
+        let operation = if has_webhook(params) {
+            Operation::ConfigurePush
+        } else {
+            Operation::from_method(method)
+        };
+        let message = &params["message"];
+        let task_id = if operation.sends_message() { &message["taskId"] } else { &params["id"] };
+        Ok(Self {
+            id: request["id"].clone(),
+            operation,
+            version: if method.contains('/') { Version::V0_3 } else { Version::V1_0 },
+            task_id: read_id(task_id),
+            context_id: read_id(&message["contextId"]),
+            tenant: read_id(&params["tenant"]),
+        })
+    }
+
+    pub fn format_result(&self, result: Value) -> String {
+        json!({ "jsonrpc": "2.0", "id": self.id, "result": result }).to_string()
+    }
+
+    pub fn format_error(&self, error: &A2AError) -> String {
+        json!({ "jsonrpc": "2.0", "id": self.id, "error": error.to_jsonrpc_error() }).to_string()
+    }
+
+    /// Returns a request that cancels `task_id`, in the version and for the tenant of this call.
+    pub fn format_cancellation(&self, task_id: &str) -> String {
+        let method = match self.version {
+            Version::V0_3 => "tasks/cancel",
+            Version::V1_0 => methods::CANCEL_TASK,
+        };
+        let mut params = json!({ "id": task_id });
+        if let Some(tenant) = &self.tenant {
+            params["tenant"] = tenant.as_str().into();
+        }
+        json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string()
+    }
+}
+
+impl TaskSnapshot {
+    /// Returns `None` unless the JSON-RPC `response` holds a task or a status update.
+    pub fn from_response(response: &str) -> Option<Self> {
+        let response: Value = serde_json::from_str(response).ok()?;
+        let result = response.get("result")?;
+        // Version 1.0 wraps the results of messages and streams in a field that names their type.
+        let task = result.get("task").or(result.get("statusUpdate")).unwrap_or(result);
+        let state = task["status"]["state"].as_str()?;
+        let state = state.trim_start_matches("TASK_STATE_").to_ascii_lowercase();
+        Some(Self {
+            id: read_id(task.get("taskId").or(task.get("id"))?)?,
+            context_id: read_id(&task["contextId"]),
+            is_terminal: matches!(state.as_str(), "completed" | "failed" | "canceled" | "rejected"),
+        })
+    }
+}
+
+fn read_id(value: &Value) -> Option<String> {
+    value.as_str().filter(|id| (1..=MAX_ID_BYTES).contains(&id.len())).map(str::to_owned)
+}
+
+fn has_webhook(params: &Value) -> bool {
+    (params.as_object().into_iter().flatten())
+        .filter(|(name, _)| name.eq_ignore_ascii_case("configuration"))
+        .flat_map(|(_, configuration)| configuration.as_object().into_iter().flatten())
+        .any(|(name, value)| names_push_notifications(name) && !value.is_null())
+}
+
+/// ProtoJSON accepts field names in snake case too, and Go's decoder ignores letter case.
+fn names_push_notifications(name: &str) -> bool {
+    name.replace('_', "").to_ascii_lowercase().contains("pushnotification")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn webhook_is_found_in_each_spelling() {
+        let parse_operation = |method: &str, configuration: Value| {
+            let request = json!({ "method": method, "params": { "configuration": configuration } });
+            Call::parse(&request.to_string()).unwrap().operation
+        };
+        for (method, configuration) in [
+            ("tasks/pushNotificationConfig/set", Value::Null),
+            ("CreateTaskPushNotificationConfig", Value::Null),
+            ("message/send", json!({ "pushNotificationConfig": {} })),
+            ("SendMessage", json!({ "task_push_notification_config": {} })),
+        ] {
+            assert_eq!(parse_operation(method, configuration), Operation::ConfigurePush);
+        }
+        let no_webhook = json!({ "pushNotificationConfig": null });
+        assert_eq!(parse_operation("message/send", no_webhook), Operation::SendMessage);
+    }
+
+    #[test]
+    fn task_state_is_read_in_both_versions() {
+        let status = |state| json!({ "state": state });
+        for (result, expected) in [
+            (json!({ "task": { "id": "t", "status": status("TASK_STATE_WORKING") } }), Some(false)),
+            (
+                json!({ "statusUpdate": { "taskId": "t", "status": status("TASK_STATE_FAILED") } }),
+                Some(true),
+            ),
+            (json!({ "id": "t", "status": status("input-required") }), Some(false)),
+            (json!({ "taskId": "t", "status": status("canceled") }), Some(true)),
+            (json!({ "message": { "taskId": "t" } }), None),
+            (json!([]), None),
+        ] {
+            let snapshot = TaskSnapshot::from_response(&Call::default().format_result(result));
+            assert_eq!(snapshot.map(|task| task.is_terminal), expected);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! What the two halves of the gateway put in a carrier's messages.
+
+use hyper::header::{CONTENT_TYPE, HeaderName};
+use hyper::{HeaderMap, StatusCode};
+use serde::{Deserialize, Serialize};
+use zoweave_client::types::{Failure, Name, Payload};
+
+/// Tells the agent which verified peer sent a request.
+pub(super) const SENDER_HEADER: &str = "zoweave-sender";
+
+/// Request headers that describe one HTTP connection, or that only a trusted proxy may set.
+const DROPPED_REQUEST_HEADERS: [&str; 13] = [
+    "accept-encoding",
+    "connection",
+    "content-encoding",
+    "content-length",
+    "expect",
+    "forwarded",
+    "host",
+    "keep-alive",
+    "te",
+    "trailer",
+    "transfer-encoding",
+    "upgrade",
+    "x-real-ip",
+];
+const DROPPED_REQUEST_HEADER_PREFIXES: [&str; 3] = ["proxy-", "x-forwarded-", "zoweave-"];
+
+/// No other response header passes, so a peer cannot redirect a client or set a cookie on loopback.
+const RESPONSE_HEADERS: [&str; 6] =
+    ["cache-control", "content-type", "etag", "last-modified", "retry-after", "www-authenticate"];
+const RESPONSE_HEADER_PREFIXES: [&str; 2] = ["a2a-", "x-a2a-"];
+
+/// The message that opens a carrier.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Request {
+    pub path: String,
+    pub query: Option<String>,
+    pub headers: Headers,
+    /// A JSON-RPC request. Absent in a request for the card.
+    pub body: Option<String>,
+}
+
+/// A message of the exposer: one `Response`, or `StreamStart`, any `Event`s and `StreamEnd`.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Frame {
+    Response(Response),
+    StreamStart(Headers),
+    Event {
+        event: Option<String>,
+        id: Option<String>,
+        data: String,
+    },
+    StreamEnd,
+    /// Replaces the remaining frames.
+    Failure(Failure),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Response {
+    pub status: u16,
+    pub headers: Headers,
+    pub body: String,
+}
+
+/// The side that receives headers filters them, since it cannot trust its peer to.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Headers(Vec<(String, String)>);
+
+/// Returns the exposer's queue. The agent's other queues stay free for other applications.
+pub(super) fn get_queue_name() -> Name {
+    "a2a".parse().expect("the literal is a valid name")
+}
+
+pub(super) fn encode_payload(message: &impl Serialize) -> Payload {
+    serde_json::to_string(message).expect("wire types are serializable").into()
+}
+
+impl Response {
+    pub fn from_json(body: String) -> Self {
+        Self::new(StatusCode::OK, "application/json", body)
+    }
+
+    pub fn from_text(status: StatusCode, text: impl Into<String>) -> Self {
+        Self::new(status, "text/plain; charset=utf-8", text.into())
+    }
+
+    fn new(status: StatusCode, content_type: &str, body: String) -> Self {
+        let headers = Headers(vec![(CONTENT_TYPE.to_string(), content_type.to_owned())]);
+        Self { status: status.as_u16(), headers, body }
+    }
+}
+
+impl axum::response::IntoResponse for Response {
+    fn into_response(self) -> axum::response::Response {
+        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::BAD_GATEWAY);
+        (status, self.headers.to_response_headers(), self.body).into_response()
+    }
+}
+
+impl Headers {
+    pub fn to_request_headers(&self) -> HeaderMap {
+        self.to_header_map(|name| {
+            !is_listed(name, &DROPPED_REQUEST_HEADERS, &DROPPED_REQUEST_HEADER_PREFIXES)
+        })
+    }
+
+    pub fn to_response_headers(&self) -> HeaderMap {
+        self.to_header_map(|name| is_listed(name, &RESPONSE_HEADERS, &RESPONSE_HEADER_PREFIXES))
+    }
+
+    fn to_header_map(&self, is_kept: impl Fn(&HeaderName) -> bool) -> HeaderMap {
+        (self.0.iter())
+            .filter_map(|(name, value)| Some((name.parse().ok()?, value.parse().ok()?)))
+            .filter(|(name, _)| is_kept(name))
+            .collect()
+    }
+}
+
+impl From<&HeaderMap> for Headers {
+    fn from(headers: &HeaderMap) -> Self {
+        let pairs = (headers.iter())
+            .filter_map(|(name, value)| Some((name.to_string(), value.to_str().ok()?.to_owned())));
+        Self(pairs.collect())
+    }
+}
+
+fn is_listed(name: &HeaderName, names: &[&str], prefixes: &[&str]) -> bool {
+    // CGI and WSGI servers do not distinguish the two characters.
+    let name = name.as_str().replace('_', "-");
+    names.contains(&name.as_str()) || prefixes.iter().any(|prefix| name.starts_with(prefix))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn headers_of_a_peer_are_filtered() {
+        let names = ["A2A-Version", "Host", "Zoweave_Sender", "X-Forwarded-For", "Location", "a b"];
+        let headers = Headers(names.map(|name| (name.to_owned(), "1".to_owned())).into());
+        let list_names = |map: HeaderMap| map.keys().map(HeaderName::to_string).collect::<Vec<_>>();
+        assert_eq!(list_names(headers.to_request_headers()), ["a2a-version", "location"]);
+        assert_eq!(list_names(headers.to_response_headers()), ["a2a-version"]);
+    }
+}
