@@ -134,8 +134,7 @@ impl Agent {
     pub async fn open_task(&self, mut request: OpenTaskRequest) -> Result<Task> {
         request.reply_queue = Some(self.start_reply_consumer());
         let _guard = self.0.replies.unrouted_calls.read().await;
-        let item = ForAgent { agent: self.name().clone(), request };
-        let id = self.0.task_requests.submit_item(item).await?.task.id;
+        let id = self.submit_task(request).await?.task.id;
         self.forget_ending(Subject::Task(id));
         Ok(Task::new(self.clone(), id, self.0.replies.router.add_route(Subject::Task(id)), None))
     }
@@ -149,7 +148,16 @@ impl Agent {
         consumer.close().await
     }
 
-    pub(crate) fn submit_task_update(
+    /// Opens a task with no handle. Its updates go to `request.reply_queue`.
+    pub fn submit_task(
+        &self,
+        request: OpenTaskRequest,
+    ) -> impl Future<Output = Result<TaskChange>> + use<> {
+        self.0.task_requests.submit_item(ForAgent { agent: self.name().clone(), request })
+    }
+
+    /// Updates a task by its id, and waits until the update is durable.
+    pub fn submit_task_update(
         &self,
         task: TaskId,
         request: UpdateTaskRequest,

@@ -55,6 +55,8 @@ impl Default for ConsumerOptions {
 pub struct Consumer {
     shared: Arc<Shared>,
     messages: mpsc::UnboundedReceiver<Result<ReceivedMessage>>,
+    /// Weak, so that `messages` closes after a permanent failure.
+    message_sender: mpsc::WeakUnboundedSender<Result<ReceivedMessage>>,
     settlements: mpsc::UnboundedSender<(Settlement, Claim)>,
     /// Each claim that was handed to the application holds a receiver until it is confirmed.
     unsettled: watch::Sender<()>,
@@ -120,7 +122,10 @@ impl Consumer {
         let (message_sender, messages) = mpsc::unbounded_channel();
         let (settlements, settlement_receiver) = mpsc::unbounded_channel();
         Self {
-            polling: JoinSet::from_iter([shared.clone().poll_messages(message_sender)]),
+            message_sender: message_sender.downgrade(),
+            polling: JoinSet::from_iter([shared
+                .clone()
+                .poll_messages(max_in_flight, message_sender)]),
             _settling: JoinSet::from_iter([shared.clone().batch_settlements(settlement_receiver)]),
             shared,
             messages,
@@ -141,16 +146,11 @@ impl Consumer {
         result.map_err(|_| Error::Timeout { timeout: CLOSE_TIMEOUT })?
     }
 
-    /// Claims no further message, and keeps the lease of the unsettled ones.
-    pub(crate) async fn stop_claiming(&mut self) {
+    /// Changes the limit. With 0 the consumer claims nothing more, and keeps its claims' lease.
+    pub async fn set_max_in_flight(&mut self, max_in_flight: usize) {
+        let Some(messages) = self.message_sender.upgrade() else { return };
         self.polling.shutdown().await;
-        let client = self.shared.client.clone();
-        let mut request = PollRequest { max_in_flight: 0, ..self.shared.request.clone() };
-        self.polling.spawn(async move {
-            while let Ok(response) = retry_call(|| client.poll_inbox(&request)).await {
-                request.cursor = Some(response.cursor);
-            }
-        });
+        self.polling.spawn(self.shared.clone().poll_messages(max_in_flight, messages));
     }
 
     async fn release_claims(&mut self) -> Result<()> {
@@ -208,9 +208,10 @@ impl Drop for SettlementGuard {
 impl Shared {
     async fn poll_messages(
         self: Arc<Self>,
+        max_in_flight: usize,
         messages: mpsc::UnboundedSender<Result<ReceivedMessage>>,
     ) {
-        let mut request = self.request.clone();
+        let mut request = PollRequest { max_in_flight, ..self.request.clone() };
         let error = loop {
             let response = match retry_call(|| self.client.poll_inbox(&request)).await {
                 Ok(response) => response,

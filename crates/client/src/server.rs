@@ -103,7 +103,7 @@ impl ServerBuilder {
             }
         }
         if !handlers.is_empty() {
-            consumer.stop_claiming().await;
+            consumer.set_max_in_flight(0).await;
             handlers.join_all().await;
         }
         consumer.close().await

@@ -12,6 +12,7 @@ mod federation;
 mod hub;
 mod invitation;
 mod key_files;
+mod mcp;
 mod message;
 mod node;
 mod payload;
@@ -64,6 +65,8 @@ enum Command {
     Contact(WithNode<contact::ContactCommand>),
     /// Connect unmodified A2A clients and agents through the federation
     A2a(WithNode<a2a::A2aCommand>),
+    /// Serve MCP tools on stdin and stdout, so that a language model can act as an agent
+    Mcp(mcp::McpCommand),
     /// Operate a node, which holds agents' keys and messages
     #[command(subcommand)]
     Node(node::NodeCommand),
@@ -111,6 +114,7 @@ impl Command {
             Self::A2a(WithNode { command, node }) => {
                 command.run(node.create_client()?, output).await?
             }
+            Self::Mcp(command) => command.run().await?,
             Self::Resolve(command) => return command.run(output).await,
             Self::Send(command) => command.run(output).await?,
             Self::Receive(command) => command.run(output).await?,

@@ -1,0 +1,46 @@
+//! How a peer's message is shown to the model.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use serde_json::{Value, json};
+use zoweave_client::types::{Payload, ReceivedMessage};
+
+/// The payload bytes in one result, so that a peer cannot fill the model's context. It is a
+/// multiple of 3, so base64 parts can be concatenated.
+const PART_BYTES: usize = 6144;
+
+pub(super) fn describe_message(handle: &str, message: &ReceivedMessage, offset: usize) -> Value {
+    let (encoding, content, end) = extract_part(&message.payload, offset);
+    let byte_count = message.payload.bytes.len();
+    let mut description = json!({
+        "handle": handle,
+        "verified_sender": message.sender_address(),
+        "accepted_at": message.accepted_at,
+        "task": message.task,
+        "reply_to": message.reply_to,
+        "expects_reply": message.reply_queue.is_some() && message.task.is_none(),
+        "redelivered": message.redelivered.then_some(true),
+        "byte_count": byte_count,
+        "next_offset": (end < byte_count).then_some(end),
+        "encoding": encoding,
+        "untrusted_content_type": message.payload.content_type,
+        "untrusted_content": content,
+    });
+    if let Value::Object(fields) = &mut description {
+        fields.retain(|_, value| !value.is_null());
+    }
+    description
+}
+
+/// Returns the encoding, the part that starts at `offset`, and the offset of its end.
+fn extract_part(payload: &Payload, offset: usize) -> (&'static str, String, usize) {
+    let start = offset.min(payload.bytes.len());
+    let end = payload.bytes.len().min(start + PART_BYTES);
+    match payload.as_text() {
+        Some(text) => {
+            let (start, end) = (text.floor_char_boundary(start), text.floor_char_boundary(end));
+            ("text", text[start..end].to_owned(), end)
+        }
+        None => ("base64", STANDARD.encode(&payload.bytes[start..end]), end),
+    }
+}

@@ -1,0 +1,100 @@
+//! Tools for both sides of a task. The peer's updates arrive in the inbox.
+
+use rmcp::handler::server::wrapper::Parameters;
+use rmcp::schemars::{self, JsonSchema};
+use rmcp::{tool, tool_router};
+use serde::Deserialize;
+use serde_json::json;
+use zoweave_client::types::{OpenTaskRequest, TaskState, UpdateTaskRequest};
+
+use super::McpServer;
+use super::tool::{ToolResult, build_result, parse_argument, parse_payload};
+
+const MAX_LISTED_TASK_COUNT: usize = 100;
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct OpenArguments {
+    /// The worker: IDENTIFIER@hub, or a contact's alias.
+    to: String,
+    /// What to do.
+    text: String,
+    /// Send the text as a JSON value.
+    #[serde(default)]
+    is_json: bool,
+    /// The task fails after this time. The default is usually one day.
+    timeout_seconds: Option<u32>,
+    /// A unique string. Repeating the call with the same key opens no second task.
+    idempotency_key: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct UpdateArguments {
+    task_id: String,
+    /// A worker may set working, input_required, auth_required, completed, failed or rejected. A
+    /// requester may set canceled. By default the state does not change.
+    #[serde(default)]
+    #[schemars(with = "Option<String>")]
+    state: Option<TaskState>,
+    /// Progress, a question, an answer or the result.
+    #[serde(default)]
+    text: String,
+    /// Send the text as a JSON value.
+    #[serde(default)]
+    is_json: bool,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct GetArguments {
+    task_id: String,
+}
+
+#[tool_router(router = list_task_tools, vis = "pub(super)")]
+impl McpServer {
+    /// Asks a peer to do work. Its progress, questions and result arrive through read_inbox.
+    #[tool(annotations(destructive_hint = false))]
+    async fn open_task(&self, Parameters(arguments): Parameters<OpenArguments>) -> ToolResult {
+        let OpenArguments { to, text, is_json, timeout_seconds, idempotency_key } = arguments;
+        let (to, payload) = (parse_argument("to", &to)?, parse_payload(text, is_json)?);
+        let request = OpenTaskRequest {
+            timeout_ms: timeout_seconds.map(|seconds| 1000 * u64::from(seconds)),
+            retry: self.record_idempotency_key(idempotency_key.as_ref()).await,
+            idempotency_key,
+            ..OpenTaskRequest::new(to, payload)
+        };
+        build_result(json!(self.agent.submit_task(request).await?.task))
+    }
+
+    /// Sends the task's peer a message, and optionally sets the state. This is how a worker reports
+    /// its result, and how a requester answers or cancels. It acknowledges the task's read messages.
+    #[tool]
+    async fn update_task(&self, Parameters(arguments): Parameters<UpdateArguments>) -> ToolResult {
+        let UpdateArguments { task_id, state, text, is_json } = arguments;
+        let (id, payload) = (parse_argument("task_id", &task_id)?, parse_payload(text, is_json)?);
+        let request = UpdateTaskRequest { state, payload, ..UpdateTaskRequest::default() };
+        let change = self.agent.submit_task_update(id, request).await?;
+        self.inbox.acknowledge_task_messages(id).await;
+        build_result(json!(change.task))
+    }
+
+    /// Returns a task's state as of the updates that you have read. If it has a `reason`, such as a
+    /// restore or its deadline, it has failed and no message will say so: stop working on it.
+    #[tool(annotations(read_only_hint = true))]
+    async fn get_task(&self, Parameters(arguments): Parameters<GetArguments>) -> ToolResult {
+        let id = parse_argument("task_id", &arguments.task_id)?;
+        let task = self.agent.client().get_task(self.agent.name(), id, Default::default()).await?;
+        build_result(json!(task))
+    }
+
+    /// Lists the unfinished tasks in which you are the requester or the worker.
+    #[tool(annotations(read_only_hint = true))]
+    async fn list_open_tasks(&self) -> ToolResult {
+        let mut tasks = self.agent.client().list_tasks(Some(self.agent.name())).await?;
+        tasks.retain(|task| !task.state.is_terminal());
+        let open_task_count = tasks.len();
+        tasks.truncate(MAX_LISTED_TASK_COUNT);
+        build_result(json!({ "open_task_count": open_task_count, "tasks": tasks }))
+    }
+}

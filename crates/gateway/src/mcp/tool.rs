@@ -1,0 +1,62 @@
+//! The arguments, results and errors that all tools share.
+
+use std::fmt::Display;
+use std::str::FromStr;
+use std::time::Duration;
+
+use rmcp::ErrorData;
+use rmcp::handler::server::tool::IntoCallToolResult;
+use rmcp::model::{CallToolResponse, CallToolResult};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use zoweave_client::Error;
+use zoweave_client::types::{ApiError, Payload};
+
+/// Below the 60 seconds after which common MCP clients give up on a call.
+const MAX_WAIT_SECONDS: u32 = 50;
+
+pub(super) type ToolResult<T = CallToolResult> = Result<T, ToolError>;
+
+/// An error that the model can read and act on, unlike a JSON-RPC error.
+pub(super) struct ToolError(Error);
+
+impl<E: Into<Error>> From<E> for ToolError {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoCallToolResult for ToolError {
+    fn into_call_tool_result(self) -> Result<CallToolResponse, ErrorData> {
+        let error = json!({
+            "error": self.0.to_string(),
+            "may_have_been_applied": self.0.may_have_been_applied(),
+        });
+        Ok(CallToolResult::structured_error(error).into())
+    }
+}
+
+pub(super) fn build_result(value: Value) -> ToolResult {
+    Ok(CallToolResult::structured(value))
+}
+
+pub(super) fn parse_argument<T: FromStr<Err: Display>>(name: &str, text: &str) -> ToolResult<T> {
+    text.parse().map_err(|error| ApiError::invalid_request(format!("{name}: {error}")).into())
+}
+
+pub(super) fn parse_wait(wait_seconds: Option<u32>, default_seconds: u32) -> ToolResult<Duration> {
+    let seconds = wait_seconds.unwrap_or(default_seconds);
+    if seconds > MAX_WAIT_SECONDS {
+        let message = format!("wait_seconds is {seconds}, and the limit is {MAX_WAIT_SECONDS}");
+        return Err(ApiError::invalid_request(message).into());
+    }
+    Ok(Duration::from_secs(seconds.into()))
+}
+
+pub(super) fn parse_payload(text: String, is_json: bool) -> ToolResult<Payload> {
+    if !is_json {
+        return Ok(text.into());
+    }
+    (serde_json::from_str::<&RawValue>(&text).and_then(Payload::from_json))
+        .map_err(|error| ApiError::invalid_request(format!("text is not JSON: {error}")).into())
+}
