@@ -47,3 +47,8 @@ def alice(alice_node: Node, start_driver: Callable[..., Driver]) -> Driver:
 @pytest.fixture
 def bob(bob_node: Node, start_driver: Callable[..., Driver]) -> Driver:
     return start_driver("bob", bob_node.environment)
+
+
+@pytest.fixture
+def anyio_backend() -> str:
+    return "asyncio"

@@ -21,13 +21,14 @@ DRIVER_COMMANDS = {
 PYTHON_PATH = {"PYTHONPATH": f"{REPOSITORY}/clients/python/src"}
 
 
-class Driver:
-    def __init__(self, language: str, agent: str, environment: dict[str, str]) -> None:
+class RecordingProcess:
+    """A program that prints one [kind, value] record per line, starting with its address."""
+
+    def __init__(self, command: list[str], environment: dict[str, str]) -> None:
         self.records: dict[str, list[Any]] = defaultdict(list)
         self._has_record = threading.Condition()
-        self._taken_result_count = 0
         self.process = subprocess.Popen(
-            [*DRIVER_COMMANDS[language], agent],
+            command,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             env=environment | PYTHON_PATH,
@@ -43,6 +44,28 @@ class Driver:
             )
         assert len(self.records[kind]) >= count, f"expected {count} {kind} records: {self.records}"
         return self.records[kind]
+
+    def kill(self) -> None:
+        self.process.kill()
+        self.process.wait()
+        self._reader.join()
+
+    def _read_records(self) -> None:
+        assert self.process.stdout
+        for line in self.process.stdout:
+            self._add_record(*json.loads(line))
+        self._add_record("exit", True)
+
+    def _add_record(self, kind: str, value: object) -> None:
+        with self._has_record:
+            self.records[kind].append(value)
+            self._has_record.notify_all()
+
+
+class Driver(RecordingProcess):
+    def __init__(self, language: str, agent: str, environment: dict[str, str]) -> None:
+        super().__init__([*DRIVER_COMMANDS[language], agent], environment)
+        self._taken_result_count = 0
 
     def start_command(self, command: str, **fields: object) -> None:
         assert self.process.stdin
@@ -89,19 +112,3 @@ class Driver:
         self.process.stdin.close()
         assert self.process.wait(TIMEOUT) == 0
         self._reader.join()
-
-    def kill(self) -> None:
-        self.process.kill()
-        self.process.wait()
-        self._reader.join()
-
-    def _read_records(self) -> None:
-        assert self.process.stdout
-        for line in self.process.stdout:
-            self._add_record(*json.loads(line))
-        self._add_record("exit", True)
-
-    def _add_record(self, kind: str, value: object) -> None:
-        with self._has_record:
-            self.records[kind].append(value)
-            self._has_record.notify_all()

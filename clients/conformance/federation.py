@@ -6,6 +6,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -70,6 +71,10 @@ class Node:
         shutil.copytree(backup_directory, self.directory / "data")
         self.start()
 
+    def create_agent(self, name: str) -> str:
+        """Returns the agent's address."""
+        return run_zoweave("agent", "create", name, "--node", self.directory).strip()
+
     def run_command(self, *arguments: str) -> Any:
         return json.loads(run_zoweave(*arguments, "--json", "--node", self.directory))
 
@@ -87,16 +92,21 @@ def run_federation(directory: Path) -> Iterator[Path]:
 
 
 @contextmanager
+def reserve_port() -> Iterator[int]:
+    """A bound socket that does not listen keeps the port across a server's restarts."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
+
+
+@contextmanager
 def run_node(federation_directory: Path, hub_index: int, directory: Path) -> Iterator[Node]:
     invitation_file = directory.with_suffix(".invitation")
     invitation_file.write_text(
         run_zoweave("hub", "invite", federation_directory / f"hub-{hub_index}")
     )
-    # A bound socket that does not listen reserves the port across the node's restarts.
-    with socket.socket() as reservation:
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        port = reservation.getsockname()[1]
+    with reserve_port() as port:
         run_zoweave(
             *("node", "init", directory, f"--listen=127.0.0.1:{port}"),
             f"--federation={federation_directory / 'federation.json'}",
@@ -107,3 +117,15 @@ def run_node(federation_directory: Path, hub_index: int, directory: Path) -> Ite
             yield node
         finally:
             node.kill()
+
+
+@contextmanager
+def run_node_pair() -> Iterator[tuple[Node, Node]]:
+    """Yields nodes on two hubs of a temporary federation."""
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        run_federation(Path(directory, "federation")) as federation_directory,
+        run_node(federation_directory, 0, Path(directory, "sender")) as sender,
+        run_node(federation_directory, 1, Path(directory, "recipient")) as recipient,
+    ):
+        yield sender, recipient

@@ -42,7 +42,10 @@ def test_python_package(alice_node: Node, tmp_path: Path) -> None:
 
 def test_typescript_package(alice_node: Node, tmp_path: Path) -> None:
     package = REPOSITORY / "clients/typescript"
-    run_program(package, "npm", "pack", "--silent", "--pack-destination", tmp_path)
+    # Without --ignore-scripts, npm would rebuild the files that parallel tests are running.
+    run_program(
+        package, "npm", "pack", "--silent", "--ignore-scripts", "--pack-destination", tmp_path
+    )
     (tmp_path / "package.json").write_text('{"type": "module"}')
     run_program(
         tmp_path, "npm", "install", "--silent", "--offline", *tmp_path.glob("zoweave-*.tgz")
