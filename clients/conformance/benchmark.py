@@ -7,14 +7,13 @@ import json
 import os
 import statistics
 import subprocess
-import tempfile
 import time
 from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
 from driver import DRIVER_COMMANDS, Driver
-from federation import BUILD_DIRECTORY, Node, run_federation, run_node
+from federation import BUILD_DIRECTORY, Node, run_node_pair
 
 ROUND_COUNT = 3
 PAYLOAD_BYTES = 1024
@@ -88,12 +87,7 @@ def format_range(values: list[float], precision: int) -> str:
 
 def main() -> None:
     results = defaultdict(list)
-    with (
-        tempfile.TemporaryDirectory() as directory,
-        run_federation(Path(directory, "federation")) as federation_directory,
-        run_node(federation_directory, 0, Path(directory, "sender")) as sender,
-        run_node(federation_directory, 1, Path(directory, "recipient")) as recipient,
-    ):
+    with run_node_pair() as (sender, recipient):
         for _ in range(ROUND_COUNT):
             results[BASELINE].append(measure_api(sender, recipient))
             for language in DRIVER_COMMANDS:
