@@ -4,13 +4,14 @@ use std::net::{SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use zoweave_client::Client;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
-use zoweave_client::types::{Address, AgentId, Name};
-use zoweave_client::{Agent, Client};
+use zoweave_client::types::{Address, AgentId};
 use zoweave_gateway::a2a::{AllowedPeers, Connector, Exposer, Upstream};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_runtime::{http, process};
 
+use super::gateway::GatewayArguments;
 use crate::output::Output;
 
 #[derive(Debug, clap::Subcommand)]
@@ -23,8 +24,8 @@ pub enum A2aCommand {
 
 #[derive(Debug, clap::Args)]
 pub struct ExposeArguments {
-    /// The agent that receives the calls
-    agent: Name,
+    #[command(flatten)]
+    gateway: GatewayArguments,
     /// The A2A agent's base URL, such as http://127.0.0.1:9999
     url: String,
     /// A peer that may call the agent. Can be repeated
@@ -41,8 +42,8 @@ pub struct ExposeArguments {
 
 #[derive(Debug, clap::Args)]
 pub struct ConnectArguments {
-    /// The agent that makes the calls
-    agent: Name,
+    #[command(flatten)]
+    gateway: GatewayArguments,
     /// The address of the agent that runs `zoweave a2a expose`
     peer: Address,
     /// Whoever reaches this address can call the peer as the agent
@@ -54,21 +55,19 @@ pub struct ConnectArguments {
 }
 
 impl A2aCommand {
-    pub async fn run(self, client: Client, output: Output) -> Result<()> {
-        process::initialize_logging()?;
-        process::raise_descriptor_limit();
+    pub async fn run(self, output: Output) -> Result<()> {
         match self {
-            Self::Expose(arguments) => arguments.run(client, output).await,
-            Self::Connect(arguments) => arguments.run(client, output).await,
+            Self::Expose(arguments) => arguments.run(output).await,
+            Self::Connect(arguments) => arguments.run(output).await,
         }
     }
 }
 
 impl ExposeArguments {
-    async fn run(self, client: Client, output: Output) -> Result<()> {
+    async fn run(self, output: Output) -> Result<()> {
         let upstream = Upstream::new(&self.url)?;
-        let agent = Agent::new(client.clone(), client.get_agent(&self.agent).await?);
-        let lookups = self.allow.iter().map(|address| resolve_identifier(&client, address));
+        let agent = self.gateway.set_up_process().await?;
+        let lookups = self.allow.iter().map(|address| resolve_identifier(agent.client(), address));
         let peers = futures_util::future::try_join_all(lookups).await?;
         let allowed_peers =
             if self.allow_all { AllowedPeers::All } else { AllowedPeers::Only(peers) };
@@ -81,15 +80,15 @@ impl ExposeArguments {
 }
 
 impl ConnectArguments {
-    async fn run(self, client: Client, output: Output) -> Result<()> {
-        let Self { agent, peer, listen, timeout } = self;
+    async fn run(self, output: Output) -> Result<()> {
+        let Self { gateway, peer, listen, timeout } = self;
         ensure!(
             timeout.as_millis() > 0 && *timeout <= MAX_MESSAGE_TTL,
             "--timeout {timeout} must be from 1ms to {}",
             humantime::format_duration(MAX_MESSAGE_TTL)
         );
-        let agent = Agent::new(client.clone(), client.get_agent(&agent).await?);
-        resolve_identifier(&client, &peer).await?;
+        let agent = gateway.set_up_process().await?;
+        resolve_identifier(agent.client(), &peer).await?;
         let listener =
             TcpListener::bind(listen).with_context(|| format!("cannot listen on {listen}"))?;
         listener.set_nonblocking(true)?;

@@ -9,6 +9,7 @@ mod contact;
 mod demo;
 mod directory;
 mod federation;
+mod gateway;
 mod hub;
 mod invitation;
 mod key_files;
@@ -64,7 +65,8 @@ enum Command {
     /// Find agents, and manage aliases and the allow and block lists
     Contact(WithNode<contact::ContactCommand>),
     /// Connect unmodified A2A clients and agents through the federation
-    A2a(WithNode<a2a::A2aCommand>),
+    #[command(subcommand)]
+    A2a(a2a::A2aCommand),
     /// Serve MCP tools on stdin and stdout, so that a language model can act as an agent
     Mcp(mcp::McpCommand),
     /// Operate a node, which holds agents' keys and messages
@@ -111,9 +113,7 @@ impl Command {
             Self::Contact(WithNode { command, node }) => {
                 command.run(node.create_client()?, output).await?
             }
-            Self::A2a(WithNode { command, node }) => {
-                command.run(node.create_client()?, output).await?
-            }
+            Self::A2a(command) => command.run(output).await?,
             Self::Mcp(command) => command.run().await?,
             Self::Resolve(command) => return command.run(output).await,
             Self::Send(command) => command.run(output).await?,
