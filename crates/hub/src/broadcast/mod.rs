@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::MAX_WATCH_ENTRY_COUNT;
-use zoweave_protocol::{AgentId, Instant, KeyEvent, Tip, parallel};
+use zoweave_protocol::{AgentId, Instant, KeyEvent, Tip, codec, parallel};
 use zoweave_runtime::LinkId;
 
 use self::archive::Archive;
@@ -43,6 +43,7 @@ pub struct Broadcast {
     /// New bulletins of this step, whose signatures are checked together.
     arrivals: Vec<Arrival>,
     next_maintenance_at: Instant,
+    received_byte_count: u64,
     received_event_count: u64,
     new_event_count: u64,
 }
@@ -52,6 +53,8 @@ pub struct Broadcast {
 pub struct BroadcastStatus {
     pub is_synchronized: bool,
     pub stored_bulletin_count: usize,
+    /// The size of the broadcast frames that arrived from other hubs since the start.
+    pub received_byte_count: u64,
     /// Rotations that arrived from other hubs since the start, repetitions included.
     pub received_event_count: u64,
     /// Rotations in the bulletins that this process has stored.
@@ -93,6 +96,7 @@ impl Broadcast {
         BroadcastStatus {
             is_synchronized: self.is_synchronized(),
             stored_bulletin_count: self.archive.len(),
+            received_byte_count: self.received_byte_count,
             received_event_count: self.received_event_count,
             new_event_count: self.new_event_count,
             watch_count: self.watchers.len(),
@@ -108,6 +112,7 @@ impl Broadcast {
             watchers: Watchers::default(),
             arrivals: Vec::new(),
             next_maintenance_at: context.io.now.monotonic + MAINTENANCE_INTERVAL,
+            received_byte_count: 0,
             received_event_count: 0,
             new_event_count: 0,
         }
@@ -122,6 +127,9 @@ impl Broadcast {
     ) {
         use LinkRole::{InboundHub, Node, OutboundHub};
         let Some(role) = context.links.get_role(link) else { return };
+        if matches!(role, InboundHub(_) | OutboundHub(_)) {
+            self.received_byte_count += codec::compute_encoded_size(&frame) as u64;
+        }
         match (role, frame) {
             (InboundHub(_), BroadcastFrame::Publish(bulletins)) => {
                 self.queue_arrivals(context, link, Route::Tree, bulletins);
