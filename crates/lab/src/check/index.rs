@@ -97,6 +97,10 @@ impl<'a> Index<'a> {
             }
             index.add_line(line_index, line);
         }
+        for records in index.agents.values_mut() {
+            // Several hosts can query one hub.
+            records.lookups.sort_by_key(|lookup| lookup.time);
+        }
         Ok(index)
     }
 

@@ -4,12 +4,14 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
 use std::sync::mpsc;
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 
 use super::Record;
 
 const BUFFER_BYTES: usize = 1 << 20;
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct HistoryWriter {
@@ -71,10 +73,31 @@ impl HistoryWriter {
     }
 }
 
+/// Waits for space on a full disk, which is one of the faults that a run can be subjected to.
+struct RetryingFile(File);
+
+impl Write for RetryingFile {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        loop {
+            match self.0.write(bytes) {
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                    eprintln!("cannot write the history: {error}; waiting for space");
+                    std::thread::sleep(FULL_DISK_RETRY_DELAY);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
 fn write_records(file: File, requests: &mpsc::Receiver<Request>) -> io::Result<()> {
     /// Bounds how long a sync waits behind later appends.
     const MAX_BATCH_REQUEST_COUNT: usize = 1024;
-    let mut writer = BufWriter::with_capacity(BUFFER_BYTES, file);
+    let mut writer = BufWriter::with_capacity(BUFFER_BYTES, RetryingFile(file));
     for first in requests {
         let mut waiters = Vec::new();
         for request in
@@ -92,7 +115,7 @@ fn write_records(file: File, requests: &mpsc::Receiver<Request>) -> io::Result<(
         }
         writer.flush()?;
         if !waiters.is_empty() {
-            writer.get_ref().sync_data()?;
+            writer.get_ref().0.sync_data()?;
         }
         for waiter in waiters {
             let _ = waiter.send(());

@@ -1,10 +1,11 @@
 //! The hosts of a run that spans several machines.
 //!
-//! The labs exchange only data: clock readings before the run, and history records after it. None
-//! of them can make another do anything.
+//! The labs exchange only data: clock readings before the run, whether they have drained, and
+//! history records after it. None of them executes anything for another.
 
 mod clock;
 mod exchange;
+mod service;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 

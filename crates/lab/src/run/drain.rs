@@ -13,23 +13,26 @@ use crate::history::{Attached, convert_to_time};
 use crate::scenario::Action;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Limits host 0 to 1,000 status requests a second.
+const POLL_INTERVAL_PER_HOST: Duration = Duration::from_millis(1);
 /// How long a restored node gets to attach its agents, if no message waits for that.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Lets late alerts, rejections and duplicate deliveries arrive.
 const FINAL_DELAY: Duration = Duration::from_secs(1);
 
-pub(super) async fn drain_run(executor: &Executor) {
+pub(super) async fn drain_run(executor: &Executor, is_run_drained: impl AsyncFn(bool) -> bool) {
     let context = &*executor.context;
     let phase = Phase::start("draining", count_unfinished(executor));
     let deadline = context.duration() + convert_to_time(context.plan.scenario.drain_timeout());
     while context.recorder.now() < deadline {
         let unfinished_count = count_unfinished(executor);
         phase.bar.set_position(phase.bar.length().unwrap_or(0).saturating_sub(unfinished_count));
-        // One host of several cannot know whether the others still need its hubs.
-        if unfinished_count == 0 && executor.is_idle() && !context.is_resumable {
+        let is_drained = unfinished_count == 0 && executor.is_idle();
+        if is_run_drained(is_drained).await && is_drained {
             break;
         }
-        tokio::time::sleep(POLL_INTERVAL).await;
+        let host_count = context.plan.topology.placement.host_count;
+        tokio::time::sleep(POLL_INTERVAL.max(POLL_INTERVAL_PER_HOST * host_count)).await;
     }
 
     let forked_agents =

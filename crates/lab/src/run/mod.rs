@@ -62,7 +62,7 @@ pub async fn run_locally(
     let epoch = Timestamp(((read_wall_clock() + connect_time) / MILLISECOND) as u64);
     start_history(&context, 0, epoch, 0);
     context.recorder.append_all(setup_records);
-    drive_run(context, EarlierHistory::default(), 0).await
+    drive_run(context, EarlierHistory::default(), 0, async |is_drained| is_drained).await
 }
 
 /// Runs this host's share. Time 0 is `epoch` on host 0's clock. If that has passed, the run is resumed.
@@ -73,19 +73,20 @@ pub async fn run_on_host(
     hosts: &Hosts,
     epoch: Timestamp,
 ) -> Result<()> {
-    hosts.serve_clock().await?;
+    hosts.serve_status(epoch).await?;
     let is_resumed = read_wall_clock() > epoch.0 as Time * MILLISECOND;
     let writer = open_history(history_path, is_resumed)?;
     let earlier = EarlierHistory::read(history_path, epoch)?;
     let key_seed = plan.scenario.seed ^ epoch.0.rotate_left(16);
     let context = create_context(plan, Some(hosts), key_seed, workspace, writer)?;
     derive_alert_subjects(&context);
-    let setup_records =
-        if is_resumed { Vec::new() } else { setup::set_up_federation(&context).await? };
+    // The load of setup would delay the readings.
     let clock = match earlier.find_clock() {
         Some(clock) => clock,
-        None => hosts.measure_clock(SETUP_TIME).await?,
+        None => hosts.measure_clock(epoch, SETUP_TIME).await?,
     };
+    let setup_records =
+        if is_resumed { Vec::new() } else { setup::set_up_federation(&context).await? };
     start_history(&context, hosts.index, epoch, clock.offset);
     context.recorder.append(clock);
     context.recorder.append_all(setup_records);
@@ -99,7 +100,10 @@ pub async fn run_on_host(
     } else {
         eprintln!("ready {} s before the start time", -now / SECOND);
     }
-    drive_run(context, earlier, if is_resumed { now } else { 0 }).await?;
+    let is_run_drained = async |is_drained| {
+        hosts.exchange_status(epoch, is_drained).await.is_ok_and(|status| status.is_drained)
+    };
+    drive_run(context, earlier, if is_resumed { now } else { 0 }, is_run_drained).await?;
     tokio::time::sleep(LINGER_TIME).await;
     Ok(())
 }
@@ -147,7 +151,13 @@ fn start_history(context: &Context, host: u32, epoch: Timestamp, clock_offset: T
 }
 
 /// Skips the messages and steps that were due before `start`.
-async fn drive_run(context: Arc<Context>, earlier: EarlierHistory, start: Time) -> Result<()> {
+/// `is_run_drained` receives whether this host has drained, and returns whether all have.
+async fn drive_run(
+    context: Arc<Context>,
+    earlier: EarlierHistory,
+    start: Time,
+    is_run_drained: impl AsyncFn(bool) -> bool,
+) -> Result<()> {
     let mut trackers = earlier.rebuild_trackers(&context);
     let (mut applications, mut send_tasks) = (BTreeMap::new(), Vec::new());
     for (node, consumers) in
@@ -174,7 +184,7 @@ async fn drive_run(context: Arc<Context>, earlier: EarlierHistory, start: Time) 
     tokio::join!(executor.run_steps(start), show_progress(&context));
     generators.await?;
     sampler.await?;
-    drain::drain_run(&executor).await;
+    drain::drain_run(&executor, is_run_drained).await;
 
     context.stop.cancel();
     let end = End { time: context.recorder.now() };

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
+use rayon::prelude::*;
 use zoweave_protocol::{TaskId, Timestamp};
 
 use super::Context;
@@ -53,6 +54,7 @@ impl EarlierHistory {
     pub async fn restart_processes(&self, context: &Context) -> Result<()> {
         let since: Option<Time> = self.0.records().map(Record::time).max();
         context.recorder.append(Gap { time: context.recorder.now(), since });
+        self.derive_agent_ids(context);
         for process in context.cluster.processes() {
             let has_data = process.data_directory().exists();
             let is_clone = matches!(process.key, ProcessKey::Node(node) if context.plan.topology.get_node(node).clone_of.is_some());
@@ -70,6 +72,19 @@ impl EarlierHistory {
             }
         }
         Ok(())
+    }
+
+    /// Alerts and pins name agents by identifier, and the earlier process took its table with it.
+    fn derive_agent_ids(&self, context: &Context) {
+        let peers = self.0.records().filter_map(|record| match record {
+            Record::Submission(submission) => Some(submission.recipient),
+            Record::Handler(handler) => Some(handler.sender),
+            _ => None,
+        });
+        let own_agents = (context.cluster.nodes())
+            .flat_map(|(node, _)| context.plan.topology.get_node(node).agents.clone());
+        let agents: HashSet<u32> = own_agents.chain(peers).collect();
+        agents.into_par_iter().for_each(|agent| _ = context.cluster.keys.get_agent_id(agent));
     }
 
     /// Returns each node's unfinished messages and tasks.
