@@ -4,22 +4,28 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use zoweave_client::types::RotateRequest;
-use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::bulletin::BulletinContent;
 use zoweave_protocol::wire::BroadcastFrame;
+use zoweave_protocol::wire::lookup::{LookupFrame, Query, QueryMode};
 use zoweave_protocol::{Frame, codec};
 use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation, StopKind};
 
 /// How many hubs have a rotating agent.
-const ORIGIN_COUNT: usize = 20;
+const ORIGIN_COUNT: usize = 5;
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 const IDLE_TIME: Duration = Duration::from_mins(2);
+/// Hubs close the links that they have not used for five minutes.
+const LINK_CLOSING_TIME: Duration = Duration::from_mins(6);
+/// In each direction.
+const LINK_LATENCY: RangeInclusive<Duration> =
+    Duration::from_millis(70)..=Duration::from_millis(80);
 
 /// What the frame filter has seen since it was last reset.
 #[derive(Default)]
@@ -41,7 +47,7 @@ struct Experiment {
 fn main() {
     let argument = std::env::args().nth(1).and_then(|text| text.parse().ok());
     let hub_count: usize =
-        argument.filter(|count| *count >= 2 * ORIGIN_COUNT).expect("HUB_COUNT is at least 40");
+        argument.filter(|count| *count >= 2 * ORIGIN_COUNT).expect("HUB_COUNT is at least 10");
     let mut hubs: Vec<usize> = (0..hub_count).collect();
     hubs.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
     let (origins, failing_hubs) = (&hubs[..ORIGIN_COUNT], &hubs[ORIGIN_COUNT..][..hub_count / 10]);
@@ -53,32 +59,25 @@ fn main() {
         (0..ORIGIN_COUNT).map(|node| experiment.simulation.create_agent(node, "agent")).collect();
     experiment.print_traffic("2 idle minutes", IDLE_TIME);
 
-    for (network, low_us, high_us) in [("1 ms", 500, 1500), ("40-150 ms", 40_000, 150_000)] {
-        experiment.simulation.timing_mut().link_latency =
-            Duration::from_micros(low_us)..=Duration::from_micros(high_us);
-        experiment.print_rotations(&format!("{network}, all alive"), hub_count);
-        let failing_hosts = || failing_hubs.iter().map(|&hub| Host::Hub(hub));
-        failing_hosts().for_each(|host| experiment.simulation.stop_host(host, StopKind::Kill));
-        experiment
-            .print_rotations(&format!("{network}, tenth dead"), hub_count - failing_hubs.len());
-        experiment.simulation.start_stopped_hosts();
+    experiment.simulation.timing_mut().link_latency = LINK_LATENCY;
+    for has_open_links in [false, true] {
+        let links = if has_open_links { "busy" } else { "idle" };
+        for fault in [None, Some(StopKind::Kill), Some(StopKind::PowerLoss)] {
+            experiment.simulation.start_stopped_hosts();
+            experiment.simulation.run_for(LINK_CLOSING_TIME);
+            if has_open_links {
+                experiment.open_links(origins);
+            }
+            if let Some(kind) = fault {
+                for &hub in failing_hubs {
+                    experiment.simulation.stop_host(Host::Hub(hub), kind);
+                }
+            }
+            let live_hub_count = hub_count - fault.map_or(0, |_| failing_hubs.len());
+            let fault = fault.map_or("all alive".to_owned(), |kind| format!("{kind:?} of a tenth"));
+            experiment.print_rotations(&format!("{links}, {fault}"), live_hub_count);
+        }
     }
-
-    // Only hubs with agents announce their starts.
-    for &hub in &hubs[ORIGIN_COUNT..] {
-        let node = experiment.simulation.add_node(hub);
-        experiment.simulation.start_host(Host::Node(node));
-        let names = vec!["agent".parse().expect("the name is valid")];
-        experiment
-            .simulation
-            .submit_command(node, IdentityCommand::Create { names, wait: IDLE_TIME });
-    }
-    experiment.simulation.run_for(4 * SETTLING_TIME);
-    for &hub in &hubs {
-        experiment.simulation.stop_host(Host::Hub(hub), StopKind::Kill);
-    }
-    experiment.simulation.start_stopped_hosts();
-    experiment.print_traffic("restart of all", 4 * SETTLING_TIME);
 }
 
 impl Experiment {
@@ -94,6 +93,23 @@ impl Experiment {
             FrameAction::Deliver
         });
         Self { simulation, traffic, agents: Vec::new() }
+    }
+
+    /// Has each origin forward a query to every hub, as first contacts do.
+    fn open_links(&mut self, origins: &[usize]) {
+        let (simulation, agent) = (&mut self.simulation, self.agents[0].id);
+        for (node, &origin) in origins.iter().enumerate() {
+            for hub in 0..simulation.hub_count() {
+                let (home, mode) = (simulation.hub_id(hub), QueryMode::Notice);
+                let query = Query { tag: hub as u64, agent, home, known_tip: None, mode };
+                simulation.inject_frame(
+                    Host::Node(node),
+                    Host::Hub(origin),
+                    LookupFrame::Query(vec![query]),
+                );
+            }
+        }
+        simulation.run_for(SETTLING_TIME);
     }
 
     fn print_traffic(&mut self, label: &str, duration: Duration) {
