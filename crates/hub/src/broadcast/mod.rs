@@ -289,9 +289,7 @@ impl Broadcast {
             && self.archive.mark_forwarded(id)
             && let Some(bulletin) = self.archive.get_bulletin(&context.io.store, id)
         {
-            // While many hubs start together, bypassing those that are not up yet would connect all pairs.
-            let may_bypass = !self.archive.is_hub_start(id);
-            self.overlay.queue_bulletin(context, &bulletin, may_bypass);
+            self.overlay.queue_bulletin(context, &bulletin);
         }
     }
 

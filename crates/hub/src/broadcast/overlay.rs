@@ -1,9 +1,6 @@
-//! Which hubs exchange bulletins, and the spanning tree that each origin's bulletins follow.
-//!
-//! Hubs form a ring in the order of the federation file. A hub's neighbors are its cosigners and
-//! the hubs whose distance has one non-zero digit in base [`RADIX`]. A bulletin reaches the hub at
-//! distance `d` from its origin in one hop per non-zero digit of `d`, highest digit first. So degree
-//! and depth are logarithmic, each hub gets one copy, and no tree is stored or negotiated.
+//! Direct fan-out: the origin sends each bulletin to every hub, and dials those that it has no link
+//! to. Neighbors, which reconcile with each other, are a hub's cosigners and the hubs whose distance
+//! in the federation file has one non-zero digit in base [`RADIX`].
 
 use zoweave_protocol::bulletin::Bulletin;
 use zoweave_protocol::collections::{HashMap, HashSet};
@@ -35,35 +32,12 @@ impl Overlay {
         self.unreachable_hubs.contains(&hub)
     }
 
-    /// Queues `bulletin` for this hub's children. If it `may_bypass` an unreachable child, it goes
-    /// to that child's children, over new links.
-    pub fn queue_bulletin(&mut self, context: &mut Context, bulletin: &Bulletin, may_bypass: bool) {
-        let federation = context.federation.clone();
-        let (Some(origin_index), Some(own_index), Some(group)) = (
-            federation.get_index(bulletin.origin),
-            federation.get_index(context.hub_id),
-            federation.get_group(bulletin.origin),
-        ) else {
-            return;
-        };
-        // Cosigners publish what they do not see in time, so they hear from the origin directly.
-        let mut recipients =
-            if own_index == origin_index { group.cosigners.clone() } else { Vec::new() };
-        let hub_count = federation.hubs().len();
-        let mut parents = vec![(own_index + hub_count - origin_index) % hub_count];
-        while let Some(parent) = parents.pop() {
-            for distance in list_children(parent, hub_count) {
-                let child = federation.hubs()[(origin_index + distance) % hub_count].id;
-                if !self.is_unreachable(child) {
-                    recipients.extend(Some(child).filter(|_| !group.contains(child)));
-                } else if may_bypass && self.is_mostly_connected(context) {
-                    context.connect_to_hub(child);
-                    parents.push(distance);
-                }
+    /// Queues a bulletin of this hub for every other hub. No hub relays another's bulletins.
+    pub fn queue_bulletin(&mut self, context: &Context, bulletin: &Bulletin) {
+        if bulletin.origin == context.hub_id {
+            for hub in context.federation.hubs().iter().filter(|hub| hub.id != context.hub_id) {
+                self.queued_bulletins.entry(hub.id).or_default().push(bulletin.clone());
             }
-        }
-        for hub in recipients {
-            self.queued_bulletins.entry(hub).or_default().push(bulletin.clone());
         }
     }
 
@@ -74,12 +48,6 @@ impl Overlay {
                 context.send_early_to_hub(hub, BroadcastFrame::Publish(batch));
             }
         }
-    }
-
-    /// A hub that is cut off would otherwise dial the whole federation.
-    fn is_mostly_connected(&self, context: &Context) -> bool {
-        let neighbors = list_neighbors(context.federation, context.hub_id);
-        2 * neighbors.iter().filter(|&&hub| self.is_unreachable(hub)).count() <= neighbors.len()
     }
 }
 
