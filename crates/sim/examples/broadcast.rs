@@ -165,14 +165,17 @@ impl Traffic {
         let Frame::Broadcast(frame) = frame else { return };
         self.frame_count += 1;
         self.byte_count += codec::compute_encoded_size(frame);
-        if let BroadcastFrame::Publish(bulletins) | BroadcastFrame::Fetched { bulletins, .. } =
-            frame
-        {
-            for bulletin in bulletins {
-                if let Ok((_, BulletinContent::Rotations(events))) = bulletin.decode_content() {
-                    *self.body_counts.entry(sender).or_default() += events.len();
-                    self.reached_hubs.insert(receiver);
-                }
+        let bulletins = match frame {
+            BroadcastFrame::Publish(publications) => {
+                publications.iter().map(|publication| &publication.bulletin).collect()
+            }
+            BroadcastFrame::Fetched { bulletins, .. } => bulletins.iter().collect(),
+            _ => Vec::new(),
+        };
+        for bulletin in bulletins {
+            if let Ok((_, BulletinContent::Rotations(events))) = bulletin.decode_content() {
+                *self.body_counts.entry(sender).or_default() += events.len();
+                self.reached_hubs.insert(receiver);
             }
         }
     }

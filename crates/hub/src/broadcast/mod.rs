@@ -17,7 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
 use zoweave_protocol::wire::BroadcastFrame;
-use zoweave_protocol::wire::broadcast::MAX_WATCH_ENTRY_COUNT;
+use zoweave_protocol::wire::broadcast::{HubSet, MAX_WATCH_ENTRY_COUNT, Publication};
 use zoweave_protocol::{AgentId, Instant, KeyEvent, Tip, codec, parallel};
 use zoweave_runtime::LinkId;
 
@@ -72,10 +72,11 @@ struct Arrival {
 }
 
 /// How a bulletin reached this hub.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Route {
-    /// Along its spanning tree, in which this hub must pass it on.
-    Tree,
+    /// This hub is its origin.
+    Origin { is_urgent: bool },
+    /// From the origin or along its spanning tree, in which this hub must pass it on.
+    Tree { direct_recipients: HubSet },
     /// On request. It may be old, so it is only offered to the neighbors.
     Fetch,
 }
@@ -131,8 +132,12 @@ impl Broadcast {
             self.received_byte_count += codec::compute_encoded_size(&frame) as u64;
         }
         match (role, frame) {
-            (InboundHub(_), BroadcastFrame::Publish(bulletins)) => {
-                self.queue_arrivals(context, link, Route::Tree, bulletins);
+            (InboundHub(_), BroadcastFrame::Publish(publications)) => {
+                let bulletins =
+                    publications.into_iter().map(|Publication { bulletin, direct_recipients }| {
+                        (Route::Tree { direct_recipients }, bulletin)
+                    });
+                self.queue_arrivals(context, link, bulletins);
             }
             (InboundHub(hub), BroadcastFrame::Compare(ranges)) => {
                 self.reconciler.answer_compare(context, &self.archive, hub, link, &ranges);
@@ -148,7 +153,8 @@ impl Broadcast {
             }
             (OutboundHub(hub), BroadcastFrame::Fetched { answered_count, bulletins }) => {
                 self.reconciler.handle_fetched(hub, answered_count as usize);
-                self.queue_arrivals(context, link, Route::Fetch, bulletins);
+                let bulletins = bulletins.into_iter().map(|bulletin| (Route::Fetch, bulletin));
+                self.queue_arrivals(context, link, bulletins);
             }
             (Node, BroadcastFrame::Watch { entries, tag })
                 if entries.len() <= MAX_WATCH_ENTRY_COUNT =>
@@ -214,10 +220,9 @@ impl Broadcast {
         &mut self,
         context: &mut Context,
         link: LinkId,
-        route: Route,
-        bulletins: Vec<Bulletin>,
+        bulletins: impl Iterator<Item = (Route, Bulletin)>,
     ) {
-        for bulletin in bulletins {
+        for (route, bulletin) in bulletins {
             let (id, content) = match bulletin.decode_content() {
                 Ok(decoded) => decoded,
                 Err(error) => {
@@ -284,13 +289,22 @@ impl Broadcast {
     }
 
     fn forward_bulletin(&mut self, context: &mut Context, route: Route, id: BulletinId) {
-        // Only the stored copy is verified. An id covers no signature, and no evidence.
-        if route == Route::Tree
-            && self.archive.mark_forwarded(id)
-            && let Some(bulletin) = self.archive.get_bulletin(&context.io.store, id)
-        {
-            self.overlay.queue_bulletin(context, &bulletin);
+        if matches!(route, Route::Fetch) || !self.archive.mark_forwarded(id) {
+            return;
         }
+        // Only the stored copy is verified. An id covers no signature, and no evidence.
+        let Some(bulletin) = self.archive.get_bulletin(&context.io.store, id) else { return };
+        let direct_recipients = match route {
+            Route::Origin { is_urgent } => {
+                self.overlay.queue_direct_copies(context, &bulletin, is_urgent)
+            }
+            Route::Tree { direct_recipients } => direct_recipients,
+            Route::Fetch => return,
+        };
+        // While many hubs start together, bypassing those that are not up yet would connect all pairs.
+        let may_bypass = !self.archive.is_hub_start(id);
+        let publication = Publication { bulletin, direct_recipients };
+        self.overlay.queue_for_children(context, &publication, may_bypass);
     }
 
     /// Gives the witness the rotations of its groups' agents, so that it finds forks among them and

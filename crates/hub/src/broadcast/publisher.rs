@@ -188,7 +188,9 @@ impl Broadcast {
     fn publish_content(&mut self, context: &mut Context, content: BulletinContent) {
         let bulletin = Bulletin::sign(&content, context.io.now.wall, &context.config.key);
         let id = bulletin.compute_id(&content);
-        if !self.store_bulletin(context, Route::Tree, id, &bulletin, &content) {
+        let is_urgent = !matches!(&content, BulletinContent::Rotations(events)
+            if events.iter().all(|event| has_reason(event, RotationReason::Routine)));
+        if !self.store_bulletin(context, Route::Origin { is_urgent }, id, &bulletin, &content) {
             tracing::warn!(?id, "this hub's broadcast quota is exhausted");
         }
     }

@@ -1,6 +1,7 @@
 //! Spreads rotations, evidence and hub starts to all hubs, and from each hub to its nodes.
 //! docs/protocol/broadcast.md specifies the frames.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::bulletin::{Bulletin, BulletinId};
@@ -16,7 +17,7 @@ pub const MAX_LATER_EVENT_SPAN: u32 = 16;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum BroadcastFrame {
     /// Hub to hub: store these, and pass each on in the spanning tree of its origin.
-    Publish(Vec<Bulletin>),
+    Publish(Vec<Publication>),
     /// Hub to hub: offer the bulletins of each range that differs, and from now on each new one.
     Compare(Vec<RangeFingerprint>),
     /// The sender holds these bulletins.
@@ -48,6 +49,19 @@ pub enum BroadcastFrame {
     Evidence(Evidence),
 }
 
+/// A bulletin on its way along the spanning tree.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Publication {
+    pub bulletin: Bulletin,
+    /// The hubs that the origin sent the bulletin to, and that their parents therefore skip. It is
+    /// not signed: a hub that is wrongly skipped fetches the bulletin from a neighbor.
+    pub direct_recipients: HubSet,
+}
+
+/// A bitmap of indexes into the federation file's hubs, lowest bit first.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct HubSet(Bytes);
+
 /// Summarizes the bulletins issued from `start` up to the next range's `start`. The ranges of a
 /// frame ascend, and the last one has no end.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +76,29 @@ pub struct RangeFingerprint {
 pub struct WatchEntry {
     pub agent: AgentId,
     pub tip: Tip,
+}
+
+impl From<Bulletin> for Publication {
+    fn from(bulletin: Bulletin) -> Self {
+        Self { bulletin, direct_recipients: HubSet::default() }
+    }
+}
+
+impl HubSet {
+    pub fn contains(&self, index: usize) -> bool {
+        self.0.get(index / 8).is_some_and(|byte| byte & (1 << (index % 8)) != 0)
+    }
+}
+
+impl FromIterator<usize> for HubSet {
+    fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
+        let mut bytes = Vec::new();
+        for index in indexes {
+            bytes.resize(bytes.len().max(index / 8 + 1), 0);
+            bytes[index / 8] |= 1 << (index % 8);
+        }
+        Self(bytes.into())
+    }
 }
 
 impl RangeFingerprint {

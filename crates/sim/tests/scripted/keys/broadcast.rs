@@ -29,13 +29,30 @@ fn assert_bulletin_count(simulation: &mut Simulation, expected: usize) {
 
 #[test]
 fn each_hub_receives_a_rotation_once() {
-    let (mut simulation, alice, _) = start_federation();
+    let (mut simulation, alice, bob) = start_federation();
+    exchange_message(&mut simulation, &alice, &bob);
     rotate_for_emergency(&mut simulation, &alice);
     simulation.run_for(90 * SECOND);
 
     assert_bulletin_count(&mut simulation, 1);
     for hub in 1..HUB_COUNT {
         assert_eq!(get_status(&mut simulation, hub).received_event_count, 1, "hub {hub}");
+    }
+}
+
+#[test]
+fn only_an_urgent_rotation_goes_directly_over_an_open_link() {
+    for (request, expected_count) in
+        [(RotateRequest::emergency(false), 1), (RotateRequest::default(), 0)]
+    {
+        let (mut simulation, alice, bob) = start_federation();
+        exchange_message(&mut simulation, &alice, &bob);
+        filter_frames(&mut simulation, FrameAction::Hold, |sender, receiver, _| {
+            receiver == Host::Hub(BOB_HUB) && sender != Host::Hub(ALICE_HUB)
+        });
+        simulation.submit_rotation(&alice, request);
+        simulation.run_for(SECOND);
+        assert_eq!(get_status(&mut simulation, BOB_HUB).received_event_count, expected_count);
     }
 }
 
@@ -56,6 +73,8 @@ fn rotation_passes_a_dead_a_paused_or_a_dishonest_parent() {
     for inject_fault in faults {
         let (mut simulation, alice, bob) = start_federation();
         exchange_message(&mut simulation, &alice, &bob);
+        // The link between the two hubs closes, so the rotation depends on the tree.
+        simulation.run_for(360 * SECOND);
         inject_fault(&mut simulation);
         simulation.run_for(SECOND);
 
@@ -158,7 +177,7 @@ fn bulletin_of_a_former_hub_reaches_every_hub() {
     let bulletin =
         Bulletin::sign(&content, simulation.wall_time(), &SigningKey::from_seed([3; 32]));
     let link = connect_as_hub(&mut simulation, OTHER_HUB, BOB_HUB);
-    simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin]));
+    simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin.into()]));
     simulation.run_for(SECOND);
 
     assert_bulletin_count(&mut simulation, 1);
@@ -178,7 +197,7 @@ fn cosigner_publishes_a_rotation_whose_bulletin_is_misdated() {
         let content = BulletinContent::Rotations(vec![event]);
         let bulletin = Bulletin::sign(&content, issued_at, simulation.hub_key(ALICE_HUB));
         let link = connect_as_hub(&mut simulation, ALICE_HUB, 1);
-        simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin]));
+        simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin.into()]));
         simulation.run_for(3 * SECOND);
 
         assert_bulletin_count(&mut simulation, 2);
@@ -223,7 +242,7 @@ fn invalid_or_unauthorized_bulletins_close_the_link_and_change_nothing() {
         (true, sign_content(BulletinContent::Evidence(false_evidence))),
     ] {
         let link = simulation.connect(BOB_HUB, is_hub.then(|| key.public_key()));
-        simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin]));
+        simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin.into()]));
         simulation.wait_for_frame(link, |frame| matches!(frame, Frame::Error(_)).then_some(()));
     }
     assert_bulletin_count(&mut simulation, 0);
@@ -261,9 +280,8 @@ fn only_a_hub_with_agents_announces_its_start() {
     let options = Options { hub_count: HUB_COUNT, node_hubs: vec![0], ..Options::default() };
     let mut simulation = Simulation::new(options);
     let bulletin_count = sum_frames(&mut simulation, |_, frame| match frame {
-        Frame::Broadcast(
-            BroadcastFrame::Publish(bulletins) | BroadcastFrame::Fetched { bulletins, .. },
-        ) => bulletins.len(),
+        Frame::Broadcast(BroadcastFrame::Publish(publications)) => publications.len(),
+        Frame::Broadcast(BroadcastFrame::Fetched { bulletins, .. }) => bulletins.len(),
         _ => 0,
     });
     simulation.start_stopped_hosts();

@@ -185,7 +185,7 @@ pub fn publish_bulletin(
 ) -> LinkId {
     let bulletin = Bulletin::sign(&content, simulation.wall_time(), simulation.hub_key(origin));
     let link = connect_as_hub(simulation, origin, hub);
-    simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin]));
+    simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin.into()]));
     link
 }
 
