@@ -10,7 +10,7 @@ use rand::RngExt;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::Hello;
 use zoweave_protocol::{Frame, HubId, Instant, ProcessId, PublicKey, codec};
-use zoweave_runtime::machine::LinkId;
+use zoweave_runtime::machine::{LinkId, Liveness};
 use zoweave_runtime::timers::Timers;
 
 use crate::{Context, Event};
@@ -18,6 +18,10 @@ use crate::{Context, Event};
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// A restarted peer announces itself, so this delay matters only after a partition.
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
+/// Mail for a hub that is gone for good waits for days. The delay for such a peer grows by this much
+/// per failure, which makes it 3 s after a minute and 9 s after ten.
+const OUTAGE_DELAY_STEP: Duration = Duration::from_millis(60);
+const MAX_OUTAGE_DELAY: Duration = Duration::from_secs(30);
 /// A handshake costs as much CPU as about 100 envelopes, so a link outlives short gaps in traffic.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 /// Bounds the frames that wait for one dial. Beyond it the dial is reported as failed.
@@ -76,6 +80,16 @@ pub struct PeerStatus {
     /// Failed dials and lost links since the peer's last hello.
     pub failure_count: u32,
     pub clock_offset_ms: Option<i64>,
+}
+
+impl Peer {
+    fn compute_redial_delay(&self) -> Duration {
+        let delay = (MIN_REDIAL_DELAY * (1 << self.failure_count.min(16))).min(MAX_REDIAL_DELAY);
+        if self.is_persistent {
+            return delay;
+        }
+        (OUTAGE_DELAY_STEP * self.failure_count).clamp(delay, MAX_OUTAGE_DELAY)
+    }
 }
 
 impl Links {
@@ -157,7 +171,9 @@ impl Context<'_> {
 
     /// Keeps a link to `hub` open from now on, and dials again whenever it closes.
     pub fn keep_hub_connected(&mut self, hub: HubId) {
-        self.connect_to_hub(hub);
+        if let Some(link) = self.connect_to_hub(hub) {
+            self.io.set_liveness(link, Liveness::Active);
+        }
         if let Some(peer) = self.links.peers.get_mut(&hub) {
             peer.is_persistent = true;
         }
@@ -190,6 +206,15 @@ impl Context<'_> {
         let role = *self.links.roles.entry(link).or_insert(inbound_role);
         if role != LinkRole::Stranger {
             self.io.mark_authenticated(link);
+        }
+        // A busy hub has links to most others, and their keepalives would cost more than its traffic.
+        let is_passive = match role {
+            LinkRole::InboundHub(_) => true,
+            LinkRole::OutboundHub(hub) => !self.links.peers[&hub].is_persistent,
+            LinkRole::Stranger | LinkRole::Node => false,
+        };
+        if is_passive {
+            self.io.set_liveness(link, Liveness::Passive);
         }
         let LinkRole::OutboundHub(hub) = role else { return };
         let peer = &mut self.links.peers[&hub];
@@ -240,7 +265,7 @@ impl Context<'_> {
         self.emit(Event::LinkClosed { link });
         let LinkRole::OutboundHub(hub) = role else { return };
         let peer = &mut self.links.peers[&hub];
-        let delay = (MIN_REDIAL_DELAY * (1 << peer.failure_count.min(16))).min(MAX_REDIAL_DELAY);
+        let delay = peer.compute_redial_delay();
         peer.state = DialState::Backoff;
         peer.failure_count = peer.failure_count.saturating_add(1);
         peer.connected_process = None;

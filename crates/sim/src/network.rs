@@ -10,12 +10,14 @@ use std::time::Duration;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{Digest, Frame, Instant, PublicKey};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::machine::Liveness;
 
 use crate::Host;
 
 // These have the values of the real link layer.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SILENT_INTERVALS: u32 = 4;
+const TCP_PROBE_DELAY: Duration = Duration::from_mins(1);
 
 /// What a frame filter does with a frame that is about to arrive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -47,6 +49,8 @@ struct End {
     /// Ordered by arrival time.
     inbound: VecDeque<(Instant, Packet)>,
     silent_interval_count: u32,
+    liveness: Liveness,
+    last_received_at: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -146,7 +150,17 @@ impl Network {
             [(end, host, EndState::Open(link)), (end.peer(), hub, EndState::Unaccepted)]
         {
             let inbound = VecDeque::new();
-            self.ends.insert(id, End { host, state, inbound, silent_interval_count: 0 });
+            self.ends.insert(
+                id,
+                End {
+                    host,
+                    state,
+                    inbound,
+                    silent_interval_count: 0,
+                    liveness: Liveness::Active,
+                    last_received_at: arrival,
+                },
+            );
         }
         self.open_ends.insert((host, link), end);
         let packet = Packet::Open { peer_key: own_key, binding: end.compute_binding() };
@@ -176,6 +190,12 @@ impl Network {
         let Some(&end) = self.open_ends.get(&(host, link)) else { return };
         let arrival = if frame.lane() == Lane::Bulk { arrival + bulk_delay } else { arrival };
         self.enqueue_packet(end.peer(), Packet::Frame(frame), arrival);
+    }
+
+    pub fn set_liveness(&mut self, host: Host, link: LinkId, liveness: Liveness) {
+        if let Some(&id) = self.open_ends.get(&(host, link)) {
+            self.ends.entry(id).and_modify(|end| end.liveness = liveness);
+        }
     }
 
     /// Returns whether `link` was open.
@@ -296,7 +316,7 @@ impl Network {
             };
             match action {
                 FrameAction::Deliver => {
-                    end.silent_interval_count = 0;
+                    (end.silent_interval_count, end.last_received_at) = (0, now);
                     return end.inbound.remove(index).map(|(_, packet)| packet);
                 }
                 FrameAction::Drop => drop(end.inbound.remove(index)),
@@ -309,14 +329,21 @@ impl Network {
 
     fn check_keepalives(&mut self, now: Instant) {
         for id in self.open_ends.values().copied().collect::<Vec<_>>() {
-            let End { host: peer, state: peer_state, .. } = self.ends[&id.peer()];
+            let End { host: peer, state: peer_state, ref inbound, .. } = self.ends[&id.peer()];
+            let has_unacknowledged_data = !inbound.is_empty();
             let end = self.ends.get_mut(&id).expect("an open end exists");
-            if self.silent_hosts.contains(&end.host) {
+            let is_passive = end.liveness == Liveness::Passive;
+            let is_probing = !is_passive
+                || has_unacknowledged_data
+                || end.last_received_at + TCP_PROBE_DELAY <= now;
+            if self.silent_hosts.contains(&end.host) || !is_probing {
                 continue;
             }
+            // The kernel of a paused process still acknowledges.
+            let is_acknowledged = is_passive && peer_state != EndState::Closed;
             // A hub that has not seen the dial sends nothing.
             let is_silent = peer_state == EndState::Unaccepted
-                || self.silent_hosts.contains(&peer)
+                || (self.silent_hosts.contains(&peer) && !is_acknowledged)
                 || self.blocked_paths.contains(&(peer, end.host));
             end.silent_interval_count = if is_silent { end.silent_interval_count + 1 } else { 0 };
             if end.silent_interval_count > MAX_SILENT_INTERVALS {

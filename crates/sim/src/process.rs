@@ -166,6 +166,9 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
                 }
                 Output::Send { link, frame } => world.send_frame(self.host, link, frame),
                 Output::MarkAuthenticated { .. } => {}
+                Output::SetLiveness { link, liveness } => {
+                    world.network.set_liveness(self.host, link, liveness)
+                }
                 Output::Close { link } => {
                     let arrival = world.draw_deadline(|timing| &timing.link_latency);
                     if world.network.close_link(self.host, link, arrival) {

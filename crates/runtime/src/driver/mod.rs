@@ -274,6 +274,7 @@ impl<M: Machine> Driver<M> {
                 }
                 Output::Send { link, frame } => self.network.send(link, &frame),
                 Output::MarkAuthenticated { link } => self.network.mark_authenticated(link),
+                Output::SetLiveness { link, liveness } => self.network.set_liveness(link, liveness),
                 Output::Close { link } => self.network.close(link),
                 Output::Reply { request, reply } => self.requests.send_reply(request, reply),
             }

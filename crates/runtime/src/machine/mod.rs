@@ -86,8 +86,20 @@ pub enum Output<R> {
     Dial { link: LinkId, address: String, server_key: PublicKey },
     Send { link: LinkId, frame: Frame },
     MarkAuthenticated { link: LinkId },
+    SetLiveness { link: LinkId, liveness: Liveness },
     Close { link: LinkId },
     Reply { request: RequestId, reply: R },
+}
+
+/// How one end of a link finds out that its peer has failed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Liveness {
+    /// It sends keepalives, and drops the link when the peer's process is silent for 20 s.
+    #[default]
+    Active,
+    /// It only answers keepalives, so an unused link costs no CPU. TCP drops the link when the
+    /// peer's host acknowledges no data for 20 s, or no probe after a minute without traffic.
+    Passive,
 }
 
 /// Everything that a machine can observe or affect.
@@ -131,6 +143,10 @@ impl<R> Io<R> {
     /// strangers cannot consume memory. Dialed links start with the full limit.
     pub fn mark_authenticated(&mut self, link: LinkId) {
         self.early_outputs.push(Output::MarkAuthenticated { link });
+    }
+
+    pub fn set_liveness(&mut self, link: LinkId, liveness: Liveness) {
+        self.early_outputs.push(Output::SetLiveness { link, liveness });
     }
 
     /// Closes `link` after delivering the frames sent before this call. From the next step on, its

@@ -64,6 +64,8 @@ pub struct Reassembler {
     /// How much of the current chunk's body has arrived.
     body_length: usize,
     partial_frames: [Vec<u8>; 2],
+    /// Set by each keepalive, and cleared by whoever answers it.
+    pub has_keepalive: bool,
 }
 
 impl Reassembler {
@@ -75,6 +77,7 @@ impl Reassembler {
                 self.header[self.header_length] = *byte;
                 self.header_length += 1;
             }
+            self.has_keepalive |= self.header == KEEPALIVE_CHUNK;
             let [flags, length @ ..] = self.header;
             if flags & !(BULK_FLAG | FINAL_FLAG) != 0 {
                 return Err(ConnectionError::UnknownChunkFlags { flags });

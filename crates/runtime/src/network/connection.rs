@@ -8,6 +8,7 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, MissedTickBehavior};
@@ -21,11 +22,14 @@ use super::handshake::{Origin, establish_session};
 use super::queue::{EventQueue, LinkEvent, LinkEventKind, SharedLink};
 use super::{MAX_UNAUTHENTICATED_FRAME_BYTES, tls};
 use crate::LinkId;
+use crate::machine::Liveness;
 
-/// A link sends a keepalive after each such interval in which it sent nothing else.
+/// An active end sends one keepalive per interval, and a passive end at most one.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// Intervals are counted, not timed, so that a pause of this process does not count against a peer.
 const MAX_SILENT_INTERVALS: u32 = 4;
+/// How long a passive link is unused before the kernel probes it. It also keeps NAT mappings alive.
+const TCP_PROBE_DELAY: Duration = Duration::from_mins(1);
 /// How long a closing link may take to deliver its queued frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The size of one socket read or write.
@@ -90,7 +94,7 @@ struct Connection {
     session: rustls::Connection,
     reassembler: Reassembler,
     sink: EventSink,
-    has_sent_in_interval: bool,
+    liveness: Liveness,
     silent_interval_count: u32,
 }
 
@@ -104,7 +108,7 @@ impl Connection {
             session,
             reassembler,
             sink,
-            has_sent_in_interval: false,
+            liveness: Liveness::Active,
             silent_interval_count: 0,
         }
     }
@@ -124,6 +128,10 @@ impl Connection {
             let has_unsent_data =
                 self.write_chunks().or_else(|error| self.read_after_error(error))?;
             let may_read = self.check_read_allowed()?;
+            self.update_liveness()?;
+            // A peer's keepalives may be among the input that is not being read.
+            let is_keepalive_due =
+                self.liveness == Liveness::Active || self.reassembler.has_keepalive || !may_read;
             tokio::select! {
                 () = self.sink.shared.changed.notified() => {}
                 result = self.socket.writable(), if has_unsent_data => result?,
@@ -131,7 +139,7 @@ impl Connection {
                     result?;
                     self.read_frames()?;
                 }
-                _ = interval.tick() => self.handle_interval(may_read)?,
+                _ = interval.tick(), if is_keepalive_due => self.handle_interval(may_read)?,
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -144,11 +152,24 @@ impl Connection {
         Err(error.into())
     }
 
+    fn update_liveness(&mut self) -> io::Result<()> {
+        let previous = std::mem::replace(&mut self.liveness, self.sink.shared.lock().liveness);
+        if (previous, self.liveness) == (Liveness::Active, Liveness::Passive) {
+            let socket = SockRef::from(&self.socket);
+            let probes = TcpKeepalive::new().with_time(TCP_PROBE_DELAY);
+            socket.set_tcp_keepalive(&probes.with_interval(KEEPALIVE_INTERVAL))?;
+            #[cfg(target_os = "linux")]
+            socket.set_tcp_user_timeout(Some(KEEPALIVE_INTERVAL * MAX_SILENT_INTERVALS))?;
+        }
+        Ok(())
+    }
+
     fn handle_interval(&mut self, is_reading: bool) -> Result<(), ConnectionError> {
-        if !std::mem::take(&mut self.has_sent_in_interval) && !self.session.wants_write() {
+        self.reassembler.has_keepalive = false;
+        if !self.session.wants_write() {
             self.session.writer().write_all(&KEEPALIVE_CHUNK)?;
         }
-        self.silent_interval_count += u32::from(is_reading);
+        self.silent_interval_count += u32::from(is_reading && self.liveness == Liveness::Active);
         if self.silent_interval_count > MAX_SILENT_INTERVALS {
             return Err(ConnectionError::IdleTimeout(KEEPALIVE_INTERVAL * MAX_SILENT_INTERVALS));
         }
@@ -163,7 +184,6 @@ impl Connection {
                 return Ok(false);
             }
             self.session.writer().write_all(&chunks)?;
-            self.has_sent_in_interval = true;
         }
         match self.session.write_tls(&mut SocketWriter(&self.socket)) {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),

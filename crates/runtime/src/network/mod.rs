@@ -29,6 +29,7 @@ pub(crate) use self::listener::LinkListener;
 pub use self::listener::bind_listener;
 use self::queue::{EventQueue, LinkEvent, LinkEventKind, SharedLink};
 pub use self::tls::WIRE_PROTOCOLS;
+use crate::machine::Liveness;
 use crate::{Input, LinkId, process};
 
 /// The frame size limit of an accepted link until the machine marks it as authenticated. It fits
@@ -111,6 +112,13 @@ impl Network {
         self.unauthenticated_links.remove(&link);
         if let Some(Link { shared, .. }) = self.links.get(&link) {
             shared.lock().is_authenticated = true;
+        }
+    }
+
+    pub fn set_liveness(&mut self, link: LinkId, liveness: Liveness) {
+        if let Some(Link { shared, .. }) = self.links.get(&link) {
+            shared.lock().liveness = liveness;
+            shared.changed.notify_one();
         }
     }
 

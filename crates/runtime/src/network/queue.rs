@@ -9,6 +9,7 @@ use zoweave_protocol::{Digest, Frame, PublicKey};
 
 use super::chunk::SendQueue;
 use crate::LinkId;
+use crate::machine::Liveness;
 
 /// Bounds the control work of one step, and so the delay of the inputs behind it.
 const MAX_CONTROL_BYTES_PER_STEP: usize = 4 << 20;
@@ -31,6 +32,7 @@ pub struct LinkState {
     /// Whether the task waits for the machine before it reads more.
     pub is_read_paused: bool,
     pub is_authenticated: bool,
+    pub liveness: Liveness,
     pub is_closing: bool,
 }
 

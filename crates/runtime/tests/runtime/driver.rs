@@ -5,9 +5,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use zoweave_protocol::{Frame, SigningKey};
 use zoweave_runtime::driver::{Driver, DriverOptions};
+use zoweave_runtime::machine::Liveness;
 use zoweave_runtime::network::{ClientLink, MAX_UNAUTHENTICATED_FRAME_BYTES, bind_listener};
 use zoweave_runtime::store::StoreError;
-use zoweave_runtime::{Handle, Input, RequestError};
+use zoweave_runtime::{Handle, Input, LinkId, RequestError};
 
 use crate::test_machine::{Command, LOGIN, LOGOUT, TestMachine, build_frame, increment_counter};
 
@@ -133,4 +134,21 @@ async fn suspension_drops_links_and_requests_but_keeps_the_store() {
     assert_eq!(result, Err(RequestError::Interrupted));
     assert!(link.receive().await.is_err());
     assert_eq!(server.handle.request(increment_counter).await, Ok(2));
+}
+
+#[tokio::test]
+async fn passive_end_answers_keepalives_beyond_the_idle_timeout() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut server = Server::start(directory.path()).await;
+    let mut link = server.connect(None).await;
+    assert!(matches!(server.inputs.recv().await, Some(Input::LinkOpened { link: LinkId(1), .. })));
+    let set_passive: Command = |io, request| {
+        io.set_liveness(LinkId(1), Liveness::Passive);
+        io.reply(request, 0);
+    };
+    server.handle.request(set_passive).await.unwrap();
+
+    tokio::time::sleep(Duration::from_secs(26)).await;
+    link.send(build_frame("after the timeout"));
+    assert_eq!(link.receive().await, Ok(build_frame("after the timeout")));
 }

@@ -259,7 +259,9 @@ impl Network {
                     _ => self.schedule_delivery(endpoint, Delivery::Frame(frame.into())),
                 }
             }
-            Output::MarkAuthenticated { .. } | Output::Reply { .. } => {}
+            Output::MarkAuthenticated { .. }
+            | Output::SetLiveness { .. }
+            | Output::Reply { .. } => {}
         }
     }
 

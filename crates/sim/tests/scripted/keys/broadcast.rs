@@ -294,3 +294,22 @@ fn only_a_hub_with_agents_announces_its_start() {
     simulation.run_for(SECOND);
     assert_eq!(bulletin_count.get(), HUB_COUNT - 1);
 }
+
+#[test]
+fn start_announcement_replaces_a_passive_link_that_a_power_loss_left_open() {
+    let (mut simulation, alice, bob) = start_federation();
+    exchange_message(&mut simulation, &alice, &bob);
+    let bob_hub_id = simulation.hub_id(BOB_HUB);
+    let is_connected = |simulation: &mut Simulation| {
+        matches!(simulation.call_hub(ALICE_HUB, Command::GetStatus), Reply::Status(status)
+            if status.peers.iter().any(|peer| peer.id == bob_hub_id && peer.is_connected))
+    };
+    simulation.stop_host(Host::Hub(BOB_HUB), StopKind::PowerLoss);
+    simulation.run_for(40 * SECOND);
+    assert!(is_connected(&mut simulation));
+
+    simulation.start_host(Host::Hub(BOB_HUB));
+    simulation.run_for(SECOND);
+    assert!(!is_connected(&mut simulation));
+    exchange_message(&mut simulation, &alice, &bob);
+}
