@@ -41,22 +41,6 @@ fn each_hub_receives_a_rotation_once() {
 }
 
 #[test]
-fn only_an_urgent_rotation_goes_directly_over_an_open_link() {
-    for (request, expected_count) in
-        [(RotateRequest::emergency(false), 1), (RotateRequest::default(), 0)]
-    {
-        let (mut simulation, alice, bob) = start_federation();
-        exchange_message(&mut simulation, &alice, &bob);
-        filter_frames(&mut simulation, FrameAction::Hold, |sender, receiver, _| {
-            receiver == Host::Hub(BOB_HUB) && sender != Host::Hub(ALICE_HUB)
-        });
-        simulation.submit_rotation(&alice, request);
-        simulation.run_for(SECOND);
-        assert_eq!(get_status(&mut simulation, BOB_HUB).received_event_count, expected_count);
-    }
-}
-
-#[test]
 fn rotation_passes_a_dead_a_paused_or_a_dishonest_parent() {
     // In the tree of Alice's hub, this hub is the parent of Bob's.
     const PARENT: Host = Host::Hub(4);
@@ -293,23 +277,4 @@ fn only_a_hub_with_agents_announces_its_start() {
     simulation.restart_host(Host::Hub(0), StopKind::Kill);
     simulation.run_for(SECOND);
     assert_eq!(bulletin_count.get(), HUB_COUNT - 1);
-}
-
-#[test]
-fn start_announcement_replaces_a_passive_link_that_a_power_loss_left_open() {
-    let (mut simulation, alice, bob) = start_federation();
-    exchange_message(&mut simulation, &alice, &bob);
-    let bob_hub_id = simulation.hub_id(BOB_HUB);
-    let is_connected = |simulation: &mut Simulation| {
-        matches!(simulation.call_hub(ALICE_HUB, Command::GetStatus), Reply::Status(status)
-            if status.peers.iter().any(|peer| peer.id == bob_hub_id && peer.is_connected))
-    };
-    simulation.stop_host(Host::Hub(BOB_HUB), StopKind::PowerLoss);
-    simulation.run_for(40 * SECOND);
-    assert!(is_connected(&mut simulation));
-
-    simulation.start_host(Host::Hub(BOB_HUB));
-    simulation.run_for(SECOND);
-    assert!(!is_connected(&mut simulation));
-    exchange_message(&mut simulation, &alice, &bob);
 }

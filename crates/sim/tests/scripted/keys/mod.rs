@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod directory;
+mod distant_hubs;
 mod duplicity;
 mod lookup;
 mod revocation;
