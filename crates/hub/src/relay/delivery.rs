@@ -77,6 +77,7 @@ impl Relay {
             let is_node = context.links.get_role(link) == Some(LinkRole::Node);
             let window_bytes = if is_node { NODE_WINDOW_BYTES } else { WINDOW_BYTES };
             if self.transmitter.get_in_flight_bytes(link) < window_bytes
+                && self.transmitter.check_responsiveness(link, now)
                 && let Some((queue, start)) = self.scheduler.begin_turn(link)
             {
                 // Otherwise the agent has detached, and its next attach wakes the queue.

@@ -112,12 +112,16 @@ impl Relay {
             (RelayFrame::Transfer(transfers), LinkRole::Node | LinkRole::InboundHub(_)) => {
                 let is_superseded = matches!(role, LinkRole::InboundHub(peer) if self.link_order.record_read(peer, link))
                     && !mutation::is_removed(Rule::ClearCopyNeverFollowsAnother);
+                if transfers.is_empty() {
+                    self.transmitter.answer_probe(link);
+                }
                 for mut transfer in transfers {
                     transfer.redelivered |= is_superseded;
                     self.receive_transfer(context, routes, (link, role), transfer);
                 }
             }
             (RelayFrame::Acknowledge(acks), LinkRole::Node | LinkRole::OutboundHub(_)) => {
+                self.transmitter.record_answer(link);
                 for ack in acks {
                     if let Some(in_flight) =
                         self.transmitter.remove_transfer(TransferId { link, tag: ack.tag })
@@ -235,6 +239,9 @@ impl Relay {
         match routes.find_link(context, queue.destination) {
             Some(next_link)
                 if self.transmitter.can_cut_through(next_link)
+                    && self
+                        .transmitter
+                        .check_responsiveness(next_link, context.io.now.monotonic)
                     && !self.scheduler.has_untransmitted(queue) =>
             {
                 self.prepare_delivery(context, routes, next_link, &envelope);

@@ -16,6 +16,9 @@ use crate::Reply;
 /// How long the previous hop waits for the next one before this hub stores the envelope and
 /// acknowledges it itself. It is above the round trip between continents.
 const CUT_THROUGH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a link may answer nothing before it gets no further envelope. It is above the next
+/// hop's own cut-through timeout plus a round trip.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// An eighth of the previous hop's window, so that a paused receiver does not stall that hop.
 const MAX_CUT_THROUGH_BYTES_PER_LINK: usize = 4 << 20;
 /// Bounds the memory of all envelopes that are in transit and not stored.
@@ -48,6 +51,9 @@ pub(super) struct CutThrough {
 struct Window {
     in_flight: BTreeMap<u64, InFlight>,
     in_flight_bytes: usize,
+    /// The time of the first transmission after the link's latest `Acknowledge` frame.
+    silent_since: Option<Instant>,
+    is_probed: bool,
 }
 
 #[derive(Default)]
@@ -57,6 +63,7 @@ pub(super) struct Transmitter {
     cut_through_bytes: usize,
     cut_through_deadlines: VecDeque<(Instant, TransferId)>,
     transfers: HashMap<LinkId, Vec<Transfer>>,
+    probed_links: Vec<LinkId>,
     /// Acknowledgements that depend on no write of this hub.
     early_acks: HashMap<LinkId, Vec<TransferAck>>,
     durable_acks: HashMap<LinkId, Vec<TransferAck>>,
@@ -70,6 +77,29 @@ impl Transmitter {
     pub fn can_cut_through(&self, link: LinkId) -> bool {
         self.cut_through_bytes < MAX_CUT_THROUGH_BYTES
             && self.get_in_flight_bytes(link) < MAX_CUT_THROUGH_BYTES_PER_LINK
+    }
+
+    /// Returns false, and sends one empty transfer as a probe, if the link has gone silent.
+    ///
+    /// An envelope that is written to a dead link gets the `redelivered` flag, and a restored
+    /// recipient must then fail it. One that waits in the backlog keeps its flag clear.
+    pub fn check_responsiveness(&mut self, link: LinkId, now: Instant) -> bool {
+        let Some(window) = self.windows.get_mut(&link) else { return true };
+        let is_silent = window.silent_since.is_some_and(|since| since + SILENCE_TIMEOUT <= now);
+        if is_silent && !std::mem::replace(&mut window.is_probed, true) {
+            self.probed_links.push(link);
+        }
+        !is_silent
+    }
+
+    pub fn answer_probe(&mut self, link: LinkId) {
+        self.early_acks.entry(link).or_default();
+    }
+
+    pub fn record_answer(&mut self, link: LinkId) {
+        if let Some(window) = self.windows.get_mut(&link) {
+            (window.silent_since, window.is_probed) = (None, false);
+        }
     }
 
     /// Sends `envelope` at the end of the step.
@@ -163,7 +193,13 @@ impl Transmitter {
     }
 
     pub fn flush(&mut self, io: &mut Io<Reply>) {
+        for link in self.probed_links.drain(..) {
+            io.send_early(link, RelayFrame::Transfer(Vec::new()));
+        }
         for (link, transfers) in self.transfers.drain(..) {
+            if let Some(window) = self.windows.get_mut(&link) {
+                window.silent_since.get_or_insert(io.now.monotonic);
+            }
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
             let mut transfers = transfers.into_iter().peekable();
             while let Some(transfer) = transfers.next() {

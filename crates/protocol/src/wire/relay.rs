@@ -12,6 +12,7 @@ pub const WINDOW_BYTES: usize = 32 << 20;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum RelayFrame {
+    /// An empty list is a probe, which the receiver answers at once with an `Acknowledge` frame.
     Transfer(Vec<Transfer>),
     Acknowledge(Vec<TransferAck>),
     /// Hub to node: `hub` has restarted and may have lost its queues. The node resends its

@@ -64,6 +64,9 @@ impl Receiver {
             tracing::warn!(%link, self.unanswered_bytes, "closing a link that exceeds its window");
             return context.io.close(link);
         }
+        if transfers.is_empty() {
+            context.io.send(link, RelayFrame::Acknowledge(Vec::new()));
+        }
         for transfer in transfers {
             self.unanswered_bytes += transfer.envelope.size_bytes();
             self.arrivals.push(Arrival { link, transfer });

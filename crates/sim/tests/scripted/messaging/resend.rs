@@ -120,3 +120,22 @@ fn sender_renews_the_notices_of_queued_messages() {
     simulation.run_for(SETTLE_TIME);
     assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1", "2", "3"]);
 }
+
+#[test]
+fn link_with_an_unanswered_transfer_is_used_again_after_a_probe() {
+    for silent_host in [BOB_NODE, BOB_HUB] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_frame_filter(move |sender, _, frame| match frame {
+            Frame::Relay(RelayFrame::Acknowledge(_)) if sender == silent_host => FrameAction::Drop,
+            _ => FrameAction::Deliver,
+        });
+        simulation.send_message(&alice, &bob, "unanswered");
+        simulation.run_for(Duration::from_secs(5));
+        simulation.clear_frame_filter();
+
+        let deadline = simulation.now() + SETTLE_TIME;
+        let message = simulation.send_message(&alice, &bob, "after the probe");
+        simulation.assert_delivered(message);
+        assert!(simulation.now() < deadline);
+    }
+}

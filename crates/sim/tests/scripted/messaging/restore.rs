@@ -49,6 +49,27 @@ fn fence_stops_a_resend_but_not_the_mail_that_queued_up() {
 }
 
 #[test]
+fn mail_behind_a_silent_link_survives_the_recipients_restore() {
+    for isolated_host in [BOB_NODE, BOB_HUB] {
+        let (mut simulation, alice, bob) = start_pair();
+        let backup = simulation.take_backup(BOB_NODE);
+        let processed = simulation.send_message(&alice, &bob, "processed");
+        simulation.assert_delivered(processed);
+        simulation.isolate_host(isolated_host);
+        let in_transit = simulation.send_message(&alice, &bob, "in transit");
+        simulation.run_for(Duration::from_secs(2));
+        let queued = send_numbered(&mut simulation, &alice, &bob, 3);
+        simulation.run_for(Duration::from_secs(30));
+
+        simulation.restore_host(BOB_NODE, &backup);
+        simulation.heal_partitions();
+
+        assert_failed(&mut simulation, in_transit, FailureReason::OutcomeUnknown, true);
+        queued.into_iter().for_each(|message| simulation.assert_delivered(message));
+    }
+}
+
+#[test]
 fn message_that_a_backup_holds_as_untransmitted_may_have_been_processed() {
     let (mut simulation, alice, bob) = start_pair();
     let ttl = Duration::from_secs(10);
