@@ -87,6 +87,12 @@ impl Application {
         if !self.process.get_state().is_ready {
             return Vec::new();
         }
+        if let RotationKind::Move { hub } = kind {
+            self.context.stop.run_until_cancelled(self.remove_agents_of_hub(agents, hub)).await;
+            if agents.is_empty() {
+                return Vec::new();
+            }
+        }
         let called = recorder.now();
         let call = self.context.stop.run_until_cancelled(self.call_rotation(agents, kind)).await;
         let (mut rotated, mut errors) = (Vec::new(), Vec::new());
@@ -124,6 +130,17 @@ impl Application {
             agents.clear();
         }
         rotated
+    }
+
+    /// A move to the agent's own hub succeeds without an event, so it is not recorded as a rotation.
+    async fn remove_agents_of_hub(&self, agents: &mut BTreeSet<u32>, hub: u32) {
+        for info in self.process.client.list_agents().await.unwrap_or_default() {
+            if self.context.cluster.keys.find_home_hub(&info) == Some(hub)
+                && let Some(agent) = parse_agent_name(&info.name)
+            {
+                agents.remove(&agent);
+            }
+        }
     }
 
     async fn call_rotation(

@@ -220,7 +220,10 @@ fn is_within_plan(record: &Record, plan: &Plan) -> bool {
         ProcessKey::Node(node) => is_node(node),
     };
     let has_valid_fields = match record {
-        Record::Start(start) => start.cosigners.len() == plan.topology.hub_count as usize,
+        Record::Start(start) => {
+            start.cosigners.len() == plan.topology.hub_count as usize
+                && start.cosigners.iter().flatten().all(|&hub| is_hub(hub))
+        }
         Record::Submission(record) => is_node(record.node) && is_agent(record.recipient),
         Record::Handler(record) => {
             is_node(record.node) && is_node(record.sender_node) && is_agent(record.recipient)

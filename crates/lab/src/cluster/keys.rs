@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::RwLock;
 
 use anyhow::Result;
-use zoweave_client::types::Address;
+use zoweave_client::types::{Address, AgentInfo};
 use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::{
     AgentId, Federation, HubDescriptor, HubId, Invitation, InvitationId, Name, RotationSecret,
@@ -75,6 +75,11 @@ impl Keys {
 
     pub fn find_hub(&self, id: HubId) -> Option<u32> {
         self.federation.get_index(id).map(|index| index as u32)
+    }
+
+    pub fn find_home_hub(&self, info: &AgentInfo) -> Option<u32> {
+        let Address::Identifier { hub: Some(hub_name), .. } = &info.address else { return None };
+        self.find_hub(self.federation.find_hub(hub_name)?.id)
     }
 
     pub fn list_cosigners(&self, hub: u32) -> Vec<u32> {

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use futures_util::future::join_all;
-use zoweave_client::types::Address;
 use zoweave_protocol::key_log::RotationKind as EventKind;
 use zoweave_protocol::wire::lookup::SubmissionOutcome;
 use zoweave_protocol::{KeyEvent, KeyState, RotationReason, RotationSecret, Statement};
@@ -67,10 +66,7 @@ async fn rotate_and_fetch_log(
             None => tokio::time::sleep(RETRY_DELAY).await,
         }
     };
-    let Address::Identifier { hub: Some(hub_name), .. } = &info.address else { return None };
-    let keys = &context.cluster.keys;
-    let mut lookup =
-        HubLookup::new(context, keys.find_hub(keys.federation.find_hub(hub_name)?.id)?);
+    let mut lookup = HubLookup::new(context, context.cluster.keys.find_home_hub(&info)?);
     let length = info.tip.sequence_number as usize + 1;
     loop {
         let verified = lookup.query_agents(&[agent]).await.pop().and_then(|result| result.verified);

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
+use futures_util::stream::FuturesUnordered;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use zoweave_client::types::{AgentInfo, BatchResults, RotateAgentsRequest};
 use zoweave_client::{Client, Error};
@@ -21,12 +23,20 @@ use crate::plan::ProcessKey;
 pub(super) const SETUP_TIME: Time = -1;
 /// Bounds each wait of setup. Other hosts can start minutes later than this one.
 const SETUP_TIMEOUT: Duration = Duration::from_secs(300);
-/// Enough work to fill all cores, and few enough that no process waits seconds for its turn.
-const CONCURRENT_NODE_COUNT: usize = 16;
+const CONCURRENT_START_COUNT: usize = 16;
+/// Enough work to fill all cores, and little enough that no process waits seconds for its turn.
+/// Counting agents instead of nodes lets the small batches of many nodes share their hub's rounds.
+const CONCURRENT_AGENT_COUNT: usize = 8000;
 const BATCH_AGENT_COUNT: usize = 2000;
 const BACKPRESSURE_DELAY: Duration = Duration::from_millis(200);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_IDLE_POLL_COUNT: usize = 20;
+
+/// What the nodes' calls of one phase share.
+struct BatchRunner {
+    agent_permits: Semaphore,
+    progress: ProgressBar,
+}
 
 pub(super) async fn start_processes(processes: Vec<&Arc<Process>>) -> Result<()> {
     let phase = Phase::start("starting processes", processes.len() as u64);
@@ -41,7 +51,7 @@ pub(super) async fn start_processes(processes: Vec<&Arc<Process>>) -> Result<()>
     };
     stream::iter(processes)
         .map(Ok)
-        .try_for_each_concurrent(CONCURRENT_NODE_COUNT, &start_process)
+        .try_for_each_concurrent(CONCURRENT_START_COUNT, &start_process)
         .await?;
     phase.finish();
     Ok(())
@@ -86,8 +96,12 @@ async fn run_on_nodes<T>(
     context: &Context,
     nodes: &[u32],
     phase: Phase,
-    set_up_node: impl AsyncFn(&Context, u32, &ProgressBar) -> Result<T>,
+    set_up_node: impl AsyncFn(&Context, u32, &BatchRunner) -> Result<T>,
 ) -> Result<Vec<T>> {
+    let runner = BatchRunner {
+        agent_permits: Semaphore::new(CONCURRENT_AGENT_COUNT),
+        progress: phase.bar.clone(),
+    };
     let run_on_node = async |&node: &u32| {
         let describe_node = || {
             format!(
@@ -95,22 +109,18 @@ async fn run_on_nodes<T>(
                 context.cluster.get_node(node).read_log_excerpt()
             )
         };
-        set_up_node(context, node, &phase.bar).await.with_context(describe_node)
+        set_up_node(context, node, &runner).await.with_context(describe_node)
     };
-    let results = stream::iter(nodes)
-        .map(&run_on_node)
-        .buffer_unordered(CONCURRENT_NODE_COUNT)
-        .try_collect()
-        .await?;
+    let results = FuturesUnordered::from_iter(nodes.iter().map(&run_on_node)).try_collect().await?;
     phase.finish();
     Ok(results)
 }
 
-async fn create_agents(context: &Context, node: u32, progress: &ProgressBar) -> Result<()> {
+async fn create_agents(context: &Context, node: u32, runner: &BatchRunner) -> Result<()> {
     let client = &context.cluster.get_node(node).client;
     let agents = context.plan.topology.get_node(node).agents.clone().collect();
     let create = async |names: Vec<Name>| client.create_agents(&names, SETUP_TIMEOUT).await;
-    for (agent, info) in call_until_witnessed(agents, progress, create).await? {
+    for (agent, info) in call_until_witnessed(agents, runner, create).await? {
         context.cluster.keys.add_agent_id(agent, info.id);
     }
     Ok(())
@@ -119,7 +129,7 @@ async fn create_agents(context: &Context, node: u32, progress: &ProgressBar) -> 
 async fn build_histories(
     context: &Context,
     node: u32,
-    progress: &ProgressBar,
+    runner: &BatchRunner,
 ) -> Result<Vec<Record>> {
     let client: &Client = &context.cluster.get_node(node).client;
     let all_agents = context.plan.topology.get_node(node).agents.clone();
@@ -133,7 +143,7 @@ async fn build_histories(
     let mut records = Vec::new();
     for round in 1..=lengths.iter().copied().max().unwrap_or(0) {
         let agents = all_agents.clone().filter(|&agent| get_length(agent) >= round).collect();
-        for (agent, info) in call_until_witnessed(agents, progress, &rotate).await? {
+        for (agent, info) in call_until_witnessed(agents, runner, &rotate).await? {
             if get_length(agent) == round {
                 let (time, tip) = (SETUP_TIME, Some(info.tip.into()));
                 records.push(
@@ -157,23 +167,25 @@ async fn build_histories(
 /// Calls in batches, and repeats the items that meet backpressure.
 async fn call_until_witnessed(
     mut agents: Vec<u32>,
-    progress: &ProgressBar,
+    runner: &BatchRunner,
     call: impl AsyncFn(Vec<Name>) -> Result<BatchResults<AgentInfo>, Error>,
 ) -> Result<Vec<(u32, AgentInfo)>> {
     let mut witnessed = Vec::new();
     let mut deadline = Instant::now() + SETUP_TIMEOUT;
     while !agents.is_empty() {
         let batch = agents.split_off(agents.len().saturating_sub(BATCH_AGENT_COUNT));
+        let permits = runner.agent_permits.acquire_many(batch.len() as u32).await?;
         let results = match call(batch.iter().copied().map(format_agent_name).collect()).await {
             Err(Error::Api(error)) => vec![Err(error); batch.len()],
             results => results?,
         };
+        drop(permits);
         let remaining_count = agents.len();
         for (agent, result) in batch.into_iter().zip(results) {
             match result.map_err(Error::Api) {
                 Ok(info) if info.witnessed => {
                     witnessed.push((agent, info));
-                    progress.inc(1);
+                    runner.progress.inc(1);
                     deadline = Instant::now() + SETUP_TIMEOUT;
                 }
                 Ok(info) => bail!(
