@@ -1,8 +1,6 @@
 //! Measures storage designs alone, on the workloads of a hub and of a node:
 //! `cargo run --release -p zoweave-runtime --example store_benchmark -- DESIGN`.
 
-mod segment_log;
-mod sqlite;
 mod tables;
 
 use std::collections::VecDeque;
@@ -63,10 +61,6 @@ async fn main() -> Result<()> {
             Ok(())
         }
         [_, "store", case, path] => measure_case::<tables::Tables>(case, path.as_ref()).await,
-        [_, "sqlite", case, path] => measure_case::<sqlite::Sqlite>(case, path.as_ref()).await,
-        [_, "segment-log", case, path] => {
-            measure_case::<segment_log::SegmentLog>(case, path.as_ref()).await
-        }
         _ => Err("usage: store_benchmark store|sqlite|segment-log".into()),
     }
 }

@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use rusqlite::ErrorCode;
+use zoweave_protocol::codec::DecodeError;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -39,23 +39,8 @@ impl From<std::io::Error> for StoreError {
     }
 }
 
-impl From<rusqlite::Error> for StoreError {
-    fn from(error: rusqlite::Error) -> Self {
-        let extended_code = error.sqlite_error().map(|error| error.extended_code.get());
-        match error.sqlite_error_code() {
-            Some(ErrorCode::DiskFull) => Self::DiskFull,
-            // SQLite reports a failure to grow its shared-memory file separately.
-            _ if extended_code == Some(rusqlite::ffi::SQLITE_IOERR_SHMSIZE) => Self::DiskFull,
-            Some(
-                ErrorCode::SystemIoFailure
-                | ErrorCode::CannotOpen
-                | ErrorCode::PermissionDenied
-                | ErrorCode::ReadOnly
-                | ErrorCode::DatabaseBusy
-                | ErrorCode::OutOfMemory,
-            ) => Self::Io { detail: error.to_string() },
-            // The statements are constant, so only a damaged file explains any other error.
-            _ => Self::from_corruption(error),
-        }
+impl From<DecodeError> for StoreError {
+    fn from(error: DecodeError) -> Self {
+        Self::from_corruption(error)
     }
 }

@@ -112,7 +112,7 @@ pub(crate) type Row = (Bytes, Bytes);
 pub(crate) trait Backend: Send {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
 
-    /// Returns the first `limit > 0` rows of a non-empty `range` in the order of `direction`.
+    /// Returns the first `limit > 0` rows of a non-empty `range` of one table, in `direction`.
     fn scan(
         &self,
         range: KeyRange,
@@ -122,11 +122,6 @@ pub(crate) trait Backend: Send {
 
     /// Makes `write` visible to reads.
     fn apply(&mut self, write: Write);
-
-    /// Runs between steps, when no batch is partially applied.
-    fn finish_step(&mut self) -> Result<(), StoreError> {
-        Ok(())
-    }
 }
 
 pub struct Store {
@@ -209,8 +204,6 @@ impl Store {
 
     /// Returns the writes since the previous call. The runner calls it at the end of each step.
     pub fn take_batch(&mut self) -> Option<Batch> {
-        let result = self.backend.finish_step();
-        self.check_read(result);
         if self.writes.is_empty() {
             return None;
         }

@@ -1,29 +1,36 @@
-//! A data directory's lock, format version and free space.
+//! A data directory's file names, lock, format version and free space.
 
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use super::log::{Generation, LogFile};
+use super::segment::SegmentNumber;
 use crate::files;
 use crate::store::StoreError;
 
 /// Raise it with any change to the file layout, a table's key or a stored value's encoding.
 pub const FORMAT_VERSION: u32 = 1;
 
+const SEGMENT_PREFIX: &str = "segment-";
+
 #[derive(Debug, Clone)]
 pub struct DataDirectory(pub PathBuf);
 
 impl DataDirectory {
-    pub fn database_path(&self) -> PathBuf {
-        self.0.join("store.sqlite")
+    pub fn manifest_path(&self) -> PathBuf {
+        self.0.join("MANIFEST")
+    }
+
+    pub fn get_segment_path(&self, number: SegmentNumber) -> PathBuf {
+        self.0.join(format!("{SEGMENT_PREFIX}{number}"))
     }
 
     pub fn get_log_path(&self, generation: Generation) -> PathBuf {
         self.0.join(format!("redo-{}", generation % 2))
     }
 
-    /// The version has its own file so that a newer store is refused before SQLite touches it.
+    /// The version has its own file so that a newer store is refused before anything is parsed.
     fn format_path(&self) -> PathBuf {
         self.0.join("FORMAT")
     }
@@ -54,13 +61,43 @@ impl DataDirectory {
         Ok(Some(found))
     }
 
-    /// Adds the empty log and then the format version to a directory with a new database.
+    /// Deletes the segments that an interrupted checkpoint or compaction left.
+    pub fn retain_segments(&self, is_used: impl Fn(SegmentNumber) -> bool) -> std::io::Result<()> {
+        for entry in self.0.read_dir()? {
+            let name = entry?.file_name();
+            let number = name.to_str().and_then(|name| name.strip_prefix(SEGMENT_PREFIX));
+            if number.and_then(|number| number.parse().ok()).is_some_and(|number| !is_used(number))
+            {
+                std::fs::remove_file(self.0.join(name))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn measure_free_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.0)
+            .map_or(u64::MAX, |statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+
+    /// Adds the empty log and then the format version to a directory with a new manifest.
     pub fn complete_creation(&self) -> Result<(), StoreError> {
         for generation in [0, 1] {
             LogFile::create(&self.get_log_path(generation), generation)?;
         }
         Ok(files::replace_file(&self.format_path(), &(format_version_line(FORMAT_VERSION) + "\n"))?)
     }
+}
+
+pub fn convert_read_error(path: &Path, error: std::io::Error) -> StoreError {
+    match error.kind() {
+        ErrorKind::NotFound => report_damage(path, "is missing"),
+        ErrorKind::UnexpectedEof => report_damage(path, "is truncated"),
+        _ => files::add_context("read", path)(error).into(),
+    }
+}
+
+pub fn report_damage(path: &Path, problem: &str) -> StoreError {
+    StoreError::from_corruption(format!("{} {problem}", path.display()))
 }
 
 /// The checksum tells a damaged digit from a newer version.

@@ -1,4 +1,4 @@
-//! The length prefixes and checksums that blocks and log records share. Integers are little-endian.
+//! The length prefixes and checksums of log records and the manifest. Integers are little-endian.
 
 use bytes::{Buf, BufMut};
 

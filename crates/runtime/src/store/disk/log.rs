@@ -2,7 +2,7 @@
 //! that a sync changes no file system metadata.
 //!
 //! ```text
-//! file    generation:u64 marker:[u8; 8] crc:u32, then records
+//! file    generation:u64 previous_length:u64 marker:[u8; 8] crc:u32, then records
 //! record  marker:[u8; 8] length:u64 body_crc:u32 crc:u32, then the writes of one group commit
 //! ```
 //!
@@ -13,21 +13,24 @@
 //! marker after it, or one that reaches the end of the file, is damage.
 
 use std::fs::File;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::{Buf, BufMut, Bytes};
 
+use super::directory::{convert_read_error, report_damage};
 use super::encoding::{append_checksum, decode_bytes, encode_bytes, strip_checksum};
+use super::memtable::Memtable;
 use crate::files;
 use crate::store::{StoreError, Write};
 
-/// Counts checkpoints. The database holds all generations up to some number, and the log the rest.
+/// Counts checkpoints. The runs hold all generations up to some number, and the log the rest.
 pub type Generation = u64;
 
 type Marker = [u8; 8];
 
-const FILE_HEADER_BYTES: usize = 20;
+const FILE_HEADER_BYTES: usize = 28;
 const RECORD_HEADER_BYTES: usize = 24;
 /// The size of an idle log file.
 const MIN_FILE_BYTES: u64 = 64 << 10;
@@ -47,24 +50,25 @@ impl LogFile {
     /// Creates the file with an empty `generation`, unless it exists.
     pub fn create(path: &Path, generation: Generation) -> Result<(), StoreError> {
         if !path.try_exists()? {
-            let mut contents = encode_file_header(generation, rand::random());
+            let mut contents = encode_file_header(generation, 0, rand::random());
             contents.resize(MIN_FILE_BYTES as usize, 0);
             files::replace_file(path, &contents)?;
         }
         Ok(())
     }
 
-    /// Reuses a file whose generation is in the database, and shrinks it to fit `expected_bytes`.
+    /// Reuses a file whose generation is in a run, and shrinks it to fit `previous_length`, which
+    /// is where the records of the previous generation end.
     pub fn reuse(
         path: &Path,
         generation: Generation,
-        expected_bytes: u64,
+        previous_length: u64,
     ) -> Result<Self, StoreError> {
         let (file, marker) = (File::options().write(true).open(path)?, rand::random());
-        file.write_all_at(&encode_file_header(generation, marker), 0)?;
+        file.write_all_at(&encode_file_header(generation, previous_length, marker), 0)?;
         let mut file_length = file.metadata()?.len();
-        if file_length > 4 * expected_bytes.max(MIN_FILE_BYTES) {
-            file_length = MIN_FILE_BYTES.max(2 * expected_bytes);
+        if file_length > 4 * previous_length.max(MIN_FILE_BYTES) {
+            file_length = MIN_FILE_BYTES.max(2 * previous_length);
             file.set_len(file_length)?;
         }
         file.sync_data()?;
@@ -73,12 +77,12 @@ impl LogFile {
 
     /// Continues after the last valid record of `contents`.
     pub fn resume(path: &Path, contents: &LogContents) -> Result<Self, StoreError> {
-        let file = File::options().read(true).write(true).open(path)?;
+        let file = File::options().write(true).open(path)?;
         // A killed process can leave a complete record that is only in the page cache. After a
         // failed sync Linux marks those pages as clean, so a sync needs them written again.
-        let mut record = vec![0; (contents.end_position - contents.last_record_position) as usize];
-        file.read_exact_at(&mut record, contents.last_record_position)?;
-        file.write_all_at(&record, contents.last_record_position)?;
+        let last_record = (contents.record_bodies.last())
+            .map_or(0..FILE_HEADER_BYTES, |body| body.start - RECORD_HEADER_BYTES..body.end);
+        file.write_all_at(&contents.bytes[last_record.clone()], last_record.start as u64)?;
         file.sync_data()?;
         let (marker, position) = (contents.marker, contents.end_position);
         file.write_all_at(&marker, position)?;
@@ -105,11 +109,12 @@ impl LogFile {
     }
 
     /// Writes real zeros, since the first write to space from `fallocate` still changes metadata.
+    /// It skips the space of the current record, which would double the cost of a large one.
     fn reserve_space(&mut self, required_length: u64) -> std::io::Result<()> {
         if required_length > self.file_length {
             let new_length = required_length + self.file_length.min(MAX_GROWTH_BYTES);
-            let zeros = vec![0; (new_length - self.file_length) as usize];
-            self.file.write_all_at(&zeros, self.file_length)?;
+            let zeros = vec![0; (new_length - required_length) as usize];
+            self.file.write_all_at(&zeros, required_length)?;
             self.file.sync_data()?;
             self.file_length = new_length;
         }
@@ -120,30 +125,36 @@ impl LogFile {
 /// The valid records of one generation.
 pub struct LogContents {
     marker: Marker,
-    /// 0, where the file header is, if there is no record.
-    last_record_position: u64,
     pub end_position: u64,
-    pub writes: Vec<Write>,
+    /// The `end_position` of the previous generation.
+    pub previous_length: u64,
+    bytes: Vec<u8>,
+    record_bodies: Vec<Range<usize>>,
 }
 
 impl LogContents {
     pub fn read(path: &Path, generation: Generation) -> Result<Self, StoreError> {
         let bytes = std::fs::read(path).map_err(|error| convert_read_error(path, error))?;
-        let (_, marker) = (decode_file_header(&bytes).filter(|header| header.0 == generation))
-            .ok_or_else(|| {
-                report_damage(path, &format!("does not hold generation {generation}"))
-            })?;
-        let (mut position, mut writes) = (FILE_HEADER_BYTES, Vec::new());
-        let mut last_record_position = 0;
+        let (_, previous_length, marker) = (decode_file_header(&bytes)
+            .filter(|header| header.0 == generation))
+        .ok_or_else(|| report_damage(path, &format!("does not hold generation {generation}")))?;
+        let (mut position, mut record_bodies) = (FILE_HEADER_BYTES, Vec::new());
         while let Some(body) = decode_record(&bytes[position..], marker)
             .map_err(|problem| report_damage(path, &format!("{problem} at offset {position}")))?
         {
-            last_record_position = position as u64;
             position += RECORD_HEADER_BYTES + body.len();
-            decode_writes(body, &mut writes)
-                .ok_or_else(|| report_damage(path, "has a malformed record"))?;
+            record_bodies.push(position - body.len()..position);
         }
-        Ok(Self { marker, last_record_position, end_position: position as u64, writes })
+        Ok(Self { marker, end_position: position as u64, previous_length, bytes, record_bodies })
+    }
+
+    pub fn replay(&self) -> Result<Memtable, StoreError> {
+        let mut memtable = Memtable::default();
+        for range in &self.record_bodies {
+            decode_writes(&self.bytes[range.clone()], &mut memtable)
+                .ok_or_else(|| StoreError::from_corruption("the log has a malformed record"))?;
+        }
+        Ok(memtable)
     }
 }
 
@@ -162,13 +173,13 @@ pub fn compute_write_size(write: &Write) -> usize {
     size_of::<u32>() + write.key.len() + size_of::<u8>() + value_size
 }
 
-fn encode_file_header(generation: Generation, marker: Marker) -> Vec<u8> {
-    append_checksum([generation.to_le_bytes(), marker].concat())
+fn encode_file_header(generation: Generation, previous_length: u64, marker: Marker) -> Vec<u8> {
+    append_checksum([generation.to_le_bytes(), previous_length.to_le_bytes(), marker].concat())
 }
 
-fn decode_file_header(bytes: &[u8]) -> Option<(Generation, Marker)> {
+fn decode_file_header(bytes: &[u8]) -> Option<(Generation, u64, Marker)> {
     let mut fields = strip_checksum(bytes.get(..FILE_HEADER_BYTES)?)?;
-    Some((fields.get_u64_le(), fields.try_into().ok()?))
+    Some((fields.get_u64_le(), fields.get_u64_le(), fields.try_into().ok()?))
 }
 
 fn encode_record<'a>(marker: Marker, writes: impl Iterator<Item = &'a Write> + Clone) -> Vec<u8> {
@@ -208,24 +219,12 @@ fn decode_record(bytes: &[u8], marker: Marker) -> Result<Option<&[u8]>, &'static
 }
 
 /// Copies each key and value, so that no row keeps the whole file in memory.
-fn decode_writes(mut body: &[u8], writes: &mut Vec<Write>) -> Option<()> {
+fn decode_writes(mut body: &[u8], memtable: &mut Memtable) -> Option<()> {
     let copy_field = |body: &mut &[u8]| decode_bytes(body).map(Bytes::copy_from_slice);
     while body.has_remaining() {
-        let key = copy_field(&mut body)?;
+        let key = copy_field(&mut body).filter(|key| !key.is_empty())?;
         let value = if body.try_get_u8().ok()? == 0 { None } else { Some(copy_field(&mut body)?) };
-        writes.push(Write { key, value });
+        memtable.insert(Write { key, value });
     }
     Some(())
-}
-
-fn convert_read_error(path: &Path, error: std::io::Error) -> StoreError {
-    match error.kind() {
-        std::io::ErrorKind::NotFound => report_damage(path, "is missing"),
-        std::io::ErrorKind::UnexpectedEof => report_damage(path, "is truncated"),
-        _ => files::add_context("read", path)(error).into(),
-    }
-}
-
-fn report_damage(path: &Path, problem: &str) -> StoreError {
-    StoreError::from_corruption(format!("{} {problem}", path.display()))
 }

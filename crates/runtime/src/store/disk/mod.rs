@@ -1,32 +1,40 @@
-//! The durable store: a redo log in front of SQLite.
+//! The durable store: a log-structured merge tree that keeps large values apart from their keys.
 //!
-//! A commit appends to the log and syncs it. Recent rows are read from a memtable, which a
-//! background checkpoint moves into the database, so a row that is deleted within seconds never
-//! reaches SQLite. `journal/storage.md` compares this with committing to SQLite directly.
+//! ```text
+//! commit ──▶ redo log and memtable ──checkpoint──▶ sorted run ──compaction──▶ larger sorted run
+//! ```
+//!
+//! A commit appends to the log and syncs it. A row that is deleted before the next checkpoint is
+//! never written again. Runs are stored in immutable segment files, and the manifest lists them.
+//! `journal/storage.md` compares this with SQLite and with an index in memory.
 
 mod backup;
 mod block;
-mod database;
+mod compaction;
 mod directory;
 mod empty_ranges;
 mod encoding;
+mod filter;
 mod log;
 mod memtable;
 mod merge;
 mod reader;
 mod recovery;
+mod run;
+mod segment;
 mod threads;
+mod tree;
+mod tree_reader;
 mod writer;
 
 use std::path::Path;
 
 pub use self::backup::copy_store;
-use self::database::Database;
 use self::directory::DataDirectory;
 pub use self::directory::FORMAT_VERSION;
-use self::memtable::SharedMemtables;
-use self::reader::Reader;
+use self::reader::{Reader, SharedLayers};
 pub use self::threads::WriterStatus;
+use self::tree::Tree;
 pub use self::writer::Writer;
 use super::{Store, StoreError};
 use crate::files;
@@ -36,16 +44,15 @@ pub fn open_store(path: &Path) -> Result<(Store, Writer), StoreError> {
     files::create_private_directory(path)?;
     let directory = DataDirectory(path.to_owned());
     let lock = directory.acquire_lock()?;
-    let database = if directory.read_format_version()?.is_some() {
-        Database::open(&directory.database_path())?
-    } else {
-        let database = Database::create(&directory.database_path())?;
+    if directory.read_format_version()?.is_none() {
+        if !directory.manifest_path().try_exists()? {
+            Tree::default().write_manifest(&directory)?;
+        }
         directory.complete_creation()?;
-        database
-    };
-    let memtables = SharedMemtables::default();
-    let writer = Writer::start(directory, lock, memtables.clone())?;
-    Ok((Store::new(Reader::new(database, memtables)), writer))
+    }
+    let layers = SharedLayers::default();
+    let writer = Writer::start(directory, lock, layers.clone())?;
+    Ok((Store::new(Reader::new(layers)), writer))
 }
 
 /// Keeps any process from opening the store in `path` until the result is dropped.

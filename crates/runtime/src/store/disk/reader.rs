@@ -1,71 +1,86 @@
-//! Reads through the active memtable, the frozen memtable and the database, newest first.
+//! Reads through the active memtable, the frozen memtable and the runs, newest first.
 
 use std::cell::RefCell;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 
-use super::block::Value;
-use super::database::Database;
 use super::empty_ranges::EmptyRanges;
-use super::memtable::{Memtable, SharedMemtables};
-use super::merge::{iterate_in_direction, merge_layers};
+use super::memtable::Memtable;
+use super::merge::MergedCursor;
+use super::tree_reader::TreeReader;
 use crate::store::{Backend, Direction, KeyRange, Row, StoreError, Write};
 
 /// Passing fewer deletions than this is cheaper than remembering them.
 const MIN_REMEMBERED_DELETION_COUNT: usize = 16;
 
-/// The reads of one step share a database snapshot. The frozen memtable is dropped only between
-/// steps, so it covers whatever that snapshot lacks.
+#[derive(Default)]
+pub struct Layers {
+    pub active: Memtable,
+    /// The previous generation, until `runs` holds it.
+    pub frozen: Option<Arc<Memtable>>,
+    pub runs: TreeReader,
+}
+
+/// Shared by the reader and the writer. Both run on the machine's thread, so neither ever waits.
+#[derive(Clone, Default)]
+pub struct SharedLayers(Arc<Mutex<Layers>>);
+
 pub struct Reader {
-    database: Database,
-    memtables: SharedMemtables,
+    layers: SharedLayers,
     empty_ranges: RefCell<EmptyRanges>,
 }
 
-impl Reader {
-    pub fn new(database: Database, memtables: SharedMemtables) -> Self {
-        Self { database, memtables, empty_ranges: RefCell::default() }
+impl SharedLayers {
+    pub fn lock(&self) -> MutexGuard<'_, Layers> {
+        self.0.lock().expect("no holder of the layers panics")
+    }
+}
+
+impl Layers {
+    fn iterate_memtables(&self) -> impl Iterator<Item = &Memtable> {
+        std::iter::once(&self.active).chain(self.frozen.as_deref())
     }
 
     /// Also returns the number of deletions that precede the first row.
-    fn scan_layers(
+    fn scan(
         &self,
         range: &KeyRange,
         direction: Direction,
         limit: usize,
     ) -> Result<(Vec<Row>, usize), StoreError> {
-        self.database.begin_snapshot()?;
-        let (memtables, mut error) = (self.memtables.lock(), None);
-        let active = iterate_memtable(&memtables.active, range, direction);
-        let frozen = iterate_memtable(&memtables.frozen, range, direction);
-        let stored = (self.database.iterate_entries(range, direction, &mut error))
-            .map(|(key, value)| (key, Some(value)));
-
+        let tables: Vec<_> = (self.iterate_memtables())
+            .filter_map(|memtable| memtable.sort_table(range.start[0]))
+            .collect();
+        let cursors = (tables.iter().map(|table| table.open_cursor(range, direction)))
+            .chain(self.runs.open_cursors(range, direction));
+        let mut cursor = MergedCursor::new(cursors, direction)?;
         let (mut rows, mut leading_deletion_count) = (Vec::new(), 0);
-        for (key, value) in merge_layers(active, merge_layers(frozen, stored, direction), direction)
+        while rows.len() < limit
+            && let Some((key, value)) = cursor.read_row()?
         {
-            match value {
-                Some(value) => rows.push((key, self.database.load_value(value)?)),
+            match self.runs.load_value(value)? {
+                Some(value) => rows.push((Bytes::copy_from_slice(key), value)),
                 None => leading_deletion_count += usize::from(rows.is_empty()),
             }
-            if rows.len() == limit {
-                break;
-            }
         }
-        error.map_or(Ok((rows, leading_deletion_count)), Err)
+        Ok((rows, leading_deletion_count))
+    }
+}
+
+impl Reader {
+    pub fn new(layers: SharedLayers) -> Self {
+        Self { layers, empty_ranges: RefCell::default() }
     }
 }
 
 impl Backend for Reader {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        let memtables = self.memtables.lock();
-        if let Some(value) =
-            memtables.active.rows.get(key).or_else(|| memtables.frozen.rows.get(key))
-        {
+        let layers = self.layers.lock();
+        if let Some(value) = layers.iterate_memtables().find_map(|memtable| memtable.get(key)) {
             return Ok(value.clone());
         }
-        self.database.begin_snapshot()?;
-        self.database.get(key)
+        layers.runs.find_value(0, key, |value| layers.runs.load_value(value))
     }
 
     fn scan(
@@ -80,7 +95,8 @@ impl Backend for Reader {
             return Ok(Vec::new());
         }
         let remainder = KeyRange { start, end: range.end };
-        let (rows, leading_deletion_count) = self.scan_layers(&remainder, direction, limit)?;
+        let (rows, leading_deletion_count) =
+            self.layers.lock().scan(&remainder, direction, limit)?;
         if direction == Direction::Ascending
             && leading_deletion_count >= MIN_REMEMBERED_DELETION_COUNT
         {
@@ -94,19 +110,6 @@ impl Backend for Reader {
         if write.value.is_some() {
             self.empty_ranges.get_mut().truncate_at(&write.key);
         }
-        self.memtables.lock().active.insert(write);
+        self.layers.lock().active.insert(write);
     }
-
-    fn finish_step(&mut self) -> Result<(), StoreError> {
-        self.database.end_snapshot()
-    }
-}
-
-fn iterate_memtable(
-    memtable: &Memtable,
-    range: &KeyRange,
-    direction: Direction,
-) -> impl Iterator<Item = (Bytes, Option<Value>)> {
-    iterate_in_direction(memtable.rows.range::<[u8], _>(range.as_bounds()), direction)
-        .map(|(key, value)| (key.clone(), value.clone().map(Value::Inline)))
 }

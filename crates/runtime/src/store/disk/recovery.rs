@@ -1,10 +1,10 @@
-//! Finds the writes that the database lacks.
+//! Finds the writes that the runs lack.
 //!
-//! If the database holds generation `n`, one log file holds `n + 1`, because a checkpoint starts
+//! If the runs hold generation `n`, one log file holds `n + 1`, because a checkpoint starts
 //! only after the next generation's header is durable. The other file holds `n + 2`, or still `n`,
 //! because a file is reused only after its checkpoint has committed. Any other state is damage.
 
-use super::directory::DataDirectory;
+use super::directory::{DataDirectory, report_damage};
 use super::log::{Generation, LogContents, read_generation};
 use crate::store::StoreError;
 
@@ -23,7 +23,7 @@ impl RecoveredLog {
         let read_header = |generation| read_generation(&directory.get_log_path(generation));
         let report_mismatch = |found| {
             StoreError::from_corruption(format!(
-                "log generation {found} does not follow database generation {checkpointed}"
+                "log generation {found} does not follow checkpointed generation {checkpointed}"
             ))
         };
         let read_contents = |generation| {
@@ -36,6 +36,12 @@ impl RecoveredLog {
             found if found == checkpointed + 2 => (found, Some(read_contents(checkpointed + 1)?)),
             found => return Err(report_mismatch(found)),
         };
-        Ok(Self { generation, previous, current: read_contents(generation)? })
+        let current = read_contents(generation)?;
+        // Lost records at the end of the log are a rollback, but here they would leave a gap.
+        if previous.as_ref().is_some_and(|log| log.end_position != current.previous_length) {
+            let path = directory.get_log_path(generation - 1);
+            return Err(report_damage(&path, "lacks its last records"));
+        }
+        Ok(Self { generation, previous, current })
     }
 }

@@ -6,21 +6,25 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 
-use super::database::Database;
 use super::directory::DataDirectory;
 use super::log::{Generation, LogFile, compute_write_size};
-use super::memtable::{Memtables, SharedMemtables};
+use super::reader::SharedLayers;
 use super::recovery::RecoveredLog;
-use super::threads::{Checkpoint, LogRequest, StoreThreads, WriterStatus};
+use super::threads::{Checkpoint, CheckpointRequest, LogRequest, StoreThreads, WriterStatus};
+use super::tree::Tree;
+use super::tree_reader::TreeReader;
+use crate::files;
 use crate::store::{Batch, CommitNumber, StoreError};
 
 /// A generation ends when its rows take this much memory.
 const MAX_MEMTABLE_BYTES: usize = 16 << 20;
 /// A generation ends at this log size, which bounds the replay at the next start.
-const MAX_GENERATION_BYTES: usize = 64 << 20;
+const MAX_GENERATION_BYTES: usize = 32 << 20;
 /// A generation of this size also ends after [`CHECKPOINT_DELAY`], so idle stores stay small.
 const MIN_GENERATION_BYTES: usize = 256 << 10;
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
+/// Any generation with a write ends at this age, so that a few deletions also free their space.
+const MAX_GENERATION_AGE: Duration = Duration::from_mins(1);
 /// How much may wait for a sync before the writer asks for backpressure.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 
@@ -29,7 +33,7 @@ const MAX_UNSYNCED_BYTES: usize = 64 << 20;
 pub struct Writer {
     threads: StoreThreads,
     status: watch::Receiver<WriterStatus>,
-    memtables: SharedMemtables,
+    layers: SharedLayers,
     buffered_batches: Vec<Batch>,
     appended_bytes: usize,
     generation: Generation,
@@ -44,30 +48,28 @@ impl Writer {
     pub(super) fn start(
         directory: DataDirectory,
         directory_lock: File,
-        memtables: SharedMemtables,
+        layers: SharedLayers,
     ) -> Result<Self, StoreError> {
-        let database = Database::open(&directory.database_path())?;
-        // A killed process can leave its last checkpoint committed but not synced.
-        database.truncate_wal()?;
+        // A killed process can leave its last manifest renamed but not synced.
+        files::sync_parent_directory(&directory.manifest_path())?;
+        let tree = Tree::load(&directory)?;
         let RecoveredLog { generation, previous, current } =
-            RecoveredLog::read(&directory, database.read_generation()?)?;
+            RecoveredLog::read(&directory, tree.generation)?;
+        let frozen = previous.map(|contents| contents.replay().map(Arc::new)).transpose()?;
+        layers.lock().active = current.replay()?;
+        layers.lock().frozen = frozen.clone();
+
+        directory.retain_segments(|number| tree.segments.contains_key(&number))?;
         let log = LogFile::resume(&directory.get_log_path(generation), &current)?;
-        let unfinished = previous.map(|contents| Checkpoint {
-            generation: generation - 1,
-            memtable: Arc::new(contents.writes.into_iter().collect()),
-        });
-        *memtables.lock() = Memtables {
-            active: current.writes.into_iter().collect(),
-            frozen: unfinished
-                .as_ref()
-                .map(|checkpoint| checkpoint.memtable.clone())
-                .unwrap_or_default(),
-        };
-        let threads = StoreThreads::start(directory, log, database, unfinished)?;
-        Ok(Self {
+        let threads = StoreThreads::start(directory, log, tree)?;
+        if let Some(memtable) = frozen {
+            let checkpoint = Checkpoint { generation: generation - 1, memtable };
+            let _ = threads.checkpoint_requests.send(CheckpointRequest::Write(checkpoint));
+        }
+        let mut writer = Self {
             status: threads.subscribe(),
             threads,
-            memtables,
+            layers,
             buffered_batches: Vec::new(),
             appended_bytes: 0,
             generation,
@@ -75,7 +77,9 @@ impl Writer {
             generation_started_at: Instant::now(),
             large_file_count: 0,
             _directory_lock: directory_lock,
-        })
+        };
+        writer.adopt_latest_tree();
+        Ok(writer)
     }
 
     /// Buffers `batch` until the next sync.
@@ -90,8 +94,8 @@ impl Writer {
     /// Starts making the buffered batches durable. The status reports the result.
     pub fn start_sync(&mut self) {
         if !self.buffered_batches.is_empty() {
-            self.threads
-                .send_request(LogRequest::Append(std::mem::take(&mut self.buffered_batches)));
+            let batches = std::mem::take(&mut self.buffered_batches);
+            let _ = self.threads.log_requests.send(LogRequest::Append(batches));
         }
     }
 
@@ -124,18 +128,15 @@ impl Writer {
         self.status.clone()
     }
 
-    /// Frees the memory of a completed checkpoint, and starts the next one if it is due.
+    /// Adopts the results of the background threads, and starts the next checkpoint if it is due.
     pub fn advance_checkpoints(&mut self) {
-        if self.is_checkpoint_running() {
-            return;
-        }
-        if !self.memtables.lock().frozen.rows.is_empty() {
-            self.memtables.lock().frozen = Arc::default();
-        }
+        self.adopt_latest_tree();
+        let age = self.generation_started_at.elapsed();
         let is_worthwhile =
             self.generation_bytes >= MIN_GENERATION_BYTES || self.large_file_count > 0;
         if self.exceeds_limits(1)
-            || (is_worthwhile && self.generation_started_at.elapsed() >= CHECKPOINT_DELAY)
+            || (age >= CHECKPOINT_DELAY && is_worthwhile)
+            || (age >= MAX_GENERATION_AGE && self.layers.lock().active.memory_bytes() > 0)
         {
             self.start_checkpoint();
         }
@@ -146,12 +147,13 @@ impl Writer {
         if self.is_checkpoint_running() {
             return;
         }
+        self.adopt_latest_tree();
         self.start_sync();
-        let mut memtables = self.memtables.lock();
-        memtables.frozen = Arc::new(std::mem::take(&mut memtables.active));
-        let checkpoint =
-            Checkpoint { generation: self.generation, memtable: memtables.frozen.clone() };
-        self.threads.send_request(LogRequest::Rotate(checkpoint));
+        let mut layers = self.layers.lock();
+        let memtable = Arc::new(std::mem::take(&mut layers.active));
+        layers.frozen = Some(memtable.clone());
+        let checkpoint = Checkpoint { generation: self.generation, memtable };
+        let _ = self.threads.log_requests.send(LogRequest::Rotate(checkpoint));
 
         let is_large = self.generation_bytes > 4 * MIN_GENERATION_BYTES;
         self.large_file_count = if is_large { 2 } else { self.large_file_count.saturating_sub(1) };
@@ -160,13 +162,23 @@ impl Writer {
         self.generation_started_at = Instant::now();
     }
 
-    fn is_checkpoint_running(&self) -> bool {
-        self.status.borrow().checkpointed_generation + 1 < self.generation
+    pub fn is_checkpoint_running(&self) -> bool {
+        self.status.borrow().tree.generation + 1 < self.generation
+    }
+
+    fn adopt_latest_tree(&mut self) {
+        let (tree, mut layers) = (self.status.borrow().tree.clone(), self.layers.lock());
+        if !Arc::ptr_eq(&tree, &layers.runs.tree) {
+            let memtable = layers.frozen.take_if(|_| tree.generation + 1 == self.generation);
+            let runs = std::mem::replace(&mut layers.runs, TreeReader::new(tree));
+            let request = CheckpointRequest::Drop(Box::new((memtable, runs)));
+            let _ = self.threads.checkpoint_requests.send(request);
+        }
     }
 
     /// Returns whether the current generation has reached `factor` times one of its limits.
     fn exceeds_limits(&self, factor: usize) -> bool {
         self.generation_bytes >= factor * MAX_GENERATION_BYTES
-            || self.memtables.lock().active.memory_bytes() >= factor * MAX_MEMTABLE_BYTES
+            || self.layers.lock().active.memory_bytes() >= factor * MAX_MEMTABLE_BYTES
     }
 }

@@ -1,0 +1,190 @@
+//! Lookups and cursors over the runs of one tree, with bounded caches.
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zoweave_protocol::codec;
+use zoweave_protocol::collections::Cache;
+
+use super::block::Block;
+use super::filter::KeyHash;
+use super::merge::{Cursor, take_next};
+use super::run::{Partition, Run, Value};
+use super::segment::Pointer;
+use super::tree::Tree;
+use crate::store::{Direction, KeyRange, StoreError};
+
+/// About 5 MiB. A miss usually costs a read from the page cache.
+const BLOCK_CACHE_CAPACITY: usize = 512;
+/// At most 16 MiB, for 8 million rows. In a larger store a lookup also reads some filters.
+const FILTER_CACHE_CAPACITY: usize = 4096;
+
+pub struct TreeReader {
+    pub tree: Arc<Tree>,
+    blocks: RefCell<Cache<Pointer, Arc<Block>>>,
+    filters: RefCell<Cache<Pointer, Vec<u8>>>,
+}
+
+impl Default for TreeReader {
+    fn default() -> Self {
+        Self::new(Arc::default())
+    }
+}
+
+impl TreeReader {
+    pub fn new(tree: Arc<Tree>) -> Self {
+        Self::with_capacities(tree, BLOCK_CACHE_CAPACITY, FILTER_CACHE_CAPACITY)
+    }
+
+    /// Returns a reader for one pass in key order, which needs only the current blocks of each run.
+    pub fn new_sequential(tree: Arc<Tree>) -> Self {
+        let capacity = 8 * tree.runs.len();
+        Self::with_capacities(tree, capacity, capacity)
+    }
+
+    fn with_capacities(tree: Arc<Tree>, block_count: usize, filter_count: usize) -> Self {
+        let (blocks, filters) = (Cache::new(block_count), Cache::new(filter_count));
+        Self { tree, blocks: blocks.into(), filters: filters.into() }
+    }
+
+    /// Converts the newest value of `key` in the runs from `first_run_index` on.
+    pub fn find_value<T>(
+        &self,
+        first_run_index: usize,
+        key: &[u8],
+        convert: impl FnOnce(Value) -> Result<Option<T>, StoreError>,
+    ) -> Result<Option<T>, StoreError> {
+        let hash = KeyHash::new(key);
+        for (_, run) in &self.tree.runs[first_run_index..] {
+            let Some(partition) = run.get_partitions_from(key).first() else { continue };
+            if *partition.first_key > *key || !self.check_filter(partition.filter, hash)? {
+                continue;
+            }
+            let index_block = self.read_block(partition.index)?;
+            let block = self.read_data_block(&index_block, index_block.find_index(key))?;
+            if let Some((found_key, value)) = block.get_entry(block.find_index(key))
+                && found_key == key
+            {
+                return convert(Value::decode(value)?);
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn load_value(&self, value: Value) -> Result<Option<Bytes>, StoreError> {
+        Ok(match value {
+            Value::Deleted => None,
+            Value::Inline(bytes) => Some(Bytes::copy_from_slice(bytes)),
+            Value::External(pointer) => Some(self.tree.read(pointer)?.into()),
+        })
+    }
+
+    /// Returns a cursor for each run, newest first.
+    pub fn open_cursors<'a>(
+        &'a self,
+        range: &'a KeyRange,
+        direction: Direction,
+    ) -> impl Iterator<Item = Box<dyn Cursor + 'a>> {
+        let open_cursor = move |run| RunCursor::new(self, run, range, direction);
+        self.tree.runs.iter().map(move |(_, run)| Box::new(open_cursor(run)) as _)
+    }
+
+    fn check_filter(&self, pointer: Pointer, hash: KeyHash) -> Result<bool, StoreError> {
+        let mut filters = self.filters.borrow_mut();
+        if let Some(filter) = filters.get(&pointer) {
+            return Ok(hash.may_be_in(filter));
+        }
+        let filter = self.tree.read(pointer)?;
+        let is_match = hash.may_be_in(&filter);
+        filters.insert(pointer, filter);
+        Ok(is_match)
+    }
+
+    fn read_data_block(&self, index_block: &Block, index: usize) -> Result<Arc<Block>, StoreError> {
+        let (_, pointer) = index_block.get_entry(index).unwrap_or_default();
+        self.read_block(codec::decode(pointer)?)
+    }
+
+    fn read_block(&self, pointer: Pointer) -> Result<Arc<Block>, StoreError> {
+        let mut blocks = self.blocks.borrow_mut();
+        if let Some(block) = blocks.get(&pointer) {
+            return Ok(block.clone());
+        }
+        let block = Arc::new(Block::decode(self.tree.read(pointer)?).ok_or_else(|| {
+            StoreError::from_corruption(format!("segment {} is malformed", pointer.segment))
+        })?);
+        blocks.insert(pointer, block.clone());
+        Ok(block)
+    }
+}
+
+struct RunCursor<'a> {
+    reader: &'a TreeReader,
+    range: &'a KeyRange,
+    direction: Direction,
+    partitions: std::slice::Iter<'a, Partition>,
+    /// The current blocks, each with the indexes that are still to be visited.
+    index_block: Option<(Arc<Block>, Range<usize>)>,
+    data_block: Option<(Arc<Block>, Range<usize>)>,
+    entry_index: usize,
+}
+
+impl<'a> RunCursor<'a> {
+    fn new(
+        reader: &'a TreeReader,
+        run: &'a Run,
+        range: &'a KeyRange,
+        direction: Direction,
+    ) -> Self {
+        let partitions = run.get_partitions_from(&range.start);
+        let count = partitions.partition_point(|partition| partition.first_key < range.end);
+        let (partitions, index_block, data_block) = (partitions[..count].iter(), None, None);
+        Self { reader, range, direction, partitions, index_block, data_block, entry_index: 0 }
+    }
+
+    fn get_entry(&self) -> (&[u8], &[u8]) {
+        (self.data_block.as_ref().and_then(|(block, _)| block.get_entry(self.entry_index)))
+            .expect("advance has returned true")
+    }
+
+    fn find_indexes(&self, block: &Block) -> Range<usize> {
+        block.find_index(&self.range.start)..block.find_index(&self.range.end)
+    }
+}
+
+impl Cursor for RunCursor<'_> {
+    fn advance(&mut self) -> Result<bool, StoreError> {
+        loop {
+            if let Some((_, indexes)) = &mut self.data_block
+                && let Some(index) = take_next(indexes, self.direction)
+            {
+                self.entry_index = index;
+                return Ok(true);
+            } else if let Some((index_block, indexes)) = &mut self.index_block
+                && let Some(index) = take_next(indexes, self.direction)
+            {
+                let block = self.reader.read_data_block(index_block, index)?;
+                let indexes = self.find_indexes(&block);
+                self.data_block = Some((block, indexes));
+            } else if let Some(partition) = take_next(&mut self.partitions, self.direction) {
+                let block = self.reader.read_block(partition.index)?;
+                // The first block whose last key is past the range can also have keys within it.
+                let Range { start, end } = self.find_indexes(&block);
+                let indexes = start..block.entry_count().min(end + 1);
+                self.index_block = Some((block, indexes));
+            } else {
+                return Ok(false);
+            }
+        }
+    }
+
+    fn key(&self) -> &[u8] {
+        self.get_entry().0
+    }
+
+    fn value(&self) -> Result<Value<'_>, StoreError> {
+        Value::decode(self.get_entry().1)
+    }
+}

@@ -1,0 +1,156 @@
+mod faults;
+mod model;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::TempDir;
+use zoweave_runtime::store::StoreError;
+use zoweave_runtime::store::disk::{FORMAT_VERSION, Writer, open_store};
+use zoweave_runtime::{Store, Table};
+
+type RowKey = (u8, u16);
+/// The rows of each of [`TABLES`].
+type Model = [BTreeMap<RowKey, Bytes>; 2];
+type Files = BTreeMap<PathBuf, Vec<u8>>;
+
+const TABLES: [Table<RowKey, Bytes>; 2] = [Table::new(253, "first"), Table::new(254, "second")];
+
+/// A store, and the rows that it must hold.
+struct Fixture {
+    store: Store,
+    writer: Writer,
+    model: Model,
+    directory: TempDir,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        Self::open((TempDir::new().unwrap(), Model::default()))
+    }
+
+    async fn close(mut self) -> (TempDir, Model) {
+        self.writer.sync().await.unwrap();
+        (self.directory, self.model)
+    }
+
+    fn open((directory, model): (TempDir, Model)) -> Self {
+        let (store, writer) = open_store(directory.path()).unwrap();
+        Self { store, writer, model, directory }
+    }
+
+    fn write_row(&mut self, table_index: usize, key: RowKey, value: Option<Vec<u8>>) {
+        if let Some(value) = value.map(Bytes::from) {
+            self.store.put(&TABLES[table_index], &key, &value);
+            self.model[table_index].insert(key, value);
+        } else {
+            self.store.delete(&TABLES[table_index], &key);
+            self.model[table_index].remove(&key);
+        }
+    }
+
+    fn append_batch(&mut self) {
+        self.writer.append(self.store.take_batch().unwrap());
+    }
+
+    fn write_random_batch(&mut self, seed: u64) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let put_probability = rng.random();
+        for _ in 0..rng.random_range(1..200) {
+            let key = (rng.random_range(253..=255), rng.random_range(0..200));
+            let value = vec![rng.random(); rng.random_range(0..4000) >> rng.random_range(0..8)];
+            let value = rng.random_bool(put_probability).then_some(value);
+            self.write_row(rng.random_range(0..TABLES.len()), key, value);
+        }
+        self.append_batch();
+    }
+
+    async fn complete_checkpoint(&mut self) {
+        self.wait_until(|fixture| !fixture.writer.is_checkpoint_running()).await;
+        self.writer.start_checkpoint();
+        self.wait_until(|fixture| !fixture.writer.is_checkpoint_running()).await;
+    }
+
+    async fn wait_until(&mut self, condition: impl Fn(&Self) -> bool) {
+        let mut status = self.writer.subscribe();
+        self.writer.advance_checkpoints();
+        while !condition(self) {
+            tokio::time::timeout(Duration::from_mins(1), status.changed()).await.unwrap().unwrap();
+            assert_eq!(status.borrow().error(), None);
+            self.writer.advance_checkpoints();
+        }
+    }
+}
+
+fn read_all_rows(store: &Store) -> Model {
+    TABLES.map(|table| store.scan(&table, .., usize::MAX).into_iter().collect())
+}
+
+/// Like `cp`, it skips a file that is deleted meanwhile.
+fn read_files(directory: &Path) -> Files {
+    let entries = directory.read_dir().unwrap().map(Result::unwrap);
+    entries
+        .filter_map(|entry| Some((entry.file_name().into(), std::fs::read(entry.path()).ok()?)))
+        .collect()
+}
+
+fn read_stored_rows(directory: &Path) -> Result<Model, StoreError> {
+    let (store, _writer) = open_store(directory)?;
+    let rows = read_all_rows(&store);
+    store.error().cloned().map_or(Ok(rows), Err)
+}
+
+fn write_files(files: &Files) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    for (name, bytes) in files {
+        std::fs::write(directory.path().join(name), bytes).unwrap();
+    }
+    directory
+}
+
+#[test]
+fn open_store_is_locked() {
+    let directory = tempfile::tempdir().unwrap();
+    let _open = open_store(directory.path()).unwrap();
+    assert!(matches!(open_store(directory.path()), Err(StoreError::Locked { .. })));
+}
+
+#[test]
+fn newer_format_is_refused_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    open_store(directory.path()).unwrap();
+    let found = FORMAT_VERSION + 1;
+    let line = format!("zoweave-store {found} {:08x}\n", crc32fast::hash(&found.to_le_bytes()));
+    std::fs::write(directory.path().join("FORMAT"), line).unwrap();
+    let files = read_files(directory.path());
+
+    let expected = StoreError::NewerFormat { found, supported: FORMAT_VERSION };
+    assert_eq!(open_store(directory.path()).err(), Some(expected));
+    assert!(read_files(directory.path()) == files);
+}
+
+#[tokio::test]
+async fn deleted_values_return_their_disk_space_although_each_segment_keeps_one() {
+    const VALUE_BYTES: usize = 100_000;
+    let mut fixture = Fixture::new();
+    for value in [Some(vec![7; VALUE_BYTES]), None] {
+        for group in 0..3 {
+            for index in u16::from(value.is_none())..50 {
+                fixture.write_row(0, (group, index), value.clone());
+            }
+            fixture.append_batch();
+            fixture.complete_checkpoint().await;
+        }
+    }
+    let is_compact = |fixture: &Fixture| {
+        let mut files = read_files(fixture.directory.path());
+        files.retain(|name, _| name.to_string_lossy().starts_with("segment-"));
+        files.values().map(Vec::len).sum::<usize>() < 4 * VALUE_BYTES
+    };
+    fixture.wait_until(is_compact).await;
+    assert!(read_all_rows(&fixture.store) == fixture.model);
+}
