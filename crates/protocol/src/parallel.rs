@@ -1,26 +1,37 @@
-//! Spreads batches of public-key operations over the cores. Results keep the input's order, so
-//! state machines stay deterministic.
+//! Spreads batches of public-key operations over the cores. No result depends on which thread
+//! computed it, so state machines stay deterministic.
+//!
+//! The calling thread always takes part. On a busy machine a worker can wait milliseconds for a
+//! core, and a caller that only waited would be slower than one without workers.
 
 use std::hash::Hash;
-
-use rayon::prelude::*;
+use std::sync::{Arc, Mutex};
 
 use crate::collections::{Cache, HashMap};
 
 /// A smaller batch takes under 3 ms at 40 µs per item, and runs on the calling thread. A process
 /// that never sees a larger one starts no thread pool.
 const MIN_PARALLEL_ITEM_COUNT: usize = 64;
+/// Waking a worker costs about as much as one item.
+const MIN_ITEMS_PER_THREAD: usize = 16;
 
-/// Applies a pure `function` that takes tens of microseconds to each item.
+/// Applies a pure `function` that takes tens of microseconds to each item, and keeps their order.
 pub fn map<'a, T: Sync, R: Send>(
     items: &'a [T],
     function: impl Fn(&'a T) -> R + Sync + Send,
 ) -> Vec<R> {
-    if items.len() < MIN_PARALLEL_ITEM_COUNT {
-        items.iter().map(function).collect()
-    } else {
-        items.par_iter().with_min_len(8).map(function).collect()
+    let worker_count = count_workers(items.len());
+    if worker_count == 0 {
+        return items.iter().map(function).collect();
     }
+    let mut results: Vec<Option<R>> = items.iter().map(|_| None).collect();
+    let jobs = Mutex::new(items.iter().zip(&mut results));
+    let run_jobs = || drain_jobs(&jobs).for_each(|(item, result)| *result = Some(function(item)));
+    rayon::in_place_scope(|scope| {
+        (0..worker_count).for_each(|_| scope.spawn(|_| run_jobs()));
+        run_jobs();
+    });
+    results.into_iter().map(|result| result.expect("every job has run")).collect()
 }
 
 /// Like [`map`], but applies `function` once per distinct key that `cache` lacks. It caches the
@@ -49,4 +60,40 @@ pub fn map_cached<T: Sync, K: Hash + Eq, V: Clone + Send>(
         cache.insert(key, value);
     }
     results
+}
+
+/// Has workers apply `function`, which fills a cache, and returns at once. They start with the last
+/// item, so a caller that starts with the first meets them only once. A small batch is left to the
+/// caller.
+pub fn precompute<T: Send + 'static>(items: Vec<T>, function: fn(T)) {
+    let worker_count = count_workers(items.len());
+    let jobs = Arc::new(Mutex::new(items.into_iter().rev()));
+    for jobs in std::iter::repeat_n(jobs, worker_count) {
+        rayon::spawn(move || drain_jobs(&jobs).for_each(function));
+    }
+}
+
+/// Counts the threads besides the caller's that `item_count` items are worth.
+fn count_workers(item_count: usize) -> usize {
+    if item_count < MIN_PARALLEL_ITEM_COUNT {
+        return 0;
+    }
+    rayon::current_num_threads().min(item_count / MIN_ITEMS_PER_THREAD) - 1
+}
+
+fn drain_jobs<I: Iterator>(jobs: &Mutex<I>) -> impl Iterator<Item = I::Item> {
+    std::iter::from_fn(|| jobs.lock().expect("taking a job does not panic").next())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn results_keep_the_order_of_the_items() {
+        for item_count in [0, MIN_PARALLEL_ITEM_COUNT - 1, MIN_PARALLEL_ITEM_COUNT, 10_000] {
+            let items = Vec::from_iter(0..item_count);
+            assert_eq!(map(&items, |item| item + 1), Vec::from_iter(1..=item_count));
+        }
+    }
 }

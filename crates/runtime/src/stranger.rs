@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use zoweave_protocol::key_log::{MergeOutcome, merge_events, verify_signatures};
+use zoweave_protocol::key_log::{MergeOutcome, merge_events, start_verification};
 use zoweave_protocol::notice::{ExpectedNotice, NoticeError, NoticeVerifier};
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, Continuation, LookupFrame, MAX_NOTICE_WAIT, MAX_PAGE_LENGTH,
@@ -173,7 +173,7 @@ impl StrangerClient {
         loop {
             let (home, known_tip, mode) = (self.hub, cursor.known_tip, QueryMode::Notice);
             let answer = self.fetch_page(Query { tag: 0, agent, home, known_tip, mode }).await?;
-            verify_signatures(&answer.events);
+            start_verification(&answer.events);
             let read_event = |sequence_number: u32| log.get(sequence_number as usize).cloned();
             let merge = merge_events(agent, key_state.as_ref(), &answer.events, read_event);
             log.extend(merge.appended);

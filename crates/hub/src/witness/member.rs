@@ -2,7 +2,7 @@
 
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
-use zoweave_protocol::{Group, HubId, Instant};
+use zoweave_protocol::{Group, HubId, Instant, key_log};
 
 use super::budget::Budget;
 use super::catch_up::{self, CatchUp, Quorum};
@@ -98,6 +98,10 @@ impl<R: Role + ?Sized> Member<R> {
     pub fn enqueue_frame(&mut self, inbound: InboundFrame) {
         let group = &self.replica.group;
         if group.contains(inbound.peer) && group.version == inbound.frame.federation_version {
+            // The workers verify queued replies while this thread merges the earlier ones.
+            if let GroupBody::Reply(GroupReply::Fetched { updates, .. }) = &inbound.frame.body {
+                key_log::start_verification(updates.iter().flat_map(|update| &update.events));
+            }
             self.frames.push(inbound);
             self.request_flush();
         }

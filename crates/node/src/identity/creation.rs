@@ -156,7 +156,7 @@ impl Identity {
         };
         let secret = list.secret.clone();
         agents.retain(|agent| !self.agents.contains_key(&agent.inception.agent()));
-        key_log::verify_signatures(agents.iter().map(|agent| &agent.inception));
+        key_log::start_verification(agents.iter().map(|agent| &agent.inception));
         for RegisteredAgent { inception, registration } in agents {
             // Only the secret can encrypt a name for an identifier, so the hub cannot invent agents.
             if let Some(name) = secret.decrypt_name(inception.agent(), &registration.encrypted_name)

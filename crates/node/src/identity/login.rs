@@ -93,7 +93,7 @@ impl Identity {
         link: LinkId,
         replies: Vec<LoginReply>,
     ) {
-        key_log::verify_signatures(replies.iter().flat_map(|reply| match &reply.verdict {
+        key_log::start_verification(replies.iter().flat_map(|reply| match &reply.verdict {
             Verdict::StaleLog { events, .. } => events.as_slice(),
             _ => &[],
         }));

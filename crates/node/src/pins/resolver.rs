@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap};
-use zoweave_protocol::key_log::verify_signatures;
+use zoweave_protocol::key_log::start_verification;
 use zoweave_protocol::notice::{ExpectedNotice, NoticeError, check_notice_age};
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, Continuation, LookupFrame, MAX_NOTICE_WAIT, MAX_QUERY_COUNT, PageCursor,
@@ -141,7 +141,7 @@ impl Pins {
 
     pub(crate) fn handle_answers(&mut self, context: &mut Context, answers: Vec<Answer>) {
         let events = answers.iter().flat_map(|answer| &answer.events);
-        verify_signatures(events.filter(|event| {
+        start_verification(events.filter(|event| {
             let pinned_tip = self.table.get_tip(&context.io.store, event.agent());
             pinned_tip.is_none_or(|tip| tip.sequence_number < event.sequence_number())
         }));

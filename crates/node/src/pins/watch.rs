@@ -11,7 +11,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
-use zoweave_protocol::key_log::{MergeOutcome, verify_signatures};
+use zoweave_protocol::key_log::{MergeOutcome, start_verification};
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::{MAX_LATER_EVENT_SPAN, MAX_WATCH_ENTRY_COUNT, WatchEntry};
 use zoweave_protocol::{AgentId, Digest, Instant, KeyEvent, Tip};
@@ -82,7 +82,7 @@ impl Pins {
     }
 
     fn apply_pushed_events(&mut self, context: &mut Context, events: &[KeyEvent]) {
-        verify_signatures(events.iter().filter(|event| {
+        start_verification(events.iter().filter(|event| {
             let pinned_tip = self.table.get_tip(&context.io.store, event.agent());
             pinned_tip.is_some_and(|tip| {
                 event.prior_tip() == Some(tip) && !self.watch_list.is_unusable(event, tip)

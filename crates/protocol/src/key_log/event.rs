@@ -33,11 +33,16 @@ struct SignedFields {
     verification: OnceLock<Result<(), Box<keri::ValidationError>>>,
 }
 
-/// Runs the expensive part of verification for `events` on all cores. Each event and its clones
-/// remember the result, so that applying or merging them afterwards needs no Ed25519 operation.
-pub fn verify_signatures<'a>(events: impl IntoIterator<Item = &'a KeyEvent>) {
-    let events: Vec<&KeyEvent> = events.into_iter().collect();
-    parallel::map(&events, |event| event.verify_signature().is_ok());
+/// Starts the expensive part of verification for `events` on other cores. Each event and its clones
+/// remember the result, and applying or merging an event computes a result that is still missing.
+pub fn start_verification<'a>(events: impl IntoIterator<Item = &'a KeyEvent>) {
+    // Weak references keep discarded events from building up a backlog.
+    let events = events.into_iter().map(|event| Arc::downgrade(&event.signed)).collect();
+    parallel::precompute(events, |event| {
+        if let Some(event) = event.upgrade() {
+            let _ = event.verify_signature();
+        }
+    });
 }
 
 /// Returns `events` as a CESR stream with their receipts, which any KERI validator can read.
@@ -116,18 +121,7 @@ impl KeyEvent {
     /// Checks the digest, and the signature against the event's own rotation key. This needs no
     /// log, and so does not show that the event belongs to its agent.
     pub fn verify_signature(&self) -> Result<(), keri::ValidationError> {
-        let result = self.signed.verification.get_or_init(|| {
-            let event = self.fields().to_keri_event();
-            let body = event.serialize();
-            event.verify_said(&body)?;
-            if !self.fields().content.rotation_key.verify_raw(body.as_bytes(), &self.signature()) {
-                let error =
-                    keri::ValidationError::TooFewSignatures { signer_count: 0, threshold: 1 };
-                return Err(error.into());
-            }
-            Ok(())
-        });
-        result.clone().map_err(|error| *error)
+        self.signed.verify_signature()
     }
 
     /// Returns the statement if there is one and its signature verifies (one Ed25519 operation).
@@ -200,6 +194,23 @@ impl KeyEvent {
         event.controller_signatures.push(to_indexed(&self.signed.signature));
         event.witness_signatures.extend(self.receipt.as_deref().map(to_indexed));
         event.to_string()
+    }
+}
+
+impl SignedFields {
+    fn verify_signature(&self) -> Result<(), keri::ValidationError> {
+        let result = self.verification.get_or_init(|| {
+            let event = self.fields.to_keri_event();
+            let body = event.serialize();
+            event.verify_said(&body)?;
+            if !self.fields.content.rotation_key.verify_raw(body.as_bytes(), &self.signature) {
+                let error =
+                    keri::ValidationError::TooFewSignatures { signer_count: 0, threshold: 1 };
+                return Err(error.into());
+            }
+            Ok(())
+        });
+        result.clone().map_err(|error| *error)
     }
 }
 

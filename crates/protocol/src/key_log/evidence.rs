@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::kel::{Content, Fields};
-use super::{KeyEvent, KeyEventError, KeyState, export_cesr, verify_signatures};
+use super::{KeyEvent, KeyEventError, KeyState, export_cesr, start_verification};
 use crate::limits::MAX_LOG_LENGTH;
 use crate::{AgentId, Signature};
 
@@ -81,7 +81,7 @@ impl Evidence {
         let mut prefix = self.rebuild_prefix().peekable();
         while prefix.peek().is_some() {
             let batch: Vec<KeyEvent> = prefix.by_ref().take(VERIFICATION_BATCH_LENGTH).collect();
-            verify_signatures(&batch);
+            start_verification(&batch);
             for event in &batch {
                 state = Some(apply_event(state.as_ref(), event)?);
             }

@@ -2,7 +2,7 @@
 //!
 //! A node builds events with its [`RotationSecret`]. Everyone else passes received events to
 //! [`merge_events`] and stores the result: the events by `(agent, sequence number)` and one
-//! [`KeyState`] per agent. [`verify_signatures`] moves the cost of a batch to all cores first.
+//! [`KeyState`] per agent. [`start_verification`] moves the cost of a batch to all cores first.
 
 mod event;
 mod evidence;
@@ -14,7 +14,7 @@ mod statement;
 #[cfg(test)]
 mod tests;
 
-pub use event::{KeyEvent, export_cesr, verify_signatures};
+pub use event::{KeyEvent, export_cesr, start_verification};
 pub use evidence::{Evidence, EvidenceError};
 pub use merge::{Merge, MergeOutcome, merge_events};
 pub use secret::{AgentKeys, EncryptedName, OwnerTag, RotationKind, RotationSecret};

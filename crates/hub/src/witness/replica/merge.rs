@@ -144,7 +144,7 @@ impl Replica {
         }
         let entries: Vec<_> =
             logs.iter().map(|log| self.get_entry(&context.io.store, log.agent)).collect();
-        key_log::verify_signatures(
+        key_log::start_verification(
             logs.iter().zip(&entries).flat_map(|(log, entry)| log.list_new_events(entry.as_ref())),
         );
 
