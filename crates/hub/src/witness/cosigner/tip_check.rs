@@ -61,7 +61,8 @@ impl TipCheck {
         let store = &context.io.store;
         let mut corrections = UpdateBatch::new(store, replica);
         for &RoundEntry { index, agent, tip } in &self.entries {
-            let entry = indexes.contains(index).then(|| replica.get_entry(store, agent)).flatten();
+            let entry =
+                indexes.contains(index).then(|| replica.borrow_entry(store, agent)).flatten();
             let Some(entry) = entry else { continue };
             if !entry.is_duplicitous {
                 if !replica.contains_tip(store, &entry, tip) {
@@ -74,7 +75,7 @@ impl TipCheck {
                 self.latest.insert(index);
             } else {
                 self.latest.remove(index);
-                corrections.push_entry(entry, tip.sequence_number.saturating_add(1));
+                corrections.push_entry(entry.into_owned(), tip.sequence_number.saturating_add(1));
             }
         }
         let updates = corrections.into_updates();

@@ -5,7 +5,6 @@
 //! when a peer asks. A bucket's fingerprint hashes its sorted entries. An XOR or a sum would update
 //! faster, but the owner of many agents could then make another agent's change cancel out.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::time::Duration;
@@ -62,22 +61,16 @@ impl Replica {
     }
 
     /// Lists the entries of `bucket` in ascending order.
-    pub fn list_bucket_entries(&self, store: &Store, bucket: Bucket) -> Cow<'_, [AgentEntry]> {
+    pub fn list_bucket_entries(&self, store: &Store, bucket: Bucket) -> Vec<AgentEntry> {
         if !self.buckets.summaries.contains_key(&bucket) {
-            return Cow::default();
+            return Vec::new();
         }
         let (lowest, highest) = bucket.bounds();
-        match self.cache.get_bucket(bucket) {
-            Some(entries) => entries.into(),
-            None => {
-                self.list_entries(store, Bound::Included(lowest), highest, usize::MAX).collect()
-            }
-        }
+        self.list_entries(store, Bound::Included(lowest), highest, usize::MAX).collect()
     }
 
     /// Summarizes the entries of `bucket`, and brings its fingerprint up to date.
     pub fn summarize_bucket(&mut self, store: &mut Store, bucket: Bucket) -> Vec<AgentSummary> {
-        self.cache_bucket(store, bucket);
         let agents: Vec<AgentSummary> =
             self.list_bucket_entries(store, bucket).iter().map(AgentEntry::summarize).collect();
         if self.buckets.dirty.remove(&bucket) {

@@ -4,7 +4,7 @@
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::key_log::{self, Evidence, KeyEvent, Merge, MergeOutcome};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::group::{AgentUpdate, Bucket, GroupCounters};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters};
 use zoweave_protocol::{AgentId, AgentRecord, Tip};
 use zoweave_runtime::Store;
 
@@ -77,7 +77,7 @@ impl Replica {
         record: &AgentRecord,
         login_marker: u64,
     ) {
-        self.cache_bucket(store, Bucket::from_agent(stored.key_state.agent));
+        self.cache.put_entry(&stored);
         let mut entry = stored.clone();
         self.apply_record(store, &mut entry, record, login_marker);
         self.put_entry(store, Some(&stored), &entry);
@@ -139,11 +139,8 @@ impl Replica {
         source: LogSource,
         mut finish: impl FnMut(&mut Self, &mut Store, usize, Option<&mut AgentEntry>, MergeOutcome),
     ) {
-        for log in logs {
-            self.cache_bucket(&context.io.store, Bucket::from_agent(log.agent));
-        }
         let entries: Vec<_> =
-            logs.iter().map(|log| self.get_entry(&context.io.store, log.agent)).collect();
+            logs.iter().map(|log| self.load_entry(&context.io.store, log.agent)).collect();
         key_log::start_verification(
             logs.iter().zip(&entries).flat_map(|(log, entry)| log.list_new_events(entry.as_ref())),
         );

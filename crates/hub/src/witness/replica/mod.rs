@@ -9,13 +9,14 @@ mod cache;
 mod merge;
 mod updates;
 
+use std::borrow::Cow;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::key_log::{KeyEvent, KeyState};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::group::{Bucket, GroupCounters};
+use zoweave_protocol::wire::group::GroupCounters;
 use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, OwnerTag, Tip, parallel};
 use zoweave_runtime::{Store, Table};
 
@@ -153,9 +154,13 @@ impl Replica {
     }
 
     pub fn get_entry(&self, store: &Store, agent: AgentId) -> Option<AgentEntry> {
+        self.borrow_entry(store, agent).map(Cow::into_owned)
+    }
+
+    pub fn borrow_entry(&self, store: &Store, agent: AgentId) -> Option<Cow<'_, AgentEntry>> {
         match self.cache.get_entry(agent) {
-            Some(entry) => entry.cloned(),
-            None => store.get(&ENTRIES, &(self.row.number, agent)),
+            Some(entry) => Some(Cow::Borrowed(entry)),
+            None => store.get(&ENTRIES, &(self.row.number, agent)).map(Cow::Owned),
         }
     }
 
@@ -242,10 +247,14 @@ impl Replica {
         store.put(&EVENTS, &(self.row.number, event.agent(), event.sequence_number()), event);
     }
 
-    /// Loads a bucket that is about to be read repeatedly.
-    fn cache_bucket(&mut self, store: &Store, bucket: Bucket) {
-        if self.cache.can_add_bucket(bucket) {
-            self.cache.add_bucket(bucket, self.list_bucket_entries(store, bucket).into_owned());
+    /// As [`Self::get_entry`], for an entry that is about to be read repeatedly.
+    fn load_entry(&mut self, store: &Store, agent: AgentId) -> Option<AgentEntry> {
+        match self.borrow_entry(store, agent)? {
+            Cow::Borrowed(entry) => Some(entry.clone()),
+            Cow::Owned(entry) => {
+                self.cache.put_entry(&entry);
+                Some(entry)
+            }
         }
     }
 
