@@ -328,11 +328,14 @@ impl Broadcast {
             events: vec![event.clone()],
             may_create: false,
         };
-        witness.merge_logs(context, events.iter().map(build_submission).collect());
+        let logs = events.iter().map(build_submission).collect();
+        events.retain(|event| self.archive.is_contested(event));
+        if events.is_empty() {
+            return witness.merge_logs_after_catch_up(context, logs);
+        }
+        witness.merge_logs(context, logs);
         for event in &events {
-            if self.archive.is_contested(event) {
-                self.schedule_contested_rotation(context, witness, event);
-            }
+            self.schedule_contested_rotation(context, witness, event);
         }
     }
 }

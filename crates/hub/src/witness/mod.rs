@@ -47,9 +47,14 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// that stop together complete each other's detach rounds.
 const STOP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// One rotation of each agent of the largest hub, in about 60 MiB. Beyond it nothing is deferred.
+const MAX_DEFERRED_LOG_COUNT: usize = 131_072;
+
 pub struct Witness {
     own: Member<Home>,
     cosigned: Vec<Member<Cosigner>>,
+    /// Logs to merge once the hub has caught up in its own group.
+    deferred_logs: Vec<LogSubmission>,
     budget: Budget,
     stop: Option<GracefulStop>,
 }
@@ -83,7 +88,8 @@ impl Witness {
         let home = Home::new(context);
         let own = Member::start(context, get_own_group(context), home);
         let budget = Budget::new(context.io.now.monotonic);
-        let mut witness = Self { own, cosigned: Vec::new(), budget, stop: None };
+        let mut witness =
+            Self { own, cosigned: Vec::new(), deferred_logs: Vec::new(), budget, stop: None };
         witness.update_groups(context);
         witness
     }
@@ -115,6 +121,19 @@ impl Witness {
         }
         self.propagate_log_changes(context);
         outcomes
+    }
+
+    /// As [`Self::merge_logs`], for events that the group probably has. A recovering hub merges them
+    /// after its catch-up and before its first notice, so that they need no second verification and
+    /// no round.
+    pub fn merge_logs_after_catch_up(&mut self, context: &mut Context, logs: Vec<LogSubmission>) {
+        if self.status() == WitnessStatus::Current
+            || self.deferred_logs.len() >= MAX_DEFERRED_LOG_COUNT
+        {
+            self.merge_logs(context, logs);
+        } else {
+            self.deferred_logs.extend(logs);
+        }
     }
 
     /// As [`Self::propose_record`], and notes that the agent has proved its current key. That ends
@@ -168,6 +187,10 @@ impl Witness {
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match *event {
             Event::FederationChanged => self.update_groups(context),
+            Event::WitnessCurrent => {
+                let logs = std::mem::take(&mut self.deferred_logs);
+                self.merge_logs(context, logs);
+            }
             Event::PeerConnected { hub } | Event::PeerAppliedFederation { hub } => {
                 self.members_mut().for_each(|member| member.handle_connect(context, hub));
             }
