@@ -77,6 +77,12 @@ pub enum Event {
         agent: AgentId,
     },
 
+    // From the relay.
+    /// The mailbox of `agent` has envelopes that cannot be delivered yet.
+    MailWaiting {
+        agent: AgentId,
+    },
+
     // From the machine.
     /// A graceful stop has begun.
     StopRequested,

@@ -179,6 +179,18 @@ impl Links {
         self.hubs[slot.hub_index].slots[slot.index].agents.swap_remove(&agent);
     }
 
+    /// Keeps a slot that waits to dial from doing so, unless it is the first of its hub.
+    pub(crate) fn suspend_slot(&mut self, slot: SlotId) {
+        let hub = &mut self.hubs[slot.hub_index];
+        if hub.dial_queue.remove(&(DialPriority::Idle, slot.index)) {
+            hub.slots[slot.index].is_active = false;
+        }
+    }
+
+    pub(crate) fn resume_slot(&mut self, slot: SlotId) {
+        self.hubs[slot.hub_index].activate_slot(slot.index);
+    }
+
     /// Moves `slot` ahead of the idle slots if it is waiting to dial.
     pub(crate) fn prioritize_agent(&mut self, agent: AgentId, slot: SlotId) {
         self.hubs[slot.hub_index].slots[slot.index].prioritized_agents.insert(agent);

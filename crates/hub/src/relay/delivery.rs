@@ -10,11 +10,11 @@ use zoweave_runtime::LinkId;
 use super::Relay;
 use super::backlog::{Backlog, Position};
 use super::queue::{Destination, QueueId};
-use crate::Context;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
 use crate::sessions::Sessions;
 use crate::witness::{Witness, WitnessStatus};
+use crate::{Context, Event};
 
 /// A node is near its hub, and what is in flight to it cannot be overtaken by other senders' mail.
 const NODE_WINDOW_BYTES: usize = 3 << 20;
@@ -63,7 +63,13 @@ impl Relay {
     pub(super) fn transmit_backlog(&mut self, context: &mut Context, routes: &mut Routes) {
         self.resume_at = None;
         let now = context.io.now.monotonic;
-        self.scheduler.assign_links(now, |destination| routes.find_link(context, destination));
+        self.scheduler.assign_links(now, |destination| {
+            let link = routes.find_link(context, destination);
+            if let (None, Destination::Mailbox(agent)) = (link, destination) {
+                context.emit(Event::MailWaiting { agent });
+            }
+            link
+        });
         let mut links = self.scheduler.list_ready_links();
         // The step's budget may not reach every link, so no link is always first.
         rand::seq::SliceRandom::shuffle(links.as_mut_slice(), &mut context.io.rng);

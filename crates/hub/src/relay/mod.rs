@@ -167,7 +167,8 @@ impl Relay {
             Event::PeerDisconnected { hub } => {
                 self.scheduler.wake_destination(Destination::Peer(hub))
             }
-            Event::BroadcastSynchronized => self.scheduler.wake_all(),
+            // Only after its catch-up does the hub know whom to tell of each waiting mailbox.
+            Event::BroadcastSynchronized | Event::WitnessCurrent => self.scheduler.wake_all(),
             Event::LinkClosed { link } => {
                 self.restarts.remove_link(link);
                 self.scheduler.remove_link(link);

@@ -15,6 +15,7 @@ mod nodes;
 mod probes;
 mod registrations;
 mod verdict;
+mod waiting_mail;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,6 +32,7 @@ use self::limits::Limiter;
 pub use self::limits::SessionLimits;
 use self::nodes::{Admission, NodeLink};
 use self::registrations::ListRequest;
+use self::waiting_mail::WaitingMail;
 use crate::witness::Witness;
 use crate::{Context, Event};
 
@@ -59,6 +61,7 @@ pub struct Sessions {
     /// The links that get the next probe.
     unprobed_links: HashSet<LinkId>,
     probe_count: u64,
+    waiting_mail: WaitingMail,
     outgoing: Outgoing,
     timers: Timers<Timer>,
     is_stopping: bool,
@@ -71,6 +74,7 @@ struct Outgoing {
     notices: LinkBatches<LinkId, Notice>,
     clones: LinkBatches<LinkId, (AgentId, Epoch, CloneKey)>,
     detached: LinkBatches<LinkId, (AgentId, Epoch)>,
+    waiting_mail: LinkBatches<LinkId, AgentId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -187,6 +191,7 @@ impl Sessions {
                 self.suspend_session(context, evidence.agent());
                 self.wake_logins(evidence.agent());
             }
+            Event::MailWaiting { agent } => self.announce_mail(context, witness, *agent),
             Event::StopRequested => self.begin_stop(context, witness),
             _ => {}
         }
@@ -257,5 +262,6 @@ impl Outgoing {
         send_batches(context, &mut self.replies, SessionFrame::LoginReplies);
         send_batches(context, &mut self.notices, SessionFrame::Notices);
         send_batches(context, &mut self.clones, SessionFrame::ClonesDetected);
+        send_batches(context, &mut self.waiting_mail, SessionFrame::MailWaiting);
     }
 }

@@ -116,6 +116,9 @@ impl Sessions {
         self.nodes.insert(link, node);
         context.admit_node(link);
         context.io.send_early(link, SessionFrame::Joined);
+        for agent in self.waiting_mail.add_link(process_id, link) {
+            self.outgoing.waiting_mail.push(link, agent);
+        }
     }
 
     pub(super) fn accepts_logins(&self, link: LinkId) -> bool {
@@ -142,6 +145,7 @@ impl Sessions {
     pub(super) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {
         self.admission.bindings.swap_remove(&link);
         let Some(node) = self.nodes.swap_remove(&link) else { return };
+        self.waiting_mail.remove_link(node.process_id, link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
         node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));

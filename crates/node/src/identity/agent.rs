@@ -79,6 +79,8 @@ pub(super) enum Session {
     Detached,
     /// Detached, and the next login waits for the agent's timer.
     Delayed,
+    /// Detached by the loss of its link, and the next login waits for work or for its batch.
+    Deferred,
     LoggingIn {
         link: LinkId,
         number: u64,

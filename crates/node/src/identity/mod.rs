@@ -13,6 +13,7 @@ mod departure;
 mod login;
 mod notices;
 mod planner;
+mod reattachment;
 mod recovery;
 mod rotation;
 mod secrets;
@@ -36,6 +37,7 @@ use self::agent::{Mode, Session};
 use self::cosigners::Cosigners;
 use self::creation::{Creation, Discovery};
 use self::departure::PendingMove;
+use self::reattachment::Reattachment;
 use self::secrets::Secrets;
 pub use self::tables::{StoredKeys, read_log, read_stored_keys};
 use self::waiters::Waiters;
@@ -62,6 +64,7 @@ pub struct Identity {
     pending_moves: Vec<PendingMove>,
     discovery: Discovery,
     waiters: Waiters,
+    reattachments: HashMap<HubId, Reattachment>,
     /// The agents whose next action must be planned. An agent may be in it more than once.
     due_agents: VecDeque<AgentId>,
     /// When the last batch of due agents ran. One batch per step lets its frames leave, and other
@@ -82,6 +85,7 @@ enum Timer {
     BypassHub(AgentId),
     Departure(AgentId),
     Request(RequestId),
+    Reattach(HubId),
     RefreshNotices,
     DeleteOldKeys,
     Stop,
@@ -150,20 +154,6 @@ impl Identity {
         agent.version
     }
 
-    /// Lets an agent with waiting work dial and log in before idle agents.
-    pub fn prioritize_attach(&mut self, id: AgentId) {
-        let Some(&Agent { slot: Some(slot), session: Session::Detached, .. }) =
-            self.agents.get(&id)
-        else {
-            return;
-        };
-        match self.links.get_joined_link(slot) {
-            Some(_) if self.due_agents.is_empty() => {}
-            Some(_) => self.due_agents.push_front(id),
-            None => self.links.prioritize_agent(id, slot),
-        }
-    }
-
     pub(crate) fn start(context: &mut Context) -> Self {
         let mut identity = Self {
             agents: HashMap::default(),
@@ -175,6 +165,7 @@ impl Identity {
             creations: VecDeque::new(),
             discovery: Discovery::default(),
             waiters: Waiters::default(),
+            reattachments: HashMap::default(),
             due_agents: VecDeque::new(),
             pending_moves: Vec::new(),
             last_batch_at: None,
@@ -257,15 +248,15 @@ impl Identity {
         else {
             return self.fail_pending_moves(context, hub);
         };
-        for id in self.links.list_agents(slot).collect::<Vec<_>>() {
-            self.agents[&id].is_reattaching = false;
-            self.detach_agent(context, id);
-        }
+        self.detach_slot(context, slot);
     }
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match *event {
             Event::StopRequested => self.begin_stop(context),
+            Event::LinkUp { hub, is_hub_restarted, .. } => {
+                self.start_reattachment(context, hub, is_hub_restarted)
+            }
             Event::PeerDuplicitous { agent } if self.agents.contains_key(&agent) => {
                 self.block_agent(context, agent, Mode::Duplicitous);
             }
@@ -371,6 +362,7 @@ impl Identity {
                 self.settle_departure(context, id, Some(RecoveryCause::DetachedRotation))
             }
             Timer::Request(request) => self.finish_request(context, request),
+            Timer::Reattach(hub) => self.release_next_batch(context, hub),
             Timer::RefreshNotices => self.refresh_notices(context),
             Timer::DeleteOldKeys => {
                 let has_more =
@@ -392,6 +384,7 @@ impl Identity {
 
     /// Ends the agent's epoch, login or delay, and plans its next action.
     fn detach_agent(&mut self, context: &mut Context, id: AgentId) {
+        self.release_agent(id);
         let session = std::mem::replace(&mut self.agents[&id].session, Session::Detached);
         if let Session::Attached { .. } = session {
             context.emit(Event::AgentDetached { agent: id });

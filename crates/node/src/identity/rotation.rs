@@ -74,6 +74,7 @@ impl Identity {
         if request.may_bypass_hub && rotation.bypass_hub_at.is_none() {
             self.schedule_hub_bypass(context, id);
         }
+        self.prioritize_attach(id);
         if request.is_emergency {
             self.due_agents.push_front(id);
         } else {
