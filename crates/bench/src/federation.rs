@@ -7,7 +7,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tempfile::TempDir;
 use zoweave::local::{LocalFederation, Topology, WAIT_TIMEOUT};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{Frame, HubEntry, ProcessId};
+use zoweave_protocol::wire::session::{Intent, KeyProof, Login};
+use zoweave_protocol::{Digest, Frame, HubEntry, HubId, ProcessId, Registration, RotationSecret};
 use zoweave_runtime::network::ClientLink;
 
 const CONCURRENT_DIAL_COUNT: usize = 32;
@@ -52,6 +53,25 @@ impl Fixture {
             .try_collect()
             .await
     }
+}
+
+/// Builds the login that creates the agent whose name is `number`.
+pub fn build_first_login(
+    secret: &RotationSecret,
+    number: u64,
+    hub: HubId,
+    link_binding: Digest,
+) -> Login {
+    let name = &number.to_string();
+    let inception = secret.build_inception(name, hub);
+    let (agent, tip) = (inception.agent(), inception.tip());
+    let encrypted_name = secret.encrypt_name(agent, name);
+    let registration =
+        Registration { sequence_number: 0, owner_tag: secret.derive_owner_tag(), encrypted_name };
+    let intent =
+        Intent::Attach { fence: 0, version: Default::default(), registration, first_receipt: 0 };
+    let proof = KeyProof::new(&secret.derive_keys(name, 0).signing_key, link_binding, agent, tip);
+    Login { number, agent, tip, intent, events: vec![inception], proof }
 }
 
 pub async fn receive_frame(link: &mut ClientLink) -> Result<Frame> {

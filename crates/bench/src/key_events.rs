@@ -88,11 +88,12 @@ async fn measure_zoweave_rate(logs: &[Vec<KeyEvent>], store_directory: &Path) ->
 
 fn measure_keripy_rate(directory: &Path) -> Result<f64> {
     let repository = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let python = repository.join(".venv/bin/python");
     ensure!(
-        Command::new(repository.join("scripts/setup")).status()?.success(),
+        python.exists() || Command::new(repository.join("scripts/setup")).status()?.success(),
         "scripts/setup failed"
     );
-    let output = Command::new(repository.join(".venv/bin/python"))
+    let output = Command::new(python)
         .arg(repository.join("scripts/keripy/measure_validation.py"))
         .args([KERIPY_AGENT_COUNT.to_string(), LOG_LENGTH.to_string()])
         .arg(directory)

@@ -24,6 +24,11 @@ impl Drop for WorkspaceGuard {
 /// Fails on a violated promise, a false alert or an unexpected exit. Undelivered messages only make
 /// the figures worse, since the search for the highest rate overloads the system on purpose.
 pub async fn run_scenario(binary: &Path, scenario: &toml::Table) -> Result<Report> {
+    Ok(record_scenario(binary, scenario).await?.0)
+}
+
+/// As [`run_scenario`], and also returns the history.
+pub async fn record_scenario(binary: &Path, scenario: &toml::Table) -> Result<(Report, History)> {
     let placement = Placement { host_count: 1, nodes: NodePlacement::default() };
     let plan = Arc::new(Plan::new(Scenario::parse(&scenario.to_string())?, placement)?);
     let workspace = WorkspaceGuard(Arc::new(Workspace::new(binary, None)?));
@@ -37,7 +42,7 @@ pub async fn run_scenario(binary: &Path, scenario: &toml::Table) -> Result<Repor
         &check_history(&history, &plan, &ExternalFaults::default(), None)?,
     )?;
     ensure!(report.findings.is_empty(), "the checker rejected the run:\n{report}");
-    Ok(report)
+    Ok((report, history))
 }
 
 /// A percentile is absent if it falls on a failed operation, which counts as infinitely slow.

@@ -1,5 +1,6 @@
 //! Runs the benchmarks, and prints each figure beside a peer's or the roofline from the same run.
 
+mod catch_up;
 mod failures;
 mod federation;
 mod key_events;
@@ -8,9 +9,11 @@ mod memory;
 mod messages;
 mod nats;
 mod process;
+mod reconnect;
 mod relay;
 mod results;
 mod roofline;
+mod tails;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -50,12 +53,18 @@ enum Benchmark {
     RestoreSharedLinks,
     /// The same with 100,000 agents
     RestoreLargeHub,
+    /// A hub with 100,000 agents has lost 0, 300 or 100,000 rotations
+    CatchUp,
+    /// 8,000 independent clients reconnect at once
+    Reconnect,
     /// Emergency rotations while a thief sends with the old keys
     Revocation,
     /// 5,000 emergency rotations at once
     MassRotation,
     /// An owner returns while a stolen copy is attached
     Clone,
+    /// The slowest messages while a process is killed or paused at peak load
+    Tails,
     /// Verify and store key events, against keripy
     KeyEvents,
     /// Two hubs at 833 messages a second, against NATS
@@ -107,6 +116,9 @@ async fn run_benchmarks(arguments: Arguments) -> Result<()> {
                     failures::measure_restore_with_shared_links(binary, costs, results, 100_000)
                         .await
                 }
+                Benchmark::CatchUp => catch_up::measure_catch_up(binary, costs, results).await,
+                Benchmark::Reconnect => reconnect::measure_reconnect(binary, costs, results).await,
+                Benchmark::Tails => tails::measure_tails(binary, results).await,
                 Benchmark::Revocation => failures::measure_revocation(binary, costs, results).await,
                 Benchmark::MassRotation => {
                     failures::measure_mass_rotation(binary, costs, results).await

@@ -10,16 +10,14 @@ use zoweave_lab::plan::random::{Ranking, derive_rng};
 use zoweave_protocol::key_log::{AgentKeys, RotationSecret};
 use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::relay::{RelayFrame, Transfer, TransferAck};
-use zoweave_protocol::wire::session::{
-    Intent, KeyProof, Login, MAX_BATCH_LENGTH, SessionFrame, Verdict,
-};
+use zoweave_protocol::wire::session::{MAX_BATCH_LENGTH, SessionFrame, Verdict};
 use zoweave_protocol::{
-    Credentials, Envelope, EnvelopeHeader, EnvelopeKind, Frame, HubId, MessageId, Notice,
-    Registration, Settings, Timestamp,
+    Credentials, Envelope, EnvelopeHeader, EnvelopeKind, Frame, HubId, MessageId, Notice, Settings,
+    Timestamp,
 };
 use zoweave_runtime::network::ClientLink;
 
-use crate::federation::{Fixture, receive_frame};
+use crate::federation::{Fixture, build_first_login, receive_frame};
 use crate::messages::PAYLOAD_BYTES;
 use crate::process::read_cpu_seconds;
 use crate::results::Results;
@@ -63,24 +61,7 @@ pub async fn measure_relay(binary: &Path, results: &mut Results) -> Result<()> {
 async fn attach_agents(link: &mut ClientLink, hub: HubId) -> Result<Vec<AttachedAgent>> {
     let secret = RotationSecret::from_bytes(rand::random());
     let derive_keys = |number: u64| secret.derive_keys(&number.to_string(), 0);
-    let build_login = |number: u64| {
-        let inception = secret.build_inception(&number.to_string(), hub);
-        let (agent, tip) = (inception.agent(), inception.tip());
-        let encrypted_name = secret.encrypt_name(agent, &number.to_string());
-        let registration = Registration {
-            sequence_number: 0,
-            owner_tag: secret.derive_owner_tag(),
-            encrypted_name,
-        };
-        let intent = Intent::Attach {
-            fence: 0,
-            version: Default::default(),
-            registration,
-            first_receipt: 0,
-        };
-        let proof = KeyProof::new(&derive_keys(number).signing_key, link.binding(), agent, tip);
-        Login { number, agent, tip, intent, events: vec![inception], proof }
-    };
+    let build_login = |number| build_first_login(&secret, number, hub, link.binding());
     let logins: Vec<_> = (0..u64::from(AGENTS_PER_SIDE)).map(build_login).collect();
     logins
         .chunks(MAX_BATCH_LENGTH)

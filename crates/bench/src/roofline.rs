@@ -66,6 +66,25 @@ impl Primitives {
         cpu_ms / self.core_count + 6.0 * self.sync + 9.0 * self.round_trip
     }
 
+    /// The hub verifies each lost event. A handshake, a comparison, a fetch if anything differs, the
+    /// start number's round and the notice's round take one round trip each.
+    pub fn estimate_catch_up_ms(&self, event_count: u32, round_trip_ms: f64) -> f64 {
+        let round_trip_count = 4.0 + f64::from(event_count > 0);
+        f64::from(event_count) * self.verify / self.core_count
+            + 4.0 * self.sync
+            + round_trip_count * (self.round_trip + round_trip_ms)
+    }
+
+    /// Each client makes a handshake and signs a login, which the hub verifies.
+    pub fn estimate_reconnect_ms(&self, client_count: u32) -> f64 {
+        f64::from(client_count) * (self.handshake + self.sign + self.verify) / self.core_count
+    }
+
+    /// The hub's share of that, taking half of each handshake.
+    pub fn estimate_accept_cpu_ms(&self, client_count: u32) -> f64 {
+        f64::from(client_count) * (self.handshake / 2.0 + self.verify)
+    }
+
     /// Both nodes sync once. The message crosses five connections, and the hub confirms the claim.
     pub fn estimate_message_ms(&self) -> f64 {
         self.sign + self.verify + 2.0 * self.sync + 3.5 * self.round_trip
