@@ -215,7 +215,7 @@ impl<M: Machine> Driver<M> {
 
     fn accept_connections(&mut self) {
         let Some(listener) = &mut self.listener else { return };
-        let max_accept_count = self.network.max_accepts_per_step();
+        let max_accept_count = self.network.compute_accept_capacity();
         for origin in std::iter::from_fn(|| listener.try_accept()).take(max_accept_count) {
             self.network.accept(self.runner.io_mut().allocate_link_id(), origin);
         }

@@ -12,7 +12,7 @@ mod listener;
 mod queue;
 mod tls;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 
 use tokio::sync::watch;
@@ -56,6 +56,10 @@ pub(crate) struct Network {
     links: HashMap<LinkId, Link>,
     unauthenticated_links: BTreeSet<LinkId>,
     max_unauthenticated_links: usize,
+    /// An aborted task keeps its descriptor until its thread next runs it.
+    evicted_tasks: Vec<AbortHandle>,
+    /// The last unauthenticated links that closed. Their tasks may still wait for their peers.
+    closing_tasks: VecDeque<AbortHandle>,
     events: Arc<EventQueue>,
     /// The links and costs of the events that the current step handles.
     taken_events: Vec<(Arc<SharedLink>, usize)>,
@@ -78,6 +82,8 @@ impl Network {
             links: HashMap::default(),
             unauthenticated_links: BTreeSet::new(),
             max_unauthenticated_links: MAX_UNAUTHENTICATED_LINKS.min(descriptor_share) as usize,
+            evicted_tasks: Vec::new(),
+            closing_tasks: VecDeque::new(),
             events: Arc::default(),
             taken_events: Vec::new(),
             task_tracker: watch::Sender::new(()),
@@ -98,14 +104,15 @@ impl Network {
         if self.unauthenticated_links.len() > limit
             && let Some(oldest) = self.unauthenticated_links.pop_first()
         {
-            self.abort(oldest, &ConnectionError::TooManyUnauthenticatedLinks { limit });
+            self.mark_closed(oldest, &ConnectionError::TooManyUnauthenticatedLinks { limit });
+            self.evict_task(self.links[&oldest].task.clone());
         }
     }
 
-    /// An evicted link keeps its descriptor until its task next runs, so one step must accept
-    /// fewer links than the descriptors that the limit leaves free. 1,024 take a few milliseconds.
-    pub fn max_accepts_per_step(&self) -> usize {
-        self.max_unauthenticated_links.div_ceil(16)
+    /// Returns how many connections can be accepted now without running out of descriptors.
+    pub fn compute_accept_capacity(&mut self) -> usize {
+        self.evicted_tasks.retain(|task| !task.is_finished());
+        self.max_ending_task_count().saturating_sub(self.evicted_tasks.len())
     }
 
     pub fn mark_authenticated(&mut self, link: LinkId) {
@@ -166,8 +173,7 @@ impl Network {
             inputs.push(match kind {
                 LinkEventKind::Closed { reason } => {
                     tracing::debug!(%link, reason, "link closed");
-                    self.links.swap_remove(&link);
-                    self.unauthenticated_links.remove(&link);
+                    self.remove_link(link);
                     Input::LinkClosed { link, reason }
                 }
                 _ if *is_closed => continue,
@@ -207,6 +213,29 @@ impl Network {
             tokio::spawn(future)
         };
         self.links.insert(link, Link { shared, task: task.abort_handle(), is_closed: false });
+    }
+
+    fn remove_link(&mut self, link: LinkId) {
+        let task = self.links.swap_remove(&link).map(|entry| entry.task);
+        if self.unauthenticated_links.remove(&link) {
+            self.closing_tasks.extend(task);
+            if self.closing_tasks.len() > self.max_ending_task_count()
+                && let Some(oldest) = self.closing_tasks.pop_front()
+            {
+                self.evict_task(oldest);
+            }
+        }
+    }
+
+    fn evict_task(&mut self, task: AbortHandle) {
+        task.abort();
+        self.evicted_tasks.push(task);
+    }
+
+    /// Bounds `evicted_tasks` and `closing_tasks`, and so the accepts of one step: at most 1,024,
+    /// which take a few milliseconds.
+    fn max_ending_task_count(&self) -> usize {
+        self.max_unauthenticated_links.div_ceil(16)
     }
 
     fn abort(&mut self, link: LinkId, error: &ConnectionError) {
