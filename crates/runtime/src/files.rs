@@ -2,7 +2,7 @@
 
 use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use zeroize::Zeroizing;
@@ -40,6 +40,14 @@ pub fn create_seed_file(path: &Path) -> io::Result<[u8; 32]> {
     let seed = crate::process::generate_seed();
     create_secret_file(path, &Zeroizing::new(hex::encode(seed)))?;
     Ok(seed)
+}
+
+/// Keeps a secret that an operator has put at `path`, with mode 0600, or else generates one.
+pub fn adopt_or_create_seed_file(path: &Path) -> io::Result<()> {
+    match std::fs::set_permissions(path, PermissionsExt::from_mode(0o600)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => create_seed_file(path).map(drop),
+        result => result.map_err(add_context("restrict access to", path)),
+    }
 }
 
 /// Reads a file that [`create_seed_file`] wrote.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use zoweave::local::LocalNode;
+use zoweave::local::{LocalHub, LocalNode};
 use zoweave_protocol::AlertKind;
 
 use crate::support::*;
@@ -148,4 +148,27 @@ async fn new_host_recovers_the_agents_and_their_mail_from_the_rotation_secret_al
     let mut consumer = start_consumer(&federation.open_agent(1, "bob").await);
     assert_eq!(receive_text(&mut consumer).await, "while the host was lost");
     run_with_timeout(alice.wait_for_outcome(message)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn new_host_recovers_a_hub_from_its_key_alone_under_traffic() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(3).await;
+    let traffic = Traffic::start(&alice, &bob);
+    let root = &federation.path().to_owned();
+    run_command(root, "agent rotate bob --node node-1");
+    let hub = &mut federation.hubs[1];
+    hub.process.kill().await.unwrap();
+    let key = std::fs::read(hub.directory.key_path()).unwrap();
+    std::fs::remove_dir_all(root.join("hub-1")).unwrap();
+
+    std::fs::create_dir_all(root.join("hub-1/secrets")).unwrap();
+    std::fs::write(hub.directory.key_path(), key).unwrap();
+    let (listen, admin_listen) = (hub.directory.listen, hub.directory.admin_listen);
+    let addresses = format!("--listen {listen} --admin-listen {admin_listen}");
+    run_command(root, &format!("hub init hub-1 --name hub-1 --operator operator-1 {addresses}"));
+    std::fs::copy(root.join("federation.json"), root.join("hub-1/federation.json")).unwrap();
+    *hub = LocalHub::open(EXECUTABLE.as_ref(), &root.join("hub-1")).unwrap();
+    hub.start().await.unwrap();
+
+    traffic.stop_and_verify().await;
 }

@@ -41,14 +41,16 @@ impl HubDirectory {
     pub const CONFIG_FILE: &str = "hub.toml";
     pub const DESCRIPTOR_FILE: &str = "hub.json";
 
-    /// Generates a hub's key, token and configuration. It never overwrites an existing key.
+    /// Generates a hub's key, token and configuration. It keeps a key that the operator has put in
+    /// place to get a lost hub back.
     pub fn create(path: &Path, hub: NewHub) -> io::Result<HubDescriptor> {
         let NewHub { name, operator, address, listen, admin_listen } = hub;
         HubDescriptor::validate_name(&name).map_err(io::Error::other)?;
         let secrets_directory = CommonConfig::create_directories(&path.join(Self::CONFIG_FILE))?;
-        let key =
-            SigningKey::from_seed(files::create_seed_file(&secrets_directory.join(KEY_FILE))?);
-        files::create_seed_file(&secrets_directory.join(ADMIN_TOKEN_FILE))?;
+        for file_name in [KEY_FILE, ADMIN_TOKEN_FILE] {
+            files::adopt_or_create_seed_file(&secrets_directory.join(file_name))?;
+        }
+        let key = SigningKey::from_seed(files::read_seed_file(&secrets_directory.join(KEY_FILE))?);
 
         let descriptor = HubDescriptor { name, id: key.public_key().into(), operator, address };
         let descriptor_text = serde_json::to_string_pretty(&descriptor)? + "\n";

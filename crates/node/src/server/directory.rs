@@ -43,14 +43,12 @@ impl NodeDirectory {
             )));
         }
         let secrets_directory = CommonConfig::create_directories(&path.join(Self::CONFIG_FILE))?;
-        let secret_path = secrets_directory.join(SECRET_FILE_NAME);
-        if !secret_path.try_exists()? {
-            files::create_seed_file(&secret_path)?;
+        files::adopt_or_create_seed_file(&secrets_directory.join(SECRET_FILE_NAME))?;
+        let invitation_path = secrets_directory.join(INVITATION_FILE);
+        if invitation_path.try_exists()? {
+            std::fs::remove_file(&invitation_path)?;
         }
-        files::create_secret_file(
-            &secrets_directory.join(INVITATION_FILE),
-            &invitation.to_string(),
-        )?;
+        files::create_secret_file(&invitation_path, &invitation.to_string())?;
         Tokens::open(secrets_directory).reset_default_token().map_err(io::Error::other)?;
 
         let federation_path = path.join(CommonConfig::DEFAULT_FEDERATION_FILE);
