@@ -21,8 +21,9 @@ use crate::Context;
 /// Per origin and retention period: over a million rotations, or ten for each agent of the largest
 /// supported hub.
 pub(crate) const ROTATION_QUOTA_BYTES: u64 = 512 << 20;
-/// Per origin and for ever: tens of thousands of forks, or four of the longest possible log.
-const EVIDENCE_QUOTA_BYTES: u64 = 64 << 20;
+/// The quota for evidence, per origin and for ever, is the rotation quota divided by this. Its
+/// 64 MiB hold tens of thousands of forks, or four of the longest possible log.
+const EVIDENCE_QUOTA_DIVISOR: u64 = 8;
 /// Charged per bulletin, for its rows and its entries in memory.
 const BULLETIN_OVERHEAD_BYTES: u64 = 512;
 /// The retention is at least this long, so that a very short `notice_ttl` and a hub's wrong clock
@@ -297,7 +298,7 @@ impl Archive {
     fn get_limit_bytes(&self, quota: Quota) -> u64 {
         match quota {
             Quota::Rotations => self.rotation_quota_bytes,
-            Quota::Evidence => EVIDENCE_QUOTA_BYTES,
+            Quota::Evidence => self.rotation_quota_bytes / EVIDENCE_QUOTA_DIVISOR,
         }
     }
 

@@ -3,6 +3,7 @@
 mod federation_changes;
 mod identity;
 mod keys;
+mod limits;
 mod links;
 mod messaging;
 mod relay;

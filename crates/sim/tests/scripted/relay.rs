@@ -199,6 +199,12 @@ fn quotas_refuse_without_evicting_and_hold_across_a_restart() {
         (Quotas { sender_bytes: "3KiB".parse().unwrap(), ..defaults }, Refusal::SenderQuota, true),
         (Quotas { peer_messages: 2, ..defaults }, Refusal::PeerQuota, false),
         (Quotas { mailbox_messages: 2, ..defaults }, Refusal::MailboxQuota, false),
+        (Quotas { peer_bytes: "3KiB".parse().unwrap(), ..defaults }, Refusal::PeerQuota, false),
+        (
+            Quotas { mailbox_bytes: "3KiB".parse().unwrap(), ..defaults },
+            Refusal::MailboxQuota,
+            false,
+        ),
     ] {
         let mut fixture = Fixture::start_with_offline_recipient(quotas);
         let [first, second, third] = [1, 2, 3].map(|number| fixture.build_envelope(1, number));

@@ -6,7 +6,9 @@ use zoweave_hub::{Command, Reply};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
-use zoweave_protocol::{Evidence, Frame, Settings, SigningKey};
+use zoweave_protocol::{
+    Evidence, Frame, KeyState, RotationReason, RotationSecret, Settings, SigningKey, Statement,
+};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 use super::support::*;
@@ -233,16 +235,44 @@ fn invalid_or_unauthorized_bulletins_close_the_link_and_change_nothing() {
     assert_eq!(simulation.history().list_alerts(), []);
 }
 
+fn set_rotation_quota(simulation: &mut Simulation, quota_bytes: u64) {
+    for hub in 0..HUB_COUNT {
+        simulation.hub_config_mut(hub).rotation_quota_bytes = quota_bytes;
+        simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
+        simulation.run_for(SECOND / 2);
+    }
+}
+
+#[test]
+fn flood_of_evidence_is_limited_to_its_origin() {
+    let (mut simulation, ..) = start_federation();
+    set_rotation_quota(&mut simulation, 80_000);
+    let home = simulation.hub_id(OTHER_HUB);
+    let publish_fork = |simulation: &mut Simulation, origin, seed| {
+        let secret = RotationSecret::from_bytes([seed; 32]);
+        let inception = secret.build_inception("forked", home);
+        let state = KeyState::from_verified_event(&inception);
+        let statement = Statement { fence: 0, reason: RotationReason::Routine };
+        let events = [RotationKind::Ordinary, RotationKind::Retire]
+            .map(|kind| secret.build_rotation("forked", &state, kind, statement).unwrap());
+        let evidence = Evidence::new(&[inception], events.each_ref());
+        publish_bulletin(simulation, origin, BOB_HUB, BulletinContent::Evidence(evidence));
+        simulation.run_for(SECOND / 10);
+        get_status(simulation, BOB_HUB).stored_bulletin_count
+    };
+
+    let counts = Vec::from_iter((0..20).map(|seed| publish_fork(&mut simulation, OTHER_HUB, seed)));
+
+    assert!(counts[0] < counts[14] && counts[14] == counts[19], "{counts:?}");
+    assert!(publish_fork(&mut simulation, ALICE_HUB, 20) > counts[19]);
+}
+
 #[test]
 fn flood_is_limited_to_its_origin_and_does_not_block_an_emergency_rotation() {
     const QUOTA_BYTES: u64 = 20_000;
     for flooding_hub in [OTHER_HUB, ALICE_HUB] {
         let (mut simulation, alice, bob) = start_federation();
-        for hub in 0..HUB_COUNT {
-            simulation.hub_config_mut(hub).rotation_quota_bytes = QUOTA_BYTES;
-            simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
-            simulation.run_for(SECOND / 2);
-        }
+        set_rotation_quota(&mut simulation, QUOTA_BYTES);
         let old_keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
         let bob_inception = copy_keys(&mut simulation, &bob, BOB_HUB).log.remove(0);
         for variant in 1..=40 {
