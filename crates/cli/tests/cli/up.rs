@@ -14,7 +14,8 @@ use zoweave_node::server::NodeDirectory;
 use zoweave_runtime::network::bind_listener;
 
 use crate::support::{
-    assert_command_fails, build_command, deliver_text, list_node_alerts, run_with_timeout,
+    EXECUTABLE, assert_command_fails, build_command, deliver_text, list_node_alerts,
+    run_with_timeout,
 };
 
 async fn start_up(directory: &Path) -> Child {
@@ -78,4 +79,28 @@ async fn state_survives_ctrl_c_and_a_taken_port_without_a_restore_report() {
     assert!(check_children_ended(directory).is_err());
     up.kill().await.unwrap();
     retry_until_ok(async || check_children_ended(directory)).await.unwrap();
+}
+
+#[tokio::test]
+async fn printed_commands_work_in_a_shell_with_the_completions_loaded() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::from(build_command(directory.path(), "up --hubs 2 --nodes 2"));
+    command.arg("it's here").stdout(Stdio::piped());
+    let mut up = command.kill_on_drop(true).spawn().unwrap();
+    let mut script = "source <(zoweave completions bash); complete -p zoweave\n".to_owned();
+    let mut lines = BufReader::new(up.stdout.take().unwrap()).lines();
+    while let Some(line) = lines.next_line().await.unwrap().filter(|line| !line.contains("Ctrl-C"))
+    {
+        if line.starts_with("  ") {
+            script += &(line + "\n");
+        }
+    }
+
+    let script = format!("zoweave() {{ \"$0\" \"$@\"; }}\n{script}");
+    let mut shell = Command::new("bash");
+    shell.args(["-ec", &script, EXECUTABLE]).current_dir(&directory).env("no_proxy", "*");
+    let output = run_with_timeout(shell.output()).await.unwrap();
+
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(text.contains("hello") && text.contains(r#""name":"alice""#), "{output:?}");
 }
