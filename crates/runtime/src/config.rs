@@ -65,7 +65,8 @@ impl ConfigFile {
         result.map(Some).map_err(|error| ConfigError::InvalidValue {
             key,
             origin,
-            detail: error.message().to_owned(),
+            // Its second line names the key within a table.
+            detail: error.to_string().trim().replace('\n', " "),
         })
     }
 

@@ -10,15 +10,23 @@ use tracing_subscriber::prelude::*;
 #[derive(Debug, Clone, Copy, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum LogFormat {
+    #[serde(alias = "TEXT")]
     Text,
+    #[serde(alias = "JSON")]
     Json,
 }
 
 /// Logs to stderr. `filter` is a level, or a list such as `warn,zoweave_hub=debug`.
 pub fn initialize_logging(filter: &str, format: LogFormat) -> io::Result<()> {
-    let targets: Targets = filter
-        .parse()
-        .map_err(|error| io::Error::other(format!("invalid value {filter:?} for log: {error}")))?;
+    // A mistyped level such as `warning` parses as a module name, and would disable all logs.
+    let targets =
+        filter.parse::<Targets>().ok().filter(|targets| targets.default_level().is_some());
+    let targets = targets.ok_or_else(|| {
+        io::Error::other(format!(
+            "log = {filter:?} must be off, error, warn, info, debug or trace, optionally followed by \
+             ,MODULE=LEVEL"
+        ))
+    })?;
     // A full disk or a closed pipe must not stop the process.
     let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     let layer = match format {

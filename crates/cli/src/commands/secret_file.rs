@@ -119,13 +119,16 @@ impl SecretFile {
     fn load(path: &Path, passphrase_file: Option<&Path>) -> Result<Self> {
         let mut bytes =
             Zeroizing::new(std::fs::read(path).map_err(files::add_context("read", path))?);
-        let is_encrypted = AGE_PREFIXES.iter().any(|prefix| bytes.starts_with(prefix.as_bytes()));
+        let contents =
+            bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii_start();
+        let is_encrypted =
+            AGE_PREFIXES.iter().any(|prefix| contents.starts_with(prefix.as_bytes()));
         let passphrase =
             is_encrypted.then(|| read_passphrase(passphrase_file, "Passphrase: ")).transpose()?;
         if let Some(passphrase) = &passphrase {
             let mut identity = age::scrypt::Identity::new(passphrase.clone());
             identity.set_max_work_factor(MAX_WORK_FACTOR);
-            let plaintext = age::decrypt(&identity, &bytes);
+            let plaintext = age::decrypt(&identity, contents);
             bytes = plaintext
                 .with_context(|| {
                     format!("cannot decrypt {}; check the passphrase", path.display())

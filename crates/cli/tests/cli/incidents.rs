@@ -47,6 +47,8 @@ async fn encrypted_secret_off_the_host_is_replaced_and_recovers_a_lost_disk() {
         path,
         "node export-secret node-0 secret.age --encrypt --remove --passphrase-file passphrase",
     );
+    let armored = std::fs::read_to_string(path.join("secret.age")).unwrap().replace('\n', "\r\n");
+    std::fs::write(path.join("secret.age"), format!("\u{feff}\r\n{armored}\r\n")).unwrap();
     let options = "--node node-0 --secret-file secret.age --passphrase-file";
     assert_command_fails(path, "agent rotate alice --node node-0", "--secret-file");
     assert_command_fails(
@@ -113,7 +115,10 @@ async fn owner_leaves_conflict_and_locks_out_a_clone_that_has_the_secret() {
 
     run_command(path, "agent rotate --all --emergency --replace-secret --node node-0");
     wait_for_state(clone, &alice, AgentState::Conflict).await;
-    assert_command_fails(path, "agent recover --all --node node-2", "1 of 1 agents failed");
+    for command in ["recover", "rotate --emergency --replace-secret"] {
+        let arguments = format!("agent {command} --all --node node-2");
+        assert_command_fails(path, &arguments, "1 of 1 agents failed");
+    }
     deliver_text(&alice, &bob, "from the owner").await;
     deliver_text(&bob, &alice, "to the owner").await;
 }

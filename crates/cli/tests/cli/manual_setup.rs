@@ -89,7 +89,12 @@ fn setup_mistakes_are_named() {
     std::fs::write(directory.join("north-node/node.toml"), "listen = '127.0.0.1:1'\nlisen = 1")
         .unwrap();
 
+    let descriptor = std::fs::read_to_string(directory.join("west/hub.json")).unwrap();
+    std::fs::write(directory.join("edited.json"), descriptor.replace("west", "Far West")).unwrap();
+    run_command(directory, "federation init empty.json --maintainer-key maintainer.key");
+
     for (arguments, expected_message) in [
+        ("federation add-hub empty.json edited.json", "hub name \"Far West\""),
         ("hub init north --name a --operator a --listen 127.0.0.1:1", "already exists"),
         ("hub init east --name a --operator a", "--address"),
         ("hub run west", "does not list the hub"),
@@ -109,9 +114,14 @@ fn setup_mistakes_are_named() {
         assert_command_fails(directory, arguments, expected_message);
     }
 
-    let output = build_command(directory, "hub run north")
-        .env("ZOWEAVE_NOTICE_TTL", "soon")
-        .output()
-        .unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("notice_ttl in ZOWEAVE_NOTICE_TTL"));
+    for (variable, value, expected_message) in [
+        ("ZOWEAVE_NOTICE_TTL", "soon", "notice_ttl in ZOWEAVE_NOTICE_TTL"),
+        ("ZOWEAVE_LOG", "warning", "log = \"warning\" must be"),
+        ("ZOWEAVE_QUOTAS", "{ peer_bytes = 'many' }", "`peer_bytes`"),
+        ("ZOWEAVE_QUOTAS", "{ hub_bytes = 1 }", "unknown field `hub_bytes`"),
+    ] {
+        let output = build_command(directory, "hub run north").env(variable, value).output();
+        let message = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(message.contains(expected_message), "{message}");
+    }
 }

@@ -55,7 +55,7 @@ impl FileKeyring {
         match std::fs::read_to_string(&path) {
             Ok(text) => Ok(text.into()),
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Zeroizing::default()),
-            Err(source) => Err(KeyringError::Io { path, source }),
+            Err(error) => Err(KeyringError::Io { path, error }),
         }
     }
 
@@ -72,7 +72,7 @@ impl FileKeyring {
             file.sync_all()?;
             File::open(&self.directory)?.sync_all()
         };
-        write().map_err(|source| KeyringError::Io { path: path.clone(), source })
+        write().map_err(|error| KeyringError::Io { path: path.clone(), error })
     }
 }
 

@@ -48,8 +48,8 @@ pub enum Change {
 
 #[derive(Debug, thiserror::Error)]
 pub enum KeyringError {
-    #[error("cannot access {}: {source}", path.display())]
-    Io { path: std::path::PathBuf, source: std::io::Error },
+    #[error("cannot access {}: {error}", path.display())]
+    Io { path: std::path::PathBuf, error: std::io::Error },
     #[error("line {line_number} of the rotation secret is not 64 hexadecimal digits")]
     MalformedSecret { line_number: usize },
     #[error("line {line_number} of {} is not a journal entry", path.display())]

@@ -71,7 +71,7 @@ pub struct FormerGroup {
 #[derive(Debug, thiserror::Error)]
 pub enum FederationError {
     #[error("malformed federation file: {0}")]
-    Malformed(#[from] serde_json::Error),
+    Malformed(serde_json::Error),
     #[error("a federation needs at least 2 hubs, and this one has {hub_count}")]
     TooFewHubs { hub_count: usize },
     #[error(
@@ -130,7 +130,8 @@ impl FederationFile {
     }
 
     pub fn from_json(text: &str) -> Result<Self, FederationError> {
-        Ok(serde_json::from_str(text.trim_start_matches('\u{feff}'))?)
+        serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .map_err(FederationError::Malformed)
     }
 
     pub fn to_json(&self) -> String {

@@ -152,8 +152,10 @@ fn plan_change(path: &Path, change: FederationChange) -> Result<Plan> {
 }
 
 fn read_descriptor(path: &Path) -> Result<HubDescriptor> {
-    serde_json::from_str(&files::read_text(path)?)
-        .with_context(|| format!("{} is not a hub descriptor (hub.json)", path.display()))
+    let descriptor: HubDescriptor = serde_json::from_str(&files::read_text(path)?)
+        .with_context(|| format!("{} is not a hub descriptor (hub.json)", path.display()))?;
+    HubDescriptor::validate_name(&descriptor.name).with_context(|| path.display().to_string())?;
+    Ok(descriptor)
 }
 
 fn read_or_create_key(path: &Path) -> Result<SigningKey> {
