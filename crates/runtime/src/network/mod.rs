@@ -44,6 +44,11 @@ const MAX_UNAUTHENTICATED_QUEUED_BYTES: usize = 8 << 20;
 const MAX_UNAUTHENTICATED_LINKS: u64 = 16_384;
 /// Covers a hub's peers and nodes in a federation of 40 hubs.
 const MAX_INLINE_LINKS: usize = 160;
+/// Covers a hub's links with 1,000 others. They open one by one and carry single frames, for which
+/// two thread wake-ups would cost more than the rest of the work.
+const MAX_INLINE_HUB_LINKS: usize = 2160;
+/// With this many handshakes under way, as when nodes reconnect to a restored hub, they need all cores.
+const MIN_BURST_LINKS: usize = 16;
 
 static LINK_POOL: LazyLock<std::io::Result<tokio::runtime::Runtime>> = LazyLock::new(|| {
     tokio::runtime::Builder::new_multi_thread().thread_name("link-worker").enable_all().build()
@@ -205,7 +210,10 @@ impl Network {
             connection::run_link(link, origin, task_shared, events).await;
             drop(registration);
         };
-        let task = if self.links.len() >= MAX_INLINE_LINKS
+        let is_gradual =
+            self.client_key.is_some() && self.unauthenticated_links.len() < MIN_BURST_LINKS;
+        let max_inline_links = if is_gradual { MAX_INLINE_HUB_LINKS } else { MAX_INLINE_LINKS };
+        let task = if self.links.len() >= max_inline_links
             && let Ok(pool) = &*LINK_POOL
         {
             pool.spawn(future)
