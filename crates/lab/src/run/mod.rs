@@ -77,6 +77,9 @@ pub async fn run_on_host(
     let is_resumed = read_wall_clock() > epoch.0 as Time * MILLISECOND;
     let writer = open_history(history_path, is_resumed)?;
     let earlier = EarlierHistory::read(history_path, epoch)?;
+    if is_resumed {
+        earlier.announce_resumption(&plan.scenario, epoch)?;
+    }
     let key_seed = plan.scenario.seed ^ epoch.0.rotate_left(16);
     let context = create_context(plan, Some(hosts), key_seed, workspace, writer)?;
     derive_alert_subjects(&context);

@@ -11,8 +11,11 @@ use zoweave_protocol::{TaskId, Timestamp};
 
 use super::Context;
 use crate::application::{OpenTask, TaskSide, Tracker};
-use crate::history::{Answer, Change, Clock, Gap, History, Process, Record, Time};
+use crate::history::{
+    Answer, Change, Clock, Gap, History, Process, Record, SECOND, Time, read_wall_clock,
+};
 use crate::plan::{MessageNumber, ProcessKey};
+use crate::scenario::Scenario;
 
 /// What an earlier lab process of this run recorded on this host.
 #[derive(Default)]
@@ -33,6 +36,20 @@ impl EarlierHistory {
             ensure!(!has_ended, "the run in {path} has already ended");
         }
         Ok(Self(history))
+    }
+
+    /// A start time that was meant to be in the future looks like the replacement of this host.
+    pub fn announce_resumption(&self, scenario: &Scenario, epoch: Timestamp) -> Result<()> {
+        let elapsed_seconds = (read_wall_clock() / SECOND) as u64 - epoch.0 / 1000;
+        let length = scenario.duration + scenario.drain_timeout();
+        ensure!(
+            elapsed_seconds < length.as_secs(),
+            "--start-time was {elapsed_seconds} s ago, so the run is over; choose a future time"
+        );
+        let action =
+            if self.0.lines.is_empty() { "joining as a replaced host" } else { "resuming" };
+        eprintln!("--start-time was {elapsed_seconds} s ago; {action}");
+        Ok(())
     }
 
     pub fn find_clock(&self) -> Option<Clock> {
