@@ -24,7 +24,7 @@ pub struct Outgoing {
     pub(super) size_bytes: usize,
     pub(super) operation: Operation,
     /// The start of the first call that the node may have applied.
-    called: Option<Time>,
+    pub called: Option<Time>,
     checksum: u32,
 }
 

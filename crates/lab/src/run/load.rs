@@ -50,9 +50,11 @@ fn generate_traffic(
         };
         let scheduled = convert_to_time(planned.at);
         let agents = [plan.topology.find_agent(planned.sender_instance), planned.recipient];
-        let message =
+        let mut message =
             Outgoing::new(planned.number, scheduled, agents, planned.size_bytes, operation);
         if scheduled < start {
+            // The earlier lab process may have sent it, and lost the record.
+            message.called = Some(scheduled);
             application.refuse_message(message);
             continue;
         }

@@ -47,6 +47,8 @@ struct Prober<'a> {
 
 pub(super) async fn probe_notices(context: Arc<Context>, hub: u32, process: Arc<Process>) {
     let mut prober = Prober::new(&context, hub);
+    // Until time 0, another host may still be creating this hub's agents.
+    context.recorder.sleep_until(0).await;
     let (mut rollback_count, mut start_count) = (0, process.get_state().start_count);
     loop {
         let state = process.wait_until(|state| state.pid.is_some()).await;
