@@ -5,6 +5,7 @@
 //! (cut-through), with no write. If the next hop is absent, slow or refuses for now, the envelope
 //! goes to the [`backlog`] and is acknowledged after that commit.
 
+mod acknowledger;
 mod admission;
 mod backlog;
 mod delivery;
@@ -22,6 +23,7 @@ use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer};
 use zoweave_protocol::{AgentId, Envelope, Instant};
 use zoweave_runtime::LinkId;
 
+use self::acknowledger::Acknowledger;
 use self::admission::{LinkOrder, check_envelope};
 use self::backlog::{Backlog, EnvelopeSummary, Position};
 pub(crate) use self::delivery::Routes;
@@ -55,6 +57,7 @@ pub(crate) struct Relay {
     backlog: Backlog,
     scheduler: Scheduler,
     transmitter: Transmitter,
+    acknowledger: Acknowledger,
     link_order: LinkOrder,
     restarts: RestartNotifier,
     next_position: Position,
@@ -89,6 +92,7 @@ impl Relay {
             backlog: Backlog::new(context.hub_id, context.config.quotas),
             scheduler,
             transmitter: Transmitter::default(),
+            acknowledger: Acknowledger::default(),
             link_order: LinkOrder::default(),
             restarts: RestartNotifier::default(),
             next_position: Backlog::read_next_position(store),
@@ -113,7 +117,7 @@ impl Relay {
                 let is_superseded = matches!(role, LinkRole::InboundHub(peer) if self.link_order.record_read(peer, link))
                     && !mutation::is_removed(Rule::ClearCopyNeverFollowsAnother);
                 if transfers.is_empty() {
-                    self.transmitter.answer_probe(link);
+                    self.acknowledger.answer_probe(link);
                 }
                 for mut transfer in transfers {
                     transfer.redelivered |= is_superseded;
@@ -201,7 +205,11 @@ impl Relay {
             }
         }
         self.backlog.flush(&mut context.io.store);
+        self.transmitter
+            .list_active_links()
+            .for_each(|link| self.acknowledger.release_deferred(link));
         self.transmitter.flush(context.io);
+        self.acknowledger.flush(context.io);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
@@ -211,6 +219,7 @@ impl Relay {
             expiry_check,
             self.scheduler.next_timeout(),
             self.transmitter.next_timeout(),
+            self.acknowledger.next_timeout(),
         ]
         .into_iter()
         .flatten()
@@ -290,7 +299,12 @@ impl Relay {
         }
         self.counters.forwarded_count += u64::from(result.is_ok());
         if let Some(cut_through) = in_flight.cut_through {
-            return self.transmitter.acknowledge_early(cut_through.source, result);
+            let CutThrough { source, envelope, .. } = *cut_through;
+            if result.is_ok() && context.links.get_role(source.link) == Some(LinkRole::Node) {
+                let now = context.io.now.monotonic;
+                return self.acknowledger.defer_acknowledgement(now, source, envelope.size_bytes());
+            }
+            return self.acknowledger.acknowledge_early(source, result);
         }
         if let Some(EnvelopeSummary { key, .. }) =
             self.delete_envelope(context, in_flight.queue, in_flight.position)
@@ -346,7 +360,7 @@ impl Relay {
             .flatten();
         match copy {
             Some((later_position, _)) if later_position > position => {
-                return self.transmitter.acknowledge(source, Ok(()));
+                return self.acknowledger.acknowledge_after_sync(source);
             }
             // A copy that was transmitted may be acknowledged at any moment, so its position
             // cannot be reused.
@@ -376,7 +390,7 @@ impl Relay {
             self.scheduler.schedule_from(queue, position);
         }
         self.counters.stored_count += 1;
-        self.transmitter.acknowledge(source, Ok(()));
+        self.acknowledger.acknowledge_after_sync(source);
     }
 
     fn delete_envelope(
@@ -391,6 +405,6 @@ impl Relay {
 
     fn refuse_transfer(&mut self, source: TransferId, refusal: Refusal) {
         self.counters.refused_count += 1;
-        self.transmitter.acknowledge_early(source, Err(refusal));
+        self.acknowledger.acknowledge_early(source, Err(refusal));
     }
 }

@@ -1,11 +1,11 @@
-//! Batches outgoing transfers and acknowledgements, and tracks what each link has not answered.
+//! Batches outgoing transfers, and tracks what each link has not answered.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
-use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer, TransferAck};
+use zoweave_protocol::wire::relay::{RelayFrame, Transfer};
 use zoweave_protocol::{Envelope, Instant};
 use zoweave_runtime::{Io, LinkId};
 
@@ -64,9 +64,6 @@ pub(super) struct Transmitter {
     cut_through_deadlines: VecDeque<(Instant, TransferId)>,
     transfers: HashMap<LinkId, Vec<Transfer>>,
     probed_links: Vec<LinkId>,
-    /// Acknowledgements that depend on no write of this hub.
-    early_acks: HashMap<LinkId, Vec<TransferAck>>,
-    durable_acks: HashMap<LinkId, Vec<TransferAck>>,
 }
 
 impl Transmitter {
@@ -90,10 +87,6 @@ impl Transmitter {
             self.probed_links.push(link);
         }
         !is_silent
-    }
-
-    pub fn answer_probe(&mut self, link: LinkId) {
-        self.early_acks.entry(link).or_default();
     }
 
     pub fn record_answer(&mut self, link: LinkId) {
@@ -125,22 +118,6 @@ impl Transmitter {
             InFlight { queue, position, size_bytes, cut_through: cut_through.map(Box::new) },
         );
         self.transfers.entry(link).or_default().push(Transfer { tag, redelivered, envelope });
-    }
-
-    /// Answers `source` without waiting for this hub's writes.
-    pub fn acknowledge_early(&mut self, source: TransferId, result: Result<(), Refusal>) {
-        self.early_acks
-            .entry(source.link)
-            .or_default()
-            .push(TransferAck { tag: source.tag, result });
-    }
-
-    /// Answers `source` once this step's writes are durable.
-    pub fn acknowledge(&mut self, source: TransferId, result: Result<(), Refusal>) {
-        self.durable_acks
-            .entry(source.link)
-            .or_default()
-            .push(TransferAck { tag: source.tag, result });
     }
 
     pub fn remove_transfer(&mut self, id: TransferId) -> Option<InFlight> {
@@ -192,6 +169,11 @@ impl Transmitter {
         None
     }
 
+    /// Returns the links that the next flush writes to.
+    pub fn list_active_links(&self) -> impl Iterator<Item = LinkId> {
+        self.transfers.keys().copied()
+    }
+
     pub fn flush(&mut self, io: &mut Io<Reply>) {
         for link in self.probed_links.drain(..) {
             io.send_early(link, RelayFrame::Transfer(Vec::new()));
@@ -210,12 +192,6 @@ impl Transmitter {
                     batch_bytes = 0;
                 }
             }
-        }
-        for (link, acks) in self.early_acks.drain(..) {
-            io.send_early(link, RelayFrame::Acknowledge(acks));
-        }
-        for (link, acks) in self.durable_acks.drain(..) {
-            io.send(link, RelayFrame::Acknowledge(acks));
         }
     }
 
