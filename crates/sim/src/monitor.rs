@@ -123,7 +123,7 @@ fn classify_frame(frame: &Frame) -> Option<Activity> {
     Some(match frame {
         Frame::Session(SessionFrame::Login(_)) => Activity::Login,
         Frame::Session(SessionFrame::LoginReplies(_)) => Activity::Verdict,
-        Frame::Session(SessionFrame::ReportVersions(_)) => Activity::VersionReport,
+        Frame::Session(SessionFrame::ReportVersions { .. }) => Activity::VersionReport,
         Frame::Relay(RelayFrame::Transfer(_)) => Activity::Transfer,
         Frame::Broadcast(_) => Activity::Broadcast,
         Frame::Group(frame) => match frame.body {

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::{
     AgentId, AgentRecord, Attachment, Epoch, Notice, Registration, StateVersion, Tip,
@@ -194,19 +193,16 @@ impl Sessions {
         }
     }
 
-    /// Reuses the report's vector for the confirmation. It signs and writes nothing.
-    pub(super) fn confirm_versions(
+    /// Returns whether `agent` is attached on `link`. It signs and writes nothing.
+    pub(super) fn record_version(
         &mut self,
-        context: &mut Context,
         link: LinkId,
-        mut versions: Vec<(AgentId, StateVersion)>,
-    ) {
-        versions.retain(|&(agent, version)| {
-            let Some(session) = self.get_attached_session(agent, link) else { return false };
-            session.last_version = session.last_version.max(version);
-            true
-        });
-        context.io.send_early(link, SessionFrame::ConfirmVersions(versions));
+        agent: AgentId,
+        version: StateVersion,
+    ) -> bool {
+        let Some(session) = self.get_attached_session(agent, link) else { return false };
+        session.last_version = session.last_version.max(version);
+        true
     }
 
     pub(super) fn refresh_notices(

@@ -120,8 +120,11 @@ impl Sessions {
                 context.reject_link(link, "a node must present an invitation first")
             }
             SessionFrame::Login(logins) => self.enqueue_logins(context, link, logins),
-            SessionFrame::ReportVersions(versions) => {
-                self.confirm_versions(context, link, versions)
+            SessionFrame::ReportVersions { mut versions, needs_confirmation } => {
+                versions.retain(|&(agent, version)| self.record_version(link, agent, version));
+                if needs_confirmation {
+                    context.io.send_early(link, SessionFrame::ConfirmVersions(versions));
+                }
             }
             SessionFrame::RefreshNotices(agents) => {
                 self.refresh_notices(context, witness, link, agents)

@@ -72,6 +72,8 @@ pub struct Identity {
     last_batch_at: Option<Instant>,
     /// The agents whose version has advanced since their last report.
     unreported_agents: HashSet<AgentId>,
+    /// Whether a caller waits for the confirmation of an unreported version.
+    needs_confirmation: bool,
     timers: Timers<Timer>,
     login_count: u64,
     /// Set by a graceful stop: the links whose hub has yet to confirm the detach.
@@ -139,8 +141,8 @@ impl Identity {
     }
 
     /// Stores the next state version of an attached agent in this step's commit. The hub hears of
-    /// it once that is durable, and [`Event::VersionConfirmed`] follows.
-    pub fn advance_version(&mut self, context: &mut Context, id: AgentId) -> StateVersion {
+    /// it once that is durable.
+    pub fn advance_version(&mut self, context: &mut Context, id: AgentId) {
         let agent = &mut self.agents[&id];
         if let Session::Attached { epoch, .. } = agent.session
             && epoch > agent.version.epoch
@@ -151,7 +153,13 @@ impl Identity {
         agent.version.counter += 1;
         context.io.store.put(&tables::VERSIONS, &id, &agent.version);
         self.unreported_agents.insert(id);
-        agent.version
+    }
+
+    /// Advances the agent's state version and returns it. [`Event::VersionConfirmed`] follows.
+    pub fn request_confirmation(&mut self, context: &mut Context, id: AgentId) -> StateVersion {
+        self.advance_version(context, id);
+        self.needs_confirmation = true;
+        self.agents[&id].version
     }
 
     pub(crate) fn start(context: &mut Context) -> Self {
@@ -170,6 +178,7 @@ impl Identity {
             pending_moves: Vec::new(),
             last_batch_at: None,
             unreported_agents: HashSet::default(),
+            needs_confirmation: false,
             timers: Timers::new(),
             login_count: 0,
             leaving_links: None,
@@ -225,7 +234,7 @@ impl Identity {
             }
             SessionFrame::Join { .. }
             | SessionFrame::Login(_)
-            | SessionFrame::ReportVersions(_)
+            | SessionFrame::ReportVersions { .. }
             | SessionFrame::RefreshNotices(_)
             | SessionFrame::ProbeReply { .. }
             | SessionFrame::Leave
@@ -402,8 +411,9 @@ impl Identity {
                 reports.push(link, (id, version));
             }
         }
-        for (link, batch) in reports.drain() {
-            context.io.send(link, SessionFrame::ReportVersions(batch));
+        let needs_confirmation = std::mem::take(&mut self.needs_confirmation);
+        for (link, versions) in reports.drain() {
+            context.io.send(link, SessionFrame::ReportVersions { versions, needs_confirmation });
         }
     }
 

@@ -29,8 +29,11 @@ pub enum SessionFrame {
     /// Node to hub. A login replaces the agent's unanswered login on the same link.
     Login(Vec<Login>),
     LoginReplies(Vec<LoginReply>),
-    /// Node to hub: these versions are durable.
-    ReportVersions(Vec<(AgentId, StateVersion)>),
+    /// Node to hub: these versions are durable. Only claims and settlements need a confirmation.
+    ReportVersions {
+        versions: Vec<(AgentId, StateVersion)>,
+        needs_confirmation: bool,
+    },
     /// Hub to node: a copy of the node with a lower version can no longer attach.
     ConfirmVersions(Vec<(AgentId, StateVersion)>),
     /// Node to hub, for attached agents.

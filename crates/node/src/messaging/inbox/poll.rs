@@ -249,7 +249,7 @@ impl Inbox {
             State::Claimed { consumer: name.clone(), lease },
         );
         self.unblock_successors(services, key, successors, None);
-        let version = services.identity.advance_version(services.context, key.agent);
+        let version = services.identity.request_confirmation(services.context, key.agent);
         if let (Some(consumer), Some(position)) = (self.consumers.get_mut(name), message.position) {
             consumer.offers.insert(position, Offer { key, unseen_version: Some(version) });
         }

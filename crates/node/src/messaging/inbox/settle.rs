@@ -132,7 +132,7 @@ impl Inbox {
             for (_, key, status) in &mut part.items {
                 *status = self.settle_message(services, *key, &part.consumer, part.settlement);
             }
-            part.version = Some(services.identity.advance_version(services.context, agent));
+            part.version = Some(services.identity.request_confirmation(services.context, agent));
         }
         let confirmed_version = services.identity.get_agent(agent).map(Agent::confirmed_version);
         let is_confirmed = |part: &mut CallPart| {

@@ -49,7 +49,9 @@ fn settle_message(
 
 fn hold_version_reports(simulation: &mut Simulation) {
     simulation.set_frame_filter(|sender, _, frame| match frame {
-        Frame::Session(SessionFrame::ReportVersions(_)) if sender == BOB_NODE => FrameAction::Hold,
+        Frame::Session(SessionFrame::ReportVersions { .. }) if sender == BOB_NODE => {
+            FrameAction::Hold
+        }
         _ => FrameAction::Deliver,
     });
 }
