@@ -62,6 +62,8 @@ fn mail_behind_a_silent_link_survives_the_recipients_restore() {
         simulation.run_for(Duration::from_secs(30));
 
         simulation.restore_host(BOB_NODE, &backup);
+        // Otherwise the first copy can still arrive, with its flag clear, and be delivered.
+        simulation.cut_links(Host::Hub(0), BOB_HUB);
         simulation.heal_partitions();
 
         assert_failed(&mut simulation, in_transit, FailureReason::OutcomeUnknown, true);
