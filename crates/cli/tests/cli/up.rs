@@ -18,8 +18,10 @@ use crate::support::{
     run_with_timeout,
 };
 
-async fn start_up(directory: &Path) -> Child {
-    let mut command = Command::from(build_command(directory, "up . --hubs 3 --nodes 2 --json"));
+const SMALL_FEDERATION: &str = ". --hubs 3 --nodes 2";
+
+async fn start_up(directory: &Path, arguments: &str) -> Child {
+    let mut command = Command::from(build_command(directory, &format!("up {arguments} --json")));
     let mut child =
         command.stdout(Stdio::piped()).process_group(0).kill_on_drop(true).spawn().unwrap();
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap();
@@ -44,7 +46,7 @@ fn check_children_ended(directory: &Path) -> anyhow::Result<()> {
 async fn state_survives_ctrl_c_and_a_taken_port_without_a_restore_report() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
-    let mut up = start_up(directory).await;
+    let mut up = start_up(directory, SMALL_FEDERATION).await;
     assert_command_fails(directory, "up .", "another `zoweave up` is using");
     let alice = open_agent(directory, "node-0", "alice").await;
     let bob = open_agent(directory, "node-1", "bob").await;
@@ -58,7 +60,7 @@ async fn state_survives_ctrl_c_and_a_taken_port_without_a_restore_report() {
     check_children_ended(directory).unwrap();
     let _other_program =
         bind_listener(HubDirectory::load(&directory.join("hub-0")).unwrap().listen);
-    let mut up = start_up(directory).await;
+    let mut up = start_up(directory, SMALL_FEDERATION).await;
 
     let alice = open_agent(directory, "node-0", "alice").await;
     let bob = open_agent(directory, "node-1", "bob").await;
@@ -103,4 +105,31 @@ async fn printed_commands_work_in_a_shell_with_the_completions_loaded() {
 
     let text = String::from_utf8_lossy(&output.stdout);
     assert!(text.contains("hello") && text.contains(r#""name":"alice""#), "{output:?}");
+}
+
+#[tokio::test]
+async fn readme_commands_send_receive_rotate_and_resolve() {
+    let directory = tempfile::tempdir().unwrap();
+    let _up = start_up(directory.path(), "").await;
+    let readme = std::fs::read_to_string("../../README.md").unwrap();
+    let blocks = readme.split("```bash").skip(1);
+    let script: String = blocks.map(|block| block.split_once("```").unwrap().0).collect();
+
+    let script = format!("set -euo pipefail; zoweave() {{ '{EXECUTABLE}' \"$@\"; }}; {script}");
+    let mut shell = Command::new("bash");
+    shell.args(["-c", &script]).current_dir(&directory).kill_on_drop(true);
+    let output = run_with_timeout(shell.output()).await.unwrap();
+
+    assert!(output.status.success(), "{output:?}");
+    let text = String::from_utf8(output.stdout).unwrap();
+    for expected in [
+        "hello",
+        " verified",
+        r#""text": "hi""#,
+        r#""state":"delivered""#,
+        r#":"verified""#,
+        r#""sequence_number":1"#,
+    ] {
+        assert!(text.contains(expected), "{expected} is missing from {text}");
+    }
 }
