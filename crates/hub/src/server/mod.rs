@@ -22,11 +22,7 @@ pub async fn run_hub(
     directory.read_admin_token()?;
     let admin_listener = bind_listener(directory.admin_listen)?;
     let server = Some((config.key.clone(), bind_listener(directory.listen)?));
-    let options = DriverOptions {
-        server,
-        may_block_on_sync: false,
-        ..DriverOptions::from(&directory.common)
-    };
+    let options = DriverOptions { server, ..DriverOptions::from(&directory.common) };
 
     let mut stop_signal = std::pin::pin!(stop_signal);
     let driver = tokio::select! {

@@ -47,9 +47,6 @@ pub struct DriverOptions {
     pub clock_offset_file: Option<PathBuf>,
     /// [`SUSPENSION_THRESHOLD`], except in tests.
     pub suspension_threshold: Duration,
-    /// Lets quick syncs run on the machine's thread, which lowers latency and CPU time at low rates
-    /// (`journal/message-path.md`). A hub turns it off, since it forwards even if its disk stalls.
-    pub may_block_on_sync: bool,
 }
 
 impl DriverOptions {
@@ -59,7 +56,6 @@ impl DriverOptions {
             server: None,
             clock_offset_file: None,
             suspension_threshold: SUSPENSION_THRESHOLD,
-            may_block_on_sync: true,
         }
     }
 }
@@ -82,7 +78,6 @@ pub struct Driver<M: Machine> {
     writer_status: watch::Receiver<WriterStatus>,
     data_directory: PathBuf,
     suspension_threshold: Duration,
-    may_block_on_sync: bool,
     /// The inputs of the next step.
     inputs: Vec<Input<M::Command>>,
     /// Whether the writer waits for disk space.
@@ -111,7 +106,6 @@ impl<M: Machine> Driver<M> {
             writer,
             data_directory: options.data_directory,
             suspension_threshold: options.suspension_threshold,
-            may_block_on_sync: options.may_block_on_sync,
             inputs: Vec::new(),
             is_writer_blocked: false,
             maintenance_deadline: Instant(0),
@@ -158,7 +152,6 @@ impl<M: Machine> Driver<M> {
                 self.restart_if_suspended()?;
             }
             self.run_step()?;
-            self.sync_if_due().await?;
             if self.runner.is_stopped() {
                 return Ok(());
             }
@@ -176,25 +169,6 @@ impl<M: Machine> Driver<M> {
                 () = &mut timer => {}
             }
         }
-    }
-
-    async fn sync_if_due(&mut self) -> Result<(), StoreError> {
-        let now = self.runner.io().now.monotonic;
-        let is_due =
-            self.runner.awaited_commit().is_some_and(|commit| self.writer.is_buffered(commit))
-                || self.sync_deadline.is_some_and(|deadline| deadline <= now);
-        if !is_due {
-            return Ok(());
-        }
-        if self.may_block_on_sync {
-            // The step's early outputs leave first.
-            tokio::task::yield_now().await;
-            self.writer.sync_if_quick()?;
-        } else {
-            self.writer.start_sync();
-        }
-        self.sync_deadline = None;
-        Ok(())
     }
 
     async fn wait_for_input(&mut self) {
@@ -261,6 +235,12 @@ impl<M: Machine> Driver<M> {
         if let Some(batch) = step.batch {
             self.writer.append(batch);
             self.sync_deadline.get_or_insert(now + LAZY_SYNC_DELAY);
+        }
+        if self.runner.awaited_commit().is_some_and(|commit| self.writer.is_buffered(commit))
+            || self.sync_deadline.is_some_and(|deadline| deadline <= now)
+        {
+            self.writer.start_sync();
+            self.sync_deadline = None;
         }
         self.perform_outputs(step.outputs);
         self.network.finish_step();

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::{Builder, JoinHandle, Scope};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use tokio::sync::watch;
 
@@ -46,7 +46,6 @@ pub struct Checkpoint {
 pub struct WriterStatus {
     pub durable_commit: CommitNumber,
     pub(super) durable_bytes: usize,
-    pub(super) last_sync_duration: Duration,
     /// The tree that the manifest describes.
     pub(super) tree: Arc<Tree>,
     final_error: Option<StoreError>,
@@ -78,8 +77,6 @@ struct ThreadHandles {
 
 struct Shared {
     directory: DataDirectory,
-    /// The open log and its generation.
-    log: Mutex<(LogFile, Generation)>,
     status: watch::Sender<WriterStatus>,
     is_closing: AtomicBool,
     next_segment_number: AtomicU64,
@@ -89,15 +86,10 @@ struct Shared {
 }
 
 impl StoreThreads {
-    pub fn start(
-        directory: DataDirectory,
-        log: (LogFile, Generation),
-        tree: Tree,
-    ) -> Result<Self, StoreError> {
+    pub fn start(directory: DataDirectory, log: LogFile, tree: Tree) -> Result<Self, StoreError> {
         let next_segment_number = tree.segments.keys().next_back().map_or(0, |number| number + 1);
         let shared = Arc::new(Shared {
             directory,
-            log: Mutex::new(log),
             status: watch::Sender::new(WriterStatus { tree: Arc::new(tree), ..Default::default() }),
             is_closing: AtomicBool::new(false),
             next_segment_number: next_segment_number.into(),
@@ -109,30 +101,13 @@ impl StoreThreads {
         let checkpoints = checkpoint_requests.clone();
         let threads = vec![
             shared.spawn_thread("store-log", move |shared| {
-                shared.write_log(&log_receiver, &checkpoints)
+                shared.write_log(log, &log_receiver, &checkpoints)
             })?,
             shared.spawn_thread("store-checkpoint", move |shared| {
                 std::thread::scope(|scope| shared.write_checkpoints(scope, checkpoint_receiver))
             })?,
         ];
         Ok(Self { log_requests, checkpoint_requests, handles: ThreadHandles { shared, threads } })
-    }
-
-    /// Commits `batches` on the calling thread. All earlier batches must be durable.
-    ///
-    /// Returns false if the log thread must commit them instead, because it has not yet opened
-    /// `generation` or because the disk is full.
-    pub fn try_commit(
-        &self,
-        generation: Generation,
-        batches: &[Batch],
-    ) -> Result<bool, StoreError> {
-        let shared = &self.handles.shared;
-        let log = shared.log.try_lock().ok().filter(|log| log.1 == generation);
-        match log.map(|mut log| shared.commit_batches(&mut log.0, batches)) {
-            None | Some(Err(StoreError::DiskFull)) => Ok(false),
-            Some(result) => result.map(|()| true),
-        }
     }
 
     pub fn subscribe(&self) -> watch::Receiver<WriterStatus> {
@@ -161,6 +136,7 @@ impl Shared {
 
     fn write_log(
         &self,
+        mut log: LogFile,
         requests: &Receiver<LogRequest>,
         checkpoints: &Sender<CheckpointRequest>,
     ) -> Result<(), StoreError> {
@@ -175,30 +151,23 @@ impl Shared {
                     }
                 }
             }
-            let (log, log_generation) = &mut *self.log.lock().expect(POISON_MESSAGE);
-            self.retry_while_full(|| self.commit_batches(log, &batches))?;
+            if let Some(last_batch) = batches.last() {
+                let writes = batches.iter().flat_map(|batch| &batch.writes);
+                self.retry_while_full(|| log.append(writes.clone()))?;
+                let byte_count: usize = writes.map(compute_write_size).sum();
+                self.status.send_modify(|status| {
+                    status.durable_commit = last_batch.commit;
+                    status.durable_bytes += byte_count;
+                });
+            }
             if let Some(checkpoint) = rotation {
                 let generation = checkpoint.generation + 1;
                 let path = self.directory.get_log_path(generation);
-                *log =
+                log =
                     self.retry_while_full(|| LogFile::reuse(&path, generation, log.position()))?;
-                *log_generation = generation;
                 let _ = checkpoints.send(CheckpointRequest::Write(checkpoint));
             }
         }
-        Ok(())
-    }
-
-    fn commit_batches(&self, log: &mut LogFile, batches: &[Batch]) -> Result<(), StoreError> {
-        let Some(last_batch) = batches.last() else { return Ok(()) };
-        let (writes, started_at) = (batches.iter().flat_map(|batch| &batch.writes), Instant::now());
-        log.append(writes.clone())?;
-        let byte_count: usize = writes.map(compute_write_size).sum();
-        self.status.send_modify(|status| {
-            status.durable_commit = last_batch.commit;
-            status.durable_bytes += byte_count;
-            status.last_sync_duration = started_at.elapsed();
-        });
         Ok(())
     }
 

@@ -27,10 +27,6 @@ const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 const MAX_GENERATION_AGE: Duration = Duration::from_mins(1);
 /// How much may wait for a sync before the writer asks for backpressure.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
-/// Larger commits come from a busy machine, which has other work to do during the sync.
-const MAX_BLOCKING_SYNC_BYTES: usize = 128 << 10;
-/// On a slower disk, a blocking sync would delay the inputs that need no commit.
-const MAX_BLOCKING_SYNC_DURATION: Duration = Duration::from_millis(4);
 
 /// Call its methods only between steps, with every batch of the store appended in order.
 /// Dropping it completes the syncs that were started, and releases the directory lock.
@@ -65,7 +61,7 @@ impl Writer {
 
         directory.retain_segments(|number| tree.segments.contains_key(&number))?;
         let log = LogFile::resume(&directory.get_log_path(generation), &current)?;
-        let threads = StoreThreads::start(directory, (log, generation), tree)?;
+        let threads = StoreThreads::start(directory, log, tree)?;
         if let Some(memtable) = frozen {
             let checkpoint = Checkpoint { generation: generation - 1, memtable };
             let _ = threads.checkpoint_requests.send(CheckpointRequest::Write(checkpoint));
@@ -101,22 +97,6 @@ impl Writer {
             let batches = std::mem::take(&mut self.buffered_batches);
             let _ = self.threads.log_requests.send(LogRequest::Append(batches));
         }
-    }
-
-    /// Like [`Writer::start_sync`], but performs a small commit to a fast, idle disk on the calling
-    /// thread, which saves two thread wake-ups. An error is final.
-    pub fn sync_if_quick(&mut self) -> Result<(), StoreError> {
-        let Some(first_batch) = self.buffered_batches.first() else { return Ok(()) };
-        let status = self.status.borrow();
-        let is_quick = status.durable_commit + 1 == first_batch.commit
-            && status.last_sync_duration <= MAX_BLOCKING_SYNC_DURATION
-            && self.appended_bytes - status.durable_bytes <= MAX_BLOCKING_SYNC_BYTES;
-        drop(status);
-        if is_quick && self.threads.try_commit(self.generation, &self.buffered_batches)? {
-            self.buffered_batches.clear();
-        }
-        self.start_sync();
-        Ok(())
     }
 
     /// Makes every appended batch durable, and waits until the writer has capacity.
