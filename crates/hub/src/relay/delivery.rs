@@ -4,20 +4,16 @@ use std::time::Duration;
 
 use zoweave_protocol::Envelope;
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
-use zoweave_protocol::wire::relay::WINDOW_BYTES;
 use zoweave_runtime::LinkId;
 
 use super::Relay;
 use super::backlog::{Backlog, Position};
 use super::queue::{Destination, QueueId};
 use crate::broadcast::Broadcast;
-use crate::links::LinkRole;
 use crate::sessions::Sessions;
 use crate::witness::{Witness, WitnessStatus};
 use crate::{Context, Event};
 
-/// A node is near its hub, and what is in flight to it cannot be overtaken by other senders' mail.
-const NODE_WINDOW_BYTES: usize = 3 << 20;
 /// The most envelopes that a queue transmits in one turn.
 const MAX_TURN_ENVELOPE_COUNT: usize = 128;
 /// Keeps a step at a few milliseconds, so that draining a backlog does not delay other traffic.
@@ -80,9 +76,7 @@ impl Relay {
                 self.resume_at = Some(now);
                 return;
             }
-            let is_node = context.links.get_role(link) == Some(LinkRole::Node);
-            let window_bytes = if is_node { NODE_WINDOW_BYTES } else { WINDOW_BYTES };
-            if self.transmitter.get_in_flight_bytes(link) < window_bytes
+            if self.transmitter.has_capacity(context.links, link)
                 && self.transmitter.check_responsiveness(link, now)
                 && let Some((queue, start)) = self.scheduler.begin_turn(link)
             {

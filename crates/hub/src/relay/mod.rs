@@ -248,7 +248,7 @@ impl Relay {
         }
         match routes.find_link(context, queue.destination) {
             Some(next_link)
-                if self.transmitter.can_cut_through(next_link)
+                if self.transmitter.can_cut_through(context.links, next_link)
                     && self
                         .transmitter
                         .check_responsiveness(next_link, context.io.now.monotonic)

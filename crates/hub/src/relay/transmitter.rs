@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
-use zoweave_protocol::wire::relay::{RelayFrame, Transfer};
+use zoweave_protocol::wire::relay::{RelayFrame, Transfer, WINDOW_BYTES};
 use zoweave_protocol::{Envelope, Instant};
 use zoweave_runtime::{Io, LinkId};
 
 use super::backlog::Position;
 use super::queue::QueueId;
 use crate::Reply;
+use crate::links::{LinkRole, Links};
 
 /// How long the previous hop waits for the next one before this hub stores the envelope and
 /// acknowledges it itself. It is above the round trip between continents.
@@ -19,8 +20,10 @@ const CUT_THROUGH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a link may answer nothing before it gets no further envelope. It is above the next
 /// hop's own cut-through timeout plus a round trip.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// An eighth of the previous hop's window, so that a paused receiver does not stall that hop.
-const MAX_CUT_THROUGH_BYTES_PER_LINK: usize = 4 << 20;
+/// A node is near its hub, and what is in flight to it cannot be overtaken by other senders' mail.
+const NODE_WINDOW_BYTES: usize = 4 << 20;
+/// Half of the previous hop's window, so that a paused receiver does not stall that hop.
+const MAX_CUT_THROUGH_BYTES_PER_LINK: usize = WINDOW_BYTES / 2;
 /// Bounds the memory of all envelopes that are in transit and not stored.
 const MAX_CUT_THROUGH_BYTES: usize = 64 << 20;
 
@@ -67,12 +70,18 @@ pub(super) struct Transmitter {
 }
 
 impl Transmitter {
-    pub fn get_in_flight_bytes(&self, link: LinkId) -> usize {
+    fn get_in_flight_bytes(&self, link: LinkId) -> usize {
         self.windows.get(&link).map_or(0, |window| window.in_flight_bytes)
     }
 
-    pub fn can_cut_through(&self, link: LinkId) -> bool {
-        self.cut_through_bytes < MAX_CUT_THROUGH_BYTES
+    pub fn has_capacity(&self, links: &Links, link: LinkId) -> bool {
+        let is_node = links.get_role(link) == Some(LinkRole::Node);
+        self.get_in_flight_bytes(link) < if is_node { NODE_WINDOW_BYTES } else { WINDOW_BYTES }
+    }
+
+    pub fn can_cut_through(&self, links: &Links, link: LinkId) -> bool {
+        self.has_capacity(links, link)
+            && self.cut_through_bytes < MAX_CUT_THROUGH_BYTES
             && self.get_in_flight_bytes(link) < MAX_CUT_THROUGH_BYTES_PER_LINK
     }
 
