@@ -25,7 +25,7 @@ const NODE_WINDOW_BYTES: usize = 4 << 20;
 /// Half of the previous hop's window, so that a paused receiver does not stall that hop.
 const MAX_CUT_THROUGH_BYTES_PER_LINK: usize = WINDOW_BYTES / 2;
 /// Bounds the memory of all envelopes that are in transit and not stored.
-const MAX_CUT_THROUGH_BYTES: usize = 64 << 20;
+const MAX_CUT_THROUGH_BYTES: usize = 0;
 
 /// Identifies one transfer on one link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
