@@ -197,7 +197,7 @@ impl Transmitter {
                 batch_bytes += transfer.envelope.size_bytes();
                 batch.push(transfer);
                 if batch_bytes >= TARGET_BATCH_BYTES || transfers.peek().is_none() {
-                    io.send_early(link, RelayFrame::Transfer(std::mem::take(&mut batch)));
+                    io.send(link, RelayFrame::Transfer(std::mem::take(&mut batch)));
                     batch_bytes = 0;
                 }
             }
