@@ -25,7 +25,7 @@ const NODE_WINDOW_BYTES: usize = 4 << 20;
 /// Half of the previous hop's window, so that a paused receiver does not stall that hop.
 const MAX_CUT_THROUGH_BYTES_PER_LINK: usize = WINDOW_BYTES / 2;
 /// Bounds the memory of all envelopes that are in transit and not stored.
-const MAX_CUT_THROUGH_BYTES: usize = 0;
+const MAX_CUT_THROUGH_BYTES: usize = 64 << 20;
 
 /// Identifies one transfer on one link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -197,7 +197,7 @@ impl Transmitter {
                 batch_bytes += transfer.envelope.size_bytes();
                 batch.push(transfer);
                 if batch_bytes >= TARGET_BATCH_BYTES || transfers.peek().is_none() {
-                    io.send(link, RelayFrame::Transfer(std::mem::take(&mut batch)));
+                    io.send_early(link, RelayFrame::Transfer(std::mem::take(&mut batch)));
                     batch_bytes = 0;
                 }
             }
