@@ -21,6 +21,17 @@ Linux marks pages as clean when their writeback fails, so the record is readable
 still lacks it. The store now writes the last record again first. A test checks the order of the system calls with
 `strace`. The kernel's behaviour itself is not reproduced, since an injected error never reaches the page cache.
 
+## Damage at the end of the log
+
+Recovery told a torn write from damage by looking for a later record marker. The repair test flips a bit in every
+seventh byte, which destroys all markers. That went unnoticed while the same damage also broke a database file. Once a
+young store was only a log, the hub started without a word, and without its commits. One bad sector over the last
+record would do the same. The protocol treats the result as a restore, so no answer is wrong, but a node's outbox loses
+messages and nobody learns that the disk is failing.
+
+Storing the log's length with every commit would add a second page to every sync. The header now gets it at most once a
+second, and at close. After a crash, damage that covers only the last second's commits still reads as a torn write.
+
 ## Faults without hooks in the store
 
 A fault-injection layer would test the layer's idea of a full disk. The tests run the unchanged binary on a tmpfs in a

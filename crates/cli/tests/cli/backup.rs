@@ -108,7 +108,11 @@ async fn damaged_stores_are_refused_and_repaired_without_a_backup() {
             _ => federation.nodes[1].process.stop().await.unwrap(),
         }
         damage_store(&root.join(format!("{role}-1/data")), damage);
-        assert_command_fails(root, &format!("{role} run {role}-1"), "docs/runbooks/repair.md");
+        let error = federation.start().await.unwrap_err().to_string();
+        assert!(
+            error.contains("exit status: 1") && error.contains("runbooks/repair.md"),
+            "{error}"
+        );
 
         run_command(root, &format!("{role} restore {role}-1 --empty"));
         federation.start().await.unwrap();
