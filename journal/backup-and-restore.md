@@ -29,8 +29,8 @@ young store was only a log, the hub started without a word, and without its comm
 record would do the same. The protocol treats the result as a restore, so no answer is wrong, but a node's outbox loses
 messages and nobody learns that the disk is failing.
 
-Storing the log's length with every commit would add a second page to every sync. The header now gets it at most once a
-second, and at close. After a crash, damage that covers only the last second's commits still reads as a torn write.
+Storing the log's length with every commit would add a second page to every sync. The header now gets it with every
+64 records, and at close. After a crash, damage that covers only the records since then still reads as a torn write.
 
 ## Faults without hooks in the store
 
