@@ -4,73 +4,25 @@ Each method has the contract of its async namesake, and any thread may call it.
 """
 
 import asyncio
-import inspect
 import threading
-from collections.abc import Callable, Coroutine, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Any, Self, TypeVar, Unpack
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import Future
+from typing import Any, Self, Unpack
 
 from ._agent import AsyncAgent
 from ._client import AsyncClient
 from ._errors import ClosedError
 from ._events import Event
+from ._loop_thread import LoopThread
 from ._server import AsyncServer
 from ._task import AsyncTask
-from ._transport import MAX_BATCH_ITEMS
 from ._types import JsonObject, Message, SendOptions, ServeOptions, TaskOptions, TaskState
-
-_T = TypeVar("_T")
-
-
-class _LoopThread:
-    def __init__(self) -> None:
-        # Threads start on demand, so the servers' concurrency is the real limit.
-        self._handler_pool = ThreadPoolExecutor(MAX_BATCH_ITEMS, "zoweave-handler")
-        self._loop = asyncio.new_event_loop()
-        self._is_stopped = asyncio.Event()
-        self._thread = threading.Thread(target=self._run_loop, name="zoweave", daemon=True)
-        self._thread.start()
-
-    def start_coroutine(self, coroutine: Coroutine[Any, Any, _T]) -> Future[_T]:
-        if self._is_stopped.is_set():
-            coroutine.close()
-            raise ClosedError
-        return asyncio.run_coroutine_threadsafe(coroutine, self._loop)
-
-    def run_coroutine(self, coroutine: Coroutine[Any, Any, _T]) -> _T:
-        future = self.start_coroutine(coroutine)
-        try:
-            return future.result()
-        finally:
-            future.cancel()
-
-    def run_function(self, function: Callable[[], _T]) -> _T:
-        async def call_function() -> _T:
-            return function()
-
-        return self.run_coroutine(call_function())
-
-    async def run_handler(self, handler: Callable[..., object], *arguments: object) -> object:
-        result = await self._loop.run_in_executor(self._handler_pool, handler, *arguments)
-        if inspect.isawaitable(result):
-            raise TypeError("the handler returned an awaitable; async handlers need AsyncClient")
-        return result
-
-    def stop(self) -> None:
-        if self._thread.is_alive():
-            self._loop.call_soon_threadsafe(self._is_stopped.set)
-            self._thread.join()
-            self._handler_pool.shutdown(wait=False)
-
-    def _run_loop(self) -> None:
-        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
-            runner.run(self._is_stopped.wait())
 
 
 class Task:
     """The requester's or the worker's handle of a task. Iterate over it for the peer's messages."""
 
-    def __init__(self, thread: _LoopThread, task: AsyncTask) -> None:
+    def __init__(self, thread: LoopThread, task: AsyncTask) -> None:
         self.id = task.id
         self.interrupted = threading.Event()
         """Tells a worker's handler to return, because the requester or a node ended the task."""
@@ -96,7 +48,7 @@ class Task:
 class Server:
     """Running handlers. Closing the client closes its servers."""
 
-    def __init__(self, thread: _LoopThread, server: AsyncServer) -> None:
+    def __init__(self, thread: LoopThread, server: AsyncServer) -> None:
         self._thread = thread
         self._server = server
 
@@ -110,7 +62,7 @@ class Server:
 class Agent:
     """Calls continue across restarts of the node. A send is repeated for up to five minutes."""
 
-    def __init__(self, thread: _LoopThread, agent: AsyncAgent) -> None:
+    def __init__(self, thread: LoopThread, agent: AsyncAgent) -> None:
         self.name, self.id, self.address = agent.name, agent.id, agent.address
         self._thread = thread
         self._agent = agent
@@ -172,7 +124,7 @@ class Client:
 
     def __init__(self, url: str | None = None, token: str | None = None) -> None:
         """url and token default to the environment variables ZOWEAVE_URL and ZOWEAVE_TOKEN."""
-        self._thread = _LoopThread()
+        self._thread = LoopThread()
         try:
             self._client = self._thread.run_function(lambda: AsyncClient(url, token))
         except ValueError:
