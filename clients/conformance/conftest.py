@@ -52,3 +52,8 @@ def bob(bob_node: Node, start_driver: Callable[..., Driver]) -> Driver:
 @pytest.fixture
 def anyio_backend() -> str:
     return "asyncio"
+
+
+def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
+    """Starts the longest test first, so that its build overlaps the other tests."""
+    items.sort(key=lambda item: item.name != "test_rust_package")

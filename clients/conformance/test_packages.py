@@ -71,22 +71,26 @@ def test_typescript_package(alice_node: Node, tmp_path: Path) -> None:
 
 
 def test_rust_package(alice_node: Node, tmp_path: Path) -> None:
-    package = REPOSITORY / "crates/client"
-    (tmp_path / "Cargo.toml").write_text(f"""
-        package = {{ name = "readme-example", edition = "2024" }}
-        bin = [{{ name = "readme-example", path = "main.rs" }}]
-        # The workspace's profile, so that its built dependencies are reused.
-        profile.dev.debug = "line-tables-only"
-        profile.dev.package."*" = {{ opt-level = 2, debug = false }}
-        [dependencies]
-        tokio = {{ version = "1", features = ["full"] }}
-        zoweave-client.path = '{package}'
-    """)
+    names = ["zoweave-client", "zoweave-keri", "zoweave-protocol"]
+    options = ["--quiet", "--allow-dirty", "--no-verify", "--exclude-lockfile"]
+    options += [f"--target-dir={tmp_path}", *(f"--package={name}" for name in names)]
+    run_program(REPOSITORY, "cargo", "package", *options)
+    manifest = """
+        package = { name = "readme-example", edition = "2024" }
+        bin = [{ name = "readme-example", path = "main.rs" }]
+        profile.dev = { debug = false, incremental = false }
+        dependencies = { tokio = { version = "1", features = ["full"] }, zoweave-client = "*" }
+    """
+    for name in names:
+        [archive] = tmp_path.glob(f"package/{name}-*.crate")
+        # The archived files have a fixed time, so without -m cargo would reuse an earlier build.
+        run_program(tmp_path, "tar", "-xmf", archive)
+        manifest += f"patch.crates-io.{name}.path = '{archive.stem}'\n"
+    (tmp_path / "Cargo.toml").write_text(manifest)
     shutil.copy(REPOSITORY / "Cargo.lock", tmp_path)
-    environment = alice_node.environment | {"CARGO_TARGET_DIR": str(TARGET_DIRECTORY)}
-    for example in read_examples(package, "rust"):
+    # The dependencies have other features than in the workspace, so its build is of no use.
+    environment = alice_node.environment | {"CARGO_TARGET_DIR": f"{TARGET_DIRECTORY}/tmp/package"}
+    for example in read_examples(REPOSITORY / "crates/client", "rust"):
         (tmp_path / "main.rs").write_text(example)
-        assert (
-            run_program(tmp_path, "cargo", "run", "--quiet", environment=environment)
-            == "hello, alice\n"
-        )
+        output = run_program(tmp_path, "cargo", "run", "--quiet", environment=environment)
+        assert output == "hello, alice\n"
