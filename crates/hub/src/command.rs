@@ -1,20 +1,36 @@
 //! Requests from the admin API to the hub's state machine, and their replies.
 
-use zoweave_protocol::{Alert, InvitationId};
+use zoweave_protocol::{AgentId, Evidence, InvitationId};
+use zoweave_runtime::alerts::NumberedAlert;
 
-use crate::status::HubStatus;
+use crate::inspection::{AgentHistory, AgentSummary, Fork, Page};
+use crate::relay::Usage;
+use crate::status::{HubStatus, PeerInfo};
 
 #[derive(Debug)]
 pub enum Command {
     GetStatus,
-    ListAlerts,
+    ListPeers,
+    ListMailboxes { after: Option<AgentId> },
+    ListAgents { after: Option<AgentId> },
+    GetAgent { agent: AgentId, before: Option<u32> },
+    ListForks { after: Option<AgentId> },
+    GetEvidence(AgentId),
+    ListAlerts { before: u64, limit: usize },
+    ReadUndeliveredAlerts { last_delivered: Option<u64> },
     RevokeInvitation(InvitationId),
 }
 
 #[derive(Debug)]
 pub enum Reply {
     Status(Box<HubStatus>),
-    Alerts(Vec<Alert>),
+    Peers(Vec<PeerInfo>),
+    Mailboxes(Vec<(AgentId, Usage)>),
+    Agents(Page<AgentSummary>),
+    Agent(Option<Box<AgentHistory>>),
+    Forks(Page<Fork>),
+    Evidence(Option<Evidence>),
+    Alerts(Vec<NumberedAlert>),
     /// `link_count` links used the invitation, and are closed.
     InvitationRevoked {
         link_count: usize,

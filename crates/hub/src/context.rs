@@ -14,6 +14,7 @@ use crate::broadcast::ROTATION_QUOTA_BYTES;
 use crate::links::Links;
 use crate::relay::Quotas;
 use crate::sessions::SessionLimits;
+use crate::status::Measurements;
 use crate::{Event, Reply};
 
 /// What a hub's state machine is started with. None of it comes from the data directory.
@@ -58,6 +59,7 @@ pub struct Context<'a> {
     pub federation: &'a mut Federation,
     pub links: &'a mut Links,
     pub(crate) alerts: &'a mut AlertLog,
+    pub(crate) measurements: &'a mut Measurements,
     pub(crate) events: &'a mut VecDeque<Event>,
 }
 
@@ -69,6 +71,7 @@ pub(crate) struct SharedState {
     federation: Federation,
     pub(crate) links: Links,
     alerts: AlertLog,
+    measurements: Measurements,
     events: VecDeque<Event>,
 }
 
@@ -80,13 +83,15 @@ impl SharedState {
             federation: load_federation(&mut io.store, &config.federation),
             links: Links::default(),
             alerts: AlertLog::load(&io.store),
+            measurements: Measurements::default(),
             events: VecDeque::new(),
             config,
         }
     }
 
     pub(crate) fn create_context<'a>(&'a mut self, io: &'a mut Io<Reply>) -> Context<'a> {
-        let Self { config, hub_id, process_id, federation, links, alerts, events } = self;
+        let Self { config, hub_id, process_id, federation, links, alerts, measurements, events } =
+            self;
         Context {
             io,
             config,
@@ -95,6 +100,7 @@ impl SharedState {
             federation,
             links,
             alerts,
+            measurements,
             events,
         }
     }

@@ -8,6 +8,7 @@ mod context;
 mod directory;
 mod event;
 mod federation;
+pub mod inspection;
 pub mod links;
 mod lookup;
 mod machine;

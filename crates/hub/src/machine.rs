@@ -7,10 +7,11 @@ use crate::broadcast::Broadcast;
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
+use crate::inspection::Inspector;
 use crate::lookup::Lookup;
-use crate::relay::{Relay, Routes};
+use crate::relay::{Relay, Routes, list_mailbox_usage};
 use crate::sessions::Sessions;
-use crate::status::HubStatus;
+use crate::status::{HubStatus, describe_peers};
 use crate::witness::Witness;
 use crate::{Command, Context, Event, HubConfig, Reply};
 
@@ -157,15 +158,36 @@ impl Components {
     }
 
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
+        let Self { witness, broadcast, sessions, relay, .. } = &*self;
+        let inspector = Inspector { context, witness, sessions };
         let reply = match command {
             Command::GetStatus => Reply::Status(
-                HubStatus::collect(context, &self.witness, &self.broadcast, &self.relay).into(),
+                HubStatus::collect(context, witness, broadcast, sessions, relay).into(),
             ),
             Command::RevokeInvitation(id) => {
                 let link_count = self.sessions.revoke_invitation(context, id);
                 return context.io.reply(request, Reply::InvitationRevoked { link_count });
             }
-            Command::ListAlerts => Reply::Alerts(context.alerts.list(&context.io.store)),
+            Command::ListPeers => Reply::Peers(describe_peers(
+                context,
+                context.federation.hubs().iter().map(|hub| hub.id),
+            )),
+            Command::ListMailboxes { after } => {
+                Reply::Mailboxes(list_mailbox_usage(&context.io.store, after))
+            }
+            Command::ListAgents { after } => Reply::Agents(inspector.list_agents(after)),
+            Command::GetAgent { agent, before } => {
+                Reply::Agent(inspector.read_history(agent, before).map(Box::new))
+            }
+            Command::ListForks { after } => Reply::Forks(inspector.list_forks(after)),
+            Command::GetEvidence(agent) => Reply::Evidence(witness.get_evidence(context, agent)),
+            Command::ListAlerts { before, limit } => {
+                Reply::Alerts(context.alerts.list_before(&context.io.store, before, limit))
+            }
+            Command::ReadUndeliveredAlerts { last_delivered } => {
+                let alerts = context.alerts.read_undelivered(&mut context.io.store, last_delivered);
+                return context.io.reply(request, Reply::Alerts(alerts));
+            }
         };
         context.io.reply_early(request, reply);
     }

@@ -1,14 +1,19 @@
 //! A hub's state, as its admin API reports it.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::{HubId, ProcessId};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::{Group, HubId, Instant, ProcessId, Timestamp};
+use zoweave_runtime::alerts::AlertStatistics;
+use zoweave_runtime::monitoring::{DriverStatistics, LatencyHistogram};
 
 use crate::Context;
 use crate::broadcast::{Broadcast, BroadcastStatus};
 use crate::relay::{BacklogUsage, Relay, RelayCounters};
+use crate::sessions::Sessions;
 use crate::witness::{GroupStatus, Witness, WitnessStatus};
-
-const LISTED_MAILBOX_COUNT: usize = 20;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct HubStatus {
@@ -16,28 +21,73 @@ pub struct HubStatus {
     pub id: HubId,
     pub version: String,
     pub process_id: ProcessId,
+    pub time: Timestamp,
     pub federation_version: u32,
     /// The hub's state in its own group.
     pub state: WitnessStatus,
     /// The hub's own group, then those that it cosigns for.
     pub groups: Vec<GroupStatus>,
-    /// The hubs that this process has dialed or heard from, by name.
+    /// How many cosignatures a round of the hub's own group needs.
+    pub cosigner_threshold: usize,
+    /// How many more cosigners may fail before rounds stop. It is negative once they have stopped.
+    pub spare_cosigner_count: i64,
+    pub attached_agent_count: usize,
+    pub node_link_count: usize,
+    /// The cosigners, and the hubs that this process has dialed or heard from, by name.
     pub peers: Vec<PeerInfo>,
     pub broadcast: BroadcastStatus,
     pub relay: RelayCounters,
     pub backlog: BacklogUsage,
     pub alert_count: u64,
+    pub alerts: AlertStatistics,
     pub is_disk_full: bool,
+    pub timing: HubTiming,
+    pub driver: DriverStatistics,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct PeerInfo {
     pub name: String,
     pub id: HubId,
+    pub operator: String,
+    pub address: String,
     pub is_cosigner: bool,
+    /// Whether this hub cosigns for the peer.
+    pub is_cosigned: bool,
     /// Whether the link that this hub dials is open.
     pub is_connected: bool,
+    /// Whether a dial has failed since the link was last open.
+    pub is_unreachable: bool,
+    /// The peer's clock minus this hub's, when a link last opened.
     pub clock_offset_ms: Option<i64>,
+    /// How long the peer last took to cosign a round or to acknowledge an envelope.
+    pub lag_ms: Option<f64>,
+}
+
+/// Totals since the process started.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct HubTiming {
+    /// From an envelope's arrival to the next hop's answer, unless the envelope was stored.
+    pub relay_latency: LatencyHistogram,
+    /// From a proposal to the last cosignature that it needs.
+    pub round_latency: LatencyHistogram,
+    /// Proposals whose time a cosigner rejected.
+    pub clock_rejection_count: u64,
+}
+
+/// What the components record for [`HubStatus`].
+#[derive(Default)]
+pub(crate) struct Measurements {
+    pub timing: HubTiming,
+    peer_lags: HashMap<HubId, Duration>,
+}
+
+impl Context<'_> {
+    /// Notes that `peer` has just answered a request that was made at `requested_at`.
+    pub(crate) fn record_peer_lag(&mut self, peer: HubId, requested_at: Instant) {
+        let lag = self.io.now.monotonic.duration_since(requested_at);
+        self.measurements.peer_lags.insert(peer, lag);
+    }
 }
 
 impl HubStatus {
@@ -45,37 +95,39 @@ impl HubStatus {
         context: &Context,
         witness: &Witness,
         broadcast: &Broadcast,
+        sessions: &Sessions,
         relay: &Relay,
     ) -> Self {
-        let federation = &*context.federation;
-        let get_name = |hub| {
-            federation.get_hub(hub).map_or_else(|| hub.to_string(), |entry| entry.name.clone())
-        };
-        let group = federation.get_group(context.hub_id);
-        let mut peers: Vec<_> = (context.links.list_peers())
-            .map(|peer| PeerInfo {
-                name: get_name(peer.hub),
-                id: peer.hub,
-                is_cosigner: group.is_some_and(|group| group.cosigners.contains(&peer.hub)),
-                is_connected: peer.is_connected,
-                clock_offset_ms: peer.clock_offset_ms,
-            })
+        let group = context.federation.get_group(context.hub_id);
+        let known_hubs: BTreeSet<_> = (context.links.list_peers().map(|peer| peer.hub))
+            .chain(group.into_iter().flat_map(Group::members))
             .collect();
-        peers.sort_by(|left, right| left.name.cmp(&right.name));
+        let peers = describe_peers(context, known_hubs.into_iter());
+        let cosigner_threshold = group.map_or(1, Group::threshold);
+        let connected_count =
+            peers.iter().filter(|peer| peer.is_cosigner && peer.is_connected).count();
         Self {
-            name: get_name(context.hub_id),
+            name: get_hub_name(context, context.hub_id),
             id: context.hub_id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: context.process_id,
-            federation_version: federation.version(),
+            time: context.io.now.wall,
+            federation_version: context.federation.version(),
             state: witness.status(),
             groups: witness.list_groups(),
+            cosigner_threshold,
+            spare_cosigner_count: connected_count as i64 - cosigner_threshold as i64,
+            attached_agent_count: sessions.count_attached_agents(),
+            node_link_count: sessions.count_node_links(),
             peers,
             broadcast: broadcast.get_status(),
             relay: relay.counters,
-            backlog: BacklogUsage::read(&context.io.store, LISTED_MAILBOX_COUNT),
+            backlog: BacklogUsage::read(&context.io.store),
             alert_count: context.alerts.next_number(),
+            alerts: context.alerts.collect_statistics(&context.io.store),
             is_disk_full: context.io.is_disk_full,
+            timing: context.measurements.timing,
+            driver: context.io.statistics,
         }
     }
 
@@ -99,4 +151,44 @@ impl HubStatus {
         let current_count = self.groups.iter().filter(|group| group.is_current).count();
         format!("{state}, caught up in {current_count} of {} groups", self.groups.len())
     }
+}
+
+/// Describes those of `hubs` that are other members of the federation, ordered by name.
+pub(crate) fn describe_peers(
+    context: &Context,
+    hubs: impl Iterator<Item = HubId>,
+) -> Vec<PeerInfo> {
+    let links: HashMap<_, _> = context.links.list_peers().map(|link| (link.hub, link)).collect();
+    let group = context.federation.get_group(context.hub_id);
+    let entries =
+        hubs.filter(|hub| *hub != context.hub_id).filter_map(|hub| context.federation.get_hub(hub));
+    let mut peers: Vec<_> = entries
+        .map(|entry| {
+            let link = links.get(&entry.id);
+            PeerInfo {
+                name: entry.name.clone(),
+                id: entry.id,
+                operator: entry.operator.clone(),
+                address: entry.address.clone(),
+                is_cosigner: group.is_some_and(|group| group.contains(entry.id)),
+                is_cosigned: context.is_member_of(entry.id),
+                is_connected: link.is_some_and(|link| link.is_connected),
+                // Closing an idle link counts as the first failure.
+                is_unreachable: link.is_some_and(|link| link.failure_count > 1),
+                clock_offset_ms: link.and_then(|link| link.clock_offset_ms),
+                lag_ms: context
+                    .measurements
+                    .peer_lags
+                    .get(&entry.id)
+                    .map(|lag| lag.as_micros() as f64 / 1e3),
+            }
+        })
+        .collect();
+    peers.sort_by(|left, right| left.name.cmp(&right.name));
+    peers
+}
+
+/// Returns the key of a hub that has left the federation.
+pub(crate) fn get_hub_name(context: &Context, hub: HubId) -> String {
+    context.federation.get_hub(hub).map_or_else(|| hub.to_string(), |entry| entry.name.clone())
 }

@@ -8,6 +8,9 @@ use std::time::Duration;
 
 use zoweave_client::types::*;
 use zoweave_protocol::RotationSecret;
+use zoweave_runtime::alerts::NumberedAlert;
+
+use crate::statistics::NodeStatistics;
 
 /// Defines an enum whose variants each wrap a distinct type, with conversions in both directions.
 macro_rules! define_union {
@@ -48,6 +51,7 @@ define_union! {
         Contacts(ContactsCommand),
         Directory(DirectoryCommand),
         Events(EventsCommand),
+        Monitoring(MonitoringCommand),
     }
 }
 
@@ -80,6 +84,8 @@ define_union! {
         Listing(Listing),
         Search(SearchResponse),
         Events(EventsResponse),
+        Statistics(Box<NodeStatistics>),
+        Alerts(Vec<NumberedAlert>),
     }
 }
 
@@ -191,4 +197,12 @@ pub enum DirectoryCommand {
 pub enum EventsCommand {
     /// [`Reply::Events`], once a matching event is durable or after `wait_ms`.
     Poll(EventsRequest),
+}
+
+#[derive(Debug, Clone)]
+pub enum MonitoringCommand {
+    /// [`Reply::Statistics`].
+    GetStatistics,
+    /// [`Reply::Alerts`], with the next alerts for the webhook.
+    ReadUndeliveredAlerts { last_delivered: Option<u64> },
 }

@@ -14,6 +14,7 @@ use crate::contacts::AccessRules;
 use crate::event_log::EventLog;
 
 use crate::keyring::KeyringStorage;
+use crate::statistics::NodeCounters;
 use crate::{Event, Reply};
 
 /// Above the most claims that one consumer may hold, so that a fast consumer never waits for the hub.
@@ -62,6 +63,7 @@ pub struct Context<'a> {
     pub federation: &'a mut Federation,
     pub(crate) access_rules: &'a mut AccessRules,
     pub(crate) alerts: &'a mut AlertLog,
+    pub(crate) counters: &'a mut NodeCounters,
     pub(crate) event_log: &'a mut EventLog,
     pub(crate) events: &'a mut VecDeque<Event>,
 }
@@ -73,6 +75,7 @@ pub(crate) struct SharedState {
     federation: Federation,
     access_rules: AccessRules,
     alerts: AlertLog,
+    counters: NodeCounters,
     pub(crate) event_log: EventLog,
     events: VecDeque<Event>,
 }
@@ -86,13 +89,23 @@ impl SharedState {
             federation: load_federation(&mut io.store, &config.federation),
             access_rules: AccessRules::load(&io.store),
             alerts: AlertLog::load(&io.store),
+            counters: NodeCounters::default(),
             events: VecDeque::new(),
             config,
         }
     }
 
     pub(crate) fn create_context<'a>(&'a mut self, io: &'a mut Io<Reply>) -> Context<'a> {
-        let Self { config, process_id, federation, access_rules, alerts, event_log, events } = self;
+        let Self {
+            config,
+            process_id,
+            federation,
+            access_rules,
+            alerts,
+            counters,
+            event_log,
+            events,
+        } = self;
         Context {
             io,
             config,
@@ -100,6 +113,7 @@ impl SharedState {
             federation,
             access_rules,
             alerts,
+            counters,
             event_log,
             events,
         }
@@ -114,6 +128,7 @@ impl Context<'_> {
 
     /// Shows an event to applications, once this step is durable.
     pub fn publish(&mut self, data: EventData) {
+        self.counters.count_event(&data);
         self.event_log.publish(self.io.now, data);
     }
 

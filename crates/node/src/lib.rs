@@ -17,6 +17,7 @@ mod machine;
 mod messaging;
 pub mod pins;
 pub mod server;
+pub mod statistics;
 
 pub use command::{Command, Reply};
 pub use context::{Context, NodeConfig};

@@ -4,13 +4,14 @@ use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
-use crate::command::EventsCommand;
+use crate::command::{EventsCommand, MonitoringCommand};
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
 use crate::identity::Identity;
 use crate::messaging::{Messaging, MessagingInput};
 use crate::pins::Pins;
+use crate::statistics::NodeStatistics;
 use crate::{Command, Context, Event, NodeConfig, Reply};
 
 pub struct Node {
@@ -158,6 +159,19 @@ impl Components {
 
             Command::Contacts(command) => {
                 crate::contacts::handle_command(context, &self.identity, request, command);
+            }
+            Command::Monitoring(MonitoringCommand::GetStatistics) => {
+                let statistics = NodeStatistics {
+                    counters: context.counters.clone(),
+                    queues: self.messaging.measure_queues(),
+                    alerts: context.alerts.collect_statistics(&context.io.store),
+                    driver: context.io.statistics,
+                };
+                context.io.reply_early(request, Box::new(statistics).into());
+            }
+            Command::Monitoring(MonitoringCommand::ReadUndeliveredAlerts { last_delivered }) => {
+                let alerts = context.alerts.read_undelivered(&mut context.io.store, last_delivered);
+                context.io.reply(request, alerts.into());
             }
             Command::Events(EventsCommand::Poll(poll)) => {
                 context.event_log.start_poll(context.io, context.alerts, request, poll);

@@ -45,6 +45,16 @@ pub enum AlertKind {
 }
 
 impl AlertKind {
+    pub const ALL: [Self; 7] = [
+        Self::Duplicity,
+        Self::Clone,
+        Self::Rollback,
+        Self::Restored,
+        Self::Unconfirmed,
+        Self::Unverifiable,
+        Self::NoSpareCosigner,
+    ];
+
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Duplicity => "duplicity",

@@ -1,9 +1,11 @@
 //! The durable, bounded list of a process's alerts.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::Cache;
-use zoweave_protocol::{AgentId, Alert, AlertKind, Instant};
+use zoweave_protocol::{AgentId, Alert, AlertKind, Instant, Timestamp};
 
 use crate::machine::Io;
 use crate::store::{Store, Table};
@@ -13,19 +15,42 @@ const MAX_ALERT_COUNT: u64 = 131_072;
 /// An alert that repeats for one agent within this time is recorded once.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RECENT_ALERT_CAPACITY: usize = 4096;
+/// Keeps a webhook request near 100 KiB.
+const MAX_DELIVERY_ALERT_COUNT: usize = 400;
 
 const ALERTS: Table<u64, Alert> = Table::new(1, "alerts");
 const NEXT_ALERT_NUMBER: Table<(), u64> = Table::new(2, "next_alert_number");
+/// The number of the first alert that the webhook has not delivered.
+const FIRST_UNDELIVERED_ALERT: Table<(), u64> = Table::new(120, "first_undelivered_alert");
+
+#[derive(Debug, Clone, Serialize)]
+pub struct NumberedAlert {
+    /// The position in the log. A restore can repeat it.
+    pub number: u64,
+    #[serde(flatten)]
+    pub alert: Alert,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct AlertStatistics {
+    /// Since the process started.
+    pub raised_counts: BTreeMap<AlertKind, u64>,
+    pub last_raised_at: BTreeMap<AlertKind, Timestamp>,
+    /// The stored alerts that no webhook has accepted.
+    pub undelivered_count: u64,
+}
 
 pub struct AlertLog {
     next_number: u64,
+    /// For each kind, how many alerts this process has raised, and when it raised the last.
+    raised: BTreeMap<AlertKind, (u64, Timestamp)>,
     recent: Cache<(AlertKind, Option<AgentId>), Instant>,
 }
 
 impl AlertLog {
     pub fn load(store: &Store) -> Self {
         let next_number = store.get(&NEXT_ALERT_NUMBER, &()).unwrap_or(0);
-        Self { next_number, recent: Cache::new(RECENT_ALERT_CAPACITY) }
+        Self { next_number, raised: BTreeMap::new(), recent: Cache::new(RECENT_ALERT_CAPACITY) }
     }
 
     /// Logs and stores an alert, and returns it unless it repeats a recent one.
@@ -51,6 +76,7 @@ impl AlertLog {
             ?detail,
             "alert"
         );
+        self.raised.insert(kind, (self.count_raised(kind) + 1, io.now.wall));
         let alert = Alert { kind, agent, detail, raised_at: io.now.wall };
         io.store.put(&ALERTS, &self.next_number, &alert);
         if let Some(oldest_number) = self.next_number.checked_sub(MAX_ALERT_COUNT) {
@@ -71,12 +97,42 @@ impl AlertLog {
         store.scan(&ALERTS, first_number.., limit)
     }
 
-    /// Returns the stored alerts, oldest first.
-    pub fn list(&self, store: &Store) -> Vec<Alert> {
-        store
-            .scan(&ALERTS, ..self.next_number, usize::MAX)
-            .into_iter()
-            .map(|(_, alert)| alert)
-            .collect()
+    /// Returns the latest `limit` alerts with a number below `before`, oldest first.
+    pub fn list_before(&self, store: &Store, before: u64, limit: usize) -> Vec<NumberedAlert> {
+        let rows = store.scan_reverse(&ALERTS, ..before, limit).into_iter().rev();
+        rows.map(|(number, alert)| NumberedAlert { number, alert }).collect()
     }
+
+    /// Records that the webhook has delivered the alerts up to `last_delivered`, and returns the
+    /// next ones.
+    pub fn read_undelivered(
+        &self,
+        store: &mut Store,
+        last_delivered: Option<u64>,
+    ) -> Vec<NumberedAlert> {
+        if let Some(number) =
+            last_delivered.filter(|number| *number >= read_first_undelivered(store))
+        {
+            store.put(&FIRST_UNDELIVERED_ALERT, &(), &(number + 1));
+        }
+        let rows = self.list_from(store, read_first_undelivered(store), MAX_DELIVERY_ALERT_COUNT);
+        rows.into_iter().map(|(number, alert)| NumberedAlert { number, alert }).collect()
+    }
+
+    pub fn collect_statistics(&self, store: &Store) -> AlertStatistics {
+        let undelivered_count = self.next_number.saturating_sub(read_first_undelivered(store));
+        AlertStatistics {
+            raised_counts: AlertKind::ALL.map(|kind| (kind, self.count_raised(kind))).into(),
+            last_raised_at: self.raised.iter().map(|(&kind, &(_, time))| (kind, time)).collect(),
+            undelivered_count: undelivered_count.min(MAX_ALERT_COUNT),
+        }
+    }
+
+    fn count_raised(&self, kind: AlertKind) -> u64 {
+        self.raised.get(&kind).map_or(0, |(count, _)| *count)
+    }
+}
+
+fn read_first_undelivered(store: &Store) -> u64 {
+    store.get(&FIRST_UNDELIVERED_ALERT, &()).unwrap_or(0)
 }

@@ -10,6 +10,7 @@ use zoweave_protocol::settings::{SettingError, SettingOverrides};
 use zoweave_protocol::{Federation, HubId, Settings};
 
 use crate::files;
+use crate::monitoring::WebhookUrl;
 use crate::process::LogFormat;
 
 #[derive(Debug, thiserror::Error)]
@@ -117,6 +118,7 @@ pub struct CommonConfig {
     pub log_format: LogFormat,
     /// Addresses by lowercase hub name, which replace those of the federation file.
     pub peer_addresses: BTreeMap<String, String>,
+    pub alert_webhook: Option<WebhookUrl>,
     /// For tests: a file with a signed number of milliseconds that is added to the wall clock.
     pub clock_offset_file: Option<PathBuf>,
 }
@@ -167,6 +169,7 @@ impl CommonConfig {
             peer_addresses: (peer_addresses.into_iter())
                 .map(|(name, address)| (name.to_ascii_lowercase(), address))
                 .collect(),
+            alert_webhook: file.take_optional("alert_webhook")?,
             clock_offset_file: clock_offset_file.map(|path| file.path.with_file_name(path)),
         })
     }

@@ -7,6 +7,7 @@ pub mod federation;
 pub mod files;
 pub mod http;
 pub mod machine;
+pub mod monitoring;
 pub mod network;
 pub mod process;
 pub mod store;

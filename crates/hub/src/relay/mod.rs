@@ -29,6 +29,7 @@ use self::backlog::{Backlog, EnvelopeSummary, Position};
 pub(crate) use self::delivery::Routes;
 use self::queue::{Destination, QueueId};
 pub use self::quota::{BacklogUsage, Quotas, Usage};
+pub(crate) use self::quota::{list_mailbox_usage, read_mailbox_usage};
 use self::restarts::RestartNotifier;
 use self::scheduler::Scheduler;
 use self::transmitter::{CutThrough, InFlight, TransferId, Transmitter};
@@ -126,12 +127,18 @@ impl Relay {
             }
             (RelayFrame::Acknowledge(acks), LinkRole::Node | LinkRole::OutboundHub(_)) => {
                 self.transmitter.record_answer(link);
+                let mut received_at = None;
                 for ack in acks {
                     if let Some(in_flight) =
                         self.transmitter.remove_transfer(TransferId { link, tag: ack.tag })
                     {
+                        received_at = received_at
+                            .or(in_flight.cut_through.as_ref().map(|entry| entry.received_at));
                         self.handle_ack(context, routes, in_flight, ack.result);
                     }
+                }
+                if let (LinkRole::OutboundHub(peer), Some(received_at)) = (role, received_at) {
+                    context.record_peer_lag(peer, received_at);
                 }
             }
             (RelayFrame::ResumeDelivery { recipient }, LinkRole::Node) => {
@@ -299,6 +306,8 @@ impl Relay {
         }
         self.counters.forwarded_count += u64::from(result.is_ok());
         if let Some(cut_through) = in_flight.cut_through {
+            let latency = context.io.now.monotonic.duration_since(cut_through.received_at);
+            context.measurements.timing.relay_latency.record_duration(latency);
             let CutThrough { source, envelope, .. } = *cut_through;
             if result.is_ok() && context.links.get_role(source.link) == Some(LinkRole::Node) {
                 let now = context.io.now.monotonic;

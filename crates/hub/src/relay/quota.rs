@@ -164,24 +164,28 @@ impl Accounts {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BacklogUsage {
     pub total: Usage,
-    /// Largest first.
-    pub largest_mailboxes: Vec<(AgentId, Usage)>,
     pub queued_for_peers: Vec<(HubId, Usage)>,
 }
 
 impl BacklogUsage {
-    pub fn read(store: &Store, max_mailbox_count: usize) -> Self {
-        let scan_accounts = |kind: u8| store.scan_prefix(&USAGE, &kind, usize::MAX).into_iter();
-        let mut largest_mailboxes: Vec<_> =
-            scan_accounts(MAILBOX).map(|(account, usage)| (account.1, usage)).collect();
-        largest_mailboxes.sort_by_key(|(_, usage)| std::cmp::Reverse(usage.byte_count));
-        largest_mailboxes.truncate(max_mailbox_count);
+    pub fn read(store: &Store) -> Self {
+        let accounts = store.scan_prefix(&USAGE, &TO_PEER, usize::MAX).into_iter();
         Self {
             total: store.get(&USAGE, &TOTAL_ACCOUNT).unwrap_or_default(),
-            largest_mailboxes,
-            queued_for_peers: scan_accounts(TO_PEER)
-                .map(|(account, usage)| (account.2, usage))
-                .collect(),
+            queued_for_peers: accounts.map(|(account, usage)| (account.2, usage)).collect(),
         }
     }
+}
+
+pub(crate) fn read_mailbox_usage(store: &Store, agent: AgentId) -> Usage {
+    store.get(&USAGE, &(MAILBOX, agent, HubId::MIN)).unwrap_or_default()
+}
+
+/// Returns one page of the mailboxes that hold an envelope, for the agents above `after`.
+pub(crate) fn list_mailbox_usage(store: &Store, after: Option<AgentId>) -> Vec<(AgentId, Usage)> {
+    const MAILBOXES_PER_PAGE: usize = 1024;
+    let start =
+        after.map_or((MAILBOX, AgentId::MIN, HubId::MIN), |agent| (MAILBOX, agent, HubId::MAX));
+    let rows = store.scan(&USAGE, start..=(MAILBOX, AgentId::MAX, HubId::MAX), MAILBOXES_PER_PAGE);
+    rows.into_iter().map(|(account, usage)| (account.1, usage)).collect()
 }

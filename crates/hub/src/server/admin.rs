@@ -1,4 +1,4 @@
-//! The hub's admin API. Everything but the two probes needs the admin token.
+//! The hub's admin API. Every route under `/v1` needs the admin token.
 
 use std::sync::Arc;
 
@@ -9,27 +9,39 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
 use axum::{Json, Router};
-use zoweave_protocol::{Alert, Digest, InvitationId};
+use zoweave_protocol::{AgentId, Digest, InvitationId};
+use zoweave_runtime::monitoring::Metrics;
 use zoweave_runtime::{Handle, RequestError};
 
-use super::HubDirectory;
-use crate::status::HubStatus;
+use super::metrics::build_metrics;
+use super::{HubDirectory, queries};
 use crate::{Command, Reply};
 
-struct AdminState {
-    hub: Handle<Command, Reply>,
+/// Runs a command, and yields the value in the given variant of [`Reply`].
+macro_rules! run_command {
+    ($state:expr, $command:expr, $variant:ident) => {
+        match $state.hub.request($command).await {
+            Ok($crate::Reply::$variant(value)) => Ok(value),
+            Ok(_) => Err(AdminError::UnexpectedReply),
+            Err(error) => Err(AdminError::Unavailable(error)),
+        }
+    };
+}
+pub(super) use run_command;
+
+pub(super) struct AdminState {
+    pub hub: Handle<Command, Reply>,
     directory: HubDirectory,
 }
 
 pub(super) fn build_router(hub: Handle<Command, Reply>, directory: HubDirectory) -> Router {
     let state = Arc::new(AdminState { hub, directory });
-    Router::new()
-        .route("/v1/status", get(get_status))
-        .route("/v1/alerts", get(list_alerts))
+    queries::build_router()
         .route("/v1/invitations/{id}", delete(revoke_invitation))
         .route_layer(middleware::from_fn_with_state(state.clone(), check_token))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(check_readiness))
+        .route("/metrics", get(collect_metrics))
         .fallback(async || AdminError::NotFound)
         .with_state(state)
 }
@@ -53,23 +65,14 @@ async fn check_token(
 async fn check_readiness(
     state: State<Arc<AdminState>>,
 ) -> Result<(StatusCode, String), AdminError> {
-    let Json(status) = get_status(state).await?;
+    let status = run_command!(state, Command::GetStatus, Status)?;
     let code = if status.is_ready() { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     Ok((code, format!("{}\n", status.describe_readiness())))
 }
 
-async fn get_status(State(state): State<Arc<AdminState>>) -> Result<Json<HubStatus>, AdminError> {
-    match state.hub.request(Command::GetStatus).await? {
-        Reply::Status(status) => Ok(Json(*status)),
-        _ => Err(AdminError::UnexpectedReply),
-    }
-}
-
-async fn list_alerts(State(state): State<Arc<AdminState>>) -> Result<Json<Vec<Alert>>, AdminError> {
-    match state.hub.request(Command::ListAlerts).await? {
-        Reply::Alerts(alerts) => Ok(Json(alerts)),
-        _ => Err(AdminError::UnexpectedReply),
-    }
+async fn collect_metrics(state: State<Arc<AdminState>>) -> Result<Metrics, AdminError> {
+    let status = run_command!(state, Command::GetStatus, Status)?;
+    Ok(build_metrics(&state.directory.common, &status))
 }
 
 async fn revoke_invitation(
@@ -86,11 +89,15 @@ async fn revoke_invitation(
 }
 
 #[derive(Debug, thiserror::Error)]
-enum AdminError {
+pub(super) enum AdminError {
     #[error("the request needs the header \"Authorization: Bearer TOKEN\" with the admin token")]
     Unauthorized,
     #[error("no such route")]
     NotFound,
+    #[error("none of this hub's groups holds the agent {0}")]
+    UnknownAgent(AgentId),
+    #[error("this hub has no evidence for the agent {0}")]
+    NoEvidence(AgentId),
     #[error(transparent)]
     Unavailable(#[from] RequestError),
     #[error("the admin token file is unreadable")]
@@ -106,7 +113,9 @@ impl IntoResponse for AdminError {
     fn into_response(self) -> Response {
         let (status, code) = match self {
             Self::Unauthorized => (StatusCode::UNAUTHORIZED, "unauthorized"),
-            Self::NotFound => (StatusCode::NOT_FOUND, "not_found"),
+            Self::NotFound | Self::UnknownAgent(_) | Self::NoEvidence(_) => {
+                (StatusCode::NOT_FOUND, "not_found")
+            }
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
             Self::UnreadableToken(_) | Self::UnrecordedRevocation(_) | Self::UnexpectedReply => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "internal")

@@ -3,15 +3,18 @@
 mod admin;
 mod directory;
 mod invitations;
+mod metrics;
+mod queries;
 
-use zoweave_runtime::ServerError;
+use zoweave_runtime::alerts::NumberedAlert;
 use zoweave_runtime::driver::{Driver, DriverOptions};
-use zoweave_runtime::http;
+use zoweave_runtime::monitoring::Webhook;
 use zoweave_runtime::network::bind_listener;
+use zoweave_runtime::{Handle, ServerError, http};
 
 pub use self::directory::{HubDirectory, NewHub};
 pub use self::invitations::InvitationRecord;
-use crate::Hub;
+use crate::{Command, Hub, Reply};
 
 /// Runs the hub until `stop_signal` completes or its store fails.
 pub async fn run_hub(
@@ -20,6 +23,10 @@ pub async fn run_hub(
 ) -> Result<(), ServerError> {
     let config = directory.load_hub_config()?;
     directory.read_admin_token()?;
+    let entry = config.federation.get_hub(config.key.public_key().into());
+    let source = format!("hub {}", entry.expect("the loaded federation lists this hub").name);
+    let webhook =
+        directory.common.alert_webhook.clone().map(|url| Webhook::new(url, source)).transpose()?;
     let admin_listener = bind_listener(directory.admin_listen)?;
     let server = Some((config.key.clone(), bind_listener(directory.listen)?));
     let options = DriverOptions { server, ..DriverOptions::from(&directory.common) };
@@ -30,9 +37,23 @@ pub async fn run_hub(
         () = &mut stop_signal => return Ok(()),
     };
     tracing::info!(listen = %directory.listen, admin_listen = %directory.admin_listen, "hub started");
+    let _webhook_task = webhook.map(|webhook| {
+        let hub = driver.create_handle();
+        webhook.spawn_delivery(move |last_delivered| read_alerts(hub.clone(), last_delivered))
+    });
     let router = admin::build_router(driver.create_handle(), directory);
     let _admin_server = http::spawn_server(admin_listener, router)?;
     driver.run(stop_signal).await?;
     tracing::info!("hub stopped");
     Ok(())
+}
+
+async fn read_alerts(
+    hub: Handle<Command, Reply>,
+    last_delivered: Option<u64>,
+) -> Option<Vec<NumberedAlert>> {
+    match hub.request(Command::ReadUndeliveredAlerts { last_delivered }).await {
+        Ok(Reply::Alerts(alerts)) => Some(alerts),
+        _ => None,
+    }
 }

@@ -1,5 +1,7 @@
 //! What the other components read from the witness.
 
+use std::ops::Bound;
+
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
 use zoweave_protocol::{AgentId, HubId, Notice, OwnerTag, Tip};
@@ -88,6 +90,17 @@ impl Witness {
     /// Returns the agent's entry in the hub's own group.
     pub fn get_hosted_agent(&self, context: &Context, agent: AgentId) -> Option<AgentEntry> {
         self.own.replica.get_entry(&context.io.store, agent)
+    }
+
+    /// Lists the own group's entries in ascending order, for the agents above `after`.
+    pub fn list_hosted_agents(
+        &self,
+        context: &Context,
+        after: Option<AgentId>,
+        limit: usize,
+    ) -> Vec<AgentEntry> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.own.replica.list_entries(&context.io.store, start, AgentId::MAX, limit).collect()
     }
 
     pub fn get_agent_status(&self, context: &Context, agent: AgentId) -> AgentStatus {

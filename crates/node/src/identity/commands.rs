@@ -106,7 +106,7 @@ impl Identity {
     }
 
     /// Says what keeps the agent from attaching, if the node knows.
-    pub(super) fn explain_wait(&self, agent: &Agent) -> Option<String> {
+    pub(crate) fn explain_wait(&self, agent: &Agent) -> Option<String> {
         let hub = agent.login_hub();
         if agent.stored.departure.is_some() {
             Some("the group that the agent leaves has not yet stored its event".to_owned())

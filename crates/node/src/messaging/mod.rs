@@ -29,6 +29,7 @@ use self::transport::{ReceiptQueue, Receiver, Transmitter};
 use crate::command::{InboxCommand, OutboxCommand, TasksCommand};
 use crate::identity::Identity;
 use crate::pins::Pins;
+use crate::statistics::QueueSizes;
 use crate::{Context, Event};
 
 /// The node's outbox, inbox and tasks, and the transport that connects them to the home hub.
@@ -119,6 +120,16 @@ impl Messaging {
             if services.is_attached(agent) {
                 services.identity.advance_version(services.context, agent);
             }
+        }
+    }
+
+    pub(crate) fn measure_queues(&self) -> QueueSizes {
+        let Pipeline { outbox, inbox, .. } = &self.pipeline;
+        QueueSizes {
+            outbox_message_count: outbox.usage().message_count,
+            outbox_bytes: outbox.usage().byte_count,
+            inbox_message_count: inbox.iter_usage().map(|usage| usage.message_count).sum(),
+            inbox_bytes: inbox.iter_usage().map(|usage| usage.byte_count).sum(),
         }
     }
 

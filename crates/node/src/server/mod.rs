@@ -1,13 +1,18 @@
 //! Runs a node as a process: its directory and its HTTP listener.
 
 mod directory;
+mod metrics;
 
+use axum::routing::get;
 use zoweave_client::types::{ApiError, ErrorCode};
+use zoweave_runtime::alerts::NumberedAlert;
 use zoweave_runtime::driver::{Driver, DriverOptions};
+use zoweave_runtime::monitoring::Webhook;
 use zoweave_runtime::network::bind_listener;
 use zoweave_runtime::{Handle, RequestError, ServerError, http};
 
 pub use self::directory::NodeDirectory;
+use crate::command::MonitoringCommand;
 use crate::{Command, Node, Reply, api};
 
 /// Runs the node until `stop_signal` completes or its store fails.
@@ -18,6 +23,11 @@ pub async fn run_node(
     let config = directory.load_node_config()?;
     let tokens = directory.open_tokens();
     tokens.read_default_token().map_err(std::io::Error::other)?;
+    let hub = config.federation.get_hub(config.invitation.hub);
+    let hub_name = &hub.expect("the loaded federation lists the inviting hub").name;
+    let source = format!("node {} of hub {hub_name}", directory.listen);
+    let webhook =
+        directory.common.alert_webhook.clone().map(|url| Webhook::new(url, source)).transpose()?;
     let listener = bind_listener(directory.listen)?;
 
     let mut stop_signal = std::pin::pin!(stop_signal);
@@ -26,8 +36,15 @@ pub async fn run_node(
         () = &mut stop_signal => return Ok(()),
     };
     tracing::info!(listen = %directory.listen, "node started");
+    let _webhook_task = webhook.map(|webhook| {
+        let node = driver.create_handle();
+        webhook.spawn_delivery(move |last_delivered| read_alerts(node.clone(), last_delivered))
+    });
     let node = driver.create_handle();
-    let router = api::build_router(move |command| run_command(node.clone(), command), tokens);
+    let metrics_route = get(move || metrics::collect_metrics(node, directory.common));
+    let node = driver.create_handle();
+    let router = api::build_router(move |command| run_command(node.clone(), command), tokens)
+        .route("/metrics", metrics_route);
     let _api_server = http::spawn_server(listener, router)?;
     driver.run(stop_signal).await?;
     tracing::info!("node stopped");
@@ -42,4 +59,12 @@ async fn run_command(node: Handle<Command, Reply>, command: Command) -> Option<R
         }
         Err(RequestError::Interrupted) => None,
     }
+}
+
+async fn read_alerts(
+    node: Handle<Command, Reply>,
+    last_delivered: Option<u64>,
+) -> Option<Vec<NumberedAlert>> {
+    let command = MonitoringCommand::ReadUndeliveredAlerts { last_delivered };
+    node.request(command.into()).await.ok()?.try_into().ok()
 }

@@ -26,7 +26,7 @@ use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, Network};
 use crate::process::generate_seed;
 use crate::store::disk::{self, Writer, WriterStatus};
-use crate::store::{Store, StoreError};
+use crate::store::{CommitNumber, Store, StoreError};
 
 /// A process that did not run for this long may be a restored memory snapshot.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
@@ -84,6 +84,9 @@ pub struct Driver<M: Machine> {
     is_writer_blocked: bool,
     maintenance_deadline: Instant,
     sync_deadline: Option<Instant>,
+    last_commit: CommitNumber,
+    /// The commit whose latency is being measured, and when its sync started.
+    timed_commit: Option<(CommitNumber, std::time::Instant)>,
 }
 
 impl<M: Machine> Driver<M> {
@@ -110,6 +113,8 @@ impl<M: Machine> Driver<M> {
             is_writer_blocked: false,
             maintenance_deadline: Instant(0),
             sync_deadline: None,
+            last_commit: 0,
+            timed_commit: None,
         };
         driver.finish_first_step(step)?;
         Ok(driver)
@@ -209,7 +214,9 @@ impl<M: Machine> Driver<M> {
             self.clock.reload_offset();
             self.check_disk_space();
         }
+        let started_at = std::time::Instant::now();
         let step = self.runner.step(now, std::mem::take(&mut self.inputs));
+        self.runner.io_mut().statistics.step_duration.record_duration(started_at.elapsed());
         self.finish_step(step)
     }
 
@@ -233,6 +240,7 @@ impl<M: Machine> Driver<M> {
         }
         let now = self.runner.io().now.monotonic;
         if let Some(batch) = step.batch {
+            self.last_commit = batch.commit;
             self.writer.append(batch);
             self.sync_deadline.get_or_insert(now + LAZY_SYNC_DELAY);
         }
@@ -240,6 +248,7 @@ impl<M: Machine> Driver<M> {
             || self.sync_deadline.is_some_and(|deadline| deadline <= now)
         {
             self.writer.start_sync();
+            self.timed_commit.get_or_insert_with(|| (self.last_commit, std::time::Instant::now()));
             self.sync_deadline = None;
         }
         self.perform_outputs(step.outputs);
@@ -259,6 +268,11 @@ impl<M: Machine> Driver<M> {
             }
             Some(StoreError::DiskFull) | None => {}
             Some(error) => return Err(error),
+        }
+        if let Some((_, started_at)) =
+            self.timed_commit.take_if(|(commit, _)| *commit <= status.durable_commit)
+        {
+            self.runner.io_mut().statistics.commit_latency.record_duration(started_at.elapsed());
         }
         let outputs = self.runner.mark_durable(status.durable_commit);
         let has_outputs = !outputs.is_empty();

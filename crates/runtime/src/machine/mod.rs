@@ -8,6 +8,7 @@ use rand_chacha::ChaCha20Rng;
 use zoweave_protocol::{Digest, Frame, Instant, Now, PublicKey};
 
 pub use self::runner::{Runner, Step};
+use crate::monitoring::DriverStatistics;
 use crate::store::Store;
 
 /// A deterministic state machine: it takes time from `io.now` and randomness from `io.rng`.
@@ -113,6 +114,8 @@ pub struct Io<R> {
     pub is_disk_full: bool,
     /// How much more the disk takes before it counts as full, as of at most a second ago.
     pub usable_disk_bytes: u64,
+    /// For reports only: a decision that depended on it would not be deterministic.
+    pub statistics: DriverStatistics,
     last_link: LinkId,
     early_outputs: Vec<Output<R>>,
     durable_outputs: Vec<Output<R>>,
@@ -126,6 +129,7 @@ impl<R> Io<R> {
             rng: ChaCha20Rng::from_seed(rng_seed),
             is_disk_full: false,
             usable_disk_bytes: u64::MAX,
+            statistics: DriverStatistics::default(),
             last_link: LinkId(0),
             early_outputs: Vec::new(),
             durable_outputs: Vec::new(),

@@ -238,7 +238,8 @@ fn abandoned_mailbox_is_emptied_at_expiry() {
     let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
     fixture.send_envelope(&fixture.build_envelope(1, 1), false).unwrap();
     fixture.simulation.run_for(Duration::from_mins(10));
-    assert_eq!(fixture.get_status().backlog.largest_mailboxes[0].0, fixture.bob.id);
+    let reply = fixture.simulation.call_hub(1, zoweave_hub::Command::ListMailboxes { after: None });
+    assert!(matches!(reply, zoweave_hub::Reply::Mailboxes(rows) if rows[0].0 == fixture.bob.id));
     fixture.simulation.run_for(Duration::from_mins(6));
     assert_eq!(fixture.get_status().backlog, Default::default());
 }

@@ -103,6 +103,8 @@ impl Home {
         approved: EntrySet,
     ) {
         let round = self.rounds.get_round(round_id);
+        let latency = context.io.now.monotonic.duration_since(round.started_at);
+        context.measurements.timing.round_latency.record_duration(latency);
         let (mut witnessed, mut notified) = (EntrySet::default(), EntrySet::default());
         let mut receipted_entries = Vec::new();
         for index in approved.iter() {
@@ -174,9 +176,13 @@ impl Role for Home {
         match inbound.frame.body {
             GroupBody::Reply(GroupReply::Cosigned { signature, counters }) => {
                 replica.merge_counters(&mut context.io.store, counters);
+                if let Some(started_at) = self.rounds.get_start_time(round_id) {
+                    context.record_peer_lag(peer, started_at);
+                }
                 self.rounds.add_cosignature(&replica.group, round_id, peer, signature);
             }
             GroupBody::Reply(GroupReply::ClockMismatch { cosigner_time }) => {
+                context.measurements.timing.clock_rejection_count += 1;
                 self.rounds.handle_clock_mismatch(
                     context,
                     &replica.group,

@@ -61,6 +61,12 @@ impl Rounds {
         &self.rounds[&round_id]
     }
 
+    /// Knows the open rounds, and the latest one even if it has ended.
+    pub fn get_start_time(&self, round_id: u64) -> Option<Instant> {
+        let latest = (round_id == self.last_round_id).then_some(self.last_started_at);
+        self.rounds.get(&round_id).map(|round| round.started_at).or(latest)
+    }
+
     pub fn enqueue_agent(&mut self, agent: AgentId, first_sequence_number: u32) {
         let first = self.first_sequence_numbers.entry(agent).or_insert_with(|| {
             self.queue.push_back(agent);

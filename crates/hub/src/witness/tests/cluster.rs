@@ -210,7 +210,9 @@ impl Network {
 
     /// The agent of each stored alert of `kind`.
     pub fn list_alerts(&mut self, hub: usize, kind: AlertKind) -> Vec<Option<AgentId>> {
-        let alerts = self.run_step(hub, |_, context| context.alerts.list(&context.io.store));
-        alerts.iter().filter(|alert| alert.kind == kind).map(|alert| alert.agent).collect()
+        let alerts = self
+            .run_step(hub, |_, context| context.alerts.list_from(&context.io.store, 0, usize::MAX));
+        let alerts = alerts.into_iter().map(|(_, alert)| alert);
+        alerts.filter(|alert| alert.kind == kind).map(|alert| alert.agent).collect()
     }
 }

@@ -118,6 +118,7 @@ impl Inbox {
         };
         self.next_body_number += 1;
         services.store_mut().put(&BODIES, &message.body_number, &body);
+        services.context.counters.received_count += 1;
         self.add_usage(key, &message);
         self.enqueue_message(services, key, &mut message, predecessor);
     }

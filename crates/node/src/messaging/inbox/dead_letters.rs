@@ -47,6 +47,7 @@ impl Inbox {
     ) {
         let failure = Failure { reason, may_have_been_processed: true };
         self.record_outcome(services, key, &mut message, Err(failure));
+        services.context.counters.dead_letter_count += 1;
         let failed_at = services.now().wall;
         let store = services.store_mut();
         // A sender may use an id again after its first message has expired.

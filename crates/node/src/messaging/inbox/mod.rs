@@ -127,6 +127,10 @@ impl Inbox {
         self.advance_settlements(services, agent);
     }
 
+    pub fn iter_usage(&self) -> impl Iterator<Item = &Usage> {
+        self.usage.values()
+    }
+
     pub fn schedule_all_consumers(&mut self) {
         self.consumers.schedule_all();
     }

@@ -122,6 +122,10 @@ impl Outbox {
         self.transmit_scheduled(services, transmitter);
     }
 
+    pub fn usage(&self) -> Usage {
+        self.usage
+    }
+
     pub fn has_scheduled_streams(&self) -> bool {
         self.streams.scheduled_count() > 0
     }

@@ -156,7 +156,9 @@ impl Outbox {
         let stream = self.streams.get(&message.build_stream_key(agent))?;
         if !services.is_attached(agent) {
             let state = services.get_agent_state(agent)?;
-            return Some(format!("the sender to attach to its home hub; its state is {state}"));
+            let cause = services.identity.explain_wait(services.identity.get_agent(agent)?);
+            let cause = cause.unwrap_or_else(|| format!("its state is {state}"));
+            return Some(format!("the sender to attach to its home hub; {cause}"));
         }
         if !services.pins.is_synchronized() {
             return Some("the node to update its pins from its home hub".into());

@@ -1,0 +1,156 @@
+//! Agents, key histories and evidence, as the admin API reports them. Each call reads one page, so
+//! that its cost does not depend on the number of agents.
+
+use serde::Serialize;
+use zoweave_protocol::{
+    AgentId, Digest, EncryptionKey, Evidence, KeyEvent, KeyState, PublicKey, RotationReason, Tip,
+};
+
+use crate::Context;
+use crate::relay::{Usage, read_mailbox_usage};
+use crate::sessions::Sessions;
+use crate::status::get_hub_name;
+use crate::witness::{AgentStatus, Witness};
+
+const AGENTS_PER_PAGE: usize = 50;
+const EVENTS_PER_PAGE: u32 = 25;
+/// Low, because each piece of evidence contains a whole log.
+const FORKS_PER_PAGE: usize = 5;
+
+/// Items in ascending order of agent.
+#[derive(Debug, Serialize)]
+pub struct Page<T> {
+    pub items: Vec<T>,
+    /// The `after` of the next page, if there is one.
+    pub next: Option<AgentId>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct AgentSummary {
+    pub id: AgentId,
+    pub status: &'static str,
+    pub home_hub: String,
+    pub is_attached: bool,
+    pub tip: Tip,
+    pub mailbox: Usage,
+}
+
+#[derive(Debug, Serialize)]
+pub struct AgentHistory {
+    #[serde(flatten)]
+    pub summary: AgentSummary,
+    /// Newest first.
+    pub events: Vec<EventSummary>,
+    pub fork: Option<Fork>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct EventSummary {
+    #[serde(flatten)]
+    pub tip: Tip,
+    pub signing_key: PublicKey,
+    pub encryption_key: EncryptionKey,
+    /// Absent in a retirement.
+    pub next_key_digest: Option<Digest>,
+    pub home_hub: String,
+    /// Present in a move.
+    pub previous_hub: Option<String>,
+    /// Present if the event has a valid statement.
+    pub reason: Option<RotationReason>,
+    pub has_receipt: bool,
+}
+
+/// Two valid events that extend the same tip.
+#[derive(Debug, Serialize)]
+pub struct Fork {
+    pub agent: AgentId,
+    pub common_tip: Option<Tip>,
+    pub branches: [EventSummary; 2],
+}
+
+pub(crate) struct Inspector<'a> {
+    pub context: &'a Context<'a>,
+    pub witness: &'a Witness,
+    pub sessions: &'a Sessions,
+}
+
+impl Inspector<'_> {
+    /// Lists the agents of the hub's own group.
+    pub fn list_agents(&self, after: Option<AgentId>) -> Page<AgentSummary> {
+        let entries = self.witness.list_hosted_agents(self.context, after, AGENTS_PER_PAGE + 1);
+        let agents = entries.iter().map(|entry| self.summarize_agent(&entry.key_state));
+        Page::new(agents, AGENTS_PER_PAGE, |agent| agent.id)
+    }
+
+    /// Returns an agent of any of the hub's groups, with its latest events below `before`.
+    pub fn read_history(&self, agent: AgentId, before: Option<u32>) -> Option<AgentHistory> {
+        let key_state = self.witness.get_agent(self.context, agent)?.key_state;
+        let end = before.unwrap_or(u32::MAX).min(key_state.tip.sequence_number + 1);
+        let log = self.witness.read_log(self.context, agent, end.saturating_sub(EVENTS_PER_PAGE));
+        let events = log.iter().rev().filter(|event| event.sequence_number() < end);
+        let evidence = self.witness.get_evidence(self.context, agent);
+        Some(AgentHistory {
+            summary: self.summarize_agent(&key_state),
+            events: events.map(|event| self.summarize_event(event)).collect(),
+            fork: evidence.map(|evidence| self.summarize_evidence(&evidence)),
+        })
+    }
+
+    pub fn list_forks(&self, after: Option<AgentId>) -> Page<Fork> {
+        let evidence = self.witness.list_evidence(self.context, after, FORKS_PER_PAGE + 1);
+        let forks = evidence.iter().map(|evidence| self.summarize_evidence(evidence));
+        Page::new(forks, FORKS_PER_PAGE, |fork| fork.agent)
+    }
+
+    fn summarize_agent(&self, key_state: &KeyState) -> AgentSummary {
+        let id = key_state.agent;
+        AgentSummary {
+            id,
+            status: match self.witness.get_agent_status(self.context, id) {
+                AgentStatus::Unknown => "unknown",
+                AgentStatus::Withheld => "withheld",
+                AgentStatus::Unverifiable => "unverifiable",
+                AgentStatus::Duplicitous => "duplicitous",
+                AgentStatus::Retired => "retired",
+                AgentStatus::HomedElsewhere(_) => "homed_elsewhere",
+                AgentStatus::Active => "active",
+            },
+            home_hub: get_hub_name(self.context, key_state.home_hub),
+            is_attached: self.sessions.get_attached_link(id).is_some(),
+            tip: key_state.tip,
+            mailbox: read_mailbox_usage(&self.context.io.store, id),
+        }
+    }
+
+    fn summarize_event(&self, event: &KeyEvent) -> EventSummary {
+        EventSummary {
+            tip: event.tip(),
+            signing_key: event.signing_key(),
+            encryption_key: event.encryption_key(),
+            next_key_digest: KeyState::from_verified_event(event).next_key_digest,
+            home_hub: get_hub_name(self.context, event.home_hub()),
+            previous_hub: event.previous_hub().map(|hub| get_hub_name(self.context, hub)),
+            reason: event.verify_statement().map(|statement| statement.reason),
+            has_receipt: event.has_receipt(),
+        }
+    }
+
+    fn summarize_evidence(&self, evidence: &Evidence) -> Fork {
+        Fork {
+            agent: evidence.agent(),
+            common_tip: evidence.branches()[0].prior_tip(),
+            branches: evidence.branches().each_ref().map(|event| self.summarize_event(event)),
+        }
+    }
+}
+
+impl<T> Page<T> {
+    fn new(
+        mut candidates: impl Iterator<Item = T>,
+        limit: usize,
+        get_agent: fn(&T) -> AgentId,
+    ) -> Self {
+        let items: Vec<T> = candidates.by_ref().take(limit).collect();
+        Self { next: candidates.next().and(items.last().map(get_agent)), items }
+    }
+}

@@ -1,0 +1,60 @@
+//! A hub's Prometheus metrics. docs/monitoring.md lists them.
+
+use zoweave_runtime::config::CommonConfig;
+use zoweave_runtime::monitoring::Metrics;
+
+use crate::status::HubStatus;
+
+pub(super) fn build_metrics(config: &CommonConfig, status: &HubStatus) -> Metrics {
+    let mut metrics = Metrics::new(config, &status.driver, &status.alerts);
+    metrics.add_gauge("ready", "1 if /readyz succeeds", status.is_ready());
+    metrics.add_gauge("federation_version", "The version in force", status.federation_version);
+    let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
+    metrics.add_gauge("hub_connected_peers", "Open links to other hubs", connected_count);
+    metrics.add_gauge("hub_node_links", "Open links from nodes", status.node_link_count);
+    metrics.add_gauge("hub_attached_agents", "Agents with a session", status.attached_agent_count);
+    add_witness_metrics(&mut metrics, status);
+    add_relay_metrics(&mut metrics, status);
+    metrics
+}
+
+fn add_witness_metrics(metrics: &mut Metrics, status: &HubStatus) {
+    let HubStatus { groups, timing, broadcast, .. } = status;
+    metrics.add_gauge("hub_agents", "Agents whose home is this hub", groups[0].agent_count);
+    metrics.add_gauge(
+        "hub_spare_cosigners",
+        "Connected cosigners beyond those that a round needs",
+        status.spare_cosigner_count,
+    );
+    let recovering_count = groups.iter().filter(|group| !group.is_current).count();
+    metrics.add_gauge("hub_recovering_groups", "Groups not yet caught up in", recovering_count);
+    let recovered_count = groups.iter().map(|group| group.recovered_event_count).sum();
+    metrics.add_counter("hub_recovered_events", "Key events from catch-up", recovered_count);
+    metrics.add_counter("hub_broadcast_rotations", "Rotations stored", broadcast.new_event_count);
+    metrics.add_counter(
+        "hub_clock_rejections",
+        "Proposals whose time a cosigner rejected",
+        timing.clock_rejection_count,
+    );
+    metrics.add_histogram("hub_round", "Time to collect cosignatures", timing.round_latency);
+}
+
+fn add_relay_metrics(metrics: &mut Metrics, status: &HubStatus) {
+    let (relay, queued) = (status.relay, status.backlog.total);
+    let counts = [
+        ("received", relay.received_count),
+        ("forwarded", relay.forwarded_count),
+        ("stored", relay.stored_count),
+        ("refused", relay.refused_count),
+        ("expired", relay.expired_count),
+    ];
+    metrics.add_counters("hub_envelopes", "Envelopes, by what happened to them", "event", counts);
+    metrics.add_counter("hub_received_bytes", "Size of received envelopes", relay.received_bytes);
+    metrics.add_gauge("hub_queued_envelopes", "Envelopes on disk", queued.envelope_count);
+    metrics.add_gauge("hub_queued_bytes", "Size of the envelopes on disk", queued.byte_count);
+    metrics.add_histogram(
+        "hub_relay",
+        "Time until the next hop acknowledges an envelope forwarded from memory",
+        status.timing.relay_latency,
+    );
+}

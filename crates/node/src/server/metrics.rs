@@ -1,0 +1,67 @@
+//! A node's Prometheus metrics. docs/monitoring.md lists them.
+
+use axum::http::StatusCode;
+use zoweave_client::types::NodeStatus;
+use zoweave_runtime::Handle;
+use zoweave_runtime::config::CommonConfig;
+use zoweave_runtime::monitoring::Metrics;
+
+use crate::command::{IdentityCommand, MonitoringCommand};
+use crate::statistics::NodeStatistics;
+use crate::{Command, Reply};
+
+pub(super) async fn collect_metrics(
+    node: Handle<Command, Reply>,
+    config: CommonConfig,
+) -> Result<Metrics, (StatusCode, String)> {
+    let replies = tokio::try_join!(
+        node.request(IdentityCommand::GetStatus.into()),
+        node.request(MonitoringCommand::GetStatistics.into()),
+    );
+    match replies {
+        Ok((Reply::Status(status), Reply::Statistics(statistics))) => {
+            let mut metrics = Metrics::new(&config, &statistics.driver, &statistics.alerts);
+            add_status_metrics(&mut metrics, status);
+            add_message_metrics(&mut metrics, *statistics);
+            Ok(metrics)
+        }
+        Ok(_) => Err((StatusCode::SERVICE_UNAVAILABLE, "the node is stopping".to_owned())),
+        Err(error) => Err((StatusCode::SERVICE_UNAVAILABLE, error.to_string())),
+    }
+}
+
+fn add_status_metrics(metrics: &mut Metrics, status: NodeStatus) {
+    metrics.add_gauge("ready", "1 if /readyz succeeds", status.ready);
+    metrics.add_gauge("federation_version", "The version in force", status.federation_version);
+    metrics.add_gauge("node_hub_connected", "1 if the hub link is open", status.hub_connected);
+    metrics.add_gauges("node_agents", "Agents, by state", "state", status.agent_counts);
+    metrics.add_gauge(
+        "node_rotating_agents",
+        "Agents with a key event that is not yet witnessed",
+        status.rotating_agent_count,
+    );
+}
+
+fn add_message_metrics(metrics: &mut Metrics, statistics: NodeStatistics) {
+    let NodeStatistics { counters, queues, .. } = statistics;
+    let failed_count = counters.failed_counts.values().sum();
+    let outcomes = [("delivered", counters.delivered_count), ("failed", failed_count)];
+    metrics.add_counters("node_outcomes", "Outcomes of sent messages", "state", outcomes);
+    metrics.add_counters("node_failures", "Failed messages", "reason", counters.failed_counts);
+    for (name, help, value) in [
+        ("node_received_messages", "Messages that entered the inbox", counters.received_count),
+        ("node_dead_letters", "Messages that became dead letters", counters.dead_letter_count),
+        (
+            "node_rejected_envelopes",
+            "Failed key or notice checks",
+            counters.rejected_envelope_count,
+        ),
+        ("node_rotations", "Key rotations of this node's agents", counters.rotation_count),
+    ] {
+        metrics.add_counter(name, help, value);
+    }
+    let counts = [("outbox", queues.outbox_message_count), ("inbox", queues.inbox_message_count)];
+    metrics.add_gauges("node_queued_messages", "Unfinished messages", "queue", counts);
+    let sizes = [("outbox", queues.outbox_bytes), ("inbox", queues.inbox_bytes)];
+    metrics.add_gauges("node_queued_bytes", "Size of the unfinished messages", "queue", sizes);
+}
