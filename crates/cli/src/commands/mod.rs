@@ -8,6 +8,7 @@ mod connection;
 mod contact;
 mod demo;
 mod directory;
+mod doctor;
 mod federation;
 mod gateway;
 mod hub;
@@ -75,6 +76,8 @@ enum Command {
     /// Operate a hub, which relays envelopes and witnesses key logs
     #[command(subcommand)]
     Hub(hub::HubCommand),
+    /// Find problems of a hub or node, and say what to do
+    Doctor(doctor::DoctorCommand),
     /// Export and verify key logs
     #[command(subcommand)]
     Log(key_files::LogCommand),
@@ -120,6 +123,7 @@ impl Command {
             Self::Receive(command) => command.run(output).await?,
             Self::Node(command) => command.run(output).await?,
             Self::Hub(command) => command.run(output).await?,
+            Self::Doctor(command) => return command.run(output).await,
             Self::Log(command) => return command.run(output).await,
             Self::Evidence(command) => return command.run(output).await,
             Self::Federation(command) => command.run(output).await?,

@@ -4,6 +4,7 @@ mod backup;
 mod client_commands;
 mod demo;
 mod discovery;
+mod doctor;
 mod documentation;
 mod federation_changes;
 mod hostile_input;

@@ -1,0 +1,56 @@
+//! The checks of a hub.
+
+use std::path::Path;
+
+use anyhow::Result;
+use zoweave_hub::HubConfig;
+use zoweave_hub::server::HubDirectory;
+
+use super::report::Report;
+use super::{host, network, run_probe};
+use crate::admin_client::AdminClient;
+
+pub async fn check_hub(report: &mut Report, path: &Path) {
+    let (directory, config, admin) = match load_hub(path) {
+        Ok(loaded) => loaded,
+        Err(error) => return report.add_error("configuration", error, host::CONFIGURATION_REMEDY),
+    };
+    host::check_configuration(report, "admin_listen", directory.admin_listen);
+    host::check_file_modes(report, &directory.common);
+    host::check_disk(report, &directory.common.data_directory);
+    check_process(report, &admin).await;
+    let hub = config.key.public_key().into();
+    network::check_group(report, &directory.common, config.federation, hub).await;
+}
+
+fn load_hub(path: &Path) -> Result<(HubDirectory, HubConfig, AdminClient)> {
+    let directory = HubDirectory::load(path)?;
+    let (config, admin) = (directory.load_hub_config()?, AdminClient::new(&directory)?);
+    Ok((directory, config, admin))
+}
+
+async fn check_process(report: &mut Report, admin: &AdminClient) {
+    let status = match run_probe(admin.get_status()).await {
+        Ok(status) => status,
+        Err(error) => {
+            return report.add_error(
+                "process",
+                error,
+                "start the hub, and read its log if it exits",
+            );
+        }
+    };
+    let message = format!("the hub is {}", status.describe_readiness());
+    let remedy = "follow `zoweave hub status --wait`; a group needs its other members to catch up";
+    if status.is_current_in_all_groups() {
+        report.add_success("process", message);
+    } else if status.is_ready() {
+        report.add_warning("process", message, remedy);
+    } else {
+        report.add_error("process", message, remedy);
+    }
+    for (kind, time) in status.alerts.last_raised_at {
+        let message = format!("the hub raised the alert {} at {time}", kind.as_str());
+        report.add_warning("alerts", message, "read it in the console: `zoweave hub console`");
+    }
+}

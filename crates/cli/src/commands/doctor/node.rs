@@ -1,0 +1,73 @@
+//! The checks of a node.
+
+use std::path::Path;
+
+use anyhow::Result;
+use zoweave_client::Client;
+use zoweave_client::types::{AgentState, NodeStatus};
+use zoweave_node::NodeConfig;
+use zoweave_node::server::NodeDirectory;
+
+use super::report::Report;
+use super::{host, network, run_probe};
+
+pub async fn check_node(report: &mut Report, path: &Path) {
+    let (directory, config, client) = match load_node(path) {
+        Ok(loaded) => loaded,
+        Err(error) => return report.add_error("configuration", error, host::CONFIGURATION_REMEDY),
+    };
+    host::check_configuration(report, "listen", directory.listen);
+    host::check_file_modes(report, &directory.common);
+    host::check_disk(report, &directory.common.data_directory);
+    match run_probe(async { Ok(client.get_status().await?) }).await {
+        Ok(status) => check_status(report, status),
+        Err(error) => {
+            report.add_error("process", error, "start the node, and read its log if it exits")
+        }
+    }
+    network::check_group(report, &directory.common, config.federation, config.invitation.hub).await;
+}
+
+fn load_node(path: &Path) -> Result<(NodeDirectory, NodeConfig, Client)> {
+    let directory = NodeDirectory::load(path)?;
+    let (config, client) = (directory.load_node_config()?, directory.create_client()?);
+    Ok((directory, config, client))
+}
+
+fn check_status(report: &mut Report, status: NodeStatus) {
+    if status.hub_connected {
+        report.add_success("process", format!("the node is connected to {}", status.hub));
+    } else {
+        report.add_error(
+            "process",
+            format!("the node is not connected to {}", status.hub),
+            "if the hub is reachable, ask its operator whether the invitation was revoked",
+        );
+    }
+    for (state, count) in status.agent_counts {
+        let message = format!("agents in the state {state}: {count}");
+        match state {
+            AgentState::Attached | AgentState::Retired => report.add_success("agents", message),
+            AgentState::Attaching | AgentState::Recovering => report.add_warning(
+                "agents",
+                message,
+                "`zoweave agent show NAME` says what each waits for",
+            ),
+            AgentState::Duplicitous => report.add_warning(
+                "agents",
+                message,
+                "these identifiers are frozen; create new agents",
+            ),
+            AgentState::NeedsSecret => report.add_error(
+                "agents",
+                message,
+                "run `zoweave agent recover --all --secret-file FILE`",
+            ),
+            AgentState::Conflict => report.add_error(
+                "agents",
+                message,
+                "stop the other process that has these agents, then run `zoweave agent recover`",
+            ),
+        }
+    }
+}
