@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, USER_AGENT};
@@ -59,13 +60,17 @@ pub struct Webhook {
 impl Webhook {
     /// Fails if `url` needs TLS and the system has no root certificates.
     pub fn new(url: WebhookUrl, source: String) -> io::Result<Self> {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let builder = HttpsConnectorBuilder::new();
         let builder = if url.0.scheme_str() == Some("https") {
-            builder.with_native_roots().map_err(|error| {
+            builder.with_provider_and_native_roots(provider).map_err(|error| {
                 io::Error::other(format!("alert_webhook needs root certificates: {error}"))
             })?
         } else {
-            let config = ClientConfig::builder().with_root_certificates(RootCertStore::empty());
+            let config = ClientConfig::builder_with_provider(provider)
+                .with_safe_default_protocol_versions()
+                .map_err(io::Error::other)?
+                .with_root_certificates(RootCertStore::empty());
             builder.with_tls_config(config.with_no_client_auth())
         };
         let client = Client::builder(TokioExecutor::new())
