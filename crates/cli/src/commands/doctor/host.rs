@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use zoweave_runtime::config::CommonConfig;
+use zoweave_runtime::driver::measure_usable_bytes;
 use zoweave_runtime::files;
 use zoweave_runtime::monitoring::DiskSpace;
 
@@ -57,7 +58,7 @@ pub fn check_file_modes(report: &mut Report, config: &CommonConfig) {
 pub fn check_disk(report: &mut Report, data_directory: &Path) {
     // The first start creates the data directory.
     let directory = data_directory.ancestors().find(|path| path.exists()).unwrap_or(".".as_ref());
-    let is_full = zoweave_runtime::store::disk::is_disk_almost_full(directory);
+    let is_full = measure_usable_bytes(directory) == 0;
     match DiskSpace::measure(directory).and_then(|space| Ok((space, measure_sync(directory)?))) {
         Ok((space, sync_duration)) => {
             assess_disk(report, ByteSize(space.available_bytes), is_full, sync_duration)

@@ -56,7 +56,7 @@ fn check_status(report: &mut Report, status: NodeStatus) {
             AgentState::Duplicitous => report.add_warning(
                 "agents",
                 message,
-                "these identifiers are frozen; create new agents",
+                "see docs/runbooks/replace-a-frozen-identity.md",
             ),
             AgentState::NeedsSecret => report.add_error(
                 "agents",
