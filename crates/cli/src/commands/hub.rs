@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use zoweave_hub::server::{HubDirectory, NewHub, run_hub};
 use zoweave_hub::status::HubStatus;
+use zoweave_runtime::http::format_local_url;
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
 use super::invitation;
@@ -31,6 +32,8 @@ pub enum HubCommand {
         #[arg(long)]
         wait: bool,
     },
+    /// Print a link to the hub's web console. It contains the admin token
+    Console { directory: PathBuf },
     /// Print an invitation that lets a node host agents on this hub
     Invite {
         directory: PathBuf,
@@ -89,6 +92,9 @@ impl HubCommand {
             Self::Status { directory, wait } => {
                 print_status(&HubDirectory::load(&directory)?, wait, output).await
             }
+            Self::Console { directory } => {
+                print_console_url(&HubDirectory::load(&directory)?, output)
+            }
             Self::Invite { directory, label } => {
                 invitation::issue_invitation(&directory, label, output)
             }
@@ -143,6 +149,13 @@ async fn restore_hub(arguments: RestoreArguments, output: Output) -> Result<()> 
         print_status(&directory, true, output).await?;
     }
     Ok(())
+}
+
+/// The token is in the fragment, which a browser sends to no server.
+fn print_console_url(directory: &HubDirectory, output: Output) -> Result<()> {
+    let fragment = serde_urlencoded::to_string([("token", directory.read_admin_token()?)])?;
+    let url = format!("{}/#{fragment}", format_local_url(directory.admin_listen));
+    output.print(&serde_json::json!({ "url": url }), &url)
 }
 
 async fn print_status(directory: &HubDirectory, should_wait: bool, output: Output) -> Result<()> {

@@ -68,6 +68,7 @@ fn print_usage(federation: &LocalFederation, output: Output) -> Result<()> {
     let [first, second] = [0, 1].map(|index| {
         quote_shell_word(&federation.nodes[index].process.directory().to_string_lossy())
     });
+    let hub = quote_shell_word(&federation.hubs[0].process.directory().to_string_lossy());
     let url = federation.nodes[0].client.url();
     let text = format!(
         "{table}
@@ -79,6 +80,10 @@ In another terminal, try:
   zoweave send --node {first} --from alice \"$BOB\" hello
   zoweave receive --node {second} bob
   curl -H \"Authorization: Bearer $(cat {first}/secrets/api.token)\" {url}/v1/agents
+
+For a link to a hub's web console, run:
+
+  zoweave hub console {hub}
 
 The federation is ready. Press Ctrl-C to stop it."
     );

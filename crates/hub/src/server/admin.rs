@@ -14,7 +14,7 @@ use zoweave_runtime::monitoring::Metrics;
 use zoweave_runtime::{Handle, RequestError};
 
 use super::metrics::build_metrics;
-use super::{HubDirectory, queries};
+use super::{HubDirectory, console, queries};
 use crate::{Command, Reply};
 
 /// Runs a command, and yields the value in the given variant of [`Reply`].
@@ -42,6 +42,7 @@ pub(super) fn build_router(hub: Handle<Command, Reply>, directory: HubDirectory)
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(check_readiness))
         .route("/metrics", get(collect_metrics))
+        .merge(console::build_router())
         .fallback(async || AdminError::NotFound)
         .with_state(state)
 }

@@ -1,6 +1,7 @@
 //! Runs a hub as a process: its directory, its listeners and its admin API.
 
 mod admin;
+mod console;
 mod directory;
 mod invitations;
 mod metrics;
