@@ -1,0 +1,223 @@
+# promtool test rules alerts.test.yml
+# Each rule must fire for the instance "failing" only, and not at the adjacent minute.
+rule_files:
+  - alerts.yml
+
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="zoweave",instance="failing"}', values: "0x60" }
+      - { series: 'up{job="zoweave",instance="healthy"}', values: "1 0 1x58" }
+    alert_rule_test:
+      - { alertname: ZoweaveDown, eval_time: 1m }
+      - alertname: ZoweaveDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical, job: zoweave }
+            exp_annotations:
+              summary: failing does not answer
+              description: Run zoweave doctor on its directory.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_ready{instance="failing"}', values: "0x60" }
+      - { series: 'zoweave_ready{instance="healthy"}', values: "0x3 1x56" }
+    alert_rule_test:
+      - { alertname: ZoweaveNotReady, eval_time: 4m }
+      - alertname: ZoweaveNotReady
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations:
+              summary: failing is not ready
+              description: It is recovering or disconnected. Run zoweave doctor.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_hub_spare_cosigners{instance="failing"}', values: "-1x60" }
+      - { series: 'zoweave_hub_spare_cosigners{instance="healthy"}', values: "0x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveQuorumLost, eval_time: 0m }
+      - alertname: ZoweaveQuorumLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations:
+              summary: failing has too few cosigners
+              description: Agents cannot attach or rotate. zoweave doctor names the operators to contact.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_hub_spare_cosigners{instance="failing"}', values: "0x60" }
+      - { series: 'zoweave_hub_spare_cosigners{instance="healthy"}', values: "1x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveNoSpareCosigner, eval_time: 9m }
+      - alertname: ZoweaveNoSpareCosigner
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: failing cannot lose another cosigner
+              description: Postpone restarts in its group, and run zoweave doctor.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_hub_clock_rejections_total{instance="failing"}', values: "0+5x60" }
+      - { series: 'zoweave_hub_clock_rejections_total{instance="healthy"}', values: "0 5x59" }
+    alert_rule_test:
+      - { alertname: ZoweaveClockRejected, eval_time: 10m }
+      - alertname: ZoweaveClockRejected
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: A cosigner rejects the time of failing
+              description: zoweave doctor says which clock is wrong.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_last_alert_timestamp_seconds{kind="clone",instance="failing"}', values: "0x60" }
+      - { series: 'zoweave_last_alert_timestamp_seconds{kind="clone",instance="healthy"}', values: "-1800x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveIdentityIncident, eval_time: 30m }
+      - alertname: ZoweaveIdentityIncident
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical, kind: clone }
+            exp_annotations:
+              summary: failing raised the alert clone
+              description: Read it in the console or the log.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_last_alert_timestamp_seconds{kind="restored",instance="failing"}', values: "0x60" }
+      - { series: 'zoweave_last_alert_timestamp_seconds{kind="restored",instance="healthy"}', values: "-1800x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveNodeRestored, eval_time: 30m }
+      - alertname: ZoweaveNodeRestored
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning, kind: restored }
+            exp_annotations:
+              summary: failing raised the alert restored
+              description: Agents have rotated and ended their tasks. Check that the restore was planned.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_node_agents{state="conflict",instance="failing"}', values: "0 2x59" }
+      - { series: 'zoweave_node_agents{state="conflict",instance="healthy"}', values: "0x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveAgentsBlocked, eval_time: 0m }
+      - alertname: ZoweaveAgentsBlocked
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical, state: conflict }
+            exp_annotations:
+              summary: failing has agents in the state conflict
+              description: They need an operator. Run zoweave doctor.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_disk_available_bytes{instance="failing"}', values: "9e9x60" }
+      - { series: 'zoweave_disk_available_bytes{instance="healthy"}', values: "11e9x60" }
+      - { series: 'zoweave_disk_size_bytes{instance="failing"}', values: "100e9x60" }
+      - { series: 'zoweave_disk_size_bytes{instance="healthy"}', values: "100e9x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveDiskLow, eval_time: 4m }
+      - alertname: ZoweaveDiskLow
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: failing is running out of disk space
+              description: With a full disk it refuses new messages.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_commit_duration_seconds_bucket{le="0.131072",instance="failing"}', values: "0+90x60" }
+      - { series: 'zoweave_commit_duration_seconds_bucket{le="0.131072",instance="healthy"}', values: "0+100x60" }
+      - { series: 'zoweave_commit_duration_seconds_bucket{le="0.524288",instance="failing"}', values: "0+100x60" }
+      - { series: 'zoweave_commit_duration_seconds_bucket{le="0.524288",instance="healthy"}', values: "0+100x60" }
+      - { series: 'zoweave_commit_duration_seconds_bucket{le="+Inf",instance="failing"}', values: "0+100x60" }
+      - { series: 'zoweave_commit_duration_seconds_bucket{le="+Inf",instance="healthy"}', values: "0+100x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveSlowDisk, eval_time: 10m }
+      - alertname: ZoweaveSlowDisk
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: Commits at failing take over 250 ms
+              description: Move the data directory to a faster or less busy disk.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_hub_queued_envelopes{instance="failing"}', values: "200000+10x60" }
+      - { series: 'zoweave_hub_queued_envelopes{instance="healthy"}', values: "200000-10x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveBacklogGrowing, eval_time: 30m }
+      - alertname: ZoweaveBacklogGrowing
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: The backlog of failing keeps growing
+              description: The console shows the largest mailboxes and the queue for each peer.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_hub_envelopes_total{event="refused",instance="failing"}', values: "0+600x60" }
+      - { series: 'zoweave_hub_envelopes_total{event="refused",instance="healthy"}', values: "0+30x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveEnvelopesRefused, eval_time: 10m }
+      - alertname: ZoweaveEnvelopesRefused
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning, event: refused }
+            exp_annotations:
+              summary: failing refuses envelopes
+              description: Check its quotas, its largest mailboxes and its disk.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_node_outcomes_total{state="failed",instance="failing"}', values: "0+6x60" }
+      - { series: 'zoweave_node_outcomes_total{state="failed",instance="healthy"}', values: "0+4x60" }
+      - { series: 'zoweave_node_outcomes_total{state="delivered",instance="failing"}', values: "0+94x60" }
+      - { series: 'zoweave_node_outcomes_total{state="delivered",instance="healthy"}', values: "0+96x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveMessagesFailing, eval_time: 10m }
+      - alertname: ZoweaveMessagesFailing
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: Over 5% of the messages from failing fail
+              description: The metric zoweave_node_failures_total has the reasons.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_node_dead_letters_total{instance="failing"}', values: "3 3 4x58" }
+      - { series: 'zoweave_node_dead_letters_total{instance="healthy"}', values: "3x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveDeadLetters, eval_time: 1m }
+      - alertname: ZoweaveDeadLetters
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: failing has new dead letters
+              description: Run zoweave message dead-letters list.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_webhook_pending_alerts{instance="failing"}', values: "1x60" }
+      - { series: 'zoweave_webhook_pending_alerts{instance="healthy"}', values: "1 0x59" }
+    alert_rule_test:
+      - { alertname: ZoweaveWebhookFailing, eval_time: 9m }
+      - alertname: ZoweaveWebhookFailing
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations:
+              summary: failing cannot deliver alerts to its webhook
+              description: Its log has the cause.

@@ -1,0 +1,122 @@
+groups:
+  - name: zoweave
+    rules:
+      - alert: ZoweaveDown
+        expr: up{job="zoweave"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: Run zoweave doctor on its directory.
+
+      - alert: ZoweaveNotReady
+        expr: zoweave_ready == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is not ready"
+          description: It is recovering or disconnected. Run zoweave doctor.
+
+      - alert: ZoweaveQuorumLost
+        expr: zoweave_hub_spare_cosigners < 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has too few cosigners"
+          description: Agents cannot attach or rotate. zoweave doctor names the operators to contact.
+
+      - alert: ZoweaveNoSpareCosigner
+        expr: zoweave_hub_spare_cosigners == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot lose another cosigner"
+          description: Postpone restarts in its group, and run zoweave doctor.
+
+      - alert: ZoweaveClockRejected
+        expr: increase(zoweave_hub_clock_rejections_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "A cosigner rejects the time of {{ $labels.instance }}"
+          description: zoweave doctor says which clock is wrong.
+
+      - alert: ZoweaveIdentityIncident
+        expr: >-
+          time() - zoweave_last_alert_timestamp_seconds{kind=~"duplicity|clone|rollback|unverifiable"} < 1800
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} raised the alert {{ $labels.kind }}"
+          description: Read it in the console or the log.
+
+      - alert: ZoweaveNodeRestored
+        expr: time() - zoweave_last_alert_timestamp_seconds{kind=~"restored|unconfirmed"} < 1800
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} raised the alert {{ $labels.kind }}"
+          description: Agents have rotated and ended their tasks. Check that the restore was planned.
+
+      - alert: ZoweaveAgentsBlocked
+        expr: zoweave_node_agents{state=~"conflict|needs_secret"} > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has agents in the state {{ $labels.state }}"
+          description: They need an operator. Run zoweave doctor.
+
+      - alert: ZoweaveDiskLow
+        expr: >-
+          zoweave_disk_available_bytes < 2 ^ 30 or zoweave_disk_available_bytes / zoweave_disk_size_bytes < 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is running out of disk space"
+          description: With a full disk it refuses new messages.
+
+      - alert: ZoweaveSlowDisk
+        expr: histogram_quantile(0.99, rate(zoweave_commit_duration_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Commits at {{ $labels.instance }} take over 250 ms"
+          description: Move the data directory to a faster or less busy disk.
+
+      - alert: ZoweaveBacklogGrowing
+        expr: zoweave_hub_queued_envelopes > 100000 and delta(zoweave_hub_queued_envelopes[10m]) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backlog of {{ $labels.instance }} keeps growing"
+          description: The console shows the largest mailboxes and the queue for each peer.
+
+      - alert: ZoweaveEnvelopesRefused
+        expr: rate(zoweave_hub_envelopes_total{event="refused"}[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses envelopes"
+          description: Check its quotas, its largest mailboxes and its disk.
+
+      - alert: ZoweaveMessagesFailing
+        expr: >-
+          rate(zoweave_node_outcomes_total{state="failed"}[5m])
+          > ignoring (state) 0.05 * sum without (state) (rate(zoweave_node_outcomes_total[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over 5% of the messages from {{ $labels.instance }} fail"
+          description: The metric zoweave_node_failures_total has the reasons.
+
+      - alert: ZoweaveDeadLetters
+        expr: increase(zoweave_node_dead_letters_total[30m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has new dead letters"
+          description: Run zoweave message dead-letters list.
+
+      - alert: ZoweaveWebhookFailing
+        expr: zoweave_webhook_pending_alerts > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot deliver alerts to its webhook"
+          description: Its log has the cause.

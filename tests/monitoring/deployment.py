@@ -1,0 +1,146 @@
+"""A federation whose hubs a test can stop, restore and observe one by one."""
+
+import json
+import socket
+import subprocess
+import urllib.request
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+from federation import EXECUTABLE, TIMEOUT, Node, run_node, run_zoweave, wait_until
+
+MARKUP = '<img src="x" onerror="alert(1)">'
+OPERATORS = {"oslo": "North", "lima": "South", "pune": "East", "reno": MARKUP}
+
+
+class Hub:
+    def __init__(self, stack: ExitStack, directory: Path, name: str, operator: str) -> None:
+        self.directory = directory
+        admin_address = reserve_address(stack)
+        self.url = f"http://{admin_address}"
+        run_zoweave(
+            *("hub", "init", directory, f"--name={name}", f"--operator={operator}"),
+            *(f"--listen={reserve_address(stack)}", f"--admin-listen={admin_address}"),
+        )
+
+    def start(self) -> None:
+        self.process = subprocess.Popen(
+            [EXECUTABLE, "hub", "run", self.directory, "--stop-on-stdin-close"],
+            stdin=subprocess.PIPE,
+        )
+
+    def kill(self) -> None:
+        if self.process.poll() is None:
+            self.process.kill()
+            self.process.communicate()
+
+
+class Deployment:
+    def __init__(self, stack: ExitStack, directory: Path, operators: dict[str, str]) -> None:
+        """Starts one hub for each name in `operators`. Closing `stack` stops all processes."""
+        self.stack = stack
+        self.directory = directory
+        self.hubs = [
+            Hub(stack, directory / f"hub-{index}", name, operator)
+            for index, (name, operator) in enumerate(operators.items())
+        ]
+        file = directory / "federation.json"
+        descriptors = sorted(directory.glob("*/hub.json"))
+        key_option = f"--maintainer-key={directory / 'maintainer.key'}"
+        run_zoweave("federation", "init", file, key_option)
+        run_zoweave("federation", "add-hub", file, *descriptors)
+        run_zoweave("federation", "sign", file, key_option)
+        for hub in self.hubs:
+            (hub.directory / file.name).write_bytes(file.read_bytes())
+            hub.start()
+            stack.callback(hub.kill)
+        for hub in self.hubs:
+            run_zoweave("hub", "status", hub.directory, "--wait")
+
+    def start_node(self, hub_index: int, agent: str) -> tuple[Node, str]:
+        """Returns a new node with one agent, and the agent's address."""
+        node = self.stack.enter_context(run_node(self.directory, hub_index, self.directory / agent))
+        return node, run_zoweave("agent", "create", agent, "--node", node.directory).strip()
+
+    def fork_key_log(self, node: Node, agent: str) -> None:
+        """Makes `node` sign two different rotations at one sequence number of `agent`."""
+        backup = self.directory / "before-fork"
+        node.copy_data_to(backup)
+        sequence_number = get_sequence_number(node, agent)
+        node.run_command("agent", "rotate", agent)
+
+        # Without a hub, the restored node cannot learn of the first rotation.
+        config_file = node.directory / "node.toml"
+        config = config_file.read_text()
+        hubs = json.loads((self.directory / "federation.json").read_text())["hubs"]
+        closed_address = reserve_address(self.stack)
+        overrides = "".join(f'{hub["name"]} = "{closed_address}"\n' for hub in hubs)
+        config_file.write_text(f"{config}[peer_addresses]\n{overrides}")
+        node.replace_data_with(backup)
+        node.spawn_process()
+        wait_until(node.read_status)
+        options = ["--all", "--emergency", "--replace-secret", f"--node={node.directory}"]
+        with subprocess.Popen([EXECUTABLE, "agent", "rotate", *options]) as rotation:
+            try:
+                wait_until(lambda: get_sequence_number(node, agent) > sequence_number)
+            finally:
+                rotation.kill()
+        config_file.write_text(config)
+        node.kill()
+        node.spawn_process()
+        wait_until(lambda: read_metrics(self.hubs[0])['zoweave_alerts_total{kind="duplicity"}'])
+
+
+def reserve_address(stack: ExitStack) -> str:
+    """A bound socket that does not listen keeps other programs off the port."""
+    reservation = stack.enter_context(socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+def call_node(node: Node, path: str, body: object = None) -> Any:
+    data = None if body is None else json.dumps(body).encode()
+    headers = {"Authorization": f"Bearer {node.token}"}
+    request = urllib.request.Request(f"{node.url}/v1/{path}", data, headers)
+    with urllib.request.urlopen(request, timeout=TIMEOUT) as response:
+        return json.load(response)
+
+
+def get_sequence_number(node: Node, agent: str) -> int:
+    return int(call_node(node, f"agents/{agent}")["tip"]["sequence_number"])
+
+
+def send_text(node: Node, agent: str, address: str, text: str) -> str:
+    """Returns the message id."""
+    body = {"to": address, "payload": {"text": text}}
+    return str(call_node(node, f"agents/{agent}/messages", body)["id"])
+
+
+def claim_message(node: Node) -> dict[str, object]:
+    """Returns the request body that settles the next message."""
+    poll = {"consumer": "test", "wait_ms": 60_000, "lease_ms": 600_000}
+    [message] = call_node(node, "inbox", poll)["messages"]
+    key = {field: message[field] for field in ("agent", "sender", "id")}
+    return {"consumer": "test", "messages": [key]}
+
+
+def restore_old_state(node: Node, agent: str) -> None:
+    """Restores `node` to before a rotation of `agent`, and waits for the recovery's rotation."""
+    sequence_number = get_sequence_number(node, agent)
+    backup = node.directory / f"backup-{sequence_number}"
+    node.copy_data_to(backup)
+    node.run_command("agent", "rotate", agent)
+    node.restore_data_from(backup)
+    wait_until(lambda: get_sequence_number(node, agent) == sequence_number + 2)
+
+
+def fetch_metrics(process: Hub | Node) -> str:
+    with urllib.request.urlopen(f"{process.url}/metrics", timeout=TIMEOUT) as response:
+        return str(response.read().decode())
+
+
+def read_metrics(process: Hub | Node) -> dict[str, float]:
+    samples = (line.split() for line in fetch_metrics(process).splitlines() if line[0] != "#")
+    return {series: float(value) for series, value in samples}
