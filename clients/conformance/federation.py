@@ -42,26 +42,22 @@ class Node:
         self.start()
 
     def start(self) -> None:
-        self.spawn_process()
-        wait_until(lambda: self.read_status().get("ready"))
-
-    def spawn_process(self) -> None:
         self.process = subprocess.Popen(
             [EXECUTABLE, "node", "run", self.directory, "--stop-on-stdin-close"],
             stdin=subprocess.PIPE,
             env={"ZOWEAVE_LOG": "warn"} | os.environ,
         )
+        wait_until(self.is_ready)
 
     def kill(self) -> None:
         self.process.kill()
         self.process.communicate()
 
-    def read_status(self) -> Any:
-        """Returns an empty dictionary if the node does not answer."""
+    def is_ready(self) -> bool:
         status = subprocess.run(
             [EXECUTABLE, "node", "status", self.directory, "--json"], capture_output=True
         )
-        return json.loads(status.stdout) if status.returncode == 0 else {}
+        return status.returncode == 0 and bool(json.loads(status.stdout)["ready"])
 
     def copy_data_to(self, backup_directory: Path) -> None:
         self.process.send_signal(signal.SIGSTOP)
@@ -70,13 +66,10 @@ class Node:
         self.process.send_signal(signal.SIGCONT)
 
     def restore_data_from(self, backup_directory: Path) -> None:
-        self.replace_data_with(backup_directory)
-        self.start()
-
-    def replace_data_with(self, backup_directory: Path) -> None:
         self.kill()
         shutil.rmtree(self.directory / "data")
         shutil.copytree(backup_directory, self.directory / "data")
+        self.start()
 
     def create_agent(self, name: str) -> str:
         """Returns the agent's address."""

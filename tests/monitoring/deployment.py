@@ -4,11 +4,11 @@ import json
 import socket
 import subprocess
 import urllib.request
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from federation import EXECUTABLE, TIMEOUT, Node, run_node, run_zoweave, wait_until
+from federation import BUILD_DIRECTORY, EXECUTABLE, TIMEOUT, Node, run_node, run_zoweave, wait_until
 
 MARKUP = '<img src="x" onerror="alert(1)">'
 OPERATORS = {"oslo": "North", "lima": "South", "pune": "East", "reno": MARKUP}
@@ -29,6 +29,12 @@ class Hub:
             [EXECUTABLE, "hub", "run", self.directory, "--stop-on-stdin-close"],
             stdin=subprocess.PIPE,
         )
+
+    def is_current(self) -> bool:
+        with suppress(OSError):
+            metrics = read_metrics(self)
+            return metrics["zoweave_ready"] == 1 and metrics["zoweave_hub_recovering_groups"] == 0
+        return False
 
     def kill(self) -> None:
         if self.process.poll() is None:
@@ -56,7 +62,7 @@ class Deployment:
             hub.start()
             stack.callback(hub.kill)
         for hub in self.hubs:
-            run_zoweave("hub", "status", hub.directory, "--wait")
+            wait_until(hub.is_current)
 
     def start_node(self, hub_index: int, agent: str) -> tuple[Node, str]:
         """Returns a new node with one agent, and the agent's address."""
@@ -64,31 +70,11 @@ class Deployment:
         return node, run_zoweave("agent", "create", agent, "--node", node.directory).strip()
 
     def fork_key_log(self, node: Node, agent: str) -> None:
-        """Makes `node` sign two different rotations at one sequence number of `agent`."""
-        backup = self.directory / "before-fork"
-        node.copy_data_to(backup)
-        sequence_number = get_sequence_number(node, agent)
+        """Rotates `agent`, and then shows its hub a different event 1."""
         node.run_command("agent", "rotate", agent)
-
-        # Without a hub, the restored node cannot learn of the first rotation.
-        config_file = node.directory / "node.toml"
-        config = config_file.read_text()
-        hubs = json.loads((self.directory / "federation.json").read_text())["hubs"]
-        closed_address = reserve_address(self.stack)
-        overrides = "".join(f'{hub["name"]} = "{closed_address}"\n' for hub in hubs)
-        config_file.write_text(f"{config}[peer_addresses]\n{overrides}")
-        node.replace_data_with(backup)
-        node.spawn_process()
-        wait_until(node.read_status)
-        options = ["--all", "--emergency", "--replace-secret", f"--node={node.directory}"]
-        with subprocess.Popen([EXECUTABLE, "agent", "rotate", *options]) as rotation:
-            try:
-                wait_until(lambda: get_sequence_number(node, agent) > sequence_number)
-            finally:
-                rotation.kill()
-        config_file.write_text(config)
-        node.kill()
-        node.spawn_process()
+        subprocess.run(
+            [BUILD_DIRECTORY / "examples/fork_key_log", node.directory, agent], check=True
+        )
         wait_until(lambda: read_metrics(self.hubs[0])['zoweave_alerts_total{kind="duplicity"}'])
 
 

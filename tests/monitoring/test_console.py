@@ -149,7 +149,7 @@ def test_node_restore_and_fork_are_shown(deployment: Deployment, page: Page) -> 
     open_view(page, "Alerts")
     expect(page.locator("ul.alerts")).to_contain_text("two valid conflicting events")
     open_view(page, "Duplicity")
-    expect(page.locator(".branch h3")).to_have_text(["Branch A: event 3", "Branch B: event 3"])
+    expect(page.locator(".branch h3")).to_have_text(["Branch A: event 1", "Branch B: event 1"])
     digests = page.locator(".branch dd:first-of-type mark").all_inner_texts()
     assert len(set(digests)) == 2
     with page.expect_download() as download:
