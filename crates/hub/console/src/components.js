@@ -171,6 +171,7 @@ export function renderForm({ type, label, action }, handleValue) {
       "aria-label": label,
       required: "",
       spellcheck: "false",
+      autocomplete: "off",
     }),
     html("button.button.primary", {}, action),
   );

@@ -25,7 +25,7 @@ export const groupsView = {
       [
         "Recovered events",
         formatCount(sumGroups(status.groups, "recovered_event_count")),
-        "Fetched from other hubs since start",
+        "From other hubs, since start",
       ],
       [
         "Pending buckets",

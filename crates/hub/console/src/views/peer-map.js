@@ -57,7 +57,8 @@ export function renderPeerMap(hubName, peers) {
  */
 function arrangeRing(peers, radius, isLabeled) {
   return peers.map((peer, index) => {
-    const uniformAngle = (2 * Math.PI * index) / peers.length;
+    // The outer rings are turned, so that their first link does not cross the first cosigner.
+    const uniformAngle = (2 * Math.PI * (index + (peer.is_cosigner ? 0 : 0.4))) / peers.length;
     // Approximates equal distances along the ellipse.
     const angle = uniformAngle - 0.16 * Math.sin(2 * uniformAngle);
     return {
