@@ -36,7 +36,8 @@ def test_trace_logs_are_json_without_payloads_or_secrets(
         restore_old_state(bob, "bob")
 
     log = capfd.readouterr().err
-    records = [json.loads(line) for line in log.splitlines()]
+    # `federation init` prints a reminder to the same stream.
+    records = [json.loads(line) for line in log.splitlines() if not line.startswith("Back up ")]
     assert all(record.keys() >= {"timestamp", "level", "target", "fields"} for record in records)
     assert {"DEBUG", "INFO", "WARN"} <= {record["level"] for record in records}
     assert "restored" in {record["fields"].get("kind") for record in records}
