@@ -9,6 +9,7 @@ mod documentation;
 mod federation_changes;
 mod hostile_input;
 mod incidents;
+mod keripy;
 mod local_api;
 mod manual_setup;
 mod storage_faults;

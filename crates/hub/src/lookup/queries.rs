@@ -171,7 +171,10 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
             None => (AnswerStatus::Withheld, None),
         },
         (AgentStatus::Unknown, _) => (AnswerStatus::Unknown, None),
-        (AgentStatus::Retired, _) => (AnswerStatus::Retired, None),
+        (AgentStatus::Retired, _) => {
+            witness.add_retirement_receipts(context, agent);
+            (AnswerStatus::Retired, None)
+        }
         (AgentStatus::HomedElsewhere(_), _) => (AnswerStatus::Referred, None),
         (AgentStatus::Withheld, _) => (AnswerStatus::Withheld, notice_wait),
         (AgentStatus::Unverifiable, _) => (AnswerStatus::Unverifiable, notice_wait),

@@ -158,6 +158,16 @@ impl Witness {
         }
     }
 
+    /// A retired agent has no further round, which would replace the receipts that a restore lost.
+    pub fn add_retirement_receipts(&mut self, context: &mut Context, agent: AgentId) {
+        if self.status() == WitnessStatus::Current
+            && let Some(entry) = self.get_hosted_agent(context, agent)
+            && entry.key_state.is_retired()
+        {
+            self.own.replica.add_receipts(context, vec![entry]);
+        }
+    }
+
     /// Stores evidence that the caller has verified, for any agent. If it is the first for that
     /// agent, this raises an alert, emits [`Event::DuplicityFound`] and returns true.
     pub fn store_evidence(&mut self, context: &mut Context, evidence: Evidence) -> bool {

@@ -244,7 +244,10 @@ impl Pins {
             let is_overtaken = matches!(conclusion, Conclusion::InvalidNotice(_))
                 || (matches!(goal, Goal::Report(..)) && !self.watch_list.is_up_to_date(agent));
             if home != exchange.home || (is_overtaken && queried_tip != Some(tip)) {
-                let cursor = PageCursor::new(Some(tip));
+                // Only the new home hub has the receipt of a move.
+                let needs_receipts =
+                    home != exchange.home && matches!(goal, Goal::Report(_, Report::Log));
+                let cursor = PageCursor::new((!needs_receipts).then_some(tip));
                 return self.resolver.queue_query(context, Exchange { home, cursor, ..exchange });
             }
         }
