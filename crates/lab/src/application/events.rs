@@ -11,14 +11,14 @@ use zoweave_client::types::{
 use zoweave_protocol::{FailureReason, TaskState};
 
 use super::{Application, LONG_POLL_MILLISECONDS, TaskSide};
-use crate::cluster::format_agent_name;
+use crate::cluster::{format_agent_name, parse_agent_name};
 use crate::history::{self, Pin, Record, Rejection, TaskEnd};
 use crate::run::parse_forgery_id;
 
 impl Application {
     pub(super) async fn follow_events(self: Arc<Self>) {
-        use EventType::{Alert, EnvelopeRejected, Outcome, PinAdvanced, Task};
-        let types = vec![Outcome, Task, PinAdvanced, EnvelopeRejected, Alert];
+        use EventType::{Alert, EnvelopeRejected, Outcome, PinAdvanced, Recovery, Task};
+        let types = vec![Outcome, Task, PinAdvanced, EnvelopeRejected, Recovery, Alert];
         let mut request =
             EventsRequest { types, wait_ms: LONG_POLL_MILLISECONDS, ..Default::default() };
         loop {
@@ -60,6 +60,12 @@ impl Application {
                 EventData::EnvelopeRejected { id, reason, .. } => {
                     if let Some(message) = parse_forgery_id(id) {
                         recorder.append(Rejection { time, message, node, reason });
+                    }
+                }
+                EventData::Recovery { agent, .. } => {
+                    if let Some(agent) = parse_agent_name(&agent) {
+                        let raised = recorder.convert_timestamp(event.time);
+                        recorder.append(history::Recovery { time, agent, node, raised });
                     }
                 }
                 EventData::Alert { alert } => self.context.record_alert(self.process.key, alert),

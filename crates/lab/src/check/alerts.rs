@@ -93,33 +93,35 @@ impl<'a> Explainer<'a> {
             AlertKind::Clone => alert.agent.is_some_and(is_cloned),
             AlertKind::Restored => alert.agent.is_some_and(is_recovery_expected),
             AlertKind::Unconfirmed => alert.agent.is_some_and(|agent| {
-                is_recovery_expected(agent) || self.has_joint_failure(agent, time)
+                is_recovery_expected(agent)
+                    || index
+                        .list_home_hubs(agent, time)
+                        .any(|hub| self.has_joint_failure(agent, hub, time))
             }),
             // Only a step of the home hub's clock can date an earlier tip after a later one.
             AlertKind::Rollback => alert.agent.is_some_and(|agent| {
-                let hubs = [index.topology.find_hub(agent), index.find_home_hub(agent, time)];
-                hubs.iter().any(|&hub| index.faults.get_hub(hub).compute_clock_range(time) > 0)
+                let mut hubs = index.list_home_hubs(agent, time);
+                hubs.any(|hub| index.faults.get_hub(hub).compute_clock_range(time) > 0)
             }),
             _ => true,
         }
     }
 
     /// Returns the times at which the agent may have been unable to attach.
-    fn find_attach_outages(&self, agent: u32, time: Time) -> Intervals {
+    fn find_attach_outages(&self, agent: u32, hub: u32) -> Intervals {
         let index = self.index;
-        let mut outages = index.find_group_outages(index.find_home_hub(agent, time));
+        let mut outages = index.find_group_outages(hub);
         outages.add_all(&index.faults.get_node(index.topology.find_node(agent)).impaired);
         outages
     }
 
     /// Returns whether the node and its hub both stopped, with no time in between for the hub to
     /// write the detach or for the node to attach again.
-    fn has_joint_failure(&self, agent: u32, time: Time) -> bool {
+    fn has_joint_failure(&self, agent: u32, hub: u32, time: Time) -> bool {
         let index = self.index;
-        let hub = index.find_home_hub(agent, time);
         let node_faults = index.faults.get_node(index.topology.find_node(agent));
         let group_outages = index.find_group_outages(hub);
-        let attach_outages = self.find_attach_outages(agent, time);
+        let attach_outages = self.find_attach_outages(agent, hub);
         let is_group_restored = || {
             let was_restored =
                 |&member: &u32| index.faults.get_hub(member).has_rollback(-NEVER, time);

@@ -9,7 +9,7 @@ use super::ExternalFaults;
 use super::faults::{Faults, Intervals};
 use crate::history::{
     Alert, Attached, Fork, Handler, History, Line, Lookup, Marker, Move, Outcome, Pin, Record,
-    RecoveryProbe, Rotation, StaleRound, Start, Submission, TaskEnd, Time,
+    Recovery, RecoveryProbe, Rotation, StaleRound, Start, Submission, TaskEnd, Time,
 };
 use crate::plan::{MessageNumber, Plan, ProcessKey, Topology};
 use crate::scenario::{Action, Scenario};
@@ -39,6 +39,7 @@ pub(super) struct AgentRecords<'a> {
     pub recovery_probes: Vec<Entry<'a, RecoveryProbe>>,
     pub stale_rounds: Vec<Entry<'a, StaleRound>>,
     pub alerts: Vec<Entry<'a, Alert>>,
+    pub recoveries: Vec<Entry<'a, Recovery>>,
     pub attachments: Vec<Entry<'a, Attached>>,
     pub forks: Vec<Entry<'a, Fork>>,
     pub moves: Vec<Entry<'a, Move>>,
@@ -135,6 +136,7 @@ impl<'a> Index<'a> {
             Record::Alert(record @ Alert { agent: Some(agent), .. }) => {
                 add_entry!(agents[*agent].alerts, record)
             }
+            Record::Recovery(record) => add_entry!(agents[record.agent].recoveries, record),
             Record::Attached(record) => add_entry!(agents[record.agent].attachments, record),
             Record::Fork(record) => add_entry!(agents[record.agent].forks, record),
             Record::Move(record) => add_entry!(agents[record.agent].moves, record),
@@ -174,9 +176,14 @@ impl<'a> Index<'a> {
     }
 
     pub fn find_home_hub(&self, agent: u32, time: Time) -> u32 {
+        self.list_home_hubs(agent, time).last().expect("an agent has a first hub")
+    }
+
+    /// Lists the agent's first hub, and the destination of each move that was called until `time`.
+    pub fn list_home_hubs(&self, agent: u32, time: Time) -> impl Iterator<Item = u32> {
         let moves = self.agents.get(&agent).map_or(&[][..], |records| &records.moves);
-        let last_move = moves.iter().rfind(|record| record.time <= time);
-        last_move.map_or_else(|| self.topology.find_hub(agent), |record| record.hub)
+        let moves = moves.iter().filter(move |record| record.time <= time);
+        std::iter::once(self.topology.find_hub(agent)).chain(moves.map(|record| record.hub))
     }
 
     /// Returns whether the node ran, with a link to a running hub, from `start` to `end`.

@@ -6,12 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use zoweave_protocol::AlertKind;
-
 use super::faults::Rollback;
 use super::index::AgentRecords;
 use super::{Checker, OBSERVATION_DELAY};
-use crate::history::{Answer, NEVER, Time};
+use crate::history::{Answer, MILLISECOND, NEVER, Time};
 use crate::plan::{MessageNumber, ProcessKey};
 use crate::report::Category;
 
@@ -91,16 +89,18 @@ impl Checker<'_> {
         let index = self.index;
         let RestoredNode { node, rollback, end, .. } = restored;
         let activities = self.list_activities(restored, records);
-        let alert = records.alerts.iter().find(|alert| {
-            alert.process == ProcessKey::Node(node)
-                && (rollback.started..end + OBSERVATION_DELAY).contains(&alert.time)
-                && matches!(alert.kind, AlertKind::Restored | AlertKind::Unconfirmed)
+        // A restored node repeats the events that its backup holds.
+        let uncertainty = MILLISECOND + index.faults.get_node(node).compute_clock_range(end);
+        let recovery = records.recoveries.iter().find(|recovery| {
+            recovery.node == node
+                && (rollback.started..end + OBSERVATION_DELAY).contains(&recovery.time)
+                && recovery.raised + uncertainty >= rollback.started
         });
         if let Some(&(time, line_index, _)) = activities.iter().min() {
             let not_running = &index.faults.get_node(node).not_running;
             let deadline =
                 not_running.find_deadline(time + index.clock_error, 2 * OBSERVATION_DELAY);
-            if deadline < end && alert.is_none_or(|alert| alert.time > deadline) {
+            if deadline < end && recovery.is_none_or(|recovery| recovery.time > deadline) {
                 let problem = "a stale agent became active without reporting the restore";
                 self.report(Category::P3, problem, [lost_effect, rollback.line_index, line_index]);
             }
@@ -114,18 +114,18 @@ impl Checker<'_> {
                 self.report(Category::P3, problem, [opening, rollback.line_index, line_index]);
             }
         }
-        let Some((alert, run_end)) = alert.zip(index.get_end_time(node)) else { return };
+        let Some((recovery, run_end)) = recovery.zip(index.get_end_time(node)) else { return };
         let deadline = index
             .faults
             .get_node(node)
             .not_running
-            .find_deadline(alert.time, 2 * OBSERVATION_DELAY);
+            .find_deadline(recovery.time, 2 * OBSERVATION_DELAY);
         for (task, (opening, is_requester)) in open_tasks {
             let mut ends = index.task_ends.get(&task).into_iter().flatten();
             let has_ended = ends.any(|end| end.node == node && end.is_requester == is_requester);
             if !has_ended && !rollback.is_clone && deadline < run_end {
                 let problem = "a task stayed open after its node recovered";
-                self.report(Category::P3, problem, [opening, alert.line_index]);
+                self.report(Category::P3, problem, [opening, recovery.line_index]);
             }
         }
     }

@@ -24,7 +24,7 @@ pub use self::keys::{Keys, format_agent_name, parse_agent_name};
 pub use self::network::Network;
 pub use self::process::{Process, ProcessState};
 pub use self::resources::{ResourceSampler, read_cpu_ticks, read_proportional_set_size};
-pub use self::workspace::{Workspace, find_binary};
+pub use self::workspace::{Workspace, find_binary, find_binary_beside};
 use crate::history::Recorder;
 use crate::hosts::Hosts;
 use crate::plan::{Plan, ProcessKey};

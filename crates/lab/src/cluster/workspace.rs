@@ -91,6 +91,11 @@ impl Drop for Workspace {
 /// Returns the `zoweave` beside this program, or else the one in `PATH`. Under `cargo run` and
 /// `cargo test` it first builds that binary, so that a run never tests stale code.
 pub fn find_binary() -> Result<PathBuf> {
+    find_binary_beside(&std::env::current_exe()?)
+}
+
+/// As [`find_binary`], for a `program` in another directory than the current process.
+pub fn find_binary_beside(program: &Path) -> Result<PathBuf> {
     let manifest_directory = env!("CARGO_MANIFEST_DIR");
     if let Some(cargo) = std::env::var_os("CARGO")
         && let Some(running_package) = std::env::var_os("CARGO_MANIFEST_DIR")
@@ -112,7 +117,7 @@ pub fn find_binary() -> Result<PathBuf> {
             .status()?;
         ensure!(status.success(), "cargo could not build {BINARY_NAME}");
     }
-    let sibling = std::env::current_exe()?.with_file_name(BINARY_NAME);
+    let sibling = program.with_file_name(BINARY_NAME);
     let search_path = std::env::var_os("PATH").unwrap_or_default();
     std::iter::once(sibling)
         .chain(std::env::split_paths(&search_path).map(|directory| directory.join(BINARY_NAME)))

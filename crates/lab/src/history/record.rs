@@ -67,6 +67,7 @@ define_records!(
     Lookup,
     RecoveryProbe,
     Alert,
+    Recovery,
     Attached,
     Fork,
     Forgery,
@@ -324,6 +325,17 @@ pub struct Alert {
     pub detail: String,
 }
 
+/// A node reported that it has ended the agent's tasks. Unless an emergency rotation of a detached
+/// agent caused that, there is an alert too.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub time: Time,
+    pub agent: u32,
+    pub node: u32,
+    /// On the node's clock.
+    pub raised: Time,
+}
+
 /// A restored or cloned node listed the agent as attached, at the end of the run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Attached {
@@ -411,6 +423,7 @@ impl Record {
             | Self::Pin(Pin { agent, .. })
             | Self::Lookup(Lookup { agent, .. })
             | Self::RecoveryProbe(RecoveryProbe { agent, .. })
+            | Self::Recovery(Recovery { agent, .. })
             | Self::Attached(Attached { agent, .. })
             | Self::Fork(Fork { agent, .. })
             | Self::StaleRound(StaleRound { agent, .. })
