@@ -1,0 +1,245 @@
+//! Each test plants a violation in a history, and has a similar history that passes.
+
+use super::*;
+
+#[track_caller]
+fn assert_finding(records: &[Record], expected_category: &str, expected_problem: &str) {
+    let LabResult { exit_code, output, report } = check_text(&format_history(records));
+    assert_eq!((exit_code, &report["passed"]), (Some(1), &json!(false)), "{output}");
+    let [finding] = &report["findings"].as_array().unwrap()[..] else {
+        panic!("expected 1 finding:\n{output}")
+    };
+    assert_eq!(finding["category"], expected_category, "{output}");
+    assert!(finding["problem"].as_str().unwrap().contains(expected_problem), "{output}");
+    assert!(output.contains("host 0 line "), "{output}");
+    let count = match expected_category {
+        "false_alert" => &report["false_alerts"],
+        "unexpected_exit" => &report["unexpected_exits"],
+        promise => &report["violations"][promise],
+    };
+    assert_eq!(count, 1, "{output}");
+}
+
+fn build_task_end(seconds: Time, node: u32) -> Record {
+    let (time, task) = (seconds * SECOND, MessageNumber(TASK));
+    TaskEnd { time, task, node, is_requester: node == 0, reason: None }.into()
+}
+
+fn build_recovery(seconds: Time) -> Recovery {
+    Recovery { time: seconds * SECOND, agent: 0, node: 0, raised: seconds * SECOND }
+}
+
+fn build_reported_fork() -> Vec<Record> {
+    let fork = Fork { time: 10 * SECOND, agent: 0, hub: 0, sequence_number: 1, is_received: true };
+    vec![fork.into(), build_alert(11, Node(1), AlertKind::Duplicity)]
+}
+
+#[test]
+fn p1_notice_behind_or_beside_a_signed_tip() {
+    let build =
+        |seconds, tip| [build_rotation(5), build_lookup(seconds, 0, LookupAnswer::Notice(tip))];
+    assert_eq!(assert_passes(&build(4, ShortTip(0, 0)))["checked"]["P1"], 1);
+    assert_passes(&build(6, ShortTip(1, 1)));
+    assert_finding(&build(6, ShortTip(0, 0)), "P1", "behind, or conflicts with");
+    assert_finding(&build(6, ShortTip(1, 2)), "P1", "behind, or conflicts with");
+}
+
+#[test]
+fn p1_cosigners_sign_an_old_tip() {
+    let build = |signed| {
+        let (time, tip) = (6 * SECOND, ShortTip(0, 0));
+        [build_rotation(5), StaleRound { time, agent: 0, asked: time, tip, signed }.into()]
+    };
+    assert_passes(&build(false));
+    assert_finding(&build(true), "P1", "behind");
+}
+
+#[test]
+fn p1_restored_hub_gives_a_wrong_answer() {
+    let build = |answer| [build_restore(5, Hub(0)), vec![build_lookup(7, 0, answer)]].concat();
+    assert_passes(&build(LookupAnswer::Withheld));
+    assert_finding(&build(LookupAnswer::Unknown), "P1", "answered unknown");
+    assert_finding(&build(LookupAnswer::Invalid(String::new())), "P1", "does not verify");
+}
+
+#[test]
+fn p2_notice_for_another_tip() {
+    let mut records = build_delivery(1, 0);
+    records[1] = Handler { notice_tip: ShortTip(0, 9), ..build_handler(2, 0) }.into();
+    assert_finding(&records, "P2", "does not match");
+}
+
+#[test]
+fn p2_expired_notice() {
+    assert_passes(&build_delivery(59, 0));
+    assert_finding(&build_delivery(60, 0), "P2", "older than notice_ttl");
+}
+
+#[test]
+fn p2_revoked_key() {
+    let build = |seconds| [vec![build_pin(5)], build_delivery(seconds, 0)].concat();
+    assert_passes(&build(3));
+    assert_finding(&build(5), "P2", "after it had seen a later rotation");
+}
+
+#[test]
+fn p3_undetected_restore() {
+    let lost_nothing = [build_restore(10, Node(0)), build_delivery(20, 1)].concat();
+    assert_eq!(assert_passes(&lost_nothing)["checked"]["P3"], 1);
+    let mut records = [build_delivery(1, 0), lost_nothing].concat();
+    assert_finding(&records, "P3", "without reporting the restore");
+    records.push(Recovery { raised: 0, ..build_recovery(12) }.into());
+    assert_finding(&records, "P3", "without reporting the restore");
+    records.push(build_recovery(12).into());
+    assert_passes(&records);
+}
+
+#[test]
+fn p3_task_continues_after_a_restore() {
+    let mut records = [build_delivery(1, TASK), build_restore(4, Node(0))].concat();
+    records.extend([build_recovery(6).into(), build_task_end(6, 0), build_task_end(6, 1)]);
+    assert_passes(&records);
+
+    let message = MessageNumber(TASK + 1);
+    let (sender, recipient) = (1, 0);
+    records.extend::<[Record; 3]>([
+        Submission { node: 1, sender, recipient, ..build_submission(7, message.0) }.into(),
+        Handler { node: 0, sender, sender_node: 1, recipient, ..build_handler(8, message.0) }
+            .into(),
+        Outcome { time: 9 * SECOND, message, node: 1, failure: None }.into(),
+    ]);
+    assert_finding(&records, "P3", "continued a task");
+}
+
+#[test]
+fn p3_task_outlives_its_deadline() {
+    let build = |seconds| {
+        [build_delivery(1, TASK), vec![build_task_end(5, 0), build_task_end(seconds, 1)]].concat()
+    };
+    assert_passes(&build(17));
+    assert_finding(&build(18), "P3", "after its deadline");
+}
+
+#[test]
+fn p4_processed_twice() {
+    let records = [build_delivery(1, 0), vec![build_handler(9, 0).into()]].concat();
+    assert_finding(&records, "P4", "more than once");
+}
+
+#[test]
+fn p4_missing_step_of_a_delivery() {
+    for (index, expected_problem) in
+        ["never sent", "never processed", "not final"].iter().enumerate()
+    {
+        let mut records = build_delivery(1, 0);
+        records.remove(index);
+        assert_finding(&records, "P4", expected_problem);
+    }
+}
+
+#[test]
+fn p4_wrong_handler_run() {
+    for (handler, expected_problem) in [
+        (Handler { checksum: 8, ..build_handler(2, 0) }, "different payload, sender"),
+        (Handler { sender_matches: false, ..build_handler(2, 0) }, "different payload, sender"),
+        (build_handler(4, 0), "delivered before it was processed"),
+    ] {
+        let mut records = build_delivery(1, 0);
+        records[1] = handler.into();
+        assert_finding(&records, "P4", expected_problem);
+    }
+}
+
+#[test]
+fn p4_wrong_or_late_failure() {
+    let build = |seconds, reason, may_have_been_processed| {
+        let mut records = build_delivery(1, 0);
+        records[2] = build_outcome(seconds, 0, Some((reason, may_have_been_processed)));
+        records
+    };
+    assert_passes(&build(14, FailureReason::Expired, true));
+    assert_finding(&build(15, FailureReason::Expired, true), "P4", "later than 2 s");
+    assert_finding(&build(12, FailureReason::Expired, false), "P4", "told that it was not");
+    assert_finding(&build(3, FailureReason::SenderRestored, true), "P4", "was not restored");
+}
+
+#[test]
+fn p4_final_outcome_changes() {
+    let failure = build_outcome(5, 0, Some((FailureReason::Expired, true)));
+    assert_finding(&[build_delivery(1, 0), vec![failure]].concat(), "P4", "outcome changed");
+}
+
+#[test]
+fn p4_wrong_order() {
+    let build = |seconds| {
+        let first = [
+            build_submission(1, 0).into(),
+            build_handler(seconds, 0).into(),
+            build_outcome(9, 0, None),
+        ];
+        [first.into(), build_delivery(2, 1)].concat()
+    };
+    assert_passes(&build(2));
+    assert_finding(&build(4), "P4", "out of order");
+}
+
+#[test]
+fn p5_unreported_fork() {
+    let records = build_reported_fork();
+    assert_eq!(assert_passes(&records)["checked"]["P5"], 1);
+    assert_finding(&records[..1], "P5", "no duplicity alert");
+}
+
+#[test]
+fn p5_hub_without_evidence() {
+    let build = |seconds| {
+        [build_reported_fork(), vec![build_lookup(seconds, 1, LookupAnswer::Unknown)]].concat()
+    };
+    assert_passes(&build(40));
+    assert_finding(&build(41), "P5", "has no evidence");
+}
+
+#[test]
+fn p5_notice_after_evidence() {
+    let build = |seconds| {
+        let notice = build_lookup(seconds, 0, LookupAnswer::Notice(ShortTip(1, 1)));
+        [build_reported_fork(), vec![build_lookup(13, 0, LookupAnswer::Duplicitous), notice]]
+            .concat()
+    };
+    assert_passes(&build(12));
+    assert_finding(&build(14), "P5", "after it had served evidence");
+}
+
+#[test]
+fn p5_message_from_a_duplicitous_agent() {
+    let build = |seconds| [build_reported_fork(), build_delivery(seconds, 0)].concat();
+    assert_passes(&build(9));
+    assert_finding(&build(12), "P5", "knew to be duplicitous");
+}
+
+#[test]
+fn alert_that_a_restart_and_a_hub_restore_do_not_explain() {
+    use AlertKind::{Clone, Duplicity, Restored, Rollback, Unconfirmed};
+    let faults = [build_restart(5, Node(0)), build_restore(20, Hub(0))].concat();
+    assert_passes(&faults);
+    for kind in [Clone, Duplicity, Restored, Rollback, Unconfirmed] {
+        let records = [faults.clone(), vec![build_alert(30, Node(0), kind)]].concat();
+        assert_finding(&records, "false_alert", kind.as_str());
+    }
+}
+
+#[test]
+fn joint_failure_of_a_node_and_its_hub_explains_only_unconfirmed() {
+    let build = |kind| {
+        let alert = build_alert(8, Node(0), kind);
+        [build_restart(5, Node(0)), build_restart(5, Hub(0)), vec![alert]].concat()
+    };
+    assert_eq!(assert_passes(&build(AlertKind::Unconfirmed))["alerts"]["unconfirmed"], 1);
+    assert_finding(&build(AlertKind::Restored), "false_alert", "restored");
+}
+
+#[test]
+fn unexpected_exit() {
+    let exit = build_change(5, Hub(0), Change::Exited { status: String::new() });
+    assert_finding(&[exit], "unexpected_exit", "exited");
+}

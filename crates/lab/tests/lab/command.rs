@@ -1,0 +1,117 @@
+//! The outputs and exit codes of `zoweave-lab run`, and its cleanup.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::support::{build_run_command, check_history_file, run_lab, write_temporary_file};
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+
+const SCENARIO: &str = r#"
+name = "<script>"
+duration = "1s"
+topology = { hubs = 2, agents = 4, agents_per_node = 2 }
+
+[[traffic]]
+name = "a.b"
+rate = 20
+"#;
+
+/// Returns the state letter of each process whose command line names `directory`.
+fn list_process_states(directory: &Path) -> Vec<char> {
+    let read_state = |entry: std::fs::DirEntry| {
+        let command_line = std::fs::read_to_string(entry.path().join("cmdline")).ok()?;
+        command_line.find(directory.to_str()?)?;
+        let stat = std::fs::read_to_string(entry.path().join("stat")).ok()?;
+        stat.rsplit_once(") ")?.1.chars().next()
+    };
+    std::fs::read_dir("/proc").unwrap().flatten().filter_map(read_state).collect()
+}
+
+#[track_caller]
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is false after {WAIT_TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn file_with_crlf_and_byte_order_mark_runs_and_its_history_gives_the_same_report() {
+    let scenario = write_temporary_file(&format!("\u{feff}{}", SCENARIO.replace('\n', "\r\n")));
+    let [history, page] = [""; 2].map(write_temporary_file);
+    let mut command = build_run_command(scenario.path());
+
+    let result =
+        run_lab(command.arg("--history").arg(history.path()).arg("--html").arg(page.path()));
+
+    assert_eq!(result.exit_code, Some(0), "{}", result.output);
+    let traffic = &result.report["traffic"]["a.b"];
+    assert!(traffic["scheduled"].as_u64() > Some(0));
+    assert_eq!(traffic["delivered"], traffic["scheduled"]);
+    assert_eq!(check_history_file(history.path()).report, result.report);
+    let html = std::fs::read_to_string(page).unwrap();
+    assert!(html.contains("<svg") && html.contains("&lt;script&gt;") && !html.contains("<script"));
+}
+
+#[test]
+fn failed_expectation_exits_with_1() {
+    let expectation = "[[expect]]\nmetric = 'traffic.a.b.delivered'\nmax = 0";
+    let scenario = write_temporary_file(&format!("{SCENARIO}{expectation}"));
+
+    let result = run_lab(&mut build_run_command(scenario.path()));
+
+    assert_eq!(result.exit_code, Some(1), "{}", result.output);
+    assert_eq!(result.report["expectations"][0]["holds"], false);
+    assert_eq!(result.report["findings"], json!([]));
+}
+
+#[test]
+fn invalid_scenario_exits_with_2_and_names_the_cause() {
+    let event = "[[event]]\nat = '0s'\naction =";
+    for (addition, expected_message) in [
+        ("fan_out = 2".to_owned(), "unknown field `fan_out`"),
+        ("senders = { hub = [0] }".to_owned(), "unknown field `hub`"),
+        ("senders = { group = 'missing' }".to_owned(), "no selector defines group \"missing\""),
+        ("end_rate = -1".to_owned(), "end_rate = -1 must be"),
+        (format!("{event} 'kill'\nhubs = [0]\nheal_after = '1s'"), "unknown field `heal_after`"),
+        (format!("{event} 'kill'\nhubs = {{ number = 1 }}"), "unknown field `number`"),
+        (format!("{event} 'kill'\nhubs = [2]"), "names hub 2, but hubs = 2"),
+        (format!("{event} 'kill'"), "hubs or nodes is required"),
+        (format!("{event} 'restore'\nhubs = [0]\nlabel = 'x'"), "no earlier event backs up hub-0"),
+        ("[[expect]]\nmetric = 'recovery.p99'\nmax = 1".to_owned(), "no number \"recovery.p99\""),
+    ] {
+        let scenario = write_temporary_file(&format!("{SCENARIO}{addition}"));
+        let result = run_lab(&mut build_run_command(scenario.path()));
+        assert_eq!(result.exit_code, Some(2), "{}", result.output);
+        assert!(result.output.contains(expected_message), "{}", result.output);
+    }
+}
+
+#[test]
+fn no_process_or_file_outlives_the_lab() {
+    let pause = "[[event]]\nat = '0s'\naction = 'pause'\nhubs = [0]";
+    for signal in [None, Some(Signal::INT), Some(Signal::TERM), Some(Signal::KILL)] {
+        let duration = if signal.is_some() { "'1h'" } else { "'1s'\ndrain_timeout = '0s'" };
+        let scenario = write_temporary_file(&(SCENARIO.replace("\"1s\"", duration) + pause));
+        let directory = tempfile::tempdir().unwrap();
+        let mut command = build_run_command(scenario.path());
+        command.env("TMPDIR", directory.path()).stdout(Stdio::null()).stderr(Stdio::null());
+        let mut lab = command.spawn().unwrap();
+
+        if let Some(signal) = signal {
+            wait_until(|| list_process_states(directory.path()).contains(&'T'));
+            kill_process(Pid::from_child(&lab), signal).unwrap();
+        }
+
+        let expected_code = signal.map_or(Some(1), |signal| (signal != Signal::KILL).then_some(2));
+        assert_eq!(lab.wait().unwrap().code(), expected_code, "{signal:?}");
+        wait_until(|| list_process_states(directory.path()).is_empty());
+        wait_until(|| directory.path().read_dir().unwrap().count() == 0);
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of the `zoweave-lab` command.
+
+mod checker;
+mod command;
+mod scenario_files;
+mod small_scenarios;
+mod support;

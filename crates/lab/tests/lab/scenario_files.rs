@@ -1,0 +1,104 @@
+//! What the keys of a scenario file mean for the planned operations and targets.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use zoweave_lab::plan::{MessageStream, Placement, Plan, PlannedMessage, ProcessKey};
+use zoweave_lab::report::{Report, Summary};
+use zoweave_lab::scenario::Scenario;
+
+use crate::support::get_scenario_directory;
+
+fn build_plan(seed: u64, addition: &str) -> Plan {
+    let text = format!(
+        "name = 'plan'\nseed = {seed}\nduration = '100s'\n\
+         [topology]\nhubs = 4\noperators = 2\nagents = 400\nagents_per_node = 25\n{addition}"
+    );
+    Plan::new(Scenario::parse(&text).unwrap(), Placement::SINGLE_HOST).unwrap()
+}
+
+fn plan_messages(seed: u64, traffic_keys: &str) -> Vec<PlannedMessage> {
+    let plan = build_plan(seed, &format!("[[traffic]]\nname = 'traffic'\n{traffic_keys}"));
+    MessageStream::new(&plan, 0).collect()
+}
+
+/// Returns the number of files.
+fn validate_scenario_files(path: &Path) -> usize {
+    if path.is_dir() {
+        let entries = path.read_dir().unwrap();
+        return entries.map(|entry| validate_scenario_files(&entry.unwrap().path())).sum();
+    }
+    let result = Scenario::parse(&std::fs::read_to_string(path).unwrap())
+        .and_then(|scenario| Report::new(&scenario, &Summary::default()));
+    assert!(result.is_ok(), "{}: {result:?}", path.display());
+    1
+}
+
+#[test]
+fn every_file_in_the_repository_is_valid() {
+    assert!(validate_scenario_files(&get_scenario_directory()) > 0);
+}
+
+#[test]
+fn seed_determines_the_messages() {
+    let keys = "rate = 1\nsize = { distribution = 'lognormal', median = '1KiB', sigma = 1.2 }";
+    assert_eq!(plan_messages(1, keys), plan_messages(1, keys));
+    assert_ne!(plan_messages(1, keys), plan_messages(2, keys));
+}
+
+#[test]
+fn end_rate_is_a_linear_ramp() {
+    let messages = plan_messages(1, "start = '20s'\nduration = '40s'\nrate = 0\nend_rate = 1000");
+    let count_before = |seconds| messages.partition_point(|message| message.at.as_secs() < seconds);
+    assert_eq!((count_before(20), count_before(60)), (0, messages.len()));
+    assert!(count_before(40).abs_diff(5000) < 250 && messages.len().abs_diff(20_000) < 500);
+}
+
+#[test]
+fn fanout_draws_different_recipients_of_the_selected_hubs() {
+    let messages = plan_messages(1, "rate = 1\nfanout = 10\nrecipients = { hubs = [1] }");
+    assert!(!messages.is_empty());
+    for operation in messages.chunk_by(|left, right| left.at == right.at) {
+        let recipients: BTreeSet<u32> = operation.iter().map(|message| message.recipient).collect();
+        assert_eq!(recipients.range(100..200).count(), 10);
+    }
+}
+
+#[test]
+fn contacts_bound_each_senders_recipients() {
+    let mut recipients: BTreeMap<u32, BTreeSet<u32>> = BTreeMap::new();
+    for message in plan_messages(1, "rate = 10\nsenders = { count = 5 }\ncontacts = 3") {
+        recipients.entry(message.sender_instance).or_default().insert(message.recipient);
+    }
+    assert_eq!((recipients.len(), recipients.values().map(BTreeSet::len).max()), (5, Some(3)));
+}
+
+#[test]
+fn exact_hub_sizes_leave_the_rest_to_the_zipf_distribution() {
+    let plan = build_plan(1, "hub_size_exponent = 1.0\nhub_agents = { '3' = 70 }");
+    assert_eq!([0, 1, 2, 3].map(|hub| plan.topology.find_hub_agents(hub).len()), [180, 90, 60, 70]);
+}
+
+#[test]
+fn over_spreads_the_targets_of_each_repetition() {
+    let event = "at = '10s'\naction = 'kill'\nhubs = { operator = 1 }\nover = '8s'\nevery = '50s'";
+    let steps = build_plan(1, &format!("[[event]]\n{event}")).steps;
+    let expected = [(10, 1), (14, 3), (60, 1), (64, 3)]
+        .map(|(seconds, hub)| (Duration::from_secs(seconds), vec![ProcessKey::Hub(hub)]));
+    assert_eq!(Vec::from_iter(steps.into_iter().map(|step| (step.at, step.processes))), expected);
+}
+
+#[test]
+fn agent_group_as_node_selector_means_the_nodes_that_host_it() {
+    let plan = build_plan(
+        1,
+        "[[event]]\nat = '1s'\naction = 'kill'\nnodes = { group = 'rotated' }\n\
+         [[event]]\nat = '2s'\naction = 'rotate'\n\
+         agents = { count = 30, whole_nodes = true, group = 'rotated' }",
+    );
+    let [kill, rotation] = &plan.steps[..] else { panic!("expected 2 steps") };
+    let nodes = plan.group_by_node(&rotation.instances).into_keys().map(ProcessKey::Node);
+    assert_eq!((rotation.instances.len(), kill.processes.len()), (30, 2));
+    assert_eq!(kill.processes, Vec::from_iter(nodes));
+}
