@@ -3,7 +3,7 @@
 //! The first links run on the machine's thread, where a frame needs no thread wake-up. Further
 //! links run on a thread pool that only a process with many links ever starts.
 
-mod chunk;
+pub mod chunk;
 mod client;
 mod connection;
 mod error;

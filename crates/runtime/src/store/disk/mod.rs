@@ -9,7 +9,7 @@
 //! `journal/storage.md` compares this with SQLite and with an index in memory.
 
 mod backup;
-mod block;
+pub mod block;
 mod compaction;
 mod directory;
 mod empty_ranges;
