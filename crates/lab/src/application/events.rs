@@ -114,15 +114,6 @@ impl Application {
     /// Asks for the state of everything that the application awaits.
     async fn reconcile_state(&self) -> zoweave_client::Result<()> {
         let client = &self.process.client;
-        let state = self.process.get_state();
-        if state.rollback_count > 0 && state.backup_time.is_none() {
-            // Creating an agent again with the same secret recovers it.
-            let agents = self.context.plan.topology.get_node(self.node).agents.clone();
-            let names: Vec<_> = agents.map(format_agent_name).collect();
-            for names in names.chunks(MAX_BATCH_ITEMS) {
-                client.create_agents(names, Duration::ZERO).await?;
-            }
-        }
         let (pending, open_tasks) = {
             let tracker = self.tracker.lock().unwrap();
             (Vec::from_iter(tracker.pending.clone()), tracker.open_tasks.clone())

@@ -58,7 +58,7 @@ pub fn render_html(scenario: &Scenario, summary: &Summary, report: &Report) -> S
         "<!doctype html>\n<html lang='en'>\n<meta charset='utf-8'>\n\
          <meta name='viewport' content='width=device-width'>\n\
          <title>{title}</title>\n<style>\n{style}</style>\n<h1 class='{verdict_class}'>{verdict}</h1>\n\
-         <h2>Faults and alerts</h2>\n{lanes}\n<p class='legend'>{legend}</p>\n\
+         <h2>Faults and alerts <small>faults yellow, alerts red</small></h2>\n{lanes}\n<p class='legend'>{legend}</p>\n\
          <h2>Latency in ms <small>by scheduled time: p99 solid, p50 dashed, × failed</small></h2>\n{latency}\n\
          <h2>Delivered messages per second</h2>\n{throughput}\n\
          <div class='tables'>{tables}</div>\n<pre>{findings}</pre>\n</html>\n",
