@@ -2,10 +2,9 @@
 
 use bytes::{Buf, BufMut};
 
-/// Appends a 32-bit length and `bytes`.
-pub fn encode_bytes(bytes: &[u8], buffer: &mut Vec<u8>) {
+/// Appends the 32-bit length that must precede `bytes`.
+pub fn encode_length(bytes: &[u8], buffer: &mut Vec<u8>) {
     buffer.put_u32_le(bytes.len().try_into().expect("a key or value is below 4 GiB"));
-    buffer.put_slice(bytes);
 }
 
 pub fn decode_bytes<'a>(buffer: &mut &'a [u8]) -> Option<&'a [u8]> {

@@ -2,7 +2,7 @@
 //! that a sync changes no file system metadata.
 //!
 //! ```text
-//! file    generation:u64 previous_length:u64 marker:[u8; 8] crc:u32, then records
+//! file    generation:u64 previous_length:u64 min_length:u64 marker:[u8; 8] crc:u32, records
 //! record  marker:[u8; 8] length:u64 body_crc:u32 crc:u32, then the writes of one group commit
 //! ```
 //!
@@ -11,6 +11,9 @@
 //! file always has room for that record's header. Recovery can therefore tell the cases apart: an
 //! invalid record with no marker after it was never acknowledged, while an invalid record with a
 //! marker after it, or one that reaches the end of the file, is damage.
+//!
+//! Damage can also destroy every later marker. The header therefore has a length that the records
+//! are known to reach. Updating it with each commit would make every sync write a second page.
 
 use std::fs::File;
 use std::ops::Range;
@@ -20,7 +23,7 @@ use std::path::Path;
 use bytes::{Buf, BufMut, Bytes};
 
 use super::directory::{convert_read_error, report_damage};
-use super::encoding::{append_checksum, decode_bytes, encode_bytes, strip_checksum};
+use super::encoding::{append_checksum, decode_bytes, encode_length, strip_checksum};
 use super::memtable::Memtable;
 use crate::files;
 use crate::store::{StoreError, Write};
@@ -30,16 +33,31 @@ pub type Generation = u64;
 
 type Marker = [u8; 8];
 
-const FILE_HEADER_BYTES: usize = 28;
+const FILE_HEADER_BYTES: usize = 36;
 const RECORD_HEADER_BYTES: usize = 24;
 /// The size of an idle log file.
 const MIN_FILE_BYTES: u64 = 64 << 10;
 /// A file doubles until it grows by this much at a time, which delays one commit by a few ms.
 const MAX_GROWTH_BYTES: u64 = 2 << 20;
+/// The header is updated after this many records, and at a graceful stop.
+const RECORDS_PER_HEADER_UPDATE: u64 = 64;
+/// A value of this size gets a write call of its own instead of a copy into the record's buffer.
+const MIN_UNCOPIED_VALUE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy)]
+struct FileHeader {
+    generation: Generation,
+    /// Where the records of the previous generation end.
+    previous_length: u64,
+    /// The records up to this offset were synced.
+    min_length: u64,
+    marker: Marker,
+}
 
 pub struct LogFile {
     file: File,
-    marker: Marker,
+    header: FileHeader,
+    record_count: u64,
     /// The offset of the next record.
     position: u64,
     /// The durable length of the file.
@@ -50,7 +68,7 @@ impl LogFile {
     /// Creates the file with an empty `generation`, unless it exists.
     pub fn create(path: &Path, generation: Generation) -> Result<(), StoreError> {
         if !path.try_exists()? {
-            let mut contents = encode_file_header(generation, 0, rand::random());
+            let mut contents = FileHeader::new(generation, 0).encode();
             contents.resize(MIN_FILE_BYTES as usize, 0);
             files::replace_file(path, &contents)?;
         }
@@ -64,15 +82,16 @@ impl LogFile {
         generation: Generation,
         previous_length: u64,
     ) -> Result<Self, StoreError> {
-        let (file, marker) = (File::options().write(true).open(path)?, rand::random());
-        file.write_all_at(&encode_file_header(generation, previous_length, marker), 0)?;
+        let file = File::options().write(true).open(path)?;
+        let header = FileHeader::new(generation, previous_length);
+        file.write_all_at(&header.encode(), 0)?;
         let mut file_length = file.metadata()?.len();
         if file_length > 4 * previous_length.max(MIN_FILE_BYTES) {
             file_length = MIN_FILE_BYTES.max(2 * previous_length);
             file.set_len(file_length)?;
         }
         file.sync_data()?;
-        Ok(Self { file, marker, position: FILE_HEADER_BYTES as u64, file_length })
+        Ok(Self { file, header, record_count: 0, position: FILE_HEADER_BYTES as u64, file_length })
     }
 
     /// Continues after the last valid record of `contents`.
@@ -84,9 +103,9 @@ impl LogFile {
             .map_or(0..FILE_HEADER_BYTES, |body| body.start - RECORD_HEADER_BYTES..body.end);
         file.write_all_at(&contents.bytes[last_record.clone()], last_record.start as u64)?;
         file.sync_data()?;
-        let (marker, position) = (contents.marker, contents.end_position);
-        file.write_all_at(&marker, position)?;
-        Ok(Self { file_length: file.metadata()?.len(), file, marker, position })
+        let (header, position) = (contents.header, contents.end_position);
+        file.write_all_at(&header.marker, position)?;
+        Ok(Self { file_length: file.metadata()?.len(), file, header, record_count: 0, position })
     }
 
     pub fn position(&self) -> u64 {
@@ -96,16 +115,28 @@ impl LogFile {
     /// Makes `writes` durable, atomically. It can be repeated after [`StoreError::DiskFull`].
     pub fn append<'a>(
         &mut self,
-        writes: impl Iterator<Item = &'a Write> + Clone,
+        writes: impl Iterator<Item = &'a Write>,
     ) -> Result<(), StoreError> {
-        let record = encode_record(self.marker, writes);
-        let end_position = self.position + record.len() as u64;
-        self.reserve_space(end_position + RECORD_HEADER_BYTES as u64)?;
-        self.file.write_all_at(&record, self.position)?;
+        let parts = encode_record(self.header.marker, writes);
+        let record_length: usize = parts.iter().map(Bytes::len).sum();
+        self.reserve_space(self.position + (record_length + RECORD_HEADER_BYTES) as u64)?;
+        let mut position = self.position;
+        for part in parts {
+            self.file.write_all_at(&part, position)?;
+            position += part.len() as u64;
+        }
+        if (self.record_count + 1).is_multiple_of(RECORDS_PER_HEADER_UPDATE) {
+            self.update_header()?;
+        }
         self.file.sync_data()?;
-        self.file.write_all_at(&self.marker, end_position)?;
-        self.position = end_position;
+        self.file.write_all_at(&self.header.marker, position)?;
+        (self.position, self.record_count) = (position, self.record_count + 1);
         Ok(())
+    }
+
+    pub fn update_header(&self) -> Result<(), StoreError> {
+        let header = FileHeader { min_length: self.position, ..self.header };
+        Ok(self.file.write_all_at(&header.encode(), 0)?)
     }
 
     /// Writes real zeros, since the first write to space from `fallocate` still changes metadata.
@@ -124,10 +155,8 @@ impl LogFile {
 
 /// The valid records of one generation.
 pub struct LogContents {
-    marker: Marker,
+    header: FileHeader,
     pub end_position: u64,
-    /// The `end_position` of the previous generation.
-    pub previous_length: u64,
     bytes: Vec<u8>,
     record_bodies: Vec<Range<usize>>,
 }
@@ -135,17 +164,25 @@ pub struct LogContents {
 impl LogContents {
     pub fn read(path: &Path, generation: Generation) -> Result<Self, StoreError> {
         let bytes = std::fs::read(path).map_err(|error| convert_read_error(path, error))?;
-        let (_, previous_length, marker) = (decode_file_header(&bytes)
-            .filter(|header| header.0 == generation))
-        .ok_or_else(|| report_damage(path, &format!("does not hold generation {generation}")))?;
+        let header = (FileHeader::decode(&bytes).filter(|header| header.generation == generation))
+            .ok_or_else(|| {
+                report_damage(path, &format!("does not hold generation {generation}"))
+            })?;
         let (mut position, mut record_bodies) = (FILE_HEADER_BYTES, Vec::new());
-        while let Some(body) = decode_record(&bytes[position..], marker)
+        while let Some(body) = decode_record(&bytes[position..], header.marker)
             .map_err(|problem| report_damage(path, &format!("{problem} at offset {position}")))?
         {
             position += RECORD_HEADER_BYTES + body.len();
             record_bodies.push(position - body.len()..position);
         }
-        Ok(Self { marker, end_position: position as u64, previous_length, bytes, record_bodies })
+        if (position as u64) < header.min_length {
+            return Err(report_damage(path, &format!("lacks its records from offset {position}")));
+        }
+        Ok(Self { header, end_position: position as u64, bytes, record_bodies })
+    }
+
+    pub fn is_successor_of(&self, previous: &Self) -> bool {
+        self.header.previous_length == previous.end_position
     }
 
     pub fn replay(&self) -> Result<Memtable, StoreError> {
@@ -164,7 +201,8 @@ pub fn read_generation(path: &Path) -> Result<Generation, StoreError> {
     File::open(path)
         .and_then(|file| file.read_exact_at(&mut header, 0))
         .map_err(|error| convert_read_error(path, error))?;
-    Ok(decode_file_header(&header).ok_or_else(|| report_damage(path, "has an invalid header"))?.0)
+    let header = FileHeader::decode(&header);
+    Ok(header.ok_or_else(|| report_damage(path, "has an invalid header"))?.generation)
 }
 
 /// Returns the size of `write` in a record.
@@ -173,31 +211,54 @@ pub fn compute_write_size(write: &Write) -> usize {
     size_of::<u32>() + write.key.len() + size_of::<u8>() + value_size
 }
 
-fn encode_file_header(generation: Generation, previous_length: u64, marker: Marker) -> Vec<u8> {
-    append_checksum([generation.to_le_bytes(), previous_length.to_le_bytes(), marker].concat())
+impl FileHeader {
+    fn new(generation: Generation, previous_length: u64) -> Self {
+        Self { generation, previous_length, min_length: 0, marker: rand::random() }
+    }
+
+    fn encode(self) -> Vec<u8> {
+        let numbers =
+            [self.generation, self.previous_length, self.min_length].map(u64::to_le_bytes);
+        append_checksum([numbers.as_flattened(), &self.marker].concat())
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut fields = strip_checksum(bytes.get(..FILE_HEADER_BYTES)?)?;
+        let [generation, previous_length, min_length] =
+            std::array::from_fn(|_| fields.get_u64_le());
+        Some(Self { generation, previous_length, min_length, marker: fields.try_into().ok()? })
+    }
 }
 
-fn decode_file_header(bytes: &[u8]) -> Option<(Generation, u64, Marker)> {
-    let mut fields = strip_checksum(bytes.get(..FILE_HEADER_BYTES)?)?;
-    Some((fields.get_u64_le(), fields.get_u64_le(), fields.try_into().ok()?))
-}
-
-fn encode_record<'a>(marker: Marker, writes: impl Iterator<Item = &'a Write> + Clone) -> Vec<u8> {
-    let body_length: usize = writes.clone().map(compute_write_size).sum();
-    let mut record = Vec::with_capacity(RECORD_HEADER_BYTES + body_length);
-    record.resize(RECORD_HEADER_BYTES, 0);
+/// Returns the parts whose concatenation is the record.
+fn encode_record<'a>(marker: Marker, writes: impl Iterator<Item = &'a Write>) -> Vec<Bytes> {
+    let (mut parts, mut buffer) = (Vec::new(), vec![0; RECORD_HEADER_BYTES]);
     for Write { key, value } in writes {
-        encode_bytes(key, &mut record);
-        record.put_u8(value.is_some().into());
-        if let Some(value) = value {
-            encode_bytes(value, &mut record);
+        encode_length(key, &mut buffer);
+        buffer.put_slice(key);
+        buffer.put_u8(value.is_some().into());
+        let Some(value) = value else { continue };
+        encode_length(value, &mut buffer);
+        if value.len() < MIN_UNCOPIED_VALUE_BYTES {
+            buffer.put_slice(value);
+        } else {
+            parts.extend([std::mem::take(&mut buffer).into(), value.clone()]);
         }
     }
-    let mut header = marker.to_vec();
-    header.put_u64_le(body_length as u64);
-    header.put_u32_le(crc32fast::hash(&record[RECORD_HEADER_BYTES..]));
-    record[..RECORD_HEADER_BYTES].copy_from_slice(&append_checksum(header));
-    record
+    parts.push(Bytes::from(buffer));
+
+    let mut first_part = Vec::from(std::mem::take(&mut parts[0]));
+    let (header, first_writes) = first_part.split_at_mut(RECORD_HEADER_BYTES);
+    let (mut body_length, mut hasher) = (0, crc32fast::Hasher::new());
+    for bytes in std::iter::once(&*first_writes).chain(parts.iter().map(Bytes::as_ref)) {
+        body_length += bytes.len() as u64;
+        hasher.update(bytes);
+    }
+    let fields =
+        [&marker[..], &body_length.to_le_bytes(), &hasher.finalize().to_le_bytes()].concat();
+    header.copy_from_slice(&append_checksum(fields));
+    parts[0] = first_part.into();
+    parts
 }
 
 /// Returns the body of the record that starts `bytes`, or `None` at the end of the log.

@@ -38,7 +38,7 @@ impl RecoveredLog {
         };
         let current = read_contents(generation)?;
         // Lost records at the end of the log are a rollback, but here they would leave a gap.
-        if previous.as_ref().is_some_and(|log| log.end_position != current.previous_length) {
+        if previous.as_ref().is_some_and(|previous| !current.is_successor_of(previous)) {
             let path = directory.get_log_path(generation - 1);
             return Err(report_damage(&path, "lacks its last records"));
         }

@@ -168,7 +168,7 @@ impl Shared {
                 let _ = checkpoints.send(CheckpointRequest::Write(checkpoint));
             }
         }
-        Ok(())
+        log.update_header()
     }
 
     fn write_checkpoints<'a>(

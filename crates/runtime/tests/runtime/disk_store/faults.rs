@@ -105,9 +105,10 @@ async fn damaged_store_gives_an_error_or_the_right_rows() {
         let mut files = intact_files.clone();
         let bytes = files.values_mut().nth(rng.random_range(0..intact_files.len())).unwrap();
         let index = rng.random_range(0..bytes.len());
-        match trial % 3 {
+        match trial % 4 {
             0 => bytes.truncate(index),
             1 => bytes[index] ^= 1 << rng.random_range(0..8),
+            2 => bytes[index..].fill(0),
             // The first bytes of a file hold its headers.
             _ => bytes[index % 64] ^= 1 << rng.random_range(0..8),
         }
