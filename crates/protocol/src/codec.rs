@@ -1,6 +1,18 @@
 //! The binary encoding of frames, signed values and stored rows: postcard, wire format 1.
 
-use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+
+/// Copying a smaller input costs less than counting references to it.
+const MIN_SHARED_BYTES: usize = 16 << 10;
+
+thread_local! {
+    /// The input of the running [`decode_shared`]. serde has no other way to pass it to a field.
+    static SHARED_INPUT: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
+}
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -32,5 +44,46 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError>
     match postcard::take_from_bytes(bytes)? {
         (value, []) => Ok(value),
         (_, remainder) => Err(DecodeError::TrailingBytes { byte_count: remainder.len() }),
+    }
+}
+
+/// Like [`decode`], but a field that uses [`deserialize_shared_bytes`] may be a slice of `bytes`.
+pub fn decode_shared<T: DeserializeOwned>(bytes: &Bytes) -> Result<T, DecodeError> {
+    if bytes.len() < MIN_SHARED_BYTES {
+        return decode(bytes);
+    }
+    let outer_input = SHARED_INPUT.replace(bytes.clone());
+    let result = decode(bytes);
+    SHARED_INPUT.set(outer_input);
+    result
+}
+
+/// Copies a field unless it is most of the input, so that a small field keeps no large buffer alive.
+pub fn deserialize_shared_bytes<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Bytes, D::Error> {
+    let field = <&[u8]>::deserialize(deserializer)?;
+    Ok(SHARED_INPUT.with_borrow(|input| {
+        if field.len() > input.len() / 2 && input.as_ptr_range().contains(&field.as_ptr()) {
+            input.slice_ref(field)
+        } else {
+            Bytes::copy_from_slice(field)
+        }
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Payload;
+
+    #[test]
+    fn only_a_field_that_is_most_of_the_input_shares_its_buffer() {
+        let expected = [100, MIN_SHARED_BYTES].map(|length| Payload::from(vec![7; length]));
+        let input = Bytes::from(encode(&expected));
+        let payloads: [Payload; 2] = decode_shared(&input).unwrap();
+        assert_eq!(payloads, expected);
+        let is_shared = |payload: Payload| input.as_ptr_range().contains(&payload.bytes.as_ptr());
+        assert_eq!(payloads.map(is_shared), [false, true]);
     }
 }

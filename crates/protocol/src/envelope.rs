@@ -15,6 +15,7 @@ pub struct Envelope {
     /// They verify by themselves, so the sender's signature does not cover them. Hubs do not parse them.
     pub credentials: Bytes,
     /// The content and the sender's signature, encrypted to the recipient.
+    #[serde(deserialize_with = "crate::codec::deserialize_shared_bytes")]
     pub sealed: Bytes,
 }
 

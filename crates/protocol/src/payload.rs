@@ -4,18 +4,24 @@
 //! `base64`, so that a peer cannot break, or inject fields into, the response that carries it.
 
 use std::borrow::Cow;
+use std::sync::LazyLock;
 
 use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
+use base64::engine::Simd;
+use base64::engine::general_purpose::PAD;
 use bytes::Bytes;
 use serde::de::{DeserializeOwned, DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use crate::codec::deserialize_shared_bytes;
+
 /// The limit of RFC 6838 for a type and a subtype.
 pub const MAX_CONTENT_TYPE_LENGTH: usize = 255;
 /// With the levels of the enclosing response, this stays below the 128 that serde_json accepts.
 pub const MAX_JSON_DEPTH: usize = 100;
+
+static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
 
 /// A JSON payload keeps its exact text, so serde cannot deserialize one inside a flattened field or
 /// an internally tagged enum.
@@ -69,7 +75,7 @@ impl Payload {
             PayloadFormat::Binary => (None, None),
         };
         JsonForm {
-            base64: (text.is_none() && json.is_none()).then(|| STANDARD.encode(&self.bytes)),
+            base64: (text.is_none() && json.is_none()).then(|| BASE64.encode(&self.bytes)),
             text: text.map(Cow::Borrowed),
             json: json.map(Cow::Borrowed),
             content_type: self.content_type.as_deref().map(Cow::Borrowed),
@@ -129,7 +135,7 @@ impl JsonForm<'_> {
             }
             (None, None, Some(digits)) => {
                 let bytes =
-                    STANDARD.decode(digits).map_err(|error| format!("payload.base64: {error}"))?;
+                    BASE64.decode(digits).map_err(|error| format!("payload.base64: {error}"))?;
                 (PayloadFormat::Binary, bytes.into())
             }
             _ => return Err("payload must have exactly one of text, json and base64".into()),
@@ -156,7 +162,10 @@ impl<'de> Deserialize<'de> for Payload {
         if deserializer.is_human_readable() {
             JsonForm::deserialize(deserializer)?.into_payload().map_err(Error::custom)
         } else {
-            let (format, content_type, bytes) = Deserialize::deserialize(deserializer)?;
+            #[derive(Deserialize)]
+            struct SharedBytes(#[serde(deserialize_with = "deserialize_shared_bytes")] Bytes);
+            let (format, content_type, SharedBytes(bytes)) =
+                Deserialize::deserialize(deserializer)?;
             Ok(Self { format, content_type, bytes })
         }
     }

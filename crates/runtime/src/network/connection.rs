@@ -234,8 +234,8 @@ impl Connection {
                 result => result?,
             };
             let length = plaintext.len();
-            while let Some(bytes) = self.reassembler.read_frame(&mut plaintext)? {
-                let frame: Frame = codec::decode(&bytes)?;
+            while let Some(bytes) = self.reassembler.read_frame(&mut plaintext)?.map(Into::into) {
+                let frame: Frame = codec::decode_shared(&bytes)?;
                 self.sink.push(frame.lane(), LinkEventKind::Frame(frame), bytes.len());
             }
             reader.consume(length);

@@ -148,7 +148,7 @@ impl Store {
 
     pub fn get<K: Key, V: DeserializeOwned>(&self, table: &Table<K, V>, key: &K) -> Option<V> {
         let bytes = self.check_read(self.backend.get(&table.encode_key(key)))??;
-        self.check_decoded(table, codec::decode(&bytes).ok())
+        self.check_decoded(table, codec::decode_shared(&bytes).ok())
     }
 
     pub fn contains<K: Key, V>(&self, table: &Table<K, V>, key: &K) -> bool {

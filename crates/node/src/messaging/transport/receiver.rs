@@ -200,7 +200,7 @@ fn dispatch_content(
     let (header, redelivered) = (transfer.envelope.header, transfer.redelivered);
     match header.kind {
         EnvelopeKind::Message => {
-            let content: MessageContent = codec::decode(content)?;
+            let content: MessageContent = codec::decode_shared(content)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
             inbox
                 .record_message(services, AcceptedMessage { header, redelivered, sender, content });
