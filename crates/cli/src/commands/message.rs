@@ -7,7 +7,8 @@ use serde_json::json;
 use zoweave_client::Client;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{
-    BatchResults, DeadLetter, DeliveryKey, ErrorCode, ListQuery, MessageId, MessageInfo, Name,
+    BatchResults, DeadLetter, DeliveryKey, ListQuery, MessageId, MessageInfo, MessageKey, Name,
+    Outcome, OutcomesRequest, WaitCondition,
 };
 
 use crate::output::{Output, format_fields, format_optional, format_rows};
@@ -92,12 +93,20 @@ async fn show_message(
     };
     // Ids are unique only per sender, so several agents can have this one.
     let mut is_found = false;
-    for sender in senders {
-        match client.get_message(&sender.name, id).await {
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => continue,
-            result => print_message_info(output, &result?)?,
+    for batch in senders.chunks(MAX_BATCH_ITEMS) {
+        let messages = batch.iter().map(|sender| MessageKey { agent: sender.name.clone(), id });
+        let request = OutcomesRequest {
+            messages: messages.collect(),
+            wait_ms: 0,
+            until: WaitCondition::AllFinal,
+        };
+        for outcome in client.wait_for_outcomes(&request).await? {
+            // That is the outcome of a message of which the node has no record.
+            if outcome != Outcome::sender_restored(outcome.agent.clone(), id) {
+                print_message_info(output, &client.get_message(&outcome.agent, id).await?)?;
+                is_found = true;
+            }
         }
-        is_found = true;
     }
     ensure!(is_found, "the node has no record of a sent message {id}");
     Ok(())

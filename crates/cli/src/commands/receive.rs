@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -24,6 +25,9 @@ pub struct ReceiveCommand {
     /// Continue until Ctrl-C
     #[arg(long, conflicts_with = "count")]
     follow: bool,
+    /// Claim this many messages ahead, which is faster. If the command is killed, they become dead letters
+    #[arg(long, default_value = "1", value_name = "COUNT")]
+    max_in_flight: NonZeroUsize,
     /// Fail if no message arrives for this long
     #[arg(long)]
     timeout: Option<humantime::Duration>,
@@ -53,6 +57,7 @@ impl ReceiveCommand {
         let options = ConsumerOptions {
             agents: Some(vec![self.agent.clone()]),
             queue: self.queue.clone(),
+            max_in_flight: self.max_in_flight.get(),
             ..ConsumerOptions::default()
         };
         let mut consumer = Consumer::start(client, options);
