@@ -14,6 +14,7 @@ mod relay;
 mod results;
 mod roofline;
 mod tails;
+mod workloads;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -25,6 +26,7 @@ use zoweave_runtime::process::{listen_for_stop_signal, raise_descriptor_limit};
 
 use crate::results::Results;
 use crate::roofline::Primitives;
+use crate::workloads::{backlog, commands, payloads, traffic};
 
 /// Measures Zoweave beside NATS JetStream, keripy and the hardware's limits.
 ///
@@ -75,6 +77,20 @@ enum Benchmark {
     Relay,
     /// Memory of idle processes
     Memory,
+    /// Payloads from 100 B to 16 MiB between two agents
+    Payloads,
+    /// First contacts, large nodes, fan-out, task updates, a slow consumer and mixed sizes
+    Patterns,
+    /// Twice the load that two nodes sustain
+    Overload,
+    /// Fill, back up, restore and drain a mailbox of 1,000,000 envelopes
+    Backlog,
+    /// The commands on a node with 100,000 agents
+    Agents,
+    /// List, export and search many dead letters, tasks, contacts and cards
+    Lists,
+    /// A key log of 10,000 events
+    LongLog,
 }
 
 #[tokio::main]
@@ -129,6 +145,13 @@ async fn run_benchmarks(arguments: Arguments) -> Result<()> {
                 Benchmark::Throughput => messages::measure_throughput(binary, results).await,
                 Benchmark::Relay => relay::measure_relay(binary, results).await,
                 Benchmark::Memory => memory::measure_memory(binary, results).await,
+                Benchmark::Payloads => payloads::measure_payloads(binary, results).await,
+                Benchmark::Patterns => traffic::measure_patterns(binary, results).await,
+                Benchmark::Overload => traffic::measure_overload(binary, results).await,
+                Benchmark::Backlog => backlog::measure_backlog(binary, results).await,
+                Benchmark::Agents => commands::measure_agents(binary, results).await,
+                Benchmark::Lists => commands::measure_lists(binary, results).await,
+                Benchmark::LongLog => commands::measure_long_log(binary, results).await,
             }?;
             if let Some(path) = &arguments.json {
                 std::fs::write(path, serde_json::to_string_pretty(results)?)?;

@@ -14,3 +14,10 @@ pub fn read_memory_kib(process_id: u32) -> Result<f64> {
     let byte_count = Pid::from_raw(process_id as i32).and_then(read_proportional_set_size);
     Ok(byte_count.with_context(|| format!("process {process_id} has exited"))? as f64 / 1024.0)
 }
+
+/// Returns the highest resident set size since the process started.
+pub fn read_peak_memory_kib(process_id: u32) -> Result<f64> {
+    let status = std::fs::read_to_string(format!("/proc/{process_id}/status"))?;
+    let value = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1);
+    Ok(value.with_context(|| format!("process {process_id} has exited"))?.parse()?)
+}
