@@ -17,6 +17,7 @@ use zoweave_client::types::{ApiError, Batch, BatchResults, ErrorCode, Payload};
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 
+use super::large_bodies::convert_body;
 use super::response::{HttpError, Json};
 
 /// A largest body arrives within this time at 5 Mbit/s.
@@ -46,24 +47,31 @@ pub(super) struct IdempotencyHeader(
 pub(super) struct BatchItems<T>(pub BatchResults<T>);
 
 /// Ignores `Content-Type`, so that `curl -d` needs no header.
-impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for Json<T> {
-    type Rejection = HttpError;
-
-    async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
-        Ok(Self(parse_json(&read_body(request).await?)?))
-    }
-}
-
-impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for BatchItems<T> {
+impl<S: Send + Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
     type Rejection = HttpError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
         let body = read_body(request).await?;
-        if let Ok(Batch::<T> { items }) = serde_json::from_slice(&body) {
+        Ok(Self(convert_body(body.len(), move || parse_json(&body)).await?))
+    }
+}
+
+impl<S: Send + Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for BatchItems<T> {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
+        let body = read_body(request).await?;
+        Ok(convert_body(body.len(), move || Self::parse(&body)).await?)
+    }
+}
+
+impl<T: DeserializeOwned> BatchItems<T> {
+    fn parse(body: &[u8]) -> Result<Self, ApiError> {
+        if let Ok(Batch::<T> { items }) = serde_json::from_slice(body) {
             check_item_count("items", &items)?;
             return Ok(Self(items.into_iter().map(Ok).collect()));
         }
-        let Batch::<&RawValue> { items } = parse_json(&body)?;
+        let Batch::<&RawValue> { items } = parse_json(body)?;
         check_item_count("items", &items)?;
         Ok(Self(items.iter().map(|item| parse_json(item.get().as_bytes())).collect()))
     }

@@ -5,6 +5,7 @@
 
 mod caller;
 mod extract;
+mod large_bodies;
 mod response;
 mod routes;
 mod signer;
@@ -14,8 +15,10 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::http::{Method, Uri};
+use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use futures_util::future::BoxFuture;
+use tokio::sync::Semaphore;
 use zoweave_client::types::{ApiError, ErrorCode};
 
 use self::response::{HttpError, Json};
@@ -41,6 +44,7 @@ where
 {
     let state =
         ApiState { call_machine: Box::new(move |command| Box::pin(call_machine(command))), tokens };
+    let body_budget = Arc::new(Semaphore::new(large_bodies::MAX_ADMITTED_BYTES));
     Router::from(routes::build_routes())
         .route("/openapi.json", get(async || Json(build_openapi())))
         .fallback(async |uri: Uri| {
@@ -51,5 +55,6 @@ where
             let message = format!("{} does not accept the method {method}", uri.path());
             HttpError(ApiError::new(ErrorCode::MethodNotAllowed, message))
         })
+        .layer(from_fn_with_state(body_budget, large_bodies::admit_request))
         .with_state(Arc::new(state))
 }

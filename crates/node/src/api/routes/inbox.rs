@@ -1,5 +1,6 @@
 //! Polling, settling and dead letters.
 
+use axum::response::{IntoResponse, Response};
 use utoipa_axum::routes;
 use zoweave_client::types::limits::{MAX_BATCH_ITEMS, MAX_LEASE_MS, MIN_LEASE_MS};
 use zoweave_client::types::*;
@@ -7,8 +8,12 @@ use zoweave_client::types::*;
 use super::Routes;
 use crate::api::caller::Caller;
 use crate::api::extract::{BatchItems, Path, Query, check_item_count, check_range, check_wait};
-use crate::api::response::{Json, JsonResult, build_batch_response};
+use crate::api::large_bodies::convert_body;
+use crate::api::response::{HttpError, Json, JsonResult, build_batch_response};
 use crate::command::InboxCommand;
+
+/// The approximate JSON size of a received message without its payload.
+const MESSAGE_METADATA_BYTES: usize = 1024;
 
 pub(super) fn build_routes() -> Routes {
     Routes::new()
@@ -25,7 +30,7 @@ pub(super) fn build_routes() -> Routes {
 async fn poll_inbox(
     caller: Caller,
     Json(mut request): Json<PollRequest>,
-) -> JsonResult<PollResponse> {
+) -> Result<Response, HttpError> {
     check_wait(request.wait_ms)?;
     check_range("lease_ms", request.lease_ms, MIN_LEASE_MS, MAX_LEASE_MS)?;
     check_range("max_in_flight", request.max_in_flight as u64, 0, MAX_BATCH_ITEMS as u64)?;
@@ -36,7 +41,13 @@ async fn poll_inbox(
         request.agents = caller.scope.clone().map(|agent| vec![agent]);
     }
     request.consumer = qualify_consumer(&caller, request.consumer);
-    caller.forward_command(InboxCommand::Poll(request)).await
+    let response: PollResponse = caller.run_command(InboxCommand::Poll(request)).await?;
+    let byte_count = response
+        .messages
+        .iter()
+        .map(|message| MESSAGE_METADATA_BYTES + message.payload.bytes.len())
+        .sum();
+    Ok(convert_body(byte_count, || Json(response).into_response()).await)
 }
 
 /// Acknowledges, releases or rejects claimed messages, and waits for the hub's confirmation.
