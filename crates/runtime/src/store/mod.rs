@@ -3,6 +3,7 @@
 //! Calls are infallible. A failed read returns nothing and poisons the store; the runner then
 //! discards that step's writes and outputs, so no decision based on the failure takes effect.
 
+mod arena;
 pub mod disk;
 mod error;
 mod key;
@@ -17,6 +18,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zoweave_protocol::codec;
 
+use self::arena::Arena;
 pub use self::error::StoreError;
 pub use self::key::{Key, KeyPrefix};
 pub use self::memory::{MemoryDisk, Snapshot};
@@ -39,9 +41,13 @@ impl<K: Key, V> Table<K, V> {
 
     fn encode_key(&self, key: &impl Key) -> Vec<u8> {
         let mut buffer = Vec::with_capacity(KEY_CAPACITY);
-        buffer.push(self.number);
-        key.encode_key(&mut buffer);
+        self.append_key(key, &mut buffer);
         buffer
+    }
+
+    fn append_key(&self, key: &impl Key, buffer: &mut Vec<u8>) {
+        buffer.push(self.number);
+        key.encode_key(buffer);
     }
 
     fn encode_range(&self, range: impl RangeBounds<K>) -> KeyRange {
@@ -126,6 +132,7 @@ pub(crate) trait Backend: Send {
 
 pub struct Store {
     backend: Box<dyn Backend>,
+    arena: Arena,
     writes: Vec<Write>,
     last_commit: CommitNumber,
     error: OnceCell<StoreError>,
@@ -135,6 +142,7 @@ impl Store {
     pub(crate) fn new(backend: impl Backend + 'static) -> Self {
         Self {
             backend: Box::new(backend),
+            arena: Arena::default(),
             writes: Vec::new(),
             last_commit: 0,
             error: OnceCell::new(),
@@ -156,11 +164,12 @@ impl Store {
     }
 
     pub fn put<K: Key, V: Serialize>(&mut self, table: &Table<K, V>, key: &K, value: &V) {
-        self.write(&table.encode_key(key), Some(codec::encode(value).into()));
+        let value = self.arena.encode_value(value);
+        self.write(table, key, Some(value));
     }
 
     pub fn delete<K: Key, V>(&mut self, table: &Table<K, V>, key: &K) {
-        self.write(&table.encode_key(key), None);
+        self.write(table, key, None);
     }
 
     /// Returns the first `limit` rows of `range` in ascending key order.
@@ -211,8 +220,9 @@ impl Store {
         Some(Batch { commit: self.last_commit, writes: std::mem::take(&mut self.writes) })
     }
 
-    fn write(&mut self, key: &[u8], value: Option<Bytes>) {
-        let write = Write { key: Bytes::copy_from_slice(key), value };
+    fn write<K: Key, V>(&mut self, table: &Table<K, V>, key: &K, value: Option<Bytes>) {
+        let key = self.arena.allocate_with(|buffer| table.append_key(key, buffer));
+        let write = Write { key, value };
         self.backend.apply(write.clone());
         self.writes.push(write);
     }

@@ -11,10 +11,11 @@ use zoweave_protocol::collections::HashMap;
 
 use super::merge::{Cursor, take_next};
 use super::run::Value;
+use crate::store::arena::MAX_ARENA_VALUE_BYTES;
 use crate::store::{Direction, KeyRange, StoreError, Write};
 
-/// An estimate of the map entry and allocator overhead of one row.
-const ROW_OVERHEAD_BYTES: usize = 160;
+/// An estimate of the size of one entry in a map that is partly full.
+const ROW_OVERHEAD_BYTES: usize = 112;
 
 /// `None` hides the row in older layers.
 type Rows = HashMap<Bytes, Option<Bytes>>;
@@ -46,14 +47,17 @@ impl Memtable {
     }
 
     pub fn insert(&mut self, Write { key, value }: Write) {
-        let (table_number, row_size) = (usize::from(key[0]), ROW_OVERHEAD_BYTES + key.len());
+        let table_number = usize::from(key[0]);
         if table_number >= self.tables.len() {
             self.tables.resize_with(table_number + 1, TableRows::default);
         }
-        let compute_size = |value: &Option<Bytes>| row_size + value.as_ref().map_or(0, Bytes::len);
-        self.memory_bytes += compute_size(&value);
-        let previous = self.tables[table_number].rows.insert(key, value);
-        self.memory_bytes -= previous.as_ref().map_or(0, compute_size);
+        self.memory_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
+        match self.tables[table_number].rows.insert(key, value) {
+            None => self.memory_bytes += ROW_OVERHEAD_BYTES,
+            Some(Some(old)) if old.len() > MAX_ARENA_VALUE_BYTES => self.memory_bytes -= old.len(),
+            // Other rows usually keep the arena's chunk allocated.
+            Some(_) => {}
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
