@@ -19,8 +19,11 @@ use crate::store::{Direction, KeyRange, StoreError};
 /// The newer runs must weigh this many times as much, so that each merge quadruples a run.
 const WEIGHT_RATIO: u64 = 3;
 /// Lighter runs count as equal, so that a nearly idle store has few tiers.
-const MIN_RUN_WEIGHT: u64 = 256 << 10;
-/// The weight of a deleted byte. Space is reclaimed once three eighths of a run are deleted.
+const MIN_RUN_WEIGHT: u64 = 1 << 20;
+/// A merge rewrites blocks but not external values. If both weighed the same, the deletion of one
+/// large payload would rewrite all keys.
+const BLOCK_BYTE_WEIGHT: u64 = 8;
+/// The factor for deleted bytes. Space is reclaimed once three eighths of a run are deleted.
 const DELETION_WEIGHT: u64 = 8;
 /// The values of a smaller segment are moved, which bounds the number of open files.
 const MIN_SEGMENT_BYTES: u64 = 4 << 20;
@@ -36,9 +39,8 @@ pub fn select_run_count(tree: &Tree, candidate_count: usize, free_bytes: u64) ->
             copied_bytes += live_bytes;
         }
         copied_bytes += run.block_bytes;
-        deleted_bytes += run.deleted_bytes;
-        let live_bytes = run.block_bytes + run.external_bytes.values().sum::<u64>();
-        let weight = MIN_RUN_WEIGHT.max(live_bytes + DELETION_WEIGHT * run.deleted_bytes);
+        deleted_bytes += run.deleted_block_bytes + run.deleted_external_bytes;
+        let weight = compute_weight(run);
         if newer_weight + garbage_bytes >= WEIGHT_RATIO * weight
             && copied_bytes.saturating_sub(deleted_bytes) < free_bytes
         {
@@ -47,6 +49,12 @@ pub fn select_run_count(tree: &Tree, candidate_count: usize, free_bytes: u64) ->
         newer_weight += weight;
     }
     selected_count
+}
+
+fn compute_weight(run: &Run) -> u64 {
+    let live = BLOCK_BYTE_WEIGHT * run.block_bytes + run.external_bytes.values().sum::<u64>();
+    let deleted = BLOCK_BYTE_WEIGHT * run.deleted_block_bytes + run.deleted_external_bytes;
+    MIN_RUN_WEIGHT.max(live + DELETION_WEIGHT * deleted)
 }
 
 /// Writes a run to be placed above all runs of `tree`.

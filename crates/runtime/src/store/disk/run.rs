@@ -28,7 +28,8 @@ pub struct Run {
     /// The size of the run's external values in each segment. No other run points into these.
     pub external_bytes: BTreeMap<SegmentNumber, u64>,
     /// The size of the rows in older runs that this run deletes.
-    pub deleted_bytes: u64,
+    pub deleted_block_bytes: u64,
+    pub deleted_external_bytes: u64,
 }
 
 /// It never spans two tables, so a run that lacks a table costs a read of that table no I/O.
@@ -108,7 +109,12 @@ impl RunWriter {
 
     /// Hides an older run's value of `value_length` bytes.
     pub fn push_deletion(&mut self, key: &[u8], value_length: u64) -> Result<(), StoreError> {
-        self.run.deleted_bytes += key.len() as u64 + value_length;
+        self.run.deleted_block_bytes += key.len() as u64;
+        if value_length > MAX_INLINE_VALUE_BYTES as u64 {
+            self.run.deleted_external_bytes += value_length;
+        } else {
+            self.run.deleted_block_bytes += value_length;
+        }
         self.push_buffered_value(key)
     }
 
