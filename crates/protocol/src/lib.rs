@@ -1,6 +1,7 @@
 //! Zoweave's wire types, key logs, sealing, notices and federation file. This crate does no I/O.
 
 pub mod alert;
+mod base64_bytes;
 pub mod bulletin;
 mod byte_array;
 pub mod card;

@@ -4,24 +4,19 @@
 //! `base64`, so that a peer cannot break, or inject fields into, the response that carries it.
 
 use std::borrow::Cow;
-use std::sync::LazyLock;
 
-use base64::Engine;
-use base64::engine::Simd;
-use base64::engine::general_purpose::PAD;
 use bytes::Bytes;
 use serde::de::{DeserializeOwned, DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
+use crate::base64_bytes::Base64Bytes;
 use crate::codec::deserialize_shared_bytes;
 
 /// The limit of RFC 6838 for a type and a subtype.
 pub const MAX_CONTENT_TYPE_LENGTH: usize = 255;
 /// With the levels of the enclosing response, this stays below the 128 that serde_json accepts.
 pub const MAX_JSON_DEPTH: usize = 100;
-
-static BASE64: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
 
 /// A JSON payload keeps its exact text, so serde cannot deserialize one inside a flattened field or
 /// an internally tagged enum.
@@ -75,7 +70,7 @@ impl Payload {
             PayloadFormat::Binary => (None, None),
         };
         JsonForm {
-            base64: (text.is_none() && json.is_none()).then(|| BASE64.encode(&self.bytes)),
+            base64: (text.is_none() && json.is_none()).then(|| Base64Bytes(self.bytes.clone())),
             text: text.map(Cow::Borrowed),
             json: json.map(Cow::Borrowed),
             content_type: self.content_type.as_deref().map(Cow::Borrowed),
@@ -114,7 +109,8 @@ struct JsonForm<'a> {
     #[schema(value_type = Option<Value>)]
     json: Option<Cow<'a, RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    base64: Option<String>,
+    #[schema(value_type = Option<String>)]
+    base64: Option<Base64Bytes>,
     #[serde(skip_serializing_if = "Option::is_none")]
     content_type: Option<Cow<'a, str>>,
 }
@@ -133,11 +129,7 @@ impl JsonForm<'_> {
                 validate_json(json.get()).map_err(|error| format!("payload.json: {error}"))?;
                 (PayloadFormat::Json, Box::<str>::from(json.into_owned()).into_string().into())
             }
-            (None, None, Some(digits)) => {
-                let bytes =
-                    BASE64.decode(digits).map_err(|error| format!("payload.base64: {error}"))?;
-                (PayloadFormat::Binary, bytes.into())
-            }
+            (None, None, Some(Base64Bytes(bytes))) => (PayloadFormat::Binary, bytes),
             _ => return Err("payload must have exactly one of text, json and base64".into()),
         };
         if self.content_type.as_ref().is_some_and(|text| text.len() > MAX_CONTENT_TYPE_LENGTH) {
