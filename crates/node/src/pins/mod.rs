@@ -11,12 +11,14 @@ mod sender;
 mod table;
 mod watch;
 
+use bytes::Bytes;
 use zoweave_client::types::EventData;
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::key_log::{MergeOutcome, merge_events};
 use zoweave_protocol::notice::NoticeVerifier;
 use zoweave_protocol::{
-    AgentId, AlertKind, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState, PublicKey,
-    RotationReason, Statement, Tip,
+    AgentId, AlertKind, Credentials, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState,
+    PublicKey, RotationReason, Statement, Tip,
 };
 
 use self::resolver::Resolver;
@@ -29,6 +31,8 @@ use crate::{Context, Event};
 pub struct Pins {
     table: PinTable,
     notice_verifier: NoticeVerifier,
+    /// By sender, the encoded and the decoded credentials whose events are being verified.
+    prepared_credentials: HashMap<AgentId, (Bytes, Credentials)>,
     resolver: Resolver,
     watch_list: WatchList,
 }
@@ -71,6 +75,7 @@ impl Pins {
         Self {
             table: PinTable::load(&context.io.store),
             notice_verifier: NoticeVerifier::default(),
+            prepared_credentials: HashMap::default(),
             resolver: Resolver::default(),
             watch_list: WatchList::default(),
         }

@@ -1,7 +1,9 @@
 //! The key checks on an arriving envelope and at its claim (promise P2).
 
 use bytes::Bytes;
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::credentials::CredentialsError;
+use zoweave_protocol::key_log::start_verification;
 use zoweave_protocol::notice::{ExpectedNotice, NoticeError, check_notice_age};
 use zoweave_protocol::{
     AgentId, AlertKind, Credentials, Digest, Envelope, EnvelopeHeader, HubId, KeyState, Notice,
@@ -48,6 +50,26 @@ pub enum SenderRejection {
 }
 
 impl Pins {
+    /// Starts verifying the logs of unknown senders on other cores, ahead of [`Pins::check_sender`].
+    pub fn prepare_senders<'a>(
+        &mut self,
+        context: &Context,
+        envelopes: impl Iterator<Item = &'a Envelope>,
+    ) {
+        self.prepared_credentials = HashMap::default();
+        for Envelope { header, credentials, .. } in envelopes {
+            if !self.prepared_credentials.contains_key(&header.sender)
+                && self.table.get_tip(&context.io.store, header.sender).is_none()
+                && let Ok(decoded) = Credentials::decode(credentials)
+            {
+                self.prepared_credentials.insert(header.sender, (credentials.clone(), decoded));
+            }
+        }
+        start_verification(
+            self.prepared_credentials.values().flat_map(|(_, decoded)| &decoded.events),
+        );
+    }
+
     /// Checks the sender's log, notice and pin. For a known sender with a known notice this takes
     /// a few map lookups and one hash of the notice.
     pub fn check_sender(&mut self, context: &mut Context, envelope: &Envelope) -> SenderCheck {
@@ -106,7 +128,10 @@ impl Pins {
     ) -> Result<Option<VerifiedSender>, SenderRejection> {
         let EnvelopeHeader { sender: agent, sender_hub: home, sender_tip: tip, .. } =
             envelope.header;
-        let Credentials { notice, events } = Credentials::decode(&envelope.credentials)?;
+        let Credentials { notice, events } = match self.prepared_credentials.swap_remove(&agent) {
+            Some((encoded, decoded)) if encoded == envelope.credentials => decoded,
+            _ => Credentials::decode(&envelope.credentials)?,
+        };
         let notice_result =
             self.verify_notice(context, &notice, ExpectedNotice { agent, tip, home });
         // Only a valid notice creates a pin, but a rotation or a fork counts without one.

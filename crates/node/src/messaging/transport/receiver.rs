@@ -100,6 +100,8 @@ impl Receiver {
         if self.arrivals.is_empty() || !services.pins.is_synchronized() {
             return;
         }
+        let envelopes = self.arrivals.iter().map(|arrival| &arrival.transfer.envelope);
+        services.pins.prepare_senders(services.context, envelopes);
         let checked: Vec<_> = std::mem::take(&mut self.arrivals)
             .into_iter()
             .filter_map(|arrival| self.check_arrival(services, inbox, outbox, arrival))
