@@ -1,5 +1,5 @@
-//! Measures storage designs alone, on the workloads of a hub and of a node:
-//! `cargo run --release -p zoweave-runtime --example store_benchmark -- DESIGN`.
+//! Measures the disk store alone, on the workloads of a hub and of a node:
+//! `cargo run --release -p zoweave-runtime --example store_benchmark`.
 
 mod tables;
 
@@ -12,6 +12,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use zoweave_protocol::Digest;
+use zoweave_runtime::store::disk::copy_store;
+
+use crate::tables::Tables;
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -32,53 +35,41 @@ const CASE_GROUPS: &[&[&str]] = &[
     &["outcomes"],
 ];
 
-trait Design: Sized {
-    fn open(directory: &Path) -> Result<Self>;
-    fn back_up(source: &Path, target: &Path) -> Result<()>;
-    /// Queues the envelope unless one with its `id` is queued.
-    fn push_envelope(&mut self, mailbox: Digest, id: [u8; 16], envelope: &Bytes) -> Result<()>;
-    /// Reads and deletes the oldest envelopes of `mailbox`.
-    fn pop_envelopes(&mut self, mailbox: Digest, limit: usize) -> Result<Vec<Bytes>>;
-    /// Stores a node's deduplication record unless it exists.
-    fn record_outcome(&mut self, agent: Digest, id: [u8; 16]) -> Result<()>;
-    async fn commit(&mut self) -> Result<()>;
-}
-
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        [program, design] => {
+        [program] => {
             println!("case rows/s cpu_us written_kib p99_ms max_ms seconds memory_mib disk_mib");
             for cases in CASE_GROUPS {
                 let directory = tempfile::tempdir()?;
                 for case in *cases {
                     let mut command = Command::new(program);
-                    let status = command.args([design, case]).arg(directory.path()).status()?;
+                    let status = command.arg(case).arg(directory.path()).status()?;
                     status.success().then_some(()).ok_or(format!("case {case} failed"))?;
                 }
             }
             Ok(())
         }
-        [_, "store", case, path] => measure_case::<tables::Tables>(case, path.as_ref()).await,
-        _ => Err("usage: store_benchmark store|sqlite|segment-log".into()),
+        [_, case, directory] => measure_case(case, directory.as_ref()).await,
+        _ => Err("usage: store_benchmark [CASE DIRECTORY]".into()),
     }
 }
 
-async fn measure_case<D: Design>(case: &str, directory: &Path) -> Result<()> {
+async fn measure_case(case: &str, directory: &Path) -> Result<()> {
     evict_page_cache(directory)?;
     let started_at = Instant::now();
     let mut commits = Commits::default();
     match case {
-        "steady-1" => run_steady::<D>(directory, &mut commits, 1, ENVELOPE_BYTES, 4096).await?,
-        "steady-16" => run_steady::<D>(directory, &mut commits, 16, ENVELOPE_BYTES, 4096).await?,
-        "steady-250" => run_steady::<D>(directory, &mut commits, 250, ENVELOPE_BYTES, 4096).await?,
-        "steady-16MiB" => run_steady::<D>(directory, &mut commits, 1, 16 << 20, 2).await?,
-        "fill" => fill_backlog::<D>(directory, &mut commits).await?,
-        "start" => std::mem::forget(D::open(directory)?),
-        "backup" => D::back_up(directory, tempfile::tempdir()?.path())?,
-        "drain" => drain_backlog::<D>(directory, &mut commits).await?,
-        "outcomes" => record_outcomes::<D>(directory, &mut commits).await?,
+        "steady-1" => run_steady(directory, &mut commits, 1, ENVELOPE_BYTES, 4096).await?,
+        "steady-16" => run_steady(directory, &mut commits, 16, ENVELOPE_BYTES, 4096).await?,
+        "steady-250" => run_steady(directory, &mut commits, 250, ENVELOPE_BYTES, 4096).await?,
+        "steady-16MiB" => run_steady(directory, &mut commits, 1, 16 << 20, 2).await?,
+        "fill" => fill_backlog(directory, &mut commits).await?,
+        "start" => std::mem::forget(Tables::open(directory)?),
+        "backup" => copy_store(directory, tempfile::tempdir()?.path())?,
+        "drain" => drain_backlog(directory, &mut commits).await?,
+        "outcomes" => record_outcomes(directory, &mut commits).await?,
         _ => return Err(format!("unknown case {case}").into()),
     }
     let (seconds, row_count) =
@@ -111,91 +102,91 @@ struct Commits {
 
 impl Commits {
     /// `write_rows` returns the number of rows that it handled.
-    async fn commit_batch<D: Design>(
+    async fn commit_batch(
         &mut self,
-        design: &mut D,
-        write_rows: impl FnOnce(&mut D) -> Result<usize>,
+        tables: &mut Tables,
+        write_rows: impl FnOnce(&mut Tables) -> Result<usize>,
     ) -> Result<()> {
         let started_at = Instant::now();
-        self.row_count += write_rows(design)?;
-        design.commit().await?;
+        self.row_count += write_rows(tables)?;
+        tables.commit().await?;
         self.latencies.push(started_at.elapsed());
         Ok(())
     }
 }
 
 /// Each commit queues a batch, and delivers as many of the oldest envelopes.
-async fn run_steady<D: Design>(
+async fn run_steady(
     directory: &Path,
     commits: &mut Commits,
     batch_size: usize,
     envelope_bytes: usize,
     backlog_length: usize,
 ) -> Result<()> {
-    let (design, started_at) = (&mut D::open(directory)?, Instant::now());
+    let (tables, started_at) = (&mut Tables::open(directory)?, Instant::now());
     let (envelope, mut mailboxes) = (generate_envelope(envelope_bytes), VecDeque::new());
     while started_at.elapsed() < STEADY_DURATION {
-        let write_rows = |design: &mut D| {
+        let write_rows = |tables: &mut Tables| {
             for mailbox in std::iter::repeat_with(choose_mailbox).take(batch_size) {
-                design.push_envelope(mailbox, rand::random(), &envelope)?;
+                tables.push_envelope(mailbox, rand::random(), &envelope)?;
                 mailboxes.push_back(mailbox);
             }
             for mailbox in mailboxes.drain(..mailboxes.len().saturating_sub(backlog_length)) {
-                assert!(design.pop_envelopes(mailbox, 1)? == [&envelope]);
+                assert!(tables.pop_envelopes(mailbox, 1)? == [&envelope]);
             }
             Ok(batch_size)
         };
-        commits.commit_batch(design, write_rows).await?;
+        commits.commit_batch(tables, write_rows).await?;
     }
     Ok(())
 }
 
-async fn fill_backlog<D: Design>(directory: &Path, commits: &mut Commits) -> Result<()> {
-    let (design, envelope) = (&mut D::open(directory)?, generate_envelope(ENVELOPE_BYTES));
+async fn fill_backlog(directory: &Path, commits: &mut Commits) -> Result<()> {
+    let (tables, envelope) = (&mut Tables::open(directory)?, generate_envelope(ENVELOPE_BYTES));
     while commits.row_count < BACKLOG_LENGTH {
-        let write_rows = |design: &mut D| {
+        let write_rows = |tables: &mut Tables| {
             for _ in 0..BATCH_SIZE {
-                design.push_envelope(choose_mailbox(), rand::random(), &envelope)?;
+                tables.push_envelope(choose_mailbox(), rand::random(), &envelope)?;
             }
             Ok(BATCH_SIZE)
         };
-        commits.commit_batch(design, write_rows).await?;
+        commits.commit_batch(tables, write_rows).await?;
     }
     Ok(())
 }
 
-async fn drain_backlog<D: Design>(directory: &Path, commits: &mut Commits) -> Result<()> {
-    let (design, expected) = (&mut D::open(directory)?, generate_envelope(ENVELOPE_BYTES));
+async fn drain_backlog(directory: &Path, commits: &mut Commits) -> Result<()> {
+    let (tables, expected) = (&mut Tables::open(directory)?, generate_envelope(ENVELOPE_BYTES));
     let mut mailboxes: VecDeque<_> = (0..=MAILBOX_COUNT).map(name_mailbox).collect();
     while !mailboxes.is_empty() {
-        let write_rows = |design: &mut D| {
+        let write_rows = |tables: &mut Tables| {
             let mut row_count = 0;
             while row_count < BATCH_SIZE
                 && let Some(mailbox) = mailboxes.pop_front()
             {
-                let envelopes = design.pop_envelopes(mailbox, 128)?;
+                let envelopes = tables.pop_envelopes(mailbox, 128)?;
                 assert!(envelopes.iter().all(|envelope| *envelope == expected));
                 row_count += envelopes.len();
                 mailboxes.extend((envelopes.len() == 128).then_some(mailbox));
             }
             Ok(row_count)
         };
-        commits.commit_batch(design, write_rows).await?;
+        commits.commit_batch(tables, write_rows).await?;
     }
     assert_eq!(commits.row_count, BACKLOG_LENGTH);
     Ok(())
 }
 
-async fn record_outcomes<D: Design>(directory: &Path, commits: &mut Commits) -> Result<()> {
-    let (design, started_at) = (&mut D::open(directory)?, Instant::now());
+async fn record_outcomes(directory: &Path, commits: &mut Commits) -> Result<()> {
+    let (tables, started_at) = (&mut Tables::open(directory)?, Instant::now());
     while commits.row_count < OUTCOME_COUNT && started_at.elapsed() < 5 * STEADY_DURATION {
-        let write_rows = |design: &mut D| {
+        let write_rows = |tables: &mut Tables| {
             for _ in 0..BATCH_SIZE {
-                design.record_outcome(choose_mailbox(), rand::random())?;
+                tables.record_outcome(choose_mailbox(), rand::random())?;
             }
             Ok(BATCH_SIZE)
         };
-        commits.commit_batch(design, write_rows).await?;
+        commits.commit_batch(tables, write_rows).await?;
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The product's store, with the four tables that the relay keeps for each envelope.
+//! The four tables that the relay keeps for each envelope, and a node's deduplication records.
 
 use std::path::Path;
 
@@ -7,7 +7,7 @@ use zoweave_protocol::Digest;
 use zoweave_runtime::store::disk::{self, Writer};
 use zoweave_runtime::{Store, Table};
 
-use crate::{Design, Result};
+use crate::Result;
 
 const ENVELOPES: Table<u64, Bytes> = Table::new(1, "envelopes");
 const QUEUES: Table<(Digest, u64), [u8; 16]> = Table::new(2, "queues");
@@ -21,18 +21,14 @@ pub struct Tables {
     next_position: u64,
 }
 
-impl Design for Tables {
-    fn open(directory: &Path) -> Result<Self> {
+impl Tables {
+    pub fn open(directory: &Path) -> Result<Self> {
         let (store, writer) = disk::open_store(directory)?;
         let next_position = store.scan_reverse(&ENVELOPES, .., 1).pop().map_or(0, |row| row.0 + 1);
         Ok(Self { store, writer, next_position })
     }
 
-    fn back_up(source: &Path, target: &Path) -> Result<()> {
-        Ok(disk::copy_store(source, target)?)
-    }
-
-    fn push_envelope(&mut self, mailbox: Digest, id: [u8; 16], envelope: &Bytes) -> Result<()> {
+    pub fn push_envelope(&mut self, mailbox: Digest, id: [u8; 16], envelope: &Bytes) -> Result<()> {
         if !self.store.contains(&COPIES, &id) {
             let position = self.next_position;
             self.next_position += 1;
@@ -44,7 +40,7 @@ impl Design for Tables {
         Ok(())
     }
 
-    fn pop_envelopes(&mut self, mailbox: Digest, limit: usize) -> Result<Vec<Bytes>> {
+    pub fn pop_envelopes(&mut self, mailbox: Digest, limit: usize) -> Result<Vec<Bytes>> {
         let mut envelopes = Vec::new();
         for ((_, position), id) in self.store.scan_prefix(&QUEUES, &mailbox, limit) {
             envelopes.push(self.store.get(&ENVELOPES, &position).ok_or("an envelope is missing")?);
@@ -56,14 +52,14 @@ impl Design for Tables {
         Ok(envelopes)
     }
 
-    fn record_outcome(&mut self, agent: Digest, id: [u8; 16]) -> Result<()> {
+    pub fn record_outcome(&mut self, agent: Digest, id: [u8; 16]) -> Result<()> {
         if !self.store.contains(&OUTCOMES, &(agent, id)) {
             self.store.put(&OUTCOMES, &(agent, id), &[0; 32]);
         }
         Ok(())
     }
 
-    async fn commit(&mut self) -> Result<()> {
+    pub async fn commit(&mut self) -> Result<()> {
         if let Some(batch) = self.store.take_batch() {
             self.writer.append(batch);
         }
