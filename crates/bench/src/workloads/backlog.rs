@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use zoweave::local::{ServerProcess, retry_until_ok};
 use zoweave_client::types::Settlement;
+use zoweave_hub::status::HubStatus;
 
 use super::measure_ms;
 use super::pair::Pair;
@@ -15,6 +16,7 @@ use crate::results::Results;
 
 const BACKLOG_LENGTH: usize = 1_000_000;
 const PAYLOAD_BYTES: usize = 1024;
+const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 
 type Figures = Vec<(&'static str, f64)>;
 
@@ -39,7 +41,7 @@ async fn collect_figures(binary: &Path, length: usize) -> Result<Figures> {
     let mut last_message = None;
     let fill_ms = measure_ms(async {
         last_message = Some(pair.send_messages(0..length, PAYLOAD_BYTES).await?);
-        wait_for_mailbox_length(&pair, length).await
+        wait_for_hub_count(&pair, length, |status| status.backlog.total.envelope_count).await
     });
     figures.push(("messages queued per second", compute_rate(fill_ms.await?)));
     let local = &mut pair.fixture.local;
@@ -52,17 +54,18 @@ async fn collect_figures(binary: &Path, length: usize) -> Result<Figures> {
     pair.fixture.local.hubs[1].process.kill().await?;
     let start = pair.fixture.local.hubs[1].start();
     figures.push(("hub start after a kill, ms", measure_ms(start).await?));
-    // Lets the sender's hub record the detach, as it would for a crash of the node alone.
-    tokio::time::sleep(Duration::from_secs(2)).await;
     pair.fixture.local.hubs[1].process.stop().await?;
     let restore = pair.run_command("hub restore hub-1 backup");
     figures.push(("`hub restore`, ms", measure_ms(restore).await?));
     pair.fixture.local.hubs[1].start().await?;
-    wait_for_mailbox_length(&pair, length).await?;
+    wait_for_hub_count(&pair, length, |status| status.backlog.total.envelope_count).await?;
 
-    // The sender resends its whole outbox after its start, so the drain competes with that.
     let start = pair.fixture.local.nodes[0].start();
     figures.push(("sender's start after a kill, ms", measure_ms(start).await?));
+    // The hub may have been restored, so the sender resends its whole outbox.
+    let resend = wait_for_hub_count(&pair, length, |status| status.relay.received_count);
+    figures.push(("messages resent per second", compute_rate(measure_ms(resend).await?)));
+
     let drain_ms = measure_ms(async {
         pair.fixture.local.nodes[1].start().await?;
         pair.receive_messages(0..length, PAYLOAD_BYTES, Settlement::Acknowledge).await?;
@@ -75,19 +78,22 @@ async fn collect_figures(binary: &Path, length: usize) -> Result<Figures> {
     Ok(figures)
 }
 
-/// Fails once the mailbox has not grown for a minute.
-async fn wait_for_mailbox_length(pair: &Pair, expected_length: usize) -> Result<()> {
-    let mut length = 0;
-    while length < expected_length {
-        let read_greater_length = async || {
-            let status = pair.fixture.local.hubs[1].admin.get_status().await?;
-            let new_length = status.backlog.total.envelope_count as usize;
-            ensure!(new_length > length, "the mailbox has {new_length} envelopes");
-            Ok(new_length)
+/// Waits for a count at the recipient's hub, and fails once it has not grown for a minute.
+async fn wait_for_hub_count(
+    pair: &Pair,
+    expected_count: usize,
+    read_count: fn(HubStatus) -> u64,
+) -> Result<()> {
+    let mut count = 0;
+    while count < expected_count as u64 {
+        let read_greater_count = async || {
+            tokio::time::sleep(STATUS_INTERVAL).await;
+            let new_count = read_count(pair.fixture.local.hubs[1].admin.get_status().await?);
+            ensure!(new_count > count, "the hub counts {new_count} of {expected_count} envelopes");
+            Ok(new_count)
         };
-        length = retry_until_ok(read_greater_length).await?;
+        count = retry_until_ok(read_greater_count).await?;
     }
-    ensure!(length == expected_length, "the mailbox has {length} of {expected_length} envelopes");
     Ok(())
 }
 
