@@ -76,6 +76,9 @@ pub fn escape_text(text: &str) -> String {
 
 /// JSON requires escapes only below U+0020. The other controls can occur only in strings.
 fn escape_json(json: &str) -> String {
+    if json.bytes().all(|byte| matches!(byte, b' '..=b'~')) {
+        return json.to_owned();
+    }
     let mut escaped = String::with_capacity(json.len());
     for character in json.chars() {
         if character.is_ascii_whitespace() {

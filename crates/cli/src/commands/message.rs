@@ -57,6 +57,11 @@ pub struct Selection {
     all: bool,
 }
 
+enum Payloads {
+    Included,
+    Omitted,
+}
+
 impl MessageCommand {
     pub async fn run(self, client: Client, output: Output) -> Result<()> {
         match self {
@@ -66,7 +71,9 @@ impl MessageCommand {
             }
             Self::DeadLetters(DeadLettersCommand::Export(filter)) => {
                 filter
-                    .visit_dead_letters(&client, |letter| Output { json: true }.print(&letter, ""))
+                    .visit_dead_letters(&client, Payloads::Included, |letter| {
+                        Output { json: true }.print(&letter, "")
+                    })
                     .await
             }
             Self::DeadLetters(DeadLettersCommand::Retry(selection)) => {
@@ -139,7 +146,7 @@ async fn list_dead_letters(client: &Client, output: Output, filter: Filter) -> R
         ]);
         Ok(())
     };
-    filter.visit_dead_letters(client, add_letter).await?;
+    filter.visit_dead_letters(client, Payloads::Omitted, add_letter).await?;
     output.print(&values, format_rows(["ID", "TO", "FROM", "REASON", "FAILED AT"], rows))
 }
 
@@ -147,9 +154,11 @@ impl Filter {
     async fn visit_dead_letters(
         self,
         client: &Client,
+        payloads: Payloads,
         mut visit: impl FnMut(DeadLetter) -> Result<()>,
     ) -> Result<()> {
-        let mut query = ListQuery { agent: self.agent, ..ListQuery::default() };
+        let omit_payloads = matches!(payloads, Payloads::Omitted);
+        let mut query = ListQuery { agent: self.agent, omit_payloads, ..ListQuery::default() };
         let selected_ids = BTreeSet::from_iter(self.ids);
         let mut missing_ids = selected_ids.clone();
         loop {
@@ -182,7 +191,7 @@ impl Selection {
             keys.push(letter.message.key());
             Ok(())
         };
-        self.filter.visit_dead_letters(client, add_key).await?;
+        self.filter.visit_dead_letters(client, Payloads::Omitted, add_key).await?;
         let mut errors = Vec::new();
         for chunk in keys.chunks(MAX_BATCH_ITEMS) {
             for result in change(chunk).await? {

@@ -56,6 +56,8 @@ pub struct ListQuery {
     /// The `next` value of the previous page.
     pub after: Option<String>,
     pub limit: usize,
+    /// Returns each dead letter with an empty payload.
+    pub omit_payloads: bool,
 }
 
 impl ListQuery {
@@ -78,7 +80,7 @@ impl ListQuery {
 
 impl Default for ListQuery {
     fn default() -> Self {
-        Self { agent: None, after: None, limit: 1000 }
+        Self { agent: None, after: None, limit: 1000, omit_payloads: false }
     }
 }
 

@@ -125,7 +125,14 @@ mod tests {
         }
         for (agent, expected_count) in [(None, 6), (Some(recipient), 2)] {
             let read_page = |after| {
-                rules.list_rules(&ListQuery { agent: agent.clone(), after, limit: 1 }).unwrap()
+                rules
+                    .list_rules(&ListQuery {
+                        agent: agent.clone(),
+                        after,
+                        limit: 1,
+                        ..ListQuery::default()
+                    })
+                    .unwrap()
             };
             let pages = std::iter::successors(Some(read_page(None)), |page| {
                 page.next.clone().map(Some).map(read_page)

@@ -8,7 +8,7 @@ use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
 use zoweave_client::types::{
     ApiError, BatchResults, DeadLetter, DeliveryKey, ErrorCode, ListQuery, Page,
 };
-use zoweave_protocol::{AgentId, Failure, FailureReason};
+use zoweave_protocol::{AgentId, Failure, FailureReason, Payload};
 use zoweave_runtime::Store;
 
 use super::Inbox;
@@ -122,8 +122,11 @@ pub(super) fn list_dead_letters(
     let (mut items, mut byte_count) = (Vec::new(), 0);
     for (key, StoredDeadLetter { reason, failed_at, message }) in rows {
         byte_count += message.copy.size_bytes as usize;
-        let message = build_received_message(services, key, &message);
-        items.extend(message.map(|message| DeadLetter { reason, failed_at, message }));
+        let Some(mut message) = build_received_message(services, key, &message) else { continue };
+        if query.omit_payloads {
+            message.payload = Payload::default();
+        }
+        items.push(DeadLetter { reason, failed_at, message });
         if items.len() == query.limit || byte_count >= TARGET_RESPONSE_BYTES {
             return Ok(Page {
                 items,

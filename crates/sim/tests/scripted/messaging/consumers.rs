@@ -172,8 +172,10 @@ fn rejected_messages_are_listed_in_pages_and_can_be_deleted() {
     assert_failed(&mut simulation, messages[2], FailureReason::Rejected, true);
 
     let mut read_page = |after| -> Page<DeadLetter> {
-        simulation
-            .call_node(1, InboxCommand::ListDeadLetters(ListQuery { agent: None, after, limit: 2 }))
+        simulation.call_node(
+            1,
+            InboxCommand::ListDeadLetters(ListQuery { after, limit: 2, ..ListQuery::default() }),
+        )
     };
     let first_page = read_page(None);
     let last_page = read_page(first_page.next);
