@@ -1,7 +1,7 @@
 //! The record of a simulation. It is kept outside the processes, where no restore can erase it.
 
 use zoweave_client::types::{ApiError, EventData, Outcome, ReceivedMessage, SettleStatus};
-use zoweave_protocol::{AgentId, Alert, HubId, Instant, MessageId, Notice, TaskId};
+use zoweave_protocol::{AgentId, Alert, Federation, HubId, Instant, MessageId, Notice, TaskId};
 
 use crate::{Agent, Backup, Host, MessageRequest, StopKind};
 
@@ -48,6 +48,10 @@ pub enum Observation {
     ClockSet {
         host: Host,
         offset_ms: i64,
+    },
+    /// The maintainers gave a hub the next version of the federation file.
+    FederationPublished {
+        federation: Federation,
     },
     AgentCreated {
         agent: Agent,

@@ -11,7 +11,8 @@ use crate::history::Record;
 use crate::{Host, Observation};
 
 pub(crate) struct Model<'a> {
-    pub federation: &'a Federation,
+    /// The published versions. The first one lists all hubs, in the order of their indexes.
+    pub federations: Vec<&'a Federation>,
     pub settings: Settings,
     /// The index of the record that is being checked.
     pub index: usize,
@@ -64,7 +65,7 @@ impl<'a> Model<'a> {
         let (hosts, groups, agents, originals, names, attaches) = Default::default();
         let (index, max_clock_offset) = Default::default();
         Self {
-            federation,
+            federations: vec![federation],
             settings,
             index,
             max_clock_offset,
@@ -99,6 +100,9 @@ impl<'a> Model<'a> {
                     self.apply_hub_restore(self.get_hub_id(hub), index);
                 }
             }
+            Observation::FederationPublished { ref federation } => {
+                self.federations.push(federation)
+            }
             Observation::CaughtUp { hub, home } => {
                 let hub = self.get_hub_id(hub);
                 self.groups.entry(home).or_default().restored_members.remove(&hub);
@@ -126,7 +130,7 @@ impl<'a> Model<'a> {
     }
 
     pub fn get_hub_id(&self, hub: usize) -> HubId {
-        self.federation.hubs()[hub].id
+        self.federations[0].hubs()[hub].id
     }
 
     pub fn get_host(&self, host: Host) -> HostModel {
@@ -150,7 +154,7 @@ impl<'a> Model<'a> {
 
     pub fn list_home_hubs(&self, agent: AgentId) -> impl Iterator<Item = usize> {
         let hubs = self.agents.get(&agent).into_iter().flat_map(|agent| &agent.home_hubs);
-        hubs.filter_map(|hub| self.federation.get_index(*hub))
+        hubs.filter_map(|hub| self.federations[0].get_index(*hub))
     }
 
     pub fn is_cloned(&self, agent: AgentId) -> bool {
@@ -195,11 +199,14 @@ impl<'a> Model<'a> {
     }
 
     fn apply_hub_restore(&mut self, hub: HubId, index: usize) {
-        for group in self.federation.groups().filter(|group| group.contains(hub)) {
+        // A restored hub can act under any earlier version.
+        let groups = self.federations.iter().flat_map(|federation| federation.groups());
+        for group in groups.filter(|group| group.contains(hub)) {
             let model = self.groups.entry(group.home).or_default();
             model.restored_members.insert(hub);
             let is_home_restored = model.restored_members.contains(&group.home);
-            let cosigner_count = model.restored_members.len() - usize::from(is_home_restored);
+            let cosigner_count =
+                group.cosigners.iter().filter(|hub| model.restored_members.contains(hub)).count();
             if is_home_restored && cosigner_count >= group.threshold() {
                 model.loss_index = index;
             }

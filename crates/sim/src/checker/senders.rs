@@ -60,7 +60,8 @@ impl SenderCheck {
             age <= model.settings.notice_ttl,
             "message {id} was accepted at notice age {age:?}"
         );
-        let result = self.verifier.verify_signatures(&notice, model.federation);
+        let federation = model.federations[notice.federation_version() as usize - 1];
+        let result = self.verifier.verify_signatures(&notice, federation);
         result.map(drop).map_err(|error| format!("the notice of message {id} is invalid: {error}"))
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_node::keyring::KeyringStorage;
-use zoweave_protocol::RotationSecret;
+use zoweave_protocol::{AgentId, RotationSecret};
 
 use super::Driver;
 use super::profile::choose_weighted;
@@ -40,6 +40,15 @@ impl Driver {
         let node = self.choose_node();
         self.stop_host(Host::Node(node));
         self.stop_host(Host::Hub(self.find_home_hub(node)));
+    }
+
+    /// Cuts the power of a home hub for the rest of the run, and moves a node's agents away.
+    pub(super) fn abandon_hub(&mut self) {
+        let agent = self.choose_agent();
+        let hub = Host::Hub(self.find_last_hub(|_, id| id == agent.id));
+        self.simulation.request_stop(hub, StopKind::PowerLoss);
+        self.repairs.push((u32::MAX, Repair::Start(hub)));
+        self.request_move(agent.node, Vec::new(), true);
     }
 
     pub(super) fn pause_host(&mut self) {
@@ -208,11 +217,14 @@ impl Driver {
 
     /// Returns the hub that last attached an agent of `node`.
     pub(super) fn find_home_hub(&self, node: usize) -> usize {
+        self.find_last_hub(|attached_node, _| attached_node == node)
+    }
+
+    /// Returns the hub of the last attach whose node and agent satisfy `is_match`.
+    pub(super) fn find_last_hub(&self, is_match: impl Fn(usize, AgentId) -> bool) -> usize {
         let mut observations = self.simulation.history().observations().rev();
         let hub = observations.find_map(|observation| match *observation {
-            Observation::Attached { hub, node: attached_node, .. } if attached_node == node => {
-                Some(hub)
-            }
+            Observation::Attached { hub, node, agent, .. } if is_match(node, agent) => Some(hub),
             _ => None,
         });
         hub.unwrap_or(0)

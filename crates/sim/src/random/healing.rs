@@ -28,6 +28,7 @@ impl Driver {
             self.messages.retain(|(_, [sender, _])| sender.node != clone);
             self.tasks.retain(|(_, [requester, _])| requester.node != clone);
         }
+        self.complete_federation_changes();
         self.forget_unprotected_agents();
         // Backoff intervals grow with the length of an outage.
         let timeout = PROGRESS_TIMEOUT + self.simulation.now().duration_since(Default::default());
@@ -42,11 +43,13 @@ impl Driver {
     fn forget_unprotected_agents(&mut self) {
         let mut model = Model::new(self.simulation.federation(), self.simulation.settings());
         self.simulation.history().records().iter().for_each(|record| model.apply_record(record));
-        let is_protected = |agent: &Agent| !model.is_unprotected(agent.id);
-        self.agents.retain(is_protected);
-        self.messages.retain(|(_, agents)| agents.iter().all(is_protected));
-        self.tasks.retain(|(_, agents)| agents.iter().all(is_protected));
-        self.forks.retain(|log| !model.is_unprotected(log[0].agent()));
+        // A retired agent logs in nowhere, so nothing brings back a retirement that its group lost.
+        let is_unprotected = |id: &AgentId| {
+            model.is_unprotected(*id)
+                || (self.retiring_agents.contains(id) && model.has_group_loss(*id))
+        };
+        let ids: Vec<_> = self.agents.iter().map(|agent| agent.id).filter(is_unprotected).collect();
+        ids.into_iter().for_each(|id| self.forget_agent(id));
     }
 
     /// Repeats `check`, with doubling intervals, until it passes.
@@ -76,7 +79,7 @@ impl Driver {
                 self.forget_agent(agent);
                 continue;
             }
-            for hub in 0..self.simulation.hub_count() {
+            for hub in self.list_member_hubs() {
                 let link = self.simulation.connect(hub, None);
                 let submission = Submission {
                     tag: 0,
@@ -91,7 +94,7 @@ impl Driver {
                     self.simulation.send_frame(link, LookupFrame::Show(vec![submission]));
                 }
             }
-            for hub in 0..self.simulation.hub_count() {
+            for hub in self.list_member_hubs() {
                 let status = self.simulation.query_hub(hub, agent).status;
                 ensure!(
                     matches!(status, AnswerStatus::Duplicitous(_)),

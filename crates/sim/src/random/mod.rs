@@ -7,6 +7,7 @@
 
 mod dishonest_home;
 mod faults;
+mod federation;
 mod forgery;
 mod healing;
 mod profile;
@@ -21,7 +22,7 @@ use rand_chacha::ChaCha8Rng;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::{Query, QueryMode};
-use zoweave_protocol::{AgentId, KeyEvent, TaskId};
+use zoweave_protocol::{AgentId, Federation, KeyEvent, TaskId};
 use zoweave_runtime::LinkId;
 
 use self::dishonest_home::DishonestHome;
@@ -35,6 +36,8 @@ use crate::{Agent, Host, MessageIndex, Simulation};
 
 /// Keeps a hub that withholds a notice from being queried in an endless loop.
 const MAX_PROBES_PER_WAIT: usize = 4;
+/// A run with more events than this is in a livelock.
+const MAX_EVENT_COUNT: u64 = 400_000;
 
 /// Runs one seed, without `removed_rule` if there is one. Returns the simulation at its end, and
 /// the first violation.
@@ -68,6 +71,10 @@ struct Driver {
     /// Each message, with its sender and its recipient.
     messages: Vec<(MessageIndex, [Agent; 2])>,
     retiring_agents: Vec<AgentId>,
+    /// The hubs to which an agent was ever told to move.
+    move_targets: Vec<usize>,
+    /// The published versions from 2 on.
+    federations: Vec<Federation>,
     forks: Vec<Vec<KeyEvent>>,
     dishonest_home: Option<DishonestHome>,
     /// Each active fault's repair, and how many more actions precede it.
@@ -83,7 +90,8 @@ impl Driver {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         rng.set_stream(1);
         let profile = Profile::draw(&mut rng, seed);
-        let simulation = Simulation::new(profile.options.clone());
+        let mut simulation = Simulation::new(profile.options.clone());
+        simulation.event_budget = MAX_EVENT_COUNT;
         simulation.world.print_trace(format_args!("{profile:?}"));
         Self {
             probe_links: vec![None; simulation.hub_count()],
@@ -95,6 +103,8 @@ impl Driver {
             tasks: Vec::new(),
             messages: Vec::new(),
             retiring_agents: Vec::new(),
+            move_targets: Vec::new(),
+            federations: Vec::new(),
             forks: Vec::new(),
             dishonest_home: None,
             repairs: Vec::new(),

@@ -43,6 +43,8 @@ define_actions! {
     rotate_in_emergency    [ 30,  30,  50],
     replace_secret         [  5,   8,  20],
     move_agent             [  8,   8,  25],
+    abandon_hub            [  2,   2,   8],
+    change_federation      [ 20,   6,  30],
     retire_agent           [  2,   2,   8],
     resolve_agent          [ 20,   5,  30],
     query_notices          [ 40,   0,  20],
@@ -123,7 +125,7 @@ impl Profile {
         let focus =
             choose_weighted(rng, &[(Focus::Group, 3), (Focus::Node, 5), (Focus::Everything, 2)]);
         let hub_count = match focus {
-            Focus::Group => choose_weighted(rng, &[(2, 2), (3, 2), (4, 6), (5, 1), (6, 2)]),
+            Focus::Group => choose_weighted(rng, &[(2, 2), (3, 2), (4, 6), (5, 1), (6, 2), (7, 1)]),
             Focus::Node => choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)]),
             Focus::Everything => choose_weighted(rng, &[(2, 3), (3, 3), (4, 4), (6, 2), (8, 1)]),
         };

@@ -7,7 +7,7 @@ use zoweave_client::types::{
     MoveAgentsRequest, MoveRequest, OpenTaskRequest, RotateRequest, SendRequest, UpdateTaskRequest,
 };
 use zoweave_node::command::{IdentityCommand, PinsCommand};
-use zoweave_protocol::{TaskId, TaskState};
+use zoweave_protocol::{Name, TaskId, TaskState};
 
 use super::Driver;
 use super::profile::choose_weighted;
@@ -75,12 +75,18 @@ impl Driver {
 
     pub(super) fn move_agent(&mut self) {
         let Agent { node, name, .. } = self.choose_agent();
-        let hub = self.rng.random_range(..self.simulation.hub_count());
+        let agents = Vec::from_iter(self.rng.random::<bool>().then_some(name));
+        let without_old_hub = self.rng.random();
+        self.request_move(node, agents, without_old_hub);
+    }
+
+    /// Moves `agents` to a random hub, or the whole node if `agents` is empty.
+    pub(super) fn request_move(&mut self, node: usize, agents: Vec<Name>, without_old_hub: bool) {
+        let hub = self.choose_item(&self.list_member_hubs());
+        self.move_targets.push(hub);
         let invitation = self.simulation.create_invitation(hub).to_string();
-        let request = MoveRequest { invitation, without_old_hub: self.rng.random() };
-        let all = self.rng.random_ratio(1, 4);
-        let request =
-            MoveAgentsRequest { agents: Vec::from_iter((!all).then_some(name)), all, request };
+        let request = MoveRequest { invitation, without_old_hub };
+        let request = MoveAgentsRequest { all: agents.is_empty(), agents, request };
         self.simulation.submit_command(node, IdentityCommand::Move { request, wait: NO_WAIT });
     }
 

@@ -61,6 +61,8 @@ pub struct Simulation {
     messages: Messages,
     stranger_links: BTreeMap<LinkId, StrangerLink>,
     request_count: u64,
+    /// How many more events may run. It turns a livelock into a panic.
+    pub(crate) event_budget: u64,
     hub_replies: BTreeMap<RequestId, Option<zoweave_hub::Reply>>,
     node_replies: BTreeMap<RequestId, Option<zoweave_node::Reply>>,
 }
@@ -112,6 +114,7 @@ impl Simulation {
             messages: Messages::default(),
             stranger_links: BTreeMap::new(),
             request_count: 0,
+            event_budget: u64::MAX,
             hub_replies: BTreeMap::new(),
             node_replies: BTreeMap::new(),
         };
@@ -250,6 +253,7 @@ impl Simulation {
         if time > deadline {
             return false;
         }
+        self.event_budget = self.event_budget.checked_sub(1).expect("event_budget is exhausted");
         match source {
             EventSource::Network => {
                 if let Some(arrival) = self.world.network.handle_event(self.world.now) {
