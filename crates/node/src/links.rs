@@ -247,19 +247,20 @@ impl Links {
         Some(slot)
     }
 
-    /// Returns the slot whose agents have lost their link.
+    /// Returns the slot whose agents have lost their link. If `is_hub_needed`, the hub is dialed
+    /// again even without agents.
     pub(crate) fn handle_link_closed(
         &mut self,
         context: &mut Context,
         link: LinkId,
         reason: String,
-        is_default_hub: bool,
+        is_hub_needed: bool,
     ) -> Option<SlotId> {
         let Connection { slot, refusal, .. } = self.connections.swap_remove(&link)?;
         self.join_timers.cancel(&link);
         let hub = &mut self.hubs[slot.hub_index];
         hub.schedule_redial(context, slot.index, refusal.is_some());
-        if !(hub.has_agents_for(slot.index) || (is_default_hub && slot.index == 0)) {
+        if !(hub.has_agents_for(slot.index) || (is_hub_needed && slot.index == 0)) {
             hub.slots[slot.index].is_active = false;
             hub.dial_queue.retain(|(_, index)| *index != slot.index);
         }

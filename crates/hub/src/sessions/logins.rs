@@ -165,10 +165,16 @@ impl Sessions {
                 let presented = PresentedState { process_id, sequence_number, fence, version };
                 // The hub that an agent leaves checks the epochs before the move.
                 let last = self.get_last_attachment(entry);
-                let last = last
-                    .filter(|last| has_left || last.epoch.move_count >= entry.key_state.move_count);
-                match check_freshness(presented, last) {
+                let is_after_move =
+                    last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
+                match check_freshness(presented, last.filter(|_| has_left || is_after_move)) {
                     Freshness::Stale => Verdict::StaleState,
+                    // The node has attached at its new hub, and no longer remembers that.
+                    Freshness::Unconfirmed
+                        if is_after_move && entry.key_state.home_hub != context.hub_id =>
+                    {
+                        Verdict::StaleState
+                    }
                     Freshness::Unconfirmed => Verdict::Unconfirmed,
                     Freshness::Current if has_left => {
                         require_witnessed_tip(context, witness, pending)?;

@@ -150,7 +150,7 @@ impl Identity {
             process_id: context.process_id,
             hub: hub.map_or_else(|| self.default_hub.to_string(), |hub| hub.name.clone()),
             hub_connected,
-            ready: hub_connected && !is_waiting && self.discovery.is_complete(),
+            ready: hub_connected && !is_waiting && self.is_discovery_complete(),
             has_rotation_secret,
             federation_version: context.federation.version().into(),
             agent_counts,

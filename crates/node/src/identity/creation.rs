@@ -1,24 +1,15 @@
-//! Creates agents, and gets back those that the node's store lacks.
-//!
-//! Once per process and secret, the node asks its hub for the agents registered under that secret.
-//! Creation waits for the answer. Otherwise a restored node could give an existing agent's name to
-//! a second identity, if the first has since moved or changed its secret.
+//! Creates agents, once [`super::discovery`] has shown which names are taken.
 
 use std::time::Duration;
 
 use zoweave_client::types::{ApiError, ErrorCode};
-use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::{AgentSetDigest, RegisteredAgent};
-use zoweave_protocol::{
-    AgentId, KeyEvent, KeyState, Name, OwnerTag, RotationSecret, StateVersion, key_log, parallel,
-};
-use zoweave_runtime::{LinkId, RequestId};
+use zoweave_protocol::{KeyEvent, KeyState, Name, RotationSecret, StateVersion, parallel};
+use zoweave_runtime::RequestId;
 
 use super::agent::{Agent, Mode, StoredAgent, build_registration};
 use super::planner::MAX_BATCH_AGENT_COUNT;
 use super::waiters::Goal;
-use super::{Identity, RecoveryCause, Timer, tables};
+use super::{Identity, Timer, tables};
 use crate::{Context, Event};
 
 /// A creation waits at least this long for the hub's list, however short its own wait is.
@@ -30,30 +21,6 @@ pub(super) struct Creation {
     names: Vec<Name>,
     created_count: usize,
     wait: Duration,
-}
-
-#[derive(Default)]
-pub(super) struct Discovery {
-    pending: HashMap<OwnerTag, PendingList>,
-    completed: HashSet<OwnerTag>,
-}
-
-struct PendingList {
-    secret: RotationSecret,
-    /// The link that carries the request.
-    link: Option<LinkId>,
-}
-
-impl Discovery {
-    pub fn is_complete(&self) -> bool {
-        self.pending.is_empty()
-    }
-
-    pub fn handle_link_closed(&mut self, link: LinkId) {
-        for list in self.pending.values_mut() {
-            list.link.take_if(|known| *known == link);
-        }
-    }
 }
 
 impl Identity {
@@ -85,7 +52,7 @@ impl Identity {
     }
 
     pub(super) fn can_create_agents(&self) -> bool {
-        !self.creations.is_empty() && self.discovery.is_complete()
+        !self.creations.is_empty() && self.is_discovery_complete()
     }
 
     /// Creates the next batch of the oldest request.
@@ -113,77 +80,7 @@ impl Identity {
         }
     }
 
-    /// Asks for the agents of each available secret that this process has not yet asked about.
-    pub(super) fn discover_agents(&mut self, context: &mut Context) {
-        for secret in self.secrets.list_secrets() {
-            let tag = secret.derive_owner_tag();
-            if !self.discovery.completed.contains(&tag) {
-                let list = PendingList { secret: secret.clone(), link: None };
-                self.discovery.pending.entry(tag).or_insert(list);
-            }
-        }
-        self.request_registrations(context);
-    }
-
-    pub(super) fn request_registrations(&mut self, context: &mut Context) {
-        let Some(link) = self.links.get_first_link(self.default_hub) else { return };
-        for (&owner_tag, list) in &mut self.discovery.pending {
-            if list.link.replace(link) != Some(link) {
-                let agents = self.agents.values();
-                let registered =
-                    agents.filter(|agent| agent.stored.registration.owner_tag == owner_tag);
-                let known_agents = registered.map(Agent::id).collect();
-                context.io.send_early(
-                    link,
-                    SessionFrame::ListRegistrations { owner_tag, after: None, known_agents },
-                );
-            }
-        }
-    }
-
-    pub(super) fn handle_registrations(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        owner_tag: OwnerTag,
-        mut agents: Vec<RegisteredAgent>,
-        next: Option<AgentId>,
-    ) {
-        let Some(list) =
-            self.discovery.pending.get(&owner_tag).filter(|list| list.link == Some(link))
-        else {
-            return;
-        };
-        let secret = list.secret.clone();
-        agents.retain(|agent| !self.agents.contains_key(&agent.inception.agent()));
-        key_log::start_verification(agents.iter().map(|agent| &agent.inception));
-        for RegisteredAgent { inception, registration } in agents {
-            // Only the secret can encrypt a name for an identifier, so the hub cannot invent agents.
-            if let Some(name) = secret.decrypt_name(inception.agent(), &registration.encrypted_name)
-                && let (Ok(name), Ok(_)) = (name.parse(), KeyState::from_inception(&inception))
-            {
-                self.install_agent(
-                    context,
-                    &secret,
-                    name,
-                    &inception,
-                    Mode::MustRecover(RecoveryCause::Stale),
-                );
-            }
-        }
-        if next.is_some() {
-            let known_agents = AgentSetDigest::default();
-            context.io.send_early(
-                link,
-                SessionFrame::ListRegistrations { owner_tag, after: next, known_agents },
-            );
-        } else {
-            self.discovery.pending.swap_remove(&owner_tag);
-            self.discovery.completed.insert(owner_tag);
-        }
-    }
-
-    fn install_agent(
+    pub(super) fn install_agent(
         &mut self,
         context: &mut Context,
         secret: &RotationSecret,
@@ -210,6 +107,7 @@ impl Identity {
         let agent = Agent::new(stored, StateVersion::default());
         tables::write_event(&mut context.io.store, inception);
         agent.save(&mut context.io.store);
+        context.emit(Event::AgentKeysAdded);
         context.emit(Event::AgentKeysAdded);
         self.add_agent(context, agent);
     }

@@ -79,8 +79,8 @@ impl Identity {
                 continue;
             }
             if moves.all {
-                self.default_hub = hub;
-                self.request_registrations(context);
+                self.set_default_hub(hub);
+                self.discover_agents(context);
             }
             let (change, may_bypass_hub) = (Some(Change::Move(hub)), moves.request.without_old_hub);
             let rotation = RotationRequest { is_emergency: false, change, may_bypass_hub };

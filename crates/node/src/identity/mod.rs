@@ -10,6 +10,7 @@ mod commands;
 mod cosigners;
 mod creation;
 mod departure;
+mod discovery;
 mod login;
 mod notices;
 mod planner;
@@ -35,8 +36,9 @@ use zoweave_runtime::{LinkId, RequestId, Store, Timers};
 pub use self::agent::{Agent, Attached};
 use self::agent::{Mode, Session};
 use self::cosigners::Cosigners;
-use self::creation::{Creation, Discovery};
+use self::creation::Creation;
 use self::departure::PendingMove;
+use self::discovery::Discovery;
 use self::reattachment::Reattachment;
 use self::secrets::Secrets;
 pub use self::tables::{StoredKeys, read_log, read_stored_keys};
@@ -138,6 +140,15 @@ impl Identity {
         limit: usize,
     ) -> Vec<KeyEvent> {
         tables::read_log(store, agent, first, limit)
+    }
+
+    /// Whether an event after `sequence_number` moved the agent to another hub.
+    pub fn has_moved_since(&self, store: &Store, id: AgentId, sequence_number: u32) -> bool {
+        let mut later_events = (sequence_number..=u32::MAX)
+            .skip(1)
+            .map_while(|number| tables::read_event(store, id, number));
+        self.agents.get(&id).is_some_and(|agent| agent.key_state().move_count > 0)
+            && later_events.any(|event| event.previous_hub().is_some())
     }
 
     /// Stores the next state version of an attached agent in this step's commit. The hub hears of
@@ -252,9 +263,8 @@ impl Identity {
         self.discovery.handle_link_closed(link);
         self.finish_leaving(link);
         let Some(hub) = self.links.get_hub(link) else { return };
-        let Some(slot) =
-            self.links.handle_link_closed(context, link, reason, hub == self.default_hub)
-        else {
+        let is_needed = hub == self.default_hub || self.discovery.is_waiting_for(hub);
+        let Some(slot) = self.links.handle_link_closed(context, link, reason, is_needed) else {
             return self.fail_pending_moves(context, hub);
         };
         self.detach_slot(context, slot);
@@ -308,7 +318,7 @@ impl Identity {
         for entry in self.secrets.load_journal() {
             match entry {
                 JournalEntry::Invitation(invitation) => self.links.set_invitation(invitation, now),
-                JournalEntry::DefaultHub(hub) => self.default_hub = hub,
+                JournalEntry::DefaultHub(hub) => self.set_default_hub(hub),
                 JournalEntry::Event { .. } => {}
             }
         }

@@ -16,6 +16,8 @@ const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(32, "own_logs");
 const OLD_DECRYPTION_KEYS: Table<(AgentId, u32), DecryptionKey> =
     Table::new(33, "old_decryption_keys");
 const KEY_EXPIRIES: Table<(Timestamp, AgentId, u32), ()> = Table::new(34, "key_expiries");
+/// The store has all agents that were created at this many of the former default hubs.
+pub(super) const SEARCHED_HUB_COUNT: Table<(), usize> = Table::new(35, "searched_hub_count");
 
 /// The keys of one agent that a copy of a node's data directory contains.
 #[derive(Debug)]

@@ -50,7 +50,7 @@ impl Inbox {
         let fence = services.identity.get_agent(key.agent).map_or(0, Agent::fence);
         let recipient_sequence_number = accepted.content.recipient_sequence_number;
         let is_fenced = recipient_sequence_number < fence
-            && accepted.redelivered
+            && may_follow_another_copy(services, &accepted)
             && !mutation::is_removed(Rule::FenceRejectsRedelivery);
         let reason = if is_fenced {
             Some(FailureReason::OutcomeUnknown)
@@ -166,6 +166,14 @@ impl Inbox {
         matches!(message.state, State::Ready | State::AwaitingPredecessor(_))
             .then_some(Disposition::Queued)
     }
+}
+
+/// Hubs keep a clear copy ahead of all others only along one path. After a move, later copies take
+/// another path, while the clear one can wait at the former hub until the recipient returns.
+fn may_follow_another_copy(services: &Services, accepted: &AcceptedMessage) -> bool {
+    let (agent, sealed_for) =
+        (accepted.header.recipient, accepted.header.encryption_sequence_number);
+    accepted.redelivered || services.identity.has_moved_since(services.store(), agent, sealed_for)
 }
 
 /// Returns why the message must never be offered, if that is so.

@@ -1,5 +1,7 @@
 //! Agents that move to another hub or retire.
 
+use zoweave_protocol::wire::RelayFrame;
+
 use super::*;
 
 fn build_move(
@@ -150,4 +152,65 @@ fn retired_agent_stays_retired_after_a_restore() {
     );
     simulation.restore_host(NODE, &backup);
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Retired).tip, info.tip);
+}
+
+#[test]
+fn first_copy_that_waited_at_a_former_hub_is_fenced_after_a_restore() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let backup = simulation.take_backup(NODE);
+    simulation.set_frame_filter(|_, receiver, frame| match frame {
+        Frame::Relay(RelayFrame::Transfer(_)) if receiver == HUB => FrameAction::Hold,
+        _ => FrameAction::Deliver,
+    });
+    let message = simulation.send_message(&bob, &alice, "once");
+    simulation.run_for(SECOND / 10);
+    move_agent(&mut simulation, &alice, 3);
+    simulation.assert_delivered(message);
+    simulation.restore_host(NODE, &backup);
+    simulation.wait_for_state(&alice, AgentState::Attached);
+
+    move_agent(&mut simulation, &alice, 0);
+    simulation.clear_frame_filter();
+    simulation.run_for(SECOND);
+
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+}
+
+#[test]
+fn node_that_loses_its_disk_during_a_move_finds_its_agents_at_the_old_hub() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    simulation.stop_host(HUB, StopKind::Kill);
+    let command = build_move(&mut simulation, &[], 3, false);
+    simulation.submit_command(0, command);
+    simulation.run_for(SECOND);
+
+    simulation.restore_host(NODE, &Backup::default());
+    let carol = simulation.create_agent(0, "carol");
+    assert_eq!(carol.address, Address::new(carol.id, "hub3"));
+    simulation.start_host(HUB);
+
+    simulation.wait_for_state(&alice, AgentState::Attached);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+}
+
+#[test]
+fn restore_to_the_middle_of_a_move_is_reported_as_a_restore() {
+    let (mut simulation, alice, _) = start_with_agents();
+    simulation.set_frame_filter(|_, _, frame| match frame {
+        Frame::Session(SessionFrame::Login(logins)) if logins[0].tip.sequence_number == 2 => {
+            FrameAction::Hold
+        }
+        _ => FrameAction::Deliver,
+    });
+    let command = build_move(&mut simulation, &[&alice], 3, false);
+    let request = simulation.submit_command(0, command);
+    simulation.run_for(SECOND);
+    let backup = simulation.take_backup(NODE);
+    simulation.clear_frame_filter();
+    simulation.wait_for_reply(request);
+
+    simulation.restore_host(NODE, &backup);
+
+    simulation.wait_for_state(&alice, AgentState::Attached);
+    assert_eq!(list_alert_kinds(&simulation, NODE), [AlertKind::Restored]);
 }
