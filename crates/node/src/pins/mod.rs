@@ -87,6 +87,12 @@ impl Pins {
                 self.watch_list.restart(context, *link);
                 self.resolver.requeue_queries();
             }
+            // A frozen agent never logs in, so nothing else brings back evidence that all hubs lost.
+            Event::LinkUp { is_hub_restarted: true, .. } => {
+                for agent in self.table.list_duplicitous_agents() {
+                    self.watch_list.queue_report(context, agent);
+                }
+            }
             Event::OwnDuplicityFound { evidence } => {
                 self.report_evidence(context, evidence.clone())
             }

@@ -114,6 +114,10 @@ impl PinTable {
         self.duplicitous_agents.contains(&agent)
     }
 
+    pub fn list_duplicitous_agents(&self) -> impl Iterator<Item = AgentId> {
+        self.duplicitous_agents.iter().copied()
+    }
+
     /// Returns false, and stores nothing, if there is evidence against the agent already.
     pub fn insert_evidence(&mut self, store: &mut Store, evidence: &Evidence) -> bool {
         let is_new = self.duplicitous_agents.insert(evidence.agent());

@@ -152,3 +152,17 @@ fn evidence_reaches_a_wiped_hub_and_a_node_that_never_met_the_agent() {
     let failure = simulation.wait_for_outcome(message).failure;
     assert_eq!(failure.map(|failure| failure.reason), Some(FailureReason::Duplicitous));
 }
+
+#[test]
+fn nodes_bring_back_evidence_that_every_hub_has_lost() {
+    let Fixture { mut simulation, alice, fork, .. } = Fixture::new();
+    simulation.show_events(ALICE_HUB, vec![fork]);
+    simulation.run_for(SECOND);
+
+    (0..HUB_COUNT).for_each(|hub| simulation.restore_disk(Host::Hub(hub), &Backup::default()));
+    simulation.start_stopped_hosts();
+    simulation.run_for(5 * SECOND);
+
+    let status = simulation.query_hub(OTHER_HUB, alice.id).status;
+    assert!(matches!(status, AnswerStatus::Duplicitous(_)), "{status:?}");
+}
