@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::Hello;
+use zoweave_protocol::wire::{Hello, LinkError};
 use zoweave_protocol::{Frame, HubId, Instant, ProcessId, PublicKey, codec};
 use zoweave_runtime::machine::{LinkId, Liveness};
 use zoweave_runtime::timers::Timers;
@@ -22,6 +22,8 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
 /// per failure, which makes it 3 s after a minute and 9 s after ten.
 const OUTAGE_DELAY_STEP: Duration = Duration::from_millis(60);
 const MAX_OUTAGE_DELAY: Duration = Duration::from_secs(30);
+/// A rejected link counts as this many failures, which raise the delay to [`MAX_REDIAL_DELAY`].
+const REJECTION_FAILURE_COUNT: u32 = 6;
 /// A handshake costs as much CPU as about 100 envelopes, so a link outlives short gaps in traffic.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 /// Bounds the frames that wait for one dial. Beyond it the dial is reported as failed.
@@ -258,6 +260,15 @@ impl Context<'_> {
             self.links.timers.set(hub, self.io.now.monotonic);
         }
         self.emit(Event::HubRestarted { hub, process_id });
+    }
+
+    /// A peer that rejects a link, for example from a hub that it no longer lists, will reject the
+    /// next one too. Its hello must not keep the redial delay at the minimum.
+    pub(crate) fn handle_link_error(&mut self, link: LinkId, error: &LinkError) {
+        if let Some(LinkRole::OutboundHub(hub)) = self.links.get_role(link) {
+            tracing::warn!(%hub, error = ?error.message, "a peer rejected this hub's link");
+            self.links.peers[&hub].failure_count = REJECTION_FAILURE_COUNT;
+        }
     }
 
     pub(crate) fn handle_link_closed(&mut self, link: LinkId) {

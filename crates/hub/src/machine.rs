@@ -126,7 +126,7 @@ impl Components {
             Frame::Federation(frame) => {
                 self.federation.handle_frame(context, &self.witness, link, frame)
             }
-            Frame::Error(error) => tracing::debug!(?link, ?error, "peer reported an error"),
+            Frame::Error(error) => context.handle_link_error(link, &error),
 
             Frame::Group(frame) => self.witness.handle_frame(context, link, frame),
 

@@ -1,6 +1,8 @@
 //! Changes of the federation file, with traffic, restores and former cosigners.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -13,7 +15,7 @@ use zoweave_protocol::notice::{Cosignature, EntrySet, RoundCertificate, RoundHea
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport};
 use zoweave_protocol::wire::lookup::{AnswerStatus, LookupFrame};
 use zoweave_protocol::{AlertKind, Frame, HubDescriptor, HubEntry, Settings};
-use zoweave_sim::{FrameAction, Host, Options, Simulation};
+use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 /// Publishes the first version that `change` needs at `hub`, and returns it.
 fn publish_change(
@@ -177,6 +179,26 @@ fn node_without_its_home_hub_gets_new_versions_from_another_hub() {
         let store = &simulation.node_runner(0).unwrap().io().store;
         zoweave_runtime::federation::read_version(store, 2).is_some()
     });
+}
+
+#[test]
+fn removed_hub_that_missed_its_removal_redials_with_backoff() {
+    let mut simulation = Simulation::start(Options::default());
+    simulation.stop_host(Host::Hub(5), StopKind::Kill);
+    remove_hubs(&mut simulation, &[5]);
+    let dial_count = Rc::new(Cell::new(0));
+    let counter = dial_count.clone();
+    simulation.set_frame_filter(move |sender, receiver, frame| {
+        if let (Host::Hub(5), Host::Hub(0), Frame::Hello(_)) = (sender, receiver, frame) {
+            counter.update(|count| count + 1);
+        }
+        FrameAction::Deliver
+    });
+
+    simulation.start_host(Host::Hub(5));
+    simulation.run_for(Duration::from_secs(10));
+
+    assert!((1..=11).contains(&dial_count.get()), "{dial_count:?}");
 }
 
 fn advance_clocks_past_notice_ttl(simulation: &mut Simulation) {
