@@ -60,3 +60,15 @@ pub fn is_removed(rule: Rule) -> bool {
 pub fn set_removed_rule(rule: Option<Rule>) {
     REMOVED_RULE.set(rule);
 }
+
+/// Asserts that `is_safe` holds, and that it fails without `rule`, which shows that a test's script
+/// exercises that rule.
+#[track_caller]
+pub fn assert_rule_is_needed(rule: Rule, is_safe: impl Fn() -> bool) {
+    assert!(is_safe(), "the script breaks a promise with all rules in place");
+    if cfg!(debug_assertions) {
+        set_removed_rule(Some(rule));
+        assert!(!is_safe(), "the script is safe without {rule:?}");
+        set_removed_rule(None);
+    }
+}

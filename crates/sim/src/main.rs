@@ -95,18 +95,13 @@ fn check_rules(seeds: SeedArguments, rules: &[Rule]) -> bool {
     found_count == rules.len()
 }
 
-/// A seed counts only if it passes with the rule in place.
-fn find_counterexample(mut seeds: SeedArguments, rule: Rule) -> bool {
-    while let Some((seed, violation)) = seeds.run_sweep(Some(rule), 1).failures.first() {
-        if zoweave_sim::random::run_seed(*seed, None).1.is_ok() {
-            println!("{rule:?}: seed {seed}: {violation}");
-            return true;
-        }
-        seeds.count -= seed + 1 - seeds.seed;
-        seeds.seed = seed + 1;
+fn find_counterexample(seeds: SeedArguments, rule: Rule) -> bool {
+    let failures = seeds.run_sweep(Some(rule), 1).failures;
+    match failures.first() {
+        Some((seed, violation)) => println!("{rule:?}: seed {seed}: {violation}"),
+        None => println!("{rule:?}: not found"),
     }
-    println!("{rule:?}: not found");
-    false
+    !failures.is_empty()
 }
 
 impl SeedArguments {

@@ -104,8 +104,12 @@ impl Sessions {
         let start_number = witness.start_number().expect("only a current hub attaches");
         let first_epoch =
             Epoch { move_count: entry.key_state.move_count, start_number, counter: 0 };
-        let next_epoch =
-            last.map(|last| Epoch { counter: last.epoch.counter.saturating_add(1), ..last.epoch });
+        let next_epoch = last
+            .filter(|last| {
+                last.epoch.start_number == start_number
+                    || !mutation::is_removed(Rule::EpochsNeverRepeat)
+            })
+            .map(|last| Epoch { counter: last.epoch.counter.saturating_add(1), ..last.epoch });
         let epoch = first_epoch.max(next_epoch.unwrap_or_default());
 
         let mut attachment =

@@ -69,11 +69,14 @@ impl Identity {
         };
         let is_bypassing_hub = self.is_bypassing_hub(id, context.io.now.monotonic);
         let agent = &mut self.agents[&id];
-        if agent.is_attached() {
+        // This removal includes the wait for `may_sign`, which would mask it.
+        if agent.is_attached()
+            || (is_bypassing_hub && mutation::is_removed(Rule::DetachedRotationIsRecovery))
+        {
             return Some(Action::Rotate(job));
         }
         if is_bypassing_hub && agent.may_sign {
-            if agent.is_reattaching || mutation::is_removed(Rule::DetachedRotationIsRecovery) {
+            if agent.is_reattaching {
                 return Some(Action::Rotate(job));
             }
             agent.begin_recovery(RecoveryCause::DetachedRotation);

@@ -42,8 +42,9 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
         AlertKind::Rollback => model.max_clock_offset * 2 > model.settings.max_clock_skew,
         AlertKind::Restored => model.has_diverged_since(agent, attach_index),
         AlertKind::Unconfirmed => {
-            (is_restarted(host) || model.is_cloned(agent) || model.has_group_loss(agent))
-                && model.list_home_hubs(agent).map(Host::Hub).any(is_restarted)
+            let is_hub_restarted = model.list_home_hubs(agent).map(Host::Hub).any(is_restarted);
+            (is_hub_restarted && (is_restarted(host) || model.is_cloned(agent)))
+                || model.has_group_loss(agent)
         }
         _ => true,
     }

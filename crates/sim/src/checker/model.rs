@@ -5,14 +5,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zoweave_protocol::{AgentId, Federation, HubId, Instant, Settings};
+use zoweave_protocol::{AgentId, Federation, HubId, Instant, Notice, Settings};
 
 use crate::history::Record;
 use crate::{Host, Observation};
 
 pub(crate) struct Model<'a> {
     /// The published versions. The first one lists all hubs, in the order of their indexes.
-    pub federations: Vec<&'a Federation>,
+    federations: Vec<&'a Federation>,
     pub settings: Settings,
     /// The index of the record that is being checked.
     pub index: usize,
@@ -131,6 +131,11 @@ impl<'a> Model<'a> {
 
     pub fn get_hub_id(&self, hub: usize) -> HubId {
         self.federations[0].hubs()[hub].id
+    }
+
+    /// Returns the version that `notice` names.
+    pub fn get_federation(&self, notice: &Notice) -> &Federation {
+        self.federations[notice.federation_version() as usize - 1]
     }
 
     pub fn get_host(&self, host: Host) -> HostModel {

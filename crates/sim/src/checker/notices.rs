@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use zoweave_protocol::AgentId;
+use zoweave_protocol::{AgentId, Notice};
 
 use super::{Check, Model, ensure};
 use crate::history::Record;
@@ -32,6 +32,7 @@ impl Check<'_> for NoticeCheck {
             Observation::NoticeSent { hub, ref notice, .. }
                 if notice.home() == model.get_hub_id(hub) =>
             {
+                check_cosignature_count(model, notice)?;
                 self.check_notice(model, hub, notice.agent, notice.tip.sequence_number)?;
             }
             Observation::CosignaturesCollected { hub, sequence_number, start_index } => {
@@ -89,4 +90,16 @@ impl NoticeCheck {
         }
         Ok(())
     }
+}
+
+/// A hub that signs before `t` cosigners have cannot know that the tip is the latest.
+fn check_cosignature_count(model: &Model, notice: &Notice) -> Result<(), String> {
+    let group = model.get_federation(notice).get_group(notice.home());
+    let count = notice.certificate.cosignatures.len();
+    ensure!(
+        group.is_some_and(|group| count >= group.threshold()),
+        "the home hub signed a notice for {} with {count} cosignatures",
+        notice.agent
+    );
+    Ok(())
 }

@@ -20,6 +20,8 @@ pub(super) struct RestoreCheck {
     /// For each restore or clone, the branch on which the backup was taken, and when.
     parents: BTreeMap<Branch, (Branch, usize)>,
     handler_runs: BTreeMap<AgentId, Vec<HandlerRun>>,
+    /// The fence of each agent's latest attach.
+    fences: BTreeMap<AgentId, u32>,
     /// When each message was created, and its sender's fence at the last attach before that.
     creations: BTreeMap<MessageIndex, (usize, u32)>,
     /// Each side's sequence number when the worker received the request.
@@ -97,7 +99,12 @@ impl RestoreCheck {
         self.lost_tips.insert(branch.node, lost_tips);
     }
 
-    fn check_attach(&self, node: usize, agent: AgentId, fence: u32) -> Result<(), String> {
+    fn check_attach(&mut self, node: usize, agent: AgentId, fence: u32) -> Result<(), String> {
+        let previous_fence = self.fences.insert(agent, fence).unwrap_or(0);
+        ensure!(
+            fence >= previous_fence,
+            "node {node} lost the recovery of {agent} to {previous_fence}, and attached with fence {fence}"
+        );
         if let Some(tip) = self.lost_tips.get(&node).and_then(|tips| tips.get(&agent)) {
             ensure!(
                 fence > *tip,
@@ -114,10 +121,16 @@ impl RestoreCheck {
         Ok(())
     }
 
+    /// Whether the node's state and that of the handler run diverged after the message's creation.
     fn may_remember(&self, node: usize, run: &HandlerRun) -> bool {
-        let current = (find_branch(&self.parents, node, usize::MAX), usize::MAX);
-        std::iter::successors(Some(current), |(branch, _)| self.parents.get(branch).copied())
-            .any(|(branch, end_index)| branch == run.branch && end_index > run.creation_index)
+        let list_ancestors = |branch| {
+            let get_parent = |(branch, _): &(Branch, usize)| self.parents.get(branch).copied();
+            std::iter::successors(Some((branch, usize::MAX)), get_parent).filter_map(
+                |(branch, end_index)| (end_index > run.creation_index).then_some(branch),
+            )
+        };
+        list_ancestors(find_branch(&self.parents, node, usize::MAX))
+            .any(|own| list_ancestors(run.branch).any(|branch| branch == own))
     }
 
     fn check_task_message(

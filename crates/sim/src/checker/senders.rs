@@ -60,8 +60,7 @@ impl SenderCheck {
             age <= model.settings.notice_ttl,
             "message {id} was accepted at notice age {age:?}"
         );
-        let federation = model.federations[notice.federation_version() as usize - 1];
-        let result = self.verifier.verify_signatures(&notice, federation);
+        let result = self.verifier.verify_signatures(&notice, model.get_federation(&notice));
         result.map(drop).map_err(|error| format!("the notice of message {id} is invalid: {error}"))
     }
 

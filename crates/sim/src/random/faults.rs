@@ -278,14 +278,26 @@ impl Driver {
         if self.rng.random() { (host, Host::Hub(hub)) } else { (Host::Hub(hub), host) }
     }
 
-    /// Any earlier durable state can return, including one that a restore has discarded.
+    /// Any earlier durable state can return, including one that a restore has discarded. The
+    /// states at recent actions are preferred: they undo whole operations, and restores too.
     fn choose_backup(&mut self, host: Host) -> Backup {
-        let states = self.simulation.list_disk_states(host);
-        let recent_count =
-            choose_weighted(&mut self.rng, &[(0, 1), (3, 4), (12, 5), (usize::MAX, 8)]);
+        let states = match self.checkpoints.get(&host) {
+            Some(checkpoints) if self.rng.random_bool(self.profile.checkpoint_bias) => {
+                checkpoints.clone()
+            }
+            _ => self.simulation.list_disk_states(host),
+        };
+        let recent_count = choose_weighted(&mut self.rng, &self.profile.backup_ages);
         match &states[states.len().saturating_sub(recent_count)..] {
             [] => Backup::default(),
             recent_states => self.choose_item(recent_states),
+        }
+    }
+
+    pub(super) fn record_checkpoints(&mut self) {
+        for host in self.simulation.hosts() {
+            let backup = self.simulation.take_backup(host);
+            self.checkpoints.entry(host).or_default().push(backup);
         }
     }
 

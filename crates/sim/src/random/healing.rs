@@ -15,6 +15,8 @@ use crate::{Agent, Host, Observation, StopKind};
 
 /// Covers a link's timeout, a login's timeout and a move without the old hub, one after another.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// Covers a keepalive, which ends each link whose peer has restarted, and the next attach.
+const LINK_TIMEOUT: Duration = Duration::from_secs(12);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Driver {
@@ -140,7 +142,14 @@ impl Driver {
     /// Sends a message around the ring of agents, in both directions.
     fn exchange_new_messages(&mut self, timeout: Duration) -> Result<(), (Property, String)> {
         self.messages.clear();
+        // Until a sender notices a dead link, it may rely on keys from before a recovery.
+        self.simulation.run_for(LINK_TIMEOUT);
         let fences = self.list_fences();
+        for index in 0..self.agents.len() {
+            if let Some(info) = self.find_agent_info(&self.agents[index].clone()) {
+                self.agents[index].address = info.address;
+            }
+        }
         for sender in &self.agents {
             for recipient in self.agents.iter().filter(|recipient| recipient.id != sender.id) {
                 let message = self.simulation.send_message(sender, recipient, "after healing");

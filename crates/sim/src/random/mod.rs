@@ -14,6 +14,7 @@ mod profile;
 mod sweep;
 mod workload;
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::seq::IndexedRandom;
@@ -32,7 +33,7 @@ pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Property, Violation};
 use crate::monitor::Activity;
 use crate::network::Path;
-use crate::{Agent, Host, MessageIndex, Simulation};
+use crate::{Agent, Backup, Host, MessageIndex, Simulation};
 
 /// Keeps a hub that withholds a notice from being queried in an endless loop.
 const MAX_PROBES_PER_WAIT: usize = 4;
@@ -79,6 +80,8 @@ struct Driver {
     dishonest_home: Option<DishonestHome>,
     /// Each active fault's repair, and how many more actions precede it.
     repairs: Vec<(u32, Repair)>,
+    /// The disk states of each host at the start of each action.
+    checkpoints: BTreeMap<Host, Vec<Backup>>,
     /// The frame that ended the last wait.
     trigger: Option<Path>,
     /// For each hub, the link on which a stranger asks it for notices.
@@ -108,6 +111,7 @@ impl Driver {
             forks: Vec::new(),
             dishonest_home: None,
             repairs: Vec::new(),
+            checkpoints: BTreeMap::new(),
             trigger: None,
         }
     }
@@ -121,6 +125,7 @@ impl Driver {
         for _ in 0..self.profile.action_count {
             let (name, action) = self.profile.draw_action(&mut self.rng);
             self.simulation.world.print_trace(format_args!("## {name}"));
+            self.record_checkpoints();
             action(self);
             self.apply_due_repairs();
             let wait = self.profile.draw_wait(&mut self.rng);

@@ -26,53 +26,56 @@ enum Focus {
     Group,
     Node,
     Everything,
+    DishonestHome,
 }
 
 /// Each action, with the percentage of runs that enable it under each [`Focus`].
 macro_rules! define_actions {
     ($($method:ident $percentages:expr,)*) => {
-        const ACTIONS: &[(Action, [u32; 3])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
+        const ACTIONS: &[(Action, [u32; 4])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
     };
 }
 
 define_actions! {
-    send_message           [ 10,  95, 100],
-    open_task              [  0,  30,  60],
-    update_task            [  0,  40,  80],
-    rotate_routinely       [ 90,  40,  60],
-    rotate_in_emergency    [ 30,  30,  50],
-    replace_secret         [  5,   8,  20],
-    move_agent             [  8,   8,  25],
-    abandon_hub            [  2,   2,   8],
-    change_federation      [ 20,   6,  30],
-    retire_agent           [  2,   2,   8],
-    resolve_agent          [ 20,   5,  30],
-    query_notices          [ 40,   0,  20],
-    recover_agent          [  0,  10,  20],
-    stop_hub               [ 30,  45,  50],
-    stop_node              [ 60,  45,  50],
-    stop_node_and_hub      [  5,  20,  20],
-    pause_host             [ 15,  15,  30],
-    restore_hub            [ 85,  25,  50],
-    restore_several_hubs   [ 55,   3,  15],
-    restore_node           [ 10,  75,  50],
-    restore_node_and_stop_hub [ 3, 30, 15],
-    clone_node             [  2,  20,  20],
-    block_path             [ 50,  25,  40],
-    isolate_host           [ 40,  20,  30],
-    cut_links              [ 15,  35,  40],
-    delay_frames           [ 20,  35,  40],
-    step_clock             [ 10,  10,  25],
-    fill_disk              [  2,   3,  10],
-    remove_secret          [  0,   5,  10],
-    restart_consumer       [  0,  15,  25],
-    stall_consumer         [  0,  20,  30],
-    disconnect_application [  0,  20,  25],
-    fork_log               [  5,   2,  10],
-    forge_envelope         [  5,  10,  30],
-    tamper_with_envelopes  [  0,   5,  15],
-    propose_dishonestly    [ 25,   0,  10],
+    send_message              [ 10,  95, 100,   0],
+    open_task                 [  0,  30,  60,   0],
+    update_task               [  0,  40,  80,   0],
+    rotate_routinely          [ 90,  70,  60,   0],
+    rotate_in_emergency       [ 30,  30,  50,   0],
+    replace_secret            [  5,   8,  20,   0],
+    move_agent                [  8,   8,  25,   0],
+    abandon_hub               [  2,   2,   8,   0],
+    change_federation         [ 20,   6,  30,   0],
+    retire_agent              [  2,   2,   8,   0],
+    resolve_agent             [ 20,   5,  30,   0],
+    query_notices             [ 40,   0,  20,   0],
+    recover_agent             [  0,  10,  20,   0],
+    stop_hub                  [ 30,  45,  50,  30],
+    stop_node                 [ 60,  45,  50,   0],
+    stop_node_and_hub         [  5,  20,  20,   0],
+    pause_host                [ 15,  15,  30,  10],
+    restore_hub               [ 85,  25,  50, 100],
+    restore_several_hubs      [ 55,   3,  15,   0],
+    restore_node              [ 10,  75,  50,   0],
+    restore_node_and_stop_hub [  3,  30,  15,   0],
+    clone_node                [  2,  20,  20,   0],
+    block_path                [ 50,  25,  40,  50],
+    isolate_host              [ 40,  20,  30,  30],
+    cut_links                 [ 15,  35,  40,  20],
+    delay_frames              [ 20,  35,  40,  30],
+    step_clock                [ 10,  10,  25,   0],
+    fill_disk                 [  2,   3,  10,   0],
+    remove_secret             [  0,   5,  10,   0],
+    restart_consumer          [  0,  15,  25,   0],
+    stall_consumer            [  0,  20,  30,   0],
+    disconnect_application    [  0,  20,  25,   0],
+    fork_log                  [  5,   2,  10,   0],
+    forge_envelope            [  5,  10,  30,   0],
+    tamper_with_envelopes     [  0,   5,  15,   0],
+    propose_dishonestly       [  0,   0,   0, 100],
 }
+
+const MAIN_ACTION_PERCENTAGE: u32 = 55;
 
 const TRIGGERS: [Activity; 8] = [
     Activity::Login,
@@ -96,7 +99,9 @@ enum WaitKind {
     None,
     /// Ends within a round or a delivery.
     Short,
-    /// Lets both complete.
+    /// Lets both complete, but few timers fire.
+    Medium,
+    /// Also lets a detach and a broadcast complete.
     Settle,
     /// Lets links time out and background reconciliation run.
     Long,
@@ -115,6 +120,10 @@ pub(super) struct Profile {
     pub bias: f64,
     /// The most further actions that a fault lasts for.
     pub max_fault_length: u32,
+    /// The probability with which a restore takes a state from the start of an action.
+    pub checkpoint_bias: f64,
+    /// Among how many of the latest states a restore chooses, with weights. 0 wipes the disk.
+    pub backup_ages: [(usize, u32); 4],
     /// Indexes into [`ACTIONS`], with their weights.
     actions: Vec<(usize, u32)>,
     waits: Vec<(WaitKind, u32)>,
@@ -122,11 +131,19 @@ pub(super) struct Profile {
 
 impl Profile {
     pub fn draw(rng: &mut ChaCha8Rng, seed: u64) -> Self {
-        let focus =
-            choose_weighted(rng, &[(Focus::Group, 3), (Focus::Node, 5), (Focus::Everything, 2)]);
+        let focus = choose_weighted(
+            rng,
+            &[
+                (Focus::Group, 6),
+                (Focus::Node, 10),
+                (Focus::Everything, 4),
+                (Focus::DishonestHome, 1),
+            ],
+        );
         let hub_count = match focus {
             Focus::Group => choose_weighted(rng, &[(2, 2), (3, 2), (4, 6), (5, 1), (6, 2), (7, 1)]),
             Focus::Node => choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)]),
+            Focus::DishonestHome => choose_weighted(rng, &[(4, 4), (5, 1), (6, 2)]),
             Focus::Everything => choose_weighted(rng, &[(2, 3), (3, 3), (4, 4), (6, 2), (8, 1)]),
         };
         let node_count = choose_weighted(rng, &[(2, 4), (3, 1)]);
@@ -137,20 +154,25 @@ impl Profile {
         });
         let node_hubs = node_hubs.collect();
         let mut actions: Vec<(usize, u32)> = Vec::new();
+        // A narrow run keeps the main actions of its focus, and only about two others.
+        let is_narrow = focus != Focus::Everything && rng.random();
         for (index, (_, percentages)) in ACTIONS.iter().enumerate() {
-            if rng.random_ratio(percentages[focus as usize], 100) {
-                actions.push((index, rng.random_range(1..=4) * (20 + percentages[focus as usize])));
+            let percentage = percentages[focus as usize];
+            let is_rare = is_narrow && percentage < MAIN_ACTION_PERCENTAGE;
+            if rng.random_ratio(percentage, if is_rare { 400 } else { 100 }) {
+                actions.push((index, rng.random_range(1..=4) * (20 + percentage)));
             }
         }
         actions.push((0, 1));
         let mut waits = vec![
             (WaitKind::None, rng.random_range(0..3)),
             (WaitKind::Short, rng.random_range(0..6)),
+            (WaitKind::Medium, choose_weighted(rng, &[(0, 1), (5, 1), (40, 1)])),
             (WaitKind::Settle, rng.random_range(1..10)),
             (WaitKind::Long, rng.random_range(0..3)),
         ];
         let triggers =
-            TRIGGERS.map(|activity| (WaitKind::Until(activity), rng.random_range(0..10)));
+            TRIGGERS.map(|activity| (WaitKind::Until(activity), 1 << rng.random_range(0..6)));
         waits.extend(triggers.into_iter().filter(|_| rng.random_ratio(1, 3)));
         let (settings, timing) = (draw_settings(rng), draw_timing(rng));
         Self {
@@ -161,6 +183,13 @@ impl Profile {
             action_count: rng.random_range(10..=60),
             bias: choose_weighted(rng, &[(0.0, 1), (0.4, 2), (0.8, 2)]),
             max_fault_length: choose_weighted(rng, &[(1, 2), (3, 3), (8, 2), (30, 1)]),
+            checkpoint_bias: choose_weighted(rng, &[(0.0, 1), (0.5, 1), (0.9, 2)]),
+            backup_ages: [
+                (0, 1),
+                (4, choose_weighted(rng, &[(4, 1), (100, 1)])),
+                (12, 5),
+                (usize::MAX, 8),
+            ],
             actions,
             waits,
         }
@@ -175,6 +204,7 @@ impl Profile {
         let (range, trigger) = match choose_weighted(rng, &self.waits) {
             WaitKind::None => (Duration::ZERO..=Duration::ZERO, None),
             WaitKind::Short => (Duration::ZERO..=hop * 5, None),
+            WaitKind::Medium => (hop * 5..=hop * 15, None),
             WaitKind::Settle => (hop * 10..=hop * 20 + Duration::from_millis(700), None),
             WaitKind::Long => (Duration::from_secs(2)..=Duration::from_secs(40), None),
             WaitKind::Until(activity) => {

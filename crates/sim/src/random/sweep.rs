@@ -9,12 +9,13 @@ use zoweave_protocol::Instant;
 use zoweave_protocol::mutation::Rule;
 
 use super::run_seed;
-use crate::checker::Violation;
+use crate::checker::{Property, Violation};
 use crate::{Observation, Simulation};
 
 #[derive(Debug, Clone)]
 pub struct Sweep {
     pub seeds: Range<u64>,
+    /// With a rule, only the failures that its removal causes are reported.
     pub removed_rule: Option<Rule>,
     pub thread_count: NonZeroUsize,
     /// No further seed starts once this many have failed.
@@ -52,9 +53,13 @@ impl Sweep {
                 scope.spawn(|| {
                     while let Some(seed) = take_seed() {
                         let (simulation, result) = run_seed(seed, self.removed_rule);
+                        let violation = result.err().filter(|violation| {
+                            self.removed_rule
+                                .is_none_or(|rule| is_counterexample(rule, seed, violation))
+                        });
                         let report = &mut lock_state().1;
                         report.add_run(&simulation);
-                        report.failures.extend(result.err().map(|violation| (seed, violation)));
+                        report.failures.extend(violation.map(|violation| (seed, violation)));
                         report_progress(report);
                     }
                 });
@@ -84,4 +89,17 @@ impl SweepReport {
             } += 1;
         }
     }
+}
+
+/// A stall or a panic does not show that a rule protects a promise, and neither does a seed that
+/// fails with the rule in place.
+fn is_counterexample(rule: Rule, seed: u64, violation: &Violation) -> bool {
+    let is_expected = match violation.property {
+        Property::Progress | Property::NoPanic => false,
+        Property::NoFalseAlert => {
+            matches!(rule, Rule::SameProcessAttaches | Rule::FirstVersionIsPresentedVersion)
+        }
+        _ => true,
+    };
+    is_expected && run_seed(seed, None).1.is_ok()
 }

@@ -1,5 +1,6 @@
 //! Scripted runs of a simulated federation, one module per subject.
 
+mod counterexamples;
 mod federation_changes;
 mod identity;
 mod keys;

@@ -1,0 +1,266 @@
+//! One counterexample for each rule about attaches and messages. The witness's own tests have those
+//! for the rules about notices.
+//!
+//! Each script runs twice. The checker must accept it with all rules, and reject it without one.
+
+use std::time::Duration;
+
+use zoweave_client::types::RotateRequest;
+use zoweave_protocol::Frame;
+use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::wire::session::Intent;
+use zoweave_protocol::wire::{RelayFrame, SessionFrame};
+use zoweave_sim::{Agent, Backup, ConsumerMode, FrameAction, Host, Options, Simulation, StopKind};
+
+/// The node and the home hub of the recipient, which all faults concern.
+const NODE: Host = Host::Node(1);
+const HUB: Host = Host::Hub(1);
+
+/// Each method runs until its effects, including a recovery or a resend, are complete.
+struct Script {
+    simulation: Simulation,
+    sender: Agent,
+    recipient: Agent,
+}
+
+impl Script {
+    fn run_until_idle(&mut self) {
+        self.simulation.run_for(Duration::from_secs(3));
+    }
+
+    fn send_message(&mut self) {
+        self.simulation.send_message(&self.sender, &self.recipient, "payload");
+        self.run_until_idle();
+    }
+
+    fn rotate_key(&mut self, request: RotateRequest) {
+        self.simulation.submit_rotation(&self.recipient, request);
+        self.run_until_idle();
+    }
+
+    fn set_consumer_mode(&mut self, mode: ConsumerMode) {
+        self.simulation.set_consumer_mode(self.recipient.node, mode);
+        self.run_until_idle();
+    }
+
+    fn restart_host(&mut self, host: Host, kind: StopKind) {
+        self.simulation.restart_host(host, kind);
+        self.run_until_idle();
+    }
+
+    fn take_backup(&mut self) -> Backup {
+        self.simulation.take_backup(NODE)
+    }
+
+    /// Also ends the loss of the node's frames.
+    fn restore_node(&mut self, backup: &Backup) {
+        self.restore_node_and_drop_logins(backup, |_| false);
+    }
+
+    fn restore_node_and_drop_logins(&mut self, backup: &Backup, is_dropped: fn(&Intent) -> bool) {
+        self.drop_node_frames(move |frame| {
+            matches!(frame, Frame::Session(SessionFrame::Login(logins)) if is_dropped(&logins[0].intent))
+        });
+        self.simulation.restore_host(NODE, backup);
+        self.run_until_idle();
+    }
+
+    fn drop_node_frames(&mut self, is_dropped: impl Fn(&Frame) -> bool + 'static) {
+        self.simulation.set_frame_filter(move |sender, _, frame| {
+            if sender == NODE && is_dropped(frame) {
+                FrameAction::Drop
+            } else {
+                FrameAction::Deliver
+            }
+        });
+    }
+
+    /// Returns a backup that the hub will find stale.
+    fn take_stale_backup(&mut self) -> Backup {
+        let backup = self.take_backup();
+        self.send_message();
+        backup
+    }
+}
+
+#[track_caller]
+fn assert_counterexample(rule: Rule, run_script: fn(&mut Script)) {
+    assert_rule_is_needed(rule, || {
+        let options = Options { hub_count: 4, node_hubs: vec![0, 1], ..Options::default() };
+        let mut simulation = Simulation::start(options);
+        let sender = simulation.create_agent(0, "sender");
+        let recipient = simulation.create_agent(1, "recipient");
+        let mut script = Script { simulation, sender, recipient };
+        script.send_message();
+        run_script(&mut script);
+        script.simulation.check_promises().inspect_err(|violation| println!("{violation}")).is_ok()
+    });
+}
+
+fn is_recovery_attach(intent: &Intent) -> bool {
+    matches!(intent, Intent::Attach { fence: 1.., .. })
+}
+
+fn restore_during_a_handler(script: &mut Script) {
+    let backup = script.take_backup();
+    script.set_consumer_mode(ConsumerMode::Hold);
+    script.send_message();
+    script.simulation.restart_consumer(script.recipient.node);
+    script.restore_node(&backup);
+}
+
+#[test]
+fn unconfirmed_claim_is_not_offered() {
+    assert_counterexample(Rule::HubConfirmsClaim, |script| {
+        script.drop_node_frames(|_| true);
+        restore_during_a_handler(script);
+    });
+}
+
+#[test]
+fn resend_to_a_recovered_node_is_fenced() {
+    assert_counterexample(Rule::FenceRejectsRedelivery, restore_during_a_handler);
+}
+
+#[test]
+fn resend_keeps_the_recipients_first_sequence_number() {
+    assert_counterexample(Rule::RecipientSequenceNumberIsFixed, restore_during_a_handler);
+}
+
+#[test]
+fn clear_copy_that_a_resend_overtook_is_fenced() {
+    assert_counterexample(Rule::ClearCopyNeverFollowsAnother, |script| {
+        let backup = script.take_backup();
+        script.simulation.set_frame_filter(|_, receiver, frame| match frame {
+            Frame::Relay(RelayFrame::Transfer(transfers))
+                if receiver == HUB && !transfers[0].redelivered =>
+            {
+                FrameAction::Hold
+            }
+            _ => FrameAction::Deliver,
+        });
+        script.send_message();
+        script.simulation.reset_links(Host::Hub(0), HUB);
+        script.run_until_idle();
+        script.simulation.restore_host(NODE, &backup);
+        script.run_until_idle();
+        script.simulation.clear_frame_filter();
+        script.run_until_idle();
+    });
+}
+
+#[test]
+fn final_version_of_an_earlier_epoch_admits_no_restored_node() {
+    assert_counterexample(Rule::RoundWritesRecordAtAttach, |script| {
+        script.restart_host(NODE, StopKind::Graceful);
+        let backup = script.take_stale_backup();
+        script.simulation.restart_host(HUB, StopKind::Kill);
+        script.restore_node(&backup);
+    });
+}
+
+#[test]
+fn copy_that_counted_further_in_an_earlier_epoch_is_stale() {
+    assert_counterexample(Rule::StateVersionIncludesEpoch, |script| {
+        let common_state = script.take_backup();
+        script.drop_node_frames(|_| true);
+        for _ in 0..8 {
+            script.simulation.send_message(&script.recipient, &script.sender, "unreported");
+            script.simulation.run_for(Duration::from_millis(10));
+        }
+        let first_copy = script.take_backup();
+        script.restore_node(&common_state);
+        script.send_message();
+        script.restore_node(&first_copy);
+    });
+}
+
+#[test]
+fn backup_with_the_key_but_not_the_fence_of_a_recovery_is_stale() {
+    assert_counterexample(Rule::RecordHoldsFence, |script| {
+        let stale_backup = script.take_stale_backup();
+        script.drop_node_frames(|_| true);
+        script.rotate_key(RotateRequest::default());
+        let rotated_backup = script.take_backup();
+        script.restore_node(&stale_backup);
+        script.restore_node(&rotated_backup);
+    });
+}
+
+#[test]
+fn crash_before_the_recovery_commit_leaves_the_node_stale() {
+    assert_counterexample(Rule::LogAdoptedInRecoveryCommit, |script| {
+        let backup = script.take_backup();
+        script.rotate_key(RotateRequest::default());
+        script.restore_node_and_drop_logins(&backup, |intent| *intent == Intent::Inquire);
+        script.simulation.clear_frame_filter();
+        script.restart_host(NODE, StopKind::Kill);
+    });
+}
+
+#[test]
+fn backup_of_the_recovery_commit_attaches_only_once() {
+    assert_counterexample(Rule::TipReachesFenceBeforeAttach, |script| {
+        let stale_backup = script.take_stale_backup();
+        script.restore_node_and_drop_logins(&stale_backup, is_recovery_attach);
+        let recovered_backup = script.take_backup();
+        script.simulation.keyring(script.recipient.node).take_secrets();
+        script.restore_node(&recovered_backup);
+        script.send_message();
+        script.restore_node(&recovered_backup);
+    });
+}
+
+#[test]
+fn copy_that_fences_at_the_number_of_a_rotation_is_stale() {
+    assert_counterexample(Rule::RotationIsNewAttach, |script| {
+        let stale_backup = script.take_stale_backup();
+        let current_backup = script.take_backup();
+        script.restore_node_and_drop_logins(&stale_backup, is_recovery_attach);
+        let recovered_backup = script.take_backup();
+        script.restore_node(&current_backup);
+        script.rotate_key(RotateRequest::default());
+        script.send_message();
+        script.restore_node(&recovered_backup);
+    });
+}
+
+#[test]
+fn restored_node_that_rotates_while_detached_recovers() {
+    assert_counterexample(Rule::DetachedRotationIsRecovery, |script| {
+        let backup = script.take_backup();
+        script.rotate_key(RotateRequest::default());
+        script.simulation.isolate_host(NODE);
+        script.restore_node(&backup);
+        script.rotate_key(RotateRequest::emergency(false));
+        script.simulation.heal_partitions();
+        script.run_until_idle();
+    });
+}
+
+#[test]
+fn restore_to_before_an_acknowledgement_runs_no_handler() {
+    assert_counterexample(Rule::ConsumerKeepsIdUntilConfirmed, |script| {
+        script.set_consumer_mode(ConsumerMode::Hold);
+        script.send_message();
+        script.drop_node_frames(|_| true);
+        let backup = script.take_backup();
+        script.set_consumer_mode(ConsumerMode::Acknowledge);
+        script.restore_node(&backup);
+    });
+}
+
+#[test]
+fn hub_crash_alone_causes_no_recovery() {
+    assert_counterexample(Rule::SameProcessAttaches, |script| {
+        script.restart_host(HUB, StopKind::Kill)
+    });
+}
+
+#[test]
+fn node_crash_just_after_an_attach_causes_no_recovery() {
+    assert_counterexample(Rule::FirstVersionIsPresentedVersion, |script| {
+        script.restart_host(NODE, StopKind::Kill);
+        script.restart_host(NODE, StopKind::Kill);
+    });
+}
