@@ -68,8 +68,7 @@ impl Inbox {
         let expires_at = accepted.header.expires_at;
         if let Some(reason) = reason {
             let result = Err(Failure { reason, may_have_been_processed: is_fenced });
-            // A fenced message's predecessors are older, so they have arrived or will be fenced too.
-            let awaited_predecessor = accepted.content.predecessor.filter(|_| !is_fenced);
+            let awaited_predecessor = accepted.content.predecessor;
             let finished = FinishedMessage {
                 result,
                 expires_at,

@@ -112,3 +112,23 @@ fn senders_take_turns_in_a_queue() {
     simulation.assert_delivered(message);
     assert_eq!(list_handled_payloads(&simulation, 1)[..3], ["0", "carol", "1"]);
 }
+
+#[test]
+fn fenced_retry_does_not_let_its_successor_overtake_earlier_messages() {
+    let (mut simulation, alice, bob) = start_pair();
+    for agent in [&alice, &bob] {
+        simulation.restore_host(Host::Node(agent.node), &Default::default());
+    }
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    send_numbered(&mut simulation, &alice, &bob, 2);
+    let retry = SendRequest { retry: true, ..SendRequest::new(bob.address.clone(), "retry") };
+    let retry = simulation.send_request(&alice, MessageRequest::Send(retry));
+    let last = simulation.send_message(&alice, &bob, "last");
+    assert_failed(&mut simulation, retry, FailureReason::OutcomeUnknown, true);
+
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+
+    simulation.assert_delivered(last);
+    assert_eq!(list_handled_payloads(&simulation, bob.node), ["0", "1", "last"]);
+}
