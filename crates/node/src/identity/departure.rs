@@ -108,6 +108,21 @@ impl Identity {
         }
     }
 
+    /// A backup can name a hub that the agent has left and that was then removed. The hub that the
+    /// agent moved to has the rest of the log. Without a journal, that is the hub that listed it.
+    pub(super) fn select_login_hub(&self, context: &Context, id: AgentId) -> HubId {
+        let agent = &self.agents[&id];
+        if agent.stored.departure.is_some()
+            || context.federation.get_hub(agent.login_hub()).is_some()
+        {
+            return agent.login_hub();
+        }
+        let lacks_events =
+            agent.recovery.as_ref().is_some_and(|recovery| !recovery.is_log_complete);
+        let default_hub = lacks_events.then_some(self.default_hub);
+        self.secrets.find_lost_move(agent).or(default_hub).unwrap_or(agent.login_hub())
+    }
+
     pub(super) fn plan_departure(&mut self, context: &mut Context, id: AgentId) -> Option<Action> {
         let agent = &mut self.agents[&id];
         let departure = agent.stored.departure?;

@@ -14,7 +14,8 @@ use zoweave_protocol::{AgentId, HubId, KeyState, OwnerTag, RotationSecret, key_l
 use zoweave_runtime::LinkId;
 
 use super::agent::{Agent, Mode};
-use super::{Identity, RecoveryCause, tables};
+use super::login::LOGIN_RETRY_DELAY;
+use super::{Identity, RecoveryCause, Timer, tables};
 use crate::Context;
 
 #[derive(Default)]
@@ -55,6 +56,7 @@ impl Identity {
     }
 
     /// Asks for the agents of each available secret that this process has not yet asked about.
+    /// While the process has seen no secret, it keeps checking for the secret file.
     pub(super) fn discover_agents(&mut self, context: &mut Context) {
         let Discovery { former_hubs, pending, completed } = &mut self.discovery;
         let searched_count = context.io.store.get(&tables::SEARCHED_HUB_COUNT, &()).unwrap_or(0);
@@ -67,6 +69,9 @@ impl Identity {
                     self.links.connect_to_hub(hub);
                 }
             }
+        }
+        if pending.is_empty() && completed.is_empty() {
+            self.timers.set(Timer::Discovery, context.io.now.monotonic + LOGIN_RETRY_DELAY);
         }
         self.request_registrations(context);
     }

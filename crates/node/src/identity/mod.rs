@@ -78,6 +78,8 @@ pub struct Identity {
     needs_confirmation: bool,
     timers: Timers<Timer>,
     login_count: u64,
+    /// The version under which the agents were assigned to their links.
+    federation_version: u32,
     /// Set by a graceful stop: the links whose hub has yet to confirm the detach.
     leaving_links: Option<HashSet<LinkId>>,
 }
@@ -90,6 +92,7 @@ enum Timer {
     Departure(AgentId),
     Request(RequestId),
     Reattach(HubId),
+    Discovery,
     RefreshNotices,
     DeleteOldKeys,
     Stop,
@@ -192,6 +195,7 @@ impl Identity {
             needs_confirmation: false,
             timers: Timers::new(),
             login_count: 0,
+            federation_version: context.federation.version(),
             leaving_links: None,
         };
         identity.load(context);
@@ -289,6 +293,12 @@ impl Identity {
         while let Some(timer) = self.timers.pop_due(now) {
             self.handle_timer(context, timer);
         }
+        if std::mem::replace(&mut self.federation_version, context.federation.version())
+            != self.federation_version
+        {
+            self.due_agents
+                .extend(self.agents.values().filter(|agent| !agent.is_attached()).map(Agent::id));
+        }
         if self.has_batch_work() && self.last_batch_at.replace(now) != Some(now) {
             self.create_agents(context);
             self.run_due_agents(context);
@@ -354,8 +364,8 @@ impl Identity {
 
     /// Assigns the agent to a link to its login hub, unless it has one.
     fn assign_slot(&mut self, context: &Context, id: AgentId) {
+        let hub = self.select_login_hub(context, id);
         let agent = &mut self.agents[&id];
-        let hub = agent.login_hub();
         if let Some(slot) = agent.slot {
             if self.links.get_slot_hub(slot) == hub {
                 return;
@@ -382,6 +392,7 @@ impl Identity {
             }
             Timer::Request(request) => self.finish_request(context, request),
             Timer::Reattach(hub) => self.release_next_batch(context, hub),
+            Timer::Discovery => self.discover_agents(context),
             Timer::RefreshNotices => self.refresh_notices(context),
             Timer::DeleteOldKeys => {
                 let has_more =

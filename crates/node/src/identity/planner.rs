@@ -51,6 +51,10 @@ impl Identity {
     fn plan_action(&mut self, context: &mut Context, id: AgentId) -> Option<Action> {
         self.assign_slot(context, id);
         let agent = &self.agents[&id];
+        // The old hub may be dead, and its cosigners have the move too.
+        if !agent.is_blocked() && self.secrets.find_lost_move(agent).is_some() {
+            self.cosigners.show_tip(context, agent);
+        }
         match agent.stored.mode {
             Mode::Conflict | Mode::Duplicitous => None,
             _ if agent.stored.departure.is_some() => self.plan_departure(context, id),

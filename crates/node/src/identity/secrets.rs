@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{AgentId, OwnerTag, RotationSecret};
+use zoweave_protocol::{AgentId, HubId, OwnerTag, RotationSecret};
 use zoweave_runtime::RequestId;
 
 use super::agent::Agent;
@@ -19,14 +19,16 @@ pub(super) struct Secrets {
     /// Secrets that a request brought, kept until its reply.
     supplied: HashMap<RequestId, Vec<RotationSecret>>,
     recorded_changes: HashMap<(AgentId, u32), Change>,
+    /// The sequence number and the new hub of each agent's latest recorded move.
+    last_moves: HashMap<AgentId, (u32, HubId)>,
     /// Set if the journal is unreadable. Any event could then fork a log, so no secret is used.
     journal_error: Option<String>,
 }
 
 impl Secrets {
     pub fn new(storage: Arc<dyn KeyringStorage>) -> Self {
-        let (supplied, recorded_changes) = Default::default();
-        Self { storage, loaded: None, supplied, recorded_changes, journal_error: None }
+        let (supplied, recorded_changes, last_moves) = Default::default();
+        Self { storage, loaded: None, supplied, recorded_changes, last_moves, journal_error: None }
     }
 
     pub fn load_journal(&mut self) -> Vec<JournalEntry> {
@@ -50,6 +52,12 @@ impl Secrets {
 
     pub fn get_recorded_change(&self, agent: AgentId, sequence_number: u32) -> Option<Change> {
         self.recorded_changes.get(&(agent, sequence_number)).copied()
+    }
+
+    /// Returns the new hub of the agent's latest recorded move, if its log lacks that event.
+    pub fn find_lost_move(&self, agent: &Agent) -> Option<HubId> {
+        let &(sequence_number, hub) = self.last_moves.get(&agent.id())?;
+        (sequence_number > agent.latest_key_state().tip.sequence_number).then_some(hub)
     }
 
     pub fn store_secret(&mut self, secret: &RotationSecret) -> Result<(), KeyringError> {
@@ -116,6 +124,10 @@ impl Secrets {
         for entry in entries {
             if let JournalEntry::Event { agent, sequence_number, change } = *entry {
                 self.recorded_changes.insert((agent, sequence_number), change);
+                if let Change::Move(hub) = change {
+                    let last_move = self.last_moves.entry(agent).or_insert((sequence_number, hub));
+                    *last_move = (sequence_number, hub).max(*last_move);
+                }
             }
         }
     }

@@ -18,7 +18,7 @@ use zoweave_protocol::{AlertKind, Frame, HubDescriptor, HubEntry, Settings};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 /// Publishes the first version that `change` needs at `hub`, and returns it.
-fn publish_change(
+pub fn publish_change(
     simulation: &mut Simulation,
     hub: usize,
     base: &FederationFile,

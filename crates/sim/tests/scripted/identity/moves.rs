@@ -1,8 +1,10 @@
 //! Agents that move to another hub or retire.
 
+use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::RelayFrame;
 
 use super::*;
+use crate::federation_changes::publish_change;
 
 fn build_move(
     simulation: &mut Simulation,
@@ -213,4 +215,23 @@ fn restore_to_the_middle_of_a_move_is_reported_as_a_restore() {
 
     simulation.wait_for_state(&alice, AgentState::Attached);
     assert_eq!(list_alert_kinds(&simulation, NODE), [AlertKind::Restored]);
+}
+
+#[test]
+fn backup_from_before_a_move_recovers_without_the_old_hub() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let backup = simulation.take_backup(NODE);
+    let command = build_move(&mut simulation, &[], 3, false);
+    call_for_agent(&mut simulation, 0, command).unwrap();
+    simulation.stop_host(HUB, StopKind::PowerLoss);
+    simulation.restore_host(NODE, &backup);
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 3);
+
+    let base = simulation.federation().file().clone();
+    publish_change(&mut simulation, 3, &base, FederationChange::RemoveHubs(vec!["hub0".into()]));
+    simulation.run_for(SECOND);
+    for (backup, expected_fence) in [(backup, 4), (Backup::default(), 5)] {
+        simulation.restore_host(NODE, &backup);
+        assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, expected_fence);
+    }
 }

@@ -132,3 +132,15 @@ fn supplied_secret_serves_one_command_only() {
         call_for_agent(&mut simulation, 0, build_rotation(&alice, RotateRequest::default()));
     assert_eq!(result.unwrap_err().code, ErrorCode::NeedsSecret);
 }
+
+#[test]
+fn secret_file_that_returns_after_the_start_brings_lost_agents_back() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let secrets = simulation.keyring(0).take_secrets();
+    simulation.restore_host(NODE, &Backup::default());
+    simulation.run_for(SECOND);
+
+    simulation.keyring(0).append_secret(&secrets[0]).unwrap();
+
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).id, alice.id);
+}
