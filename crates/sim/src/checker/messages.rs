@@ -103,9 +103,13 @@ impl<'a> MessageCheck<'a> {
             "{index:?} reached the wrong agent {recipient}"
         );
         let last = self.last_handled.entry((received.sender, recipient)).or_insert(index);
-        // A sender that has lost a message cannot name it as a predecessor.
+        // A sender names no predecessor that it has lost, or that its own clock shows as expired.
+        let may_have_expired =
+            received.expires_at <= received.accepted_at + model.max_clock_offset * 2;
         ensure!(
-            *last <= index || model.has_diverged_since(received.sender, message.creation_index),
+            *last <= index
+                || may_have_expired
+                || model.has_diverged_since(received.sender, message.creation_index),
             "{index:?} was processed after {last:?}"
         );
         *last = index.max(*last);

@@ -89,6 +89,16 @@ impl Driver {
         self.stop_host(Host::Hub(self.find_home_hub(node)));
     }
 
+    /// Brings back the data that one of the last restores replaced.
+    pub(super) fn undo_restore(&mut self) {
+        let mut states = self.discarded_states.iter().rev();
+        if let Some((host, backup)) =
+            states.nth(choose_weighted(&mut self.rng, &[(0, 3), (1, 1)])).cloned()
+        {
+            self.restore_host(host, &backup);
+        }
+    }
+
     pub(super) fn clone_node(&mut self) {
         if self.clones.len() < MAX_CLONE_COUNT {
             let original = self.choose_agent().node;
@@ -106,8 +116,21 @@ impl Driver {
         self.block_paths([(sender, receiver)].into_iter().chain(reverse_path).collect());
     }
 
-    pub(super) fn isolate_host(&mut self) {
-        let host = self.choose_host();
+    pub(super) fn isolate_hub(&mut self) {
+        let hub = self.choose_hub();
+        self.isolate_host(Host::Hub(hub));
+    }
+
+    /// The node may notice at once, or only when its links time out.
+    pub(super) fn isolate_node(&mut self) {
+        let host = Host::Node(self.choose_node());
+        self.isolate_host(host);
+        if self.rng.random() {
+            self.simulation.hosts().for_each(|peer| self.simulation.cut_links(host, peer));
+        }
+    }
+
+    fn isolate_host(&mut self, host: Host) {
         let paths = self.simulation.hosts().flat_map(|other| [(host, other), (other, host)]);
         self.block_paths(paths.collect());
     }
@@ -317,6 +340,8 @@ impl Driver {
 
     fn restore_host(&mut self, host: Host, backup: &Backup) {
         self.maybe_lose_sent_frames(host);
+        self.simulation.request_stop(host, StopKind::Kill);
+        self.discarded_states.push((host, self.simulation.take_backup(host)));
         self.simulation.restore_disk(host, backup);
         self.schedule_start(host, 0);
     }

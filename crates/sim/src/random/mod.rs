@@ -1,7 +1,7 @@
 //! Derives a federation, a workload and a sequence of faults from one seed.
 //!
 //! A run alternates between a wait and an action. Most interesting interleavings are a few
-//! milliseconds wide, so a wait often ends at a chosen step of the protocol, and the next fault
+//! milliseconds wide, so an action often waits for a chosen step of the protocol, and a fault
 //! then prefers the two hosts that took part in it. Faults end after a number of further actions
 //! rather than after a time, so they overlap whatever the waits are.
 
@@ -28,7 +28,7 @@ use zoweave_runtime::LinkId;
 
 use self::dishonest_home::DishonestHome;
 use self::faults::Repair;
-use self::profile::{Profile, Wait};
+use self::profile::{Action, Profile, Trigger, Wait};
 pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Property, Violation};
 use crate::monitor::Activity;
@@ -37,6 +37,7 @@ use crate::{Agent, Backup, Host, MessageIndex, Simulation};
 
 /// Keeps a hub that withholds a notice from being queried in an endless loop.
 const MAX_PROBES_PER_WAIT: usize = 4;
+const MAX_DEFERRED_ACTION_COUNT: usize = 2;
 /// A run with more events than this is in a livelock.
 const MAX_EVENT_COUNT: u64 = 400_000;
 
@@ -82,7 +83,10 @@ struct Driver {
     repairs: Vec<(u32, Repair)>,
     /// The disk states of each host at the start of each action.
     checkpoints: BTreeMap<Host, Vec<Backup>>,
-    /// The frame that ended the last wait.
+    /// The disk states that restores have replaced.
+    discarded_states: Vec<(Host, Backup)>,
+    deferred_actions: Vec<(Trigger, Action)>,
+    /// The frame that ended the last wait, or that a deferred action waited for.
     trigger: Option<Path>,
     /// For each hub, the link on which a stranger asks it for notices.
     probe_links: Vec<Option<LinkId>>,
@@ -111,6 +115,8 @@ impl Driver {
             forks: Vec::new(),
             dishonest_home: None,
             repairs: Vec::new(),
+            discarded_states: Vec::new(),
+            deferred_actions: Vec::new(),
             checkpoints: BTreeMap::new(),
             trigger: None,
         }
@@ -123,15 +129,34 @@ impl Driver {
         }
         self.simulation.world.monitor.activity = Some(Vec::new());
         for _ in 0..self.profile.action_count {
-            let (name, action) = self.profile.draw_action(&mut self.rng);
-            self.simulation.world.print_trace(format_args!("## {name}"));
-            self.record_checkpoints();
-            action(self);
+            let action = self.profile.draw_action(&mut self.rng);
+            match self.profile.draw_deferral(&mut self.rng) {
+                Some(trigger) if self.deferred_actions.len() < MAX_DEFERRED_ACTION_COUNT => {
+                    self.deferred_actions.push((trigger, action))
+                }
+                _ => self.run_action(action),
+            }
             self.apply_due_repairs();
             let wait = self.profile.draw_wait(&mut self.rng);
             self.run_wait(wait);
         }
         self.heal_and_require_progress()
+    }
+
+    fn run_action(&mut self, (name, action): Action) {
+        self.simulation.world.print_trace(format_args!("## {name}"));
+        self.record_checkpoints();
+        action(self);
+    }
+
+    fn run_deferred_actions(&mut self, activity: Activity, path: Path) {
+        let due =
+            self.deferred_actions.extract_if(.., |(trigger, _)| trigger.count_frame(activity));
+        for (_, action) in due.collect::<Vec<_>>() {
+            let wait_trigger = self.trigger.replace(path);
+            self.run_action(action);
+            self.trigger = wait_trigger;
+        }
     }
 
     fn create_agents(&mut self) {
@@ -152,11 +177,9 @@ impl Driver {
         self.trigger = None;
         while self.trigger.is_none() && self.simulation.run_next_event(deadline) {
             while let Some((activity, path)) = self.pop_activity() {
-                if let Some((expected, skip_count)) = &mut trigger
-                    && *expected == activity
-                {
-                    self.trigger = self.trigger.or((*skip_count == 0).then_some(path));
-                    *skip_count = skip_count.saturating_sub(1);
+                self.run_deferred_actions(activity, path);
+                if trigger.take_if(|trigger| trigger.count_frame(activity)).is_some() {
+                    self.trigger = Some(path);
                 }
                 // A round shows that the hub has begun to sign, or is about to change a tip.
                 if let (Activity::Proposal, Host::Hub(hub)) = (activity, path.sender)

@@ -27,71 +27,83 @@ enum Focus {
     Node,
     Everything,
     DishonestHome,
+    /// Several diverging states of one node.
+    Branches,
 }
 
 /// Each action, with the percentage of runs that enable it under each [`Focus`].
 macro_rules! define_actions {
     ($($method:ident $percentages:expr,)*) => {
-        const ACTIONS: &[(Action, [u32; 4])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
+        const ACTIONS: &[(Action, [u32; 5])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
     };
 }
 
 define_actions! {
-    send_message              [ 10,  95, 100,   0],
-    open_task                 [  0,  30,  60,   0],
-    update_task               [  0,  40,  80,   0],
-    rotate_routinely          [ 90,  70,  60,   0],
-    rotate_in_emergency       [ 30,  30,  50,   0],
-    replace_secret            [  5,   8,  20,   0],
-    move_agent                [  8,   8,  25,   0],
-    abandon_hub               [  2,   2,   8,   0],
-    change_federation         [ 20,   6,  30,   0],
-    retire_agent              [  2,   2,   8,   0],
-    resolve_agent             [ 20,   5,  30,   0],
-    query_notices             [ 40,   0,  20,   0],
-    recover_agent             [  0,  10,  20,   0],
-    stop_hub                  [ 30,  45,  50,  30],
-    stop_node                 [ 60,  45,  50,   0],
-    stop_node_and_hub         [  5,  20,  20,   0],
-    pause_host                [ 15,  15,  30,  10],
-    restore_hub               [ 85,  25,  50, 100],
-    restore_several_hubs      [ 55,   3,  15,   0],
-    restore_node              [ 10,  75,  50,   0],
-    restore_node_and_stop_hub [  3,  30,  15,   0],
-    clone_node                [  2,  20,  20,   0],
-    block_path                [ 50,  25,  40,  50],
-    isolate_host              [ 40,  20,  30,  30],
-    cut_links                 [ 15,  35,  40,  20],
-    delay_frames              [ 20,  35,  40,  30],
-    step_clock                [ 10,  10,  25,   0],
-    fill_disk                 [  2,   3,  10,   0],
-    remove_secret             [  0,   5,  10,   0],
-    restart_consumer          [  0,  15,  25,   0],
-    stall_consumer            [  0,  20,  30,   0],
-    disconnect_application    [  0,  20,  25,   0],
-    fork_log                  [  5,   2,  10,   0],
-    forge_envelope            [  5,  10,  30,   0],
-    tamper_with_envelopes     [  0,   5,  15,   0],
-    propose_dishonestly       [  0,   0,   0, 100],
+    send_message              [ 10,  95, 100,   0, 100],
+    open_task                 [  0,  30,  60,   0,  20],
+    update_task               [  0,  40,  80,   0,   0],
+    rotate_routinely          [ 90,  70,  60,   0,  80],
+    rotate_in_emergency       [ 30,  30,  50,   0,  60],
+    replace_secret            [  5,   8,  20,   0,   0],
+    move_agent                [  8,   8,  25,   0,   0],
+    abandon_hub               [  2,   2,   8,   0,   0],
+    change_federation         [ 20,   6,  30,   0,   0],
+    retire_agent              [  2,   2,   8,   0,   0],
+    resolve_agent             [ 20,   5,  30,   0,   0],
+    query_notices             [ 40,   0,  20,   0,   0],
+    recover_agent             [  0,  10,  20,   0,   0],
+    stop_hub                  [ 30,  45,  50,  30,   0],
+    stop_node                 [ 60,  45,  50,   0,  30],
+    stop_node_and_hub         [  5,  20,  20,   0,   0],
+    pause_host                [ 15,  15,  30,  10,   0],
+    restore_hub               [ 85,  25,  50, 100,   0],
+    restore_several_hubs      [ 55,   3,  15,   0,   0],
+    restore_node              [ 10,  75,  50,   0, 100],
+    restore_node_and_stop_hub [  3,  30,  15,   0,   0],
+    undo_restore              [ 10,  20,  20,   0, 100],
+    clone_node                [  2,  20,  20,   0,  20],
+    block_path                [ 50,  25,  40,  50,   0],
+    isolate_hub               [ 30,  10,  20,  30,   0],
+    isolate_node              [ 30,  10,  10,   0,  80],
+    cut_links                 [ 15,  35,  40,  20,   0],
+    delay_frames              [ 20,  35,  40,  30,   0],
+    step_clock                [ 10,  10,  25,   0,   0],
+    fill_disk                 [  2,   3,  10,   0,   0],
+    remove_secret             [  0,   5,  10,   0,   0],
+    restart_consumer          [  0,  15,  25,   0,   0],
+    stall_consumer            [  0,  20,  30,   0,   0],
+    disconnect_application    [  0,  20,  25,   0,   0],
+    fork_log                  [  5,   2,  10,   0,   0],
+    forge_envelope            [  5,  10,  30,   0,   0],
+    tamper_with_envelopes     [  0,   5,  15,   0,   0],
+    propose_dishonestly       [  0,   0,   0, 100,   0],
 }
 
 const MAIN_ACTION_PERCENTAGE: u32 = 55;
 
+/// From those of nodes to those of groups.
 const TRIGGERS: [Activity; 8] = [
-    Activity::Login,
-    Activity::Verdict,
-    Activity::VersionReport,
     Activity::Transfer,
+    Activity::VersionReport,
+    Activity::Verdict,
+    Activity::Login,
     Activity::Proposal,
     Activity::Cosignature,
     Activity::CatchUp,
     Activity::Broadcast,
 ];
 
-/// A wait ends after `timeout`, or at a frame of the given kind after skipping that many.
+/// Fires at a frame of one kind.
+pub(super) struct Trigger {
+    activity: Activity,
+    /// How many such frames pass first.
+    skip_count: u32,
+}
+
+/// A wait ends after `timeout`, or when its trigger fires.
 pub(super) struct Wait {
     pub timeout: Duration,
-    pub trigger: Option<(Activity, u32)>,
+    pub trigger: Option<Trigger>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -118,6 +130,9 @@ pub(super) struct Profile {
     pub action_count: usize,
     /// The probability with which an action takes the first agent, node or hub.
     pub bias: f64,
+    /// The probability with which an action waits for one of `triggers`, while others go on.
+    deferral_probability: f64,
+    triggers: &'static [Activity],
     /// The most further actions that a fault lasts for.
     pub max_fault_length: u32,
     /// The probability with which a restore takes a state from the start of an action.
@@ -135,7 +150,8 @@ impl Profile {
             rng,
             &[
                 (Focus::Group, 6),
-                (Focus::Node, 10),
+                (Focus::Node, 8),
+                (Focus::Branches, 3),
                 (Focus::Everything, 4),
                 (Focus::DishonestHome, 1),
             ],
@@ -143,6 +159,7 @@ impl Profile {
         let hub_count = match focus {
             Focus::Group => choose_weighted(rng, &[(2, 2), (3, 2), (4, 6), (5, 1), (6, 2), (7, 1)]),
             Focus::Node => choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)]),
+            Focus::Branches => 2,
             Focus::DishonestHome => choose_weighted(rng, &[(4, 4), (5, 1), (6, 2)]),
             Focus::Everything => choose_weighted(rng, &[(2, 3), (3, 3), (4, 4), (6, 2), (8, 1)]),
         };
@@ -181,7 +198,16 @@ impl Profile {
             agents_per_link: if rng.random() { NonZeroUsize::MIN } else { NonZeroUsize::MAX },
             inbox_capacity: choose_weighted(rng, &[(2, 1), (1000, 5)]),
             action_count: rng.random_range(10..=60),
-            bias: choose_weighted(rng, &[(0.0, 1), (0.4, 2), (0.8, 2)]),
+            bias: match focus {
+                Focus::Branches => 1.0,
+                _ => choose_weighted(rng, &[(0.0, 1), (0.4, 2), (0.8, 2)]),
+            },
+            deferral_probability: choose_weighted(rng, &[(0.0, 1), (0.3, 1), (0.7, 1)]),
+            triggers: match focus {
+                Focus::Node | Focus::Branches => &TRIGGERS[..4],
+                Focus::Group | Focus::DishonestHome => &TRIGGERS[3..],
+                Focus::Everything => &TRIGGERS,
+            },
             max_fault_length: choose_weighted(rng, &[(1, 2), (3, 3), (8, 2), (30, 1)]),
             checkpoint_bias: choose_weighted(rng, &[(0.0, 1), (0.5, 1), (0.9, 2)]),
             backup_ages: [
@@ -199,6 +225,12 @@ impl Profile {
         ACTIONS[choose_weighted(rng, &self.actions)].0
     }
 
+    /// Returns the trigger for which the next action waits, if any.
+    pub fn draw_deferral(&self, rng: &mut ChaCha8Rng) -> Option<Trigger> {
+        let activity = *self.triggers.choose(rng)?;
+        rng.random_bool(self.deferral_probability).then(|| Trigger::draw(rng, activity))
+    }
+
     pub fn draw_wait(&self, rng: &mut ChaCha8Rng) -> Wait {
         let hop = self.compute_hop_time();
         let (range, trigger) = match choose_weighted(rng, &self.waits) {
@@ -208,10 +240,8 @@ impl Profile {
             WaitKind::Settle => (hop * 10..=hop * 20 + Duration::from_millis(700), None),
             WaitKind::Long => (Duration::from_secs(2)..=Duration::from_secs(40), None),
             WaitKind::Until(activity) => {
-                let skip_count =
-                    choose_weighted(rng, &[(0, 4), (1, 3), (2, 2), (3, 1), (4, 1), (6, 1)]);
                 let timeout = hop * 20 + Duration::from_millis(700);
-                (timeout..=timeout, Some((activity, skip_count)))
+                (timeout..=timeout, Some(Trigger::draw(rng, activity)))
             }
         };
         Wait { timeout: rng.random_range(range), trigger }
@@ -220,6 +250,20 @@ impl Profile {
     /// The longest time for a frame to be released and to arrive.
     pub fn compute_hop_time(&self) -> Duration {
         *self.options.timing.link_latency.end() + *self.options.timing.sync_latency.end()
+    }
+}
+
+impl Trigger {
+    fn draw(rng: &mut ChaCha8Rng, activity: Activity) -> Self {
+        let skip_count = choose_weighted(rng, &[(0, 4), (1, 3), (2, 2), (3, 1), (4, 1), (6, 1)]);
+        Self { activity, skip_count }
+    }
+
+    /// Returns whether the trigger fires at this frame.
+    pub fn count_frame(&mut self, activity: Activity) -> bool {
+        let is_due = self.activity == activity && self.skip_count == 0;
+        self.skip_count = self.skip_count.saturating_sub((self.activity == activity).into());
+        is_due
     }
 }
 
