@@ -36,6 +36,7 @@ pub(super) struct Cosigners {
 /// One tip on its way to a quorum.
 struct Replication {
     home: HubId,
+    group_version: u32,
     tip: Tip,
     started_at: Instant,
     storing_cosigners: HashSet<HubId>,
@@ -69,14 +70,24 @@ impl Cosigners {
     pub fn show_tip(&mut self, context: &Context, agent: &Agent) {
         let (id, home, tip) = (agent.id(), agent.login_hub(), agent.latest_key_state().tip);
         let Some(group) = context.federation.get_group(home) else { return };
-        if self.replications.get(&id).is_some_and(|known| (known.home, known.tip) == (home, tip)) {
+        let group_version = group.version;
+        let known =
+            self.replications.get(&id).map(|known| (known.home, known.group_version, known.tip));
+        if known == Some((home, group_version, tip)) {
             return;
         }
         let (storing_cosigners, current_cosigners) = Default::default();
         let started_at = context.io.now.monotonic;
         self.replications.insert(
             id,
-            Replication { home, tip, started_at, storing_cosigners, current_cosigners },
+            Replication {
+                home,
+                group_version,
+                tip,
+                started_at,
+                storing_cosigners,
+                current_cosigners,
+            },
         );
         for &cosigner in &group.cosigners {
             let request = Request { id, tip, first_event: tip.sequence_number };

@@ -1,7 +1,7 @@
 //! Agents that move to another hub or retire.
 
 use zoweave_protocol::federation::FederationChange;
-use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::wire::{LookupFrame, RelayFrame};
 
 use super::*;
 use crate::federation_changes::publish_change;
@@ -234,4 +234,21 @@ fn backup_from_before_a_move_recovers_without_the_old_hub() {
         simulation.restore_host(NODE, &backup);
         assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, expected_fence);
     }
+}
+
+#[test]
+fn move_completes_once_an_unreachable_cosigner_is_replaced() {
+    let mut simulation = Simulation::start(Options { hub_count: 8, ..Options::default() });
+    let alice = simulation.create_agent(0, "alice");
+    let command = build_move(&mut simulation, &[], 1, true);
+    simulation.set_frame_filter(|_, receiver, frame| match (receiver, frame) {
+        (Host::Hub(3..=5), Frame::Lookup(LookupFrame::Show(_))) => FrameAction::Drop,
+        _ => FrameAction::Deliver,
+    });
+    assert_eq!(call_for_agent(&mut simulation, 0, command).unwrap().cosigner_count, 2);
+
+    let base = simulation.federation().file().clone();
+    publish_change(&mut simulation, 1, &base, FederationChange::RemoveHubs(vec!["hub5".into()]));
+
+    simulation.wait_for_state(&alice, AgentState::Attached);
 }
