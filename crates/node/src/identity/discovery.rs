@@ -55,6 +55,11 @@ impl Identity {
         hubs.all(|hub| hub != self.default_hub && self.links.get_last_error(hub).is_some())
     }
 
+    /// Whether the hubs have shown that the store lacks no agent.
+    pub fn has_all_agents(&self) -> bool {
+        self.discovery.pending.is_empty() && !self.discovery.completed.is_empty()
+    }
+
     /// Asks for the agents of each available secret that this process has not yet asked about.
     /// While the process has seen no secret, it keeps checking for the secret file.
     pub(super) fn discover_agents(&mut self, context: &mut Context) {

@@ -97,8 +97,12 @@ impl Inbox {
         let mut statuses = vec![SettleStatus::NotClaimed; messages.len()];
         let mut items_by_agent = HashMap::<_, Vec<_>>::default();
         for (index, key) in messages.into_iter().enumerate() {
-            // An agent in a terminal state has no claims, and can attach only through a recovery.
             let agent = services.identity.find_agent(&key.agent);
+            // The store may have lost the agent, and another restore may bring its claim back.
+            if agent.is_none() && !services.identity.has_all_agents() {
+                statuses[index] = SettleStatus::Unconfirmed;
+            }
+            // An agent in a terminal state has no claims, and can attach only through a recovery.
             if let Some(agent) =
                 agent.filter(|agent| services.get_terminal_reason(*agent).is_none())
             {
@@ -107,7 +111,7 @@ impl Inbox {
                 items_by_agent.entry(agent).or_default().push((index, key, statuses[index]));
             }
         }
-        if items_by_agent.is_empty() {
+        if !statuses.contains(&SettleStatus::Unconfirmed) {
             return services.context.io.reply(request, statuses.into());
         }
         let agents: Vec<_> = items_by_agent.keys().copied().collect();

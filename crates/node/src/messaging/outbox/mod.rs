@@ -37,6 +37,8 @@ pub(super) struct Outbox {
     usage: Usage,
     /// Messages at lower positions were created by an earlier process.
     first_own_position: u64,
+    /// Replaces it for an agent whose messages a clone of this process may have transmitted.
+    first_private_positions: HashMap<AgentId, u64>,
     next_position: u64,
     expiry: ExpiryIndex<OutboxKey>,
     waiters: OutcomeWaiters,
@@ -78,6 +80,7 @@ impl Outbox {
             streams,
             usage,
             first_own_position: next_position,
+            first_private_positions: HashMap::default(),
             next_position,
             expiry: ExpiryIndex::load(store, &EXPIRY, (AgentId::MIN, MessageId::MIN)),
             waiters: OutcomeWaiters::default(),
@@ -207,7 +210,7 @@ impl Outbox {
     ) {
         // A backup can hold a message as never transmitted, and can lack the first call of a retry.
         let may_have_been_processed = message.recipient_sequence_number.is_some()
-            || message.position < self.first_own_position
+            || !self.is_private(key.0, message)
             || message.is_retry;
         self.finish_message(
             services,

@@ -11,7 +11,7 @@ use zoweave_protocol::{AgentId, FailureReason, codec};
 use super::stream::StreamKey;
 use super::tables::{BODIES, OutboxKey, PENDING, PendingMessage, RECOVERIES};
 use super::{Outbox, get_task_failure};
-use crate::identity::Agent;
+use crate::identity::{Agent, RecoveryCause};
 use crate::messaging::services::Services;
 use crate::messaging::transport::{Transmission, Transmitter};
 use crate::pins::{Peer, Resolution, ResolveError};
@@ -22,9 +22,26 @@ const MAX_MESSAGES_PER_TURN: usize = 32;
 const MAX_MESSAGES_PER_FLUSH: usize = 4096;
 
 impl Outbox {
-    pub fn record_recovery(&mut self, services: &mut Services, agent: AgentId) {
+    pub fn record_recovery(
+        &mut self,
+        services: &mut Services,
+        agent: AgentId,
+        cause: RecoveryCause,
+    ) {
+        // A process that was once current becomes stale only through another process.
+        if cause == RecoveryCause::Clone
+            || services.identity.get_agent(agent).is_some_and(Agent::was_attached)
+        {
+            self.first_private_positions.insert(agent, self.next_position);
+        }
         let now = services.now().wall;
         services.store_mut().put(&RECOVERIES, &agent, &now);
+    }
+
+    /// Whether no other process can have transmitted `message`.
+    pub(super) fn is_private(&self, agent: AgentId, message: &PendingMessage) -> bool {
+        message.position
+            >= *self.first_private_positions.get(&agent).unwrap_or(&self.first_own_position)
     }
 
     /// Returns whether a restore may have erased the first call of a send that is being retried.
@@ -104,7 +121,7 @@ impl Outbox {
     ) {
         let (agent, id) = key;
         let is_first_copy = message.recipient_sequence_number.is_none()
-            && message.position >= self.first_own_position
+            && self.is_private(agent, &message)
             && !(message.is_retry && self.may_have_lost_sends(services, agent));
         let stream_key = message.build_stream_key(agent);
         let (Some(stream), Some(attached), Some(body)) = (

@@ -178,3 +178,43 @@ fn power_loss_at_any_step_of_a_delivery_costs_only_time() {
         );
     }
 }
+
+#[test]
+fn node_that_lost_its_disk_does_not_let_a_consumer_forget_a_claim() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let message = simulation.send_message(&alice, &bob, "once");
+    simulation.run_for(SETTLE_TIME);
+    let backup = simulation.take_backup(BOB_NODE);
+    simulation.isolate_host(BOB_NODE);
+    simulation.restore_host(BOB_NODE, &Backup::default());
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.restore_host(BOB_NODE, &backup);
+    simulation.heal_partitions();
+
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn message_that_a_clone_of_its_sender_transmitted_is_fenced() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.isolate_host(ALICE_NODE);
+    simulation.cut_links(ALICE_NODE, Host::Hub(0));
+    simulation.run_for(SETTLE_TIME);
+    let message = simulation.send_message(&alice, &bob, "once");
+    simulation.run_for(SETTLE_TIME);
+    let backup = simulation.take_backup(ALICE_NODE);
+    let clone = Host::Node(simulation.clone_node(0, &backup, false));
+    simulation.start_host(clone);
+    simulation.run_for(SETTLE_TIME);
+    simulation.stop_host(clone, StopKind::Graceful);
+    simulation.restore_host(BOB_NODE, &Backup::default());
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.heal_partitions();
+
+    assert_failed(&mut simulation, message, FailureReason::OutcomeUnknown, true);
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+}
