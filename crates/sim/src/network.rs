@@ -49,6 +49,7 @@ struct End {
     /// Ordered by arrival time.
     inbound: VecDeque<(Instant, Packet)>,
     silent_interval_count: u32,
+    is_reset: bool,
     liveness: Liveness,
     last_received_at: Instant,
 }
@@ -157,6 +158,7 @@ impl Network {
                     state,
                     inbound,
                     silent_interval_count: 0,
+                    is_reset: false,
                     liveness: Liveness::Active,
                     last_received_at: arrival,
                 },
@@ -216,7 +218,11 @@ impl Network {
     /// Closes the ends at `host` of its links with `peer`, and discards the frames towards them.
     pub fn reset_links(&mut self, host: Host, peer: Host, now: Instant) {
         for id in self.find_ends(|own, other| (own, other) == (host, peer)) {
-            self.ends.entry(id).and_modify(|end| end.inbound.clear());
+            self.ends.entry(id).and_modify(|end| {
+                end.inbound.clear();
+                // The host notices this even behind a partition.
+                end.is_reset = true;
+            });
             self.enqueue_packet(id, Packet::Close, now);
         }
     }
@@ -303,7 +309,7 @@ impl Network {
             end.silent_interval_count = 0;
             return Some(Packet::Close);
         }
-        if self.blocked_paths.contains(&(sender, end.host)) {
+        if self.blocked_paths.contains(&(sender, end.host)) && !end.is_reset {
             return None;
         }
         let (mut index, mut is_bulk_held) = (0, false);

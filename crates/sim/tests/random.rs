@@ -1,0 +1,61 @@
+//! A fixed set of seeds. `zoweave-sim` runs longer sweeps, and searches for every rule removal.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+
+use zoweave_protocol::mutation::Rule;
+use zoweave_sim::random::{Sweep, SweepReport, run_seed};
+
+fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
+    let thread_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+    Sweep { seeds, removed_rule, thread_count, max_failure_count: 1 }.run(|_| {})
+}
+
+#[test]
+fn promises_hold_under_random_faults() {
+    let report = run_sweep(0..1000, None);
+    assert_eq!(report.failures, []);
+    let SweepReport {
+        restore_count,
+        clone_count,
+        fork_count,
+        forgery_count,
+        handler_run_count,
+        ..
+    } = report;
+    assert!(
+        ![restore_count, clone_count, fork_count, forgery_count, handler_run_count].contains(&0),
+        "{report:?}"
+    );
+}
+
+#[test]
+fn seed_determines_the_history() {
+    let format_history = |seed| format!("{:?}", run_seed(seed, None).0.history());
+    for seed in 0..20 {
+        let replay = std::thread::spawn(move || format_history(seed));
+        assert!(format_history(seed) == replay.join().unwrap(), "seed {seed} does not replay");
+    }
+}
+
+/// Any change to a machine's frames changes what a seed does, so this searches instead of naming
+/// seeds. The other removals take too many seeds, and have only scripted counterexamples here.
+#[test]
+#[cfg(debug_assertions)]
+fn frequent_counterexamples_are_found() {
+    for rule in [
+        Rule::HomeHubSignsLast,
+        Rule::HomeHubCatchesUp,
+        Rule::CosignerCatchesUp,
+        Rule::ReadQuorumExcludesRecoveringMembers,
+        Rule::LoginAfterColdStart,
+        Rule::HubConfirmsClaim,
+        Rule::FenceRejectsRedelivery,
+        Rule::RecipientSequenceNumberIsFixed,
+        Rule::RoundWritesRecordAtAttach,
+        Rule::SameProcessAttaches,
+        Rule::FirstVersionIsPresentedVersion,
+    ] {
+        assert_ne!(run_sweep(0..5000, Some(rule)).failures, [], "{rule:?}");
+    }
+}
