@@ -140,7 +140,6 @@ impl Driver {
         self.simulation.cut_links(sender, receiver);
     }
 
-    /// The sender may give up on the link and use a new one, which then overtakes the old one.
     pub(super) fn delay_frames(&mut self) {
         let (sender, receiver) = self.choose_path();
         let max_delay =
@@ -150,9 +149,14 @@ impl Driver {
             receiver,
             self.rng.random_range(Duration::ZERO..max_delay),
         );
-        if self.rng.random() {
-            self.simulation.reset_links(sender, receiver);
-        }
+    }
+
+    /// The sender gives up on a slow link and uses a new one, which then overtakes the old one.
+    pub(super) fn abandon_link(&mut self) {
+        let (sender, receiver) = self.choose_path();
+        let delay = Duration::from_millis(1 << self.rng.random_range(8..15));
+        self.simulation.delay_frames(sender, receiver, delay);
+        self.simulation.reset_links(sender, receiver);
     }
 
     /// Most steps keep all clocks within `max_clock_skew` of each other.

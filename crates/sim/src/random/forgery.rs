@@ -8,7 +8,7 @@ use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::lookup::Submission;
 use zoweave_protocol::wire::relay::Transfer;
-use zoweave_protocol::wire::{LookupFrame, RelayFrame};
+use zoweave_protocol::wire::{BroadcastFrame, LookupFrame, RelayFrame};
 use zoweave_protocol::{
     AgentId, Credentials, EnvelopeHeader, EnvelopeKind, Frame, KeyEvent, KeyState, MessageId,
     Notice, RotationReason, RotationSecret, Statement, codec,
@@ -132,6 +132,18 @@ impl Driver {
             FrameAction::Deliver
         });
         self.schedule_repair(1, Repair::ClearFrameFilter);
+    }
+
+    /// Stops the broadcast for the rest of the run. It spreads most events before a round does, and
+    /// P1 must hold without it.
+    pub(super) fn suppress_bulletins(&mut self) {
+        self.simulation.set_frame_filter(|_, _, frame| match frame {
+            Frame::Broadcast(BroadcastFrame::Publish(_) | BroadcastFrame::Offer(_)) => {
+                FrameAction::Drop
+            }
+            _ => FrameAction::Deliver,
+        });
+        self.repairs.push((u32::MAX, Repair::ClearFrameFilter));
     }
 
     /// Returns the log on the disk of the agent's node, and the node's secrets.

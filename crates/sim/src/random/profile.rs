@@ -67,6 +67,7 @@ define_actions! {
     isolate_node              [ 30,  10,  10,   0,  80],
     cut_links                 [ 15,  35,  40,  20,   0],
     delay_frames              [ 20,  35,  40,  30,   0],
+    abandon_link              [ 15,  55,  30,  10,   0],
     step_clock                [ 10,  10,  25,   0,   0],
     fill_disk                 [  2,   3,  10,   0,   0],
     remove_secret             [  0,   5,  10,   0,   0],
@@ -76,6 +77,7 @@ define_actions! {
     fork_log                  [  5,   2,  10,   0,   0],
     forge_envelope            [  5,  10,  30,   0,   0],
     tamper_with_envelopes     [  0,   5,  15,   0,   0],
+    suppress_bulletins        [ 55,   0,   0,  55,   0],
     propose_dishonestly       [  0,   0,   0, 100,   0],
 }
 
