@@ -328,12 +328,10 @@ impl Broadcast {
             events: vec![event.clone()],
             may_create: false,
         };
-        let logs = events.iter().map(build_submission).collect();
+        witness.merge_logs_after_catch_up(context, events.iter().map(build_submission).collect());
+        // A possible fork does not wait for the catch-up.
         events.retain(|event| self.archive.is_contested(event));
-        if events.is_empty() {
-            return witness.merge_logs_after_catch_up(context, logs);
-        }
-        witness.merge_logs(context, logs);
+        witness.merge_logs(context, events.iter().map(build_submission).collect());
         for event in &events {
             self.schedule_contested_rotation(context, witness, event);
         }

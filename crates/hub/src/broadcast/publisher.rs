@@ -168,6 +168,11 @@ impl Broadcast {
         let ((agent, _), now) = (key, context.io.now.monotonic);
         let event = context.io.store.get(&UNPUBLISHED, &key)?;
         let mut is_needed = !self.archive.is_covered(context, &event);
+        // After a restore, nodes repeat rotations that this hub's previous process has published.
+        if is_needed && !self.is_synchronized() && has_reason(&event, RotationReason::Routine) {
+            self.publisher.timers.set(key, now + HOME_TIMEOUT);
+            return None;
+        }
         if is_needed && self.archive.is_using_reserve(context.hub_id, Quota::Rotations) {
             if !has_reason(&event, RotationReason::Emergency) {
                 tracing::warn!(%agent, "half of the broadcast quota is used; leaving a rotation to others");

@@ -219,7 +219,7 @@ impl Witness {
     /// Serves the hub's own group first, and then the others in turn.
     pub(crate) fn flush(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
-        self.budget.renew(now);
+        self.budget.renew(now, !self.own.is_current());
         if !self.members().any(|member| member.is_due(now)) {
             return;
         }
