@@ -12,9 +12,12 @@ use anyhow::{Result, ensure};
 use zoweave_protocol::SigningKey;
 
 use crate::federation::Fixture;
+use crate::process::read_cpu_seconds;
 use crate::results::{Results, compute_quantile};
 
 const SAMPLE_COUNT: usize = 1000;
+/// Enough that starting the hub's thread pool does not count.
+const HANDSHAKE_COUNT: usize = 4000;
 
 /// Costs in milliseconds.
 pub struct Primitives {
@@ -25,6 +28,8 @@ pub struct Primitives {
     round_trip: f64,
     /// CPU time of both ends.
     handshake: f64,
+    /// The hub's part of `handshake`.
+    accept: f64,
     core_count: f64,
 }
 
@@ -32,6 +37,7 @@ impl Primitives {
     pub async fn measure(binary: &Path, results: &mut Results) -> Result<Self> {
         let (key, message) = (SigningKey::from_seed(rand::random()), [0; 128]);
         let (public_key, signature) = (key.public_key(), key.sign_raw(&message));
+        let [accept, dial] = measure_handshake_ms(binary).await?;
         let primitives = Self {
             sign: measure_median_ms(|| Ok(key.sign_raw(&message)))?,
             verify: measure_median_ms(|| {
@@ -43,7 +49,8 @@ impl Primitives {
             })?,
             sync: measure_sync_ms(&tempfile::tempfile()?)?,
             round_trip: measure_round_trip_ms()?,
-            handshake: measure_handshake_ms(binary).await?,
+            handshake: accept + dial,
+            accept,
             core_count: std::thread::available_parallelism()?.get() as f64,
         };
         results.add_sample("Machine: cores", primitives.core_count);
@@ -80,9 +87,9 @@ impl Primitives {
         f64::from(client_count) * (self.handshake + self.sign + self.verify) / self.core_count
     }
 
-    /// The hub's share of that, taking half of each handshake.
+    /// The hub's share of that.
     pub fn estimate_accept_cpu_ms(&self, client_count: u32) -> f64 {
-        f64::from(client_count) * (self.handshake / 2.0 + self.verify)
+        f64::from(client_count) * (self.accept + self.verify)
     }
 
     /// Both nodes sync once. The message crosses five connections, and the hub confirms the claim.
@@ -125,11 +132,13 @@ fn measure_round_trip_ms() -> Result<f64> {
     measure_median_ms(|| Ok(client.write_all(&[0]).and_then(|()| client.read_exact(&mut [0]))?))
 }
 
-async fn measure_handshake_ms(binary: &Path) -> Result<f64> {
+/// Returns the CPU time of the hub and of the client.
+async fn measure_handshake_ms(binary: &Path) -> Result<[f64; 2]> {
     let fixture = Fixture::start(binary, 0).await?;
     let process_ids = [fixture.get_hub_process_id()?, std::process::id()];
-    let cpu_seconds_before = crate::process::read_cpu_seconds(&process_ids);
-    let links = fixture.open_links(SAMPLE_COUNT).await?;
-    Ok((crate::process::read_cpu_seconds(&process_ids) - cpu_seconds_before) * 1000.0
-        / links.len() as f64)
+    let read_cpu_ms = || process_ids.map(|id| read_cpu_seconds(&[id]) * 1000.0);
+    let before = read_cpu_ms();
+    let links = fixture.open_links(HANDSHAKE_COUNT).await?;
+    let after = read_cpu_ms();
+    Ok([0, 1].map(|index| (after[index] - before[index]) / links.len() as f64))
 }
