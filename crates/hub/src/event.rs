@@ -77,8 +77,8 @@ pub enum Event {
         agent: AgentId,
     },
 
-    // From the relay.
-    /// The mailbox of `agent` has envelopes that cannot be delivered yet.
+    // From the relay and from lookups.
+    /// A message for `agent` waits in its mailbox or at its sender.
     MailWaiting {
         agent: AgentId,
     },

@@ -11,10 +11,10 @@ use zoweave_protocol::{AgentId, Instant};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Lookup;
-use crate::Context;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
 use crate::witness::{AgentStatus, Witness};
+use crate::{Context, Event};
 
 /// How long a [`QueryMode::Notice`] query waits for a round that can succeed. Notices are kept in
 /// memory only, so the first query for an offline agent needs one.
@@ -100,6 +100,12 @@ impl Lookup {
             None => self.answer_request(context, witness, request, status),
             Some(timeout) if self.limiter.open_request(context, request.link) => {
                 self.held_queries.insert(request, context.io.now.monotonic + timeout);
+                // A node awaits a notice only because it has a message for the agent.
+                if request.query.mode == QueryMode::AwaitNotice
+                    && context.links.get_role(request.link) != Some(LinkRole::Stranger)
+                {
+                    context.emit(Event::MailWaiting { agent: request.query.agent });
+                }
             }
             Some(_) => self.answer_request(context, witness, request, AnswerStatus::RateLimited),
         }
