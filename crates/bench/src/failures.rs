@@ -47,7 +47,9 @@ pub async fn measure_restore_with_shared_links(
     agent_count: u32,
 ) -> Result<()> {
     let mut scenario: Table = HUB_RESTORE.parse()?;
-    scenario["topology"]["link_per_agent_hubs"] = toml::Value::Array(Vec::new());
+    // Building the key histories would double the time of the run.
+    (scenario["topology"].as_table_mut().context("the scenario has no topology")?)
+        .retain(|key, _| !matches!(key, "link_per_agent_hubs" | "history_length"));
     scenario["topology"]["hub_agents"]["0"] = agent_count.into();
     let report = run_scenario(binary, &scenario).await?;
     let name = format!("Restore, {agent_count} agents, one link per node");
