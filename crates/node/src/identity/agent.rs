@@ -252,6 +252,15 @@ impl Agent {
             || self.rotation.as_ref().is_some_and(|rotation| rotation.bypass_hub_at.is_some())
     }
 
+    pub(super) fn is_logging_in(&self) -> bool {
+        matches!(self.session, Session::LoggingIn { .. })
+    }
+
+    pub(super) fn has_urgent_rotation(&self) -> bool {
+        (self.rotation.as_ref())
+            .is_some_and(|rotation| rotation.is_emergency || rotation.bypass_hub_at.is_some())
+    }
+
     pub(super) fn is_rotating(&self) -> bool {
         let is_tip_stored =
             self.stored.is_acknowledged || self.may_sign || self.key_state().is_retired();

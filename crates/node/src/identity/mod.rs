@@ -17,6 +17,7 @@ mod planner;
 mod reattachment;
 mod recovery;
 mod rotation;
+mod rotation_window;
 mod secrets;
 mod tables;
 mod waiters;
@@ -40,6 +41,7 @@ use self::creation::Creation;
 use self::departure::PendingMove;
 use self::discovery::Discovery;
 use self::reattachment::Reattachment;
+use self::rotation_window::RotationWindow;
 use self::secrets::Secrets;
 pub use self::tables::{StoredKeys, read_log, read_stored_keys};
 use self::waiters::Waiters;
@@ -66,6 +68,7 @@ pub struct Identity {
     pending_moves: Vec<PendingMove>,
     discovery: Discovery,
     waiters: Waiters,
+    rotation_window: RotationWindow,
     reattachments: HashMap<HubId, Reattachment>,
     /// The agents whose next action must be planned. An agent may be in it more than once.
     due_agents: VecDeque<AgentId>,
@@ -93,6 +96,7 @@ enum Timer {
     Request(RequestId),
     Reattach(HubId),
     Discovery,
+    RotationWindow,
     RefreshNotices,
     DeleteOldKeys,
     Stop,
@@ -187,6 +191,7 @@ impl Identity {
             creations: VecDeque::new(),
             discovery: Discovery::default(),
             waiters: Waiters::default(),
+            rotation_window: RotationWindow::default(),
             reattachments: HashMap::default(),
             due_agents: VecDeque::new(),
             pending_moves: Vec::new(),
@@ -393,6 +398,7 @@ impl Identity {
             Timer::Request(request) => self.finish_request(context, request),
             Timer::Reattach(hub) => self.release_next_batch(context, hub),
             Timer::Discovery => self.discover_agents(context),
+            Timer::RotationWindow => self.advance_rotation_window(context.io.now.monotonic),
             Timer::RefreshNotices => self.refresh_notices(context),
             Timer::DeleteOldKeys => {
                 let has_more =

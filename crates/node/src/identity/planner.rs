@@ -77,7 +77,9 @@ impl Identity {
         if agent.is_attached()
             || (is_bypassing_hub && mutation::is_removed(Rule::DetachedRotationIsRecovery))
         {
-            return Some(Action::Rotate(job));
+            let is_admitted =
+                agent.has_urgent_rotation() || self.admit_rotation(id, context.io.now.monotonic);
+            return is_admitted.then_some(Action::Rotate(job));
         }
         if is_bypassing_hub && agent.may_sign {
             if agent.is_reattaching {

@@ -26,6 +26,10 @@ pub(super) struct Reattachment {
     released_count: usize,
 }
 
+pub(super) fn compute_batch_length(agent_count: usize) -> usize {
+    agent_count.div_ceil(BATCH_COUNT).max(MIN_BATCH_LENGTH)
+}
+
 impl Identity {
     /// Lets an agent with waiting work dial and log in before idle agents.
     pub fn prioritize_attach(&mut self, id: AgentId) {
@@ -51,7 +55,7 @@ impl Identity {
             if matches!(agent.session, Session::Deferred) {
                 continue;
             }
-            let is_idle = agent.is_attached() && agent.rotation.is_none();
+            let is_idle = agent.is_attached() && !agent.has_urgent_rotation();
             agent.is_reattaching = false;
             self.detach_agent(context, id);
             if is_idle {
@@ -90,7 +94,7 @@ impl Identity {
         else {
             return;
         };
-        let batch_length = agents.len().div_ceil(BATCH_COUNT).max(MIN_BATCH_LENGTH);
+        let batch_length = compute_batch_length(agents.len());
         let previous_batch = agents[..released_count].iter().rev().take(batch_length);
         if previous_batch.filter(|id| self.is_awaiting_hub(**id)).count() <= batch_length / 2 {
             for &id in agents[released_count..].iter().take(batch_length) {
@@ -114,8 +118,8 @@ impl Identity {
     }
 
     fn is_awaiting_hub(&self, id: AgentId) -> bool {
-        let Agent { session, slot, .. } = &self.agents[&id];
-        matches!(session, Session::LoggingIn { .. })
-            || slot.is_some_and(|slot| self.links.get_joined_link(slot).is_none())
+        let agent = &self.agents[&id];
+        agent.is_logging_in()
+            || agent.slot.is_some_and(|slot| self.links.get_joined_link(slot).is_none())
     }
 }

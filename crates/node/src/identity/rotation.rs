@@ -74,7 +74,9 @@ impl Identity {
         if request.may_bypass_hub && rotation.bypass_hub_at.is_none() {
             self.schedule_hub_bypass(context, id);
         }
-        self.prioritize_attach(id);
+        if self.agents[&id].has_urgent_rotation() {
+            self.prioritize_attach(id);
+        }
         if request.is_emergency {
             self.due_agents.push_front(id);
         } else {
