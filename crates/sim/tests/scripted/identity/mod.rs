@@ -3,6 +3,7 @@
 mod admission;
 mod clones;
 mod moves;
+mod pacing;
 mod restarts;
 mod restores;
 mod rotations;

@@ -1,0 +1,69 @@
+//! Bulk logins and rotations, which must not delay the agents that have work.
+
+use std::num::NonZeroUsize;
+
+use super::*;
+
+const IDLE_AGENT_COUNT: usize = 160;
+
+fn count_attached_agents(simulation: &mut Simulation) -> usize {
+    let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
+    status.agent_counts.get(&AgentState::Attached).map_or(0, |count| *count as usize)
+}
+
+#[test]
+fn agents_with_work_attach_before_idle_ones_after_a_hub_restart() {
+    for agents_per_link in [NonZeroUsize::MIN, NonZeroUsize::MAX] {
+        let mut simulation =
+            Simulation::new(Options { node_hubs: vec![0, 1], ..Options::default() });
+        simulation.node_config_mut(0).agents_per_link = agents_per_link;
+        simulation.start_stopped_hosts();
+        create_agents(&mut simulation, IDLE_AGENT_COUNT);
+        let [sender, known, unknown] =
+            ["sender", "known", "unknown"].map(|name| simulation.create_agent(0, name));
+        let bob = simulation.create_agent(1, "bob");
+        assert_messages_flow(&mut simulation, &known, &bob);
+        simulation.run_for(SECOND);
+
+        simulation.stop_host(HUB, StopKind::Kill);
+        let messages = [(&sender, &bob), (&bob, &known), (&bob, &unknown)]
+            .map(|(sender, recipient)| simulation.send_message(sender, recipient, "waiting"));
+        simulation.run_for(SECOND);
+        simulation.start_host(HUB);
+
+        messages.into_iter().for_each(|message| simulation.assert_delivered(message));
+        let attached_count = count_attached_agents(&mut simulation);
+        assert!(attached_count < IDLE_AGENT_COUNT, "{attached_count} agents were attached first");
+        simulation.run_for(3 * SECOND);
+        assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 3);
+        assert_no_alerts(&simulation);
+    }
+}
+
+#[test]
+fn routine_rotations_wait_for_a_slow_hub_while_their_agents_stay_attached() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let compromised = simulation.create_agent(0, "compromised");
+    let created = create_agents(&mut simulation, IDLE_AGENT_COUNT);
+    let cosigners: Vec<_> = (1..simulation.hub_count()).map(Host::Hub).collect();
+    cosigners.iter().for_each(|&cosigner| simulation.pause_host(cosigner));
+    simulation.submit_rotation(&alice, RotateRequest::default());
+    simulation.run_for(2 * SECOND);
+
+    let agents = created.into_iter().map(|agent| agent.unwrap().name).collect();
+    let request = RotateAgentsRequest { agents, ..Default::default() };
+    let rotation = simulation.submit_command(0, IdentityCommand::Rotate { request, wait: WAIT });
+    simulation.run_for(SECOND);
+    assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 2 - 16);
+
+    let emergency = RotateRequest { emergency: true, replace_secret: Some(false) };
+    simulation.submit_rotation(&compromised, emergency);
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.get_agent_info(&compromised).tip.sequence_number, 1);
+
+    cosigners.iter().for_each(|&cosigner| simulation.resume_host(cosigner));
+    simulation.wait_for_reply(rotation);
+    let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
+    assert_eq!(status.rotating_agent_count, 0);
+    assert!(list_agents(&mut simulation, 0).iter().all(|agent| agent.tip.sequence_number == 1));
+}
