@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId, MAX_BULLETIN_EVENT_COUNT};
-use zoweave_protocol::collections::Cache;
+use zoweave_protocol::collections::{Cache, HashSet};
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, Evidence, HubId, Instant, KeyEvent, RotationReason};
 use zoweave_runtime::{Table, Timers};
@@ -36,6 +36,8 @@ const UNPUBLISHED: Table<(AgentId, u32), KeyEvent> = Table::new(52, "unpublished
 
 pub(super) struct Publisher {
     timers: Timers<(AgentId, u32)>,
+    /// Due rotations that wait until the hub is synchronized.
+    held_rotations: HashSet<(AgentId, u32)>,
     last_published_at: Option<Instant>,
     /// When each agent may next use the reserve.
     reserve_times: Cache<AgentId, Instant>,
@@ -53,6 +55,7 @@ impl Publisher {
     pub fn start(context: &Context, witness: &Witness) -> Self {
         let mut publisher = Self {
             timers: Timers::new(),
+            held_rotations: HashSet::default(),
             last_published_at: None,
             reserve_times: Cache::new(RESERVE_CACHE_CAPACITY),
             announcement: Announcement::NotNeeded,
@@ -149,6 +152,11 @@ impl Broadcast {
             self.publish_content(context, BulletinContent::HubStart(context.process_id));
         }
         let mut events = Vec::new();
+        if self.is_synchronized() && !self.publisher.held_rotations.is_empty() {
+            for key in std::mem::take(&mut self.publisher.held_rotations) {
+                events.extend(self.take_due_rotation(context, key));
+            }
+        }
         while let Some(key) = self.publisher.timers.pop_due(context.io.now.monotonic) {
             events.extend(self.take_due_rotation(context, key));
         }
@@ -170,7 +178,7 @@ impl Broadcast {
         let mut is_needed = !self.archive.is_covered(context, &event);
         // After a restore, nodes repeat rotations that this hub's previous process has published.
         if is_needed && !self.is_synchronized() && has_reason(&event, RotationReason::Routine) {
-            self.publisher.timers.set(key, now + HOME_TIMEOUT);
+            self.publisher.held_rotations.insert(key);
             return None;
         }
         if is_needed && self.archive.is_using_reserve(context.hub_id, Quota::Rotations) {
