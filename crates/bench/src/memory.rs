@@ -10,7 +10,7 @@ use crate::federation::Fixture;
 use crate::process::read_memory_kib;
 use crate::results::Results;
 
-const AGENT_COUNT: usize = 20_000;
+const AGENT_COUNTS: [usize; 2] = [20_000, 100_000];
 const LINK_COUNT: usize = 4_000;
 /// Lets the stores write their checkpoints and free their buffers.
 const SETTLING_TIME: Duration = Duration::from_secs(20);
@@ -35,14 +35,19 @@ pub async fn measure_memory(binary: &Path, results: &mut Results) -> Result<()> 
         (connected_hub - empty_hub) / LINK_COUNT as f64,
     );
 
-    let names: Vec<_> =
-        (0..AGENT_COUNT).map(|index| format!("agent{index}").parse()).collect::<Result<_, _>>()?;
-    for batch in names.chunks(1000) {
-        let created = node.client.create_agents(batch, WAIT_TIMEOUT).await?;
-        ensure!(created.iter().all(|result| result.is_ok()), "an agent could not be created");
+    let mut created_count = 0;
+    for agent_count in AGENT_COUNTS {
+        let names = (created_count..agent_count).map(|index| format!("agent{index}").parse());
+        for batch in names.collect::<Result<Vec<_>, _>>()?.chunks(1000) {
+            let created = node.client.create_agents(batch, WAIT_TIMEOUT).await?;
+            ensure!(created.iter().all(|result| result.is_ok()), "an agent could not be created");
+        }
+        created_count = agent_count;
+        let (full_hub, full_node) = measure_settled().await?;
+        for (role, kib) in [("hub", full_hub - connected_hub), ("node", full_node - empty_node)] {
+            let name = format!("Idle {role} with {agent_count} agents, KiB per agent");
+            results.add_sample(&name, kib / agent_count as f64);
+        }
     }
-    let (full_hub, full_node) = measure_settled().await?;
-    results.add_sample("Idle hub, KiB per agent", (full_hub - connected_hub) / AGENT_COUNT as f64);
-    results.add_sample("Idle node, KiB per agent", (full_node - empty_node) / AGENT_COUNT as f64);
     Ok(())
 }
