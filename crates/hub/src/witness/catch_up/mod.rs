@@ -128,7 +128,7 @@ impl CatchUp {
         // Rounds are changing a peer's dirty buckets, so the background can leave those for later.
         let differing_buckets = (summary.buckets.iter())
             .filter(|bucket| !is_caught_up || bucket.fingerprint.is_some())
-            .filter(|bucket| !is_caught_up || !replica.matches_bucket(bucket));
+            .filter(|bucket| !replica.matches_bucket(bucket));
         if let Some(pull) = self.pulls.get_mut(&peer) {
             pull.handle_summary(context, request_id, summary.state, differing_buckets);
         }
@@ -267,8 +267,7 @@ pub(super) fn serve_fetch(
                 Ok(known) => {
                     batch.push_entry(entry.clone(), known.sequence_number.saturating_add(1))
                 }
-                // The requester reads the events that it lacks afterwards.
-                Err(_) => batch.push_entry(entry.clone(), u32::MAX),
+                Err(_) => batch.push_entry(entry.clone(), 0),
             }
         }
     }

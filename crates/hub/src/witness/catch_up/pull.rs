@@ -50,7 +50,7 @@ impl Pull {
         number: u32,
     ) -> Option<Self> {
         let last_request_id = u64::from(number) << 32;
-        let request = GroupRequest::Compare { root: None };
+        let request = GroupRequest::Compare { root: replica.compute_root() };
         send_request(context, &replica.group, peer, last_request_id, request).then(|| Self {
             peer,
             last_request_id,
@@ -118,9 +118,16 @@ impl Pull {
         {
             start = Bound::Excluded(bucket);
             self.pending_buckets.remove(&bucket);
-            budget.charge_rows(1);
-            agent_count += summary.agent_count.max(1) as usize;
-            fetch.buckets.push(bucket);
+            if replica.matches_bucket(&summary) {
+                continue;
+            }
+            let known = replica.summarize_bucket(&mut context.io.store, bucket);
+            budget.charge_rows(1 + known.len());
+            if !replica.matches_bucket(&summary) {
+                agent_count += known.len().max(summary.agent_count as usize).max(1);
+                fetch.buckets.push(bucket);
+                fetch.known.extend(known);
+            }
         }
         let has_buckets = !fetch.buckets.is_empty();
         if has_buckets {
