@@ -1,7 +1,7 @@
 //! This hub's membership in one group: what the home hub and a cosigner have in common.
 
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
-use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest, Summary};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::{Group, HubId, Instant, key_log};
 
 use super::budget::Budget;
@@ -204,12 +204,6 @@ impl<R: Role + ?Sized> Member<R> {
                 self.replica.rehash_buckets(&mut context.io.store, budget);
                 self.catch_up.serve_compare(context, &self.replica, inbound.requester(), *root);
             }
-            GroupBody::Request(GroupRequest::Split { width, starts }) => {
-                let (state, counters) = (self.catch_up.state(), self.replica.counters());
-                let buckets = self.replica.split_ranges(starts, *width);
-                let reply = GroupReply::Summary(Summary { state, counters, buckets });
-                inbound.requester().send_reply(context, reply);
-            }
             GroupBody::Request(GroupRequest::Fetch(fetch)) => {
                 let reply = catch_up::serve_fetch(&context.io.store, &self.replica, budget, fetch);
                 inbound.requester().send_reply(context, reply);
@@ -285,7 +279,6 @@ fn has_valid_size(request: &GroupRequest) -> bool {
         GroupRequest::Confirm(entries) => entries.len() <= MAX_ROUND_ENTRY_COUNT,
         GroupRequest::Fetch(fetch) => fetch.buckets.len() <= catch_up::AGENTS_PER_FETCH,
         GroupRequest::ReadLogs(logs) => logs.len() <= MAX_LOG_COUNT,
-        GroupRequest::Split { starts, .. } => starts.len() <= 256,
         GroupRequest::Compare { .. } => true,
     }
 }

@@ -38,8 +38,6 @@ pub enum GroupRequest {
     Fetch(Fetch),
     /// Asks for each agent's events from a sequence number on. Answered by `Logs`.
     ReadLogs(Vec<(AgentId, u32)>),
-    /// Asks for the 16 parts of each range of `width` buckets. Answered by `Summary`.
-    Split { width: u16, starts: Vec<Bucket> },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

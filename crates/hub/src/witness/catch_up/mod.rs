@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::wire::group::{
-    Bucket, Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
+    Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
 };
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::Store;
@@ -107,18 +107,14 @@ impl CatchUp {
             self.subscribers.insert(requester.peer, requester);
         }
         let is_equal = root.is_some() && root == replica.compute_root();
-        let buckets = if is_equal {
-            Vec::new()
-        } else {
-            replica.split_ranges(&[Bucket(0)], Bucket::COUNT as u16)
-        };
+        let buckets = if is_equal { Vec::new() } else { replica.list_buckets() };
         let summary = Summary { state: self.state(), counters: replica.counters(), buckets };
         requester.send_reply(context, GroupReply::Summary(summary));
     }
 
     pub fn handle_summary(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         replica: &Replica,
         peer: HubId,
         request_id: u64,
@@ -130,13 +126,12 @@ impl CatchUp {
             return self.cancel_pull(peer);
         }
         // Rounds are changing a peer's dirty buckets, so the background can leave those for later.
-        let Some(pull) = self.pulls.get_mut(&peer) else { return };
-        let width = pull.range_width;
-        let differing_ranges = summary.buckets.iter().filter(|range| match range.fingerprint {
-            Some(_) => replica.summarize_range(range.bucket, width) != Some(**range),
-            None => !is_caught_up || width > 1,
-        });
-        pull.handle_summary(context, replica, request_id, summary.state, differing_ranges);
+        let differing_buckets = (summary.buckets.iter())
+            .filter(|bucket| !is_caught_up || bucket.fingerprint.is_some())
+            .filter(|bucket| !replica.matches_bucket(bucket));
+        if let Some(pull) = self.pulls.get_mut(&peer) {
+            pull.handle_summary(context, request_id, summary.state, differing_buckets);
+        }
     }
 
     /// Call this after merging the reply's updates.

@@ -33,9 +33,6 @@ pub(super) struct Pull {
     /// When the pull last got a reply, or began to wait for one.
     progress_at: Instant,
     claim_duration: Duration,
-    /// How many buckets each range of the awaited summary covers.
-    pub range_width: u16,
-    first_state: Option<MemberState>,
     /// Absent until the peer's summary arrives.
     result: Option<MemberState>,
     /// The peer's buckets that have neither been requested nor found equal.
@@ -59,8 +56,6 @@ impl Pull {
             last_request_id,
             progress_at: context.io.now.monotonic,
             claim_duration: MIN_CLAIM_DURATION,
-            range_width: 256,
-            first_state: None,
             result: None,
             pending_buckets: BTreeMap::new(),
             fetches: BTreeMap::new(),
@@ -87,8 +82,7 @@ impl Pull {
 
     pub fn handle_summary<'a>(
         &mut self,
-        context: &mut Context,
-        replica: &Replica,
+        context: &Context,
         request_id: u64,
         state: MemberState,
         differing_buckets: impl Iterator<Item = &'a BucketSummary>,
@@ -97,17 +91,6 @@ impl Pull {
             return;
         }
         let now = context.io.now.monotonic;
-        let state = *self.first_state.get_or_insert(state);
-        let mut differing_buckets = differing_buckets.peekable();
-        if self.range_width > 1 && differing_buckets.peek().is_some() {
-            let starts = differing_buckets.map(|range| range.bucket).collect();
-            let request = GroupRequest::Split { width: self.range_width, starts };
-            self.range_width /= 16;
-            self.last_request_id += 1;
-            self.progress_at = now;
-            send_request(context, &replica.group, self.peer, self.last_request_id, request);
-            return;
-        }
         self.claim_duration += 3 * now.duration_since(self.progress_at);
         self.result = Some(state);
         self.pending_buckets = differing_buckets

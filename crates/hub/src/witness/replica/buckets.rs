@@ -49,26 +49,6 @@ impl Replica {
         self.buckets.summaries.values().copied().collect()
     }
 
-    /// Summarizes `width` buckets from `start` on, unless all are empty.
-    pub fn summarize_range(&self, start: Bucket, width: u16) -> Option<BucketSummary> {
-        let range = self.buckets.summaries.range(start..Bucket(start.0.saturating_add(width)));
-        let buckets: Vec<_> = range.map(|(_, summary)| *summary).collect();
-        if width == 1 || buckets.is_empty() {
-            return buckets.first().copied();
-        }
-        let is_hashed = buckets.iter().all(|bucket| bucket.fingerprint.is_some());
-        let fingerprint = is_hashed.then(|| compute_fingerprint(&buckets));
-        Some(BucketSummary { bucket: start, agent_count: 0, fingerprint })
-    }
-
-    pub fn split_ranges(&self, starts: &[Bucket], width: u16) -> Vec<BucketSummary> {
-        let part_width = width / 16;
-        (starts.iter())
-            .flat_map(|start| (0..16).map(|index| start.0.saturating_add(index * part_width)))
-            .filter_map(|start| self.summarize_range(Bucket(start), part_width))
-            .collect()
-    }
-
     /// Returns the fingerprint of all entries, or `None` while a bucket is dirty.
     pub fn compute_root(&self) -> Option<Fingerprint> {
         self.buckets.dirty.is_empty().then(|| compute_fingerprint(&self.list_buckets()))
