@@ -67,6 +67,11 @@ impl Identity {
         if !needs_link {
             self.links.suspend_slot(slot);
         }
+        // No other link will join, and so start the reattachment, if this one closed alone.
+        if self.links.get_first_link(hub).is_some() {
+            self.timers
+                .set_if_earlier(Timer::Reattach(hub), context.io.now.monotonic + BATCH_INTERVAL);
+        }
     }
 
     /// A hub that has not restarted still has the epochs, and resumes them only for a short time.

@@ -156,3 +156,26 @@ fn notices_are_renewed_within_a_sixth_of_their_lifetime() {
         assert!((7..=10).contains(&pair[1].duration_since(pair[0]).as_secs()), "{times:?}");
     }
 }
+
+#[test]
+fn idle_agent_reattaches_when_only_its_own_link_closes() {
+    for closed_index in 0..2 {
+        let mut simulation = Simulation::new(Options { node_hubs: vec![0], ..Options::default() });
+        simulation.node_config_mut(0).agents_per_link = NonZeroUsize::MIN;
+        simulation.start_stopped_hosts();
+        create_agents(&mut simulation, 2);
+        let mut indexes = 0..;
+        simulation.set_frame_filter(move |_, _, frame| {
+            let is_dropped =
+                *frame == SessionFrame::Leave.into() && indexes.next() != Some(closed_index);
+            if is_dropped { FrameAction::Drop } else { FrameAction::Deliver }
+        });
+
+        // A node closes the link on which it gets this frame.
+        simulation.inject_frame(HUB, NODE, SessionFrame::Leave);
+        simulation.run_for(SECOND);
+
+        let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
+        assert_eq!(status.agent_counts, [(AgentState::Attached, 2)].into());
+    }
+}
