@@ -56,7 +56,7 @@ pub fn check_redo_record(input: &[u8]) -> bool {
 }
 
 /// Each 4 bytes of `input` change one byte of a file, or truncate it. The store must then report an
-/// error or hold the rows of one of its commits. A single change may not even lose the last commit.
+/// error or return every row.
 pub fn check_damaged_files(input: &[u8]) -> bool {
     const TRUNCATION_FLAG: u8 = 0x80;
     let (changes, mut files) = (input.as_chunks().0, FILLED_STORE.clone());
@@ -69,8 +69,7 @@ pub fn check_damaged_files(input: &[u8]) -> bool {
         }
     }
     let Some(rows) = read_rows(&files) else { return false };
-    let row_count = if changes.len() > 1 { rows.len() as u8 } else { ROW_COUNT };
-    assert_eq!(rows, Vec::from_iter((0..row_count).map(|key| (key, build_value(key)))));
+    assert_eq!(rows, Vec::from_iter((0..ROW_COUNT).map(|key| (key, build_value(key)))));
     true
 }
 

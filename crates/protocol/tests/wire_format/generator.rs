@@ -111,7 +111,7 @@ impl<'de> Deserializer<'de> for Generator<'_> {
     fn deserialize_bytes<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
         let description = (&visitor as &dyn Expected).to_string();
         let length = description.trim_end_matches(" bytes").parse().unwrap_or(self.draw_length());
-        visitor.visit_bytes(&vec![self.draw_number() as u8; length])
+        visitor.visit_borrowed_bytes(vec![self.draw_number() as u8; length].leak())
     }
 
     fn deserialize_byte_buf<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
