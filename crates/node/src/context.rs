@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use zoweave_client::types::EventData;
-use zoweave_protocol::{AgentId, AlertKind, Federation, Invitation, ProcessId, Settings};
+use zoweave_protocol::{AgentId, AlertKind, Federation, HubId, Invitation, ProcessId, Settings};
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::federation::load_federation;
 use zoweave_runtime::machine::Io;
@@ -13,7 +13,7 @@ use zoweave_runtime::machine::Io;
 use crate::contacts::AccessRules;
 use crate::event_log::EventLog;
 
-use crate::keyring::KeyringStorage;
+use crate::keyring::{JournalEntry, KeyringStorage};
 use crate::statistics::NodeCounters;
 use crate::{Event, Reply};
 
@@ -52,6 +52,16 @@ impl NodeConfig {
             agents_per_link: NonZeroUsize::MAX,
             inbox_capacity: DEFAULT_INBOX_CAPACITY,
         }
+    }
+
+    /// Returns the inviting hub, or the hub to which all agents have moved since.
+    pub fn read_default_hub(&self) -> HubId {
+        let mut entries = self.keyring.load_journal().into_iter().flatten().rev();
+        let moved_to = entries.find_map(|entry| match entry {
+            JournalEntry::DefaultHub(hub) => Some(hub),
+            _ => None,
+        });
+        moved_to.unwrap_or(self.invitation.hub)
     }
 }
 

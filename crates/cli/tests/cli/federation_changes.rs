@@ -53,6 +53,8 @@ async fn remove_first_hub(federation: &mut TestFederation) {
     federation.start().await.unwrap();
     let address = run_command(federation.path(), "agent create newcomer --node node-0");
     assert!(address.ends_with("@hub-2"), "{address}");
+    let report = run_command(federation.path(), "doctor node-0");
+    assert!(report.contains("hub-2 and all its cosigners answer"), "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -25,7 +25,8 @@ pub async fn check_node(report: &mut Report, path: &Path) {
             report.add_error("process", error, "start the node, and read its log if it exits")
         }
     }
-    network::check_group(report, &directory.common, config.federation, config.invitation.hub).await;
+    let home = config.read_default_hub();
+    network::check_group(report, &directory.common, config.federation, home).await;
 }
 
 fn load_node(path: &Path) -> Result<(NodeDirectory, NodeConfig, Client)> {
