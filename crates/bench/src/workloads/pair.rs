@@ -102,8 +102,19 @@ impl Pair {
         last_message.context("numbers is empty")
     }
 
+    /// Receives on another thread, so that a concurrent sender does not compete with it.
     pub async fn receive_messages(
         &self,
+        numbers: Range<usize>,
+        size_bytes: usize,
+        settlement: Settlement,
+    ) -> Result<()> {
+        let client = self.recipient().clone();
+        tokio::spawn(Self::run_consumer(client, numbers, size_bytes, settlement)).await?
+    }
+
+    async fn run_consumer(
+        client: Client,
         mut numbers: Range<usize>,
         size_bytes: usize,
         settlement: Settlement,
@@ -115,7 +126,7 @@ impl Pair {
         };
         let mut settlements = JoinSet::new();
         while !numbers.is_empty() {
-            let response = self.recipient().poll_inbox(&poll).await?;
+            let response = client.poll_inbox(&poll).await?;
             ensure!(!response.messages.is_empty(), "messages {numbers:?} did not arrive");
             poll.cursor = Some(response.cursor);
             for message in &response.messages {
@@ -127,7 +138,7 @@ impl Pair {
             }
             let messages = response.messages.iter().map(|message| message.key()).collect();
             let request = SettleRequest { consumer: poll.consumer.clone(), messages };
-            let client = self.recipient().clone();
+            let client = client.clone();
             settlements.spawn(async move { client.settle_messages(settlement, &request).await });
         }
         for statuses in settlements.join_all().await {
