@@ -129,9 +129,9 @@ impl Relay {
         link: LinkId,
         (queue, start): (QueueId, Position),
     ) -> usize {
-        let rows = Backlog::read_queue(&context.io.store, queue, start, MAX_TURN_ENVELOPE_COUNT);
-        let (mut has_more, mut end, mut turn_bytes) =
-            (rows.len() == MAX_TURN_ENVELOPE_COUNT, start, 0);
+        let limit = if self.scheduler.is_probing(queue) { 1 } else { MAX_TURN_ENVELOPE_COUNT };
+        let rows = Backlog::read_queue(&context.io.store, queue, start, limit);
+        let (mut has_more, mut end, mut turn_bytes) = (rows.len() == limit, start, 0);
         for (position, summary) in rows {
             if turn_bytes >= TARGET_BATCH_BYTES {
                 has_more = true;

@@ -304,6 +304,7 @@ impl Relay {
             self.scheduler.pause_queue(in_flight.queue, context.io.now.monotonic + delay);
             return self.return_to_backlog(context, in_flight);
         }
+        self.scheduler.end_probe(in_flight.queue);
         self.counters.forwarded_count += u64::from(result.is_ok());
         if let Some(cut_through) = in_flight.cut_through {
             let latency = context.io.now.monotonic.duration_since(cut_through.received_at);

@@ -28,6 +28,8 @@ struct Cursor {
     transmitted_below: Position,
     /// The link in whose `ready` list the queue is.
     ready_on: Option<LinkId>,
+    /// A pause has timed out. The receiver probably still refuses, so one envelope asks it.
+    is_probing: bool,
 }
 
 impl Scheduler {
@@ -63,7 +65,8 @@ impl Scheduler {
 
     /// Has all queues of a destination that became reachable transmit their due envelopes.
     pub fn wake_destination(&mut self, destination: Destination) {
-        for (queue, _) in self.cursors.range(destination.queue_range()) {
+        for (queue, cursor) in self.cursors.range_mut(destination.queue_range()) {
+            cursor.is_probing = false;
             self.paused.cancel(queue);
             self.woken.insert(*queue);
         }
@@ -75,6 +78,18 @@ impl Scheduler {
 
     pub fn pause_queue(&mut self, queue: QueueId, until: Instant) {
         self.paused.set(queue, until);
+    }
+
+    pub fn is_probing(&self, queue: QueueId) -> bool {
+        self.cursors.get(&queue).is_some_and(|cursor| cursor.is_probing)
+    }
+
+    /// Records that the queue's receiver has taken an envelope.
+    pub fn end_probe(&mut self, queue: QueueId) {
+        if self.cursors.get_mut(&queue).is_some_and(|cursor| std::mem::take(&mut cursor.is_probing))
+        {
+            self.woken.insert(queue);
+        }
     }
 
     pub fn remove_queue(&mut self, queue: QueueId) {
@@ -92,7 +107,10 @@ impl Scheduler {
         now: Instant,
         mut find_link: impl FnMut(Destination) -> Option<LinkId>,
     ) {
-        self.woken.extend(std::iter::from_fn(|| self.paused.pop_due(now)));
+        while let Some(queue) = self.paused.pop_due(now) {
+            self.cursors.entry(queue).and_modify(|cursor| cursor.is_probing = true);
+            self.woken.insert(queue);
+        }
         for queue in self.woken.drain(..) {
             if let Some(cursor) = self.cursors.get_mut(&queue)
                 && cursor.next_position.is_some()
@@ -129,7 +147,7 @@ impl Scheduler {
         let Some(cursor) = self.cursors.get_mut(&queue) else { return };
         cursor.transmitted_below = cursor.transmitted_below.max(end);
         cursor.next_position = has_more.then_some(end);
-        if has_more {
+        if has_more && !cursor.is_probing {
             cursor.ready_on = Some(link);
             self.ready.entry(link).or_default().push_back(queue);
         }

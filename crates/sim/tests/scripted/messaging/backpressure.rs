@@ -66,6 +66,15 @@ fn full_inbox_resumes_in_order() {
 }
 
 #[test]
+fn hub_probes_a_full_inbox_with_one_envelope_every_two_seconds() {
+    let (mut simulation, ..) = start_with_full_inbox();
+    let transfer_count =
+        intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_, _| {});
+    simulation.run_for(Duration::from_secs(21));
+    assert!((9..=11).contains(&transfer_count.get()), "transfer_count is {transfer_count:?}");
+}
+
+#[test]
 fn full_inbox_delays_neither_another_agent_nor_another_queue() {
     let (mut simulation, alice, bob, _) = start_with_full_inbox();
     let carol = simulation.create_agent(1, "carol");
