@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use super::log::{Generation, LogFile};
 use super::segment::SegmentNumber;
 use crate::files;
+use crate::monitoring::DiskSpace;
 use crate::store::StoreError;
 
 /// Raise it with any change to the file layout, a table's key or a stored value's encoding.
@@ -75,8 +76,7 @@ impl DataDirectory {
     }
 
     pub fn measure_free_bytes(&self) -> u64 {
-        rustix::fs::statvfs(&self.0)
-            .map_or(u64::MAX, |statistics| statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        DiskSpace::measure(&self.0).map_or(u64::MAX, |space| space.available_bytes)
     }
 
     /// Adds the empty log and then the format version to a directory with a new manifest.
