@@ -29,8 +29,7 @@ pub(super) struct InboundFrame {
 /// Where the replies to one request go.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Requester {
-    pub peer: HubId,
-    link: LinkId,
+    pub link: LinkId,
     home: HubId,
     federation_version: u32,
     request_id: u64,
@@ -77,7 +76,7 @@ impl InboundFrame {
 
     pub fn requester(&self) -> Requester {
         let GroupFrame { home, federation_version, request_id, .. } = self.frame;
-        Requester { peer: self.peer, link: self.link, home, federation_version, request_id }
+        Requester { link: self.link, home, federation_version, request_id }
     }
 }
 

@@ -19,7 +19,7 @@ use zoweave_protocol::wire::group::{
     Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
 };
 use zoweave_protocol::{AgentId, HubId, Instant};
-use zoweave_runtime::Store;
+use zoweave_runtime::{LinkId, Store};
 
 pub(super) use self::pull::AGENTS_PER_FETCH;
 use self::pull::{Claims, Pull};
@@ -42,8 +42,9 @@ pub(super) struct CatchUp {
     pulls: BTreeMap<HubId, Pull>,
     pull_count: u32,
     claims: Claims,
-    /// The peers that were told that this member has not caught up.
-    subscribers: BTreeMap<HubId, Requester>,
+    /// The links that were told that this member has not caught up. A peer can have several, and
+    /// the request on the one that it has abandoned can arrive last.
+    subscribers: BTreeMap<LinkId, Requester>,
     reconcile_at: Instant,
 }
 
@@ -104,7 +105,8 @@ impl CatchUp {
         root: Option<Fingerprint>,
     ) {
         if self.state() != MemberState::CaughtUp {
-            self.subscribers.insert(requester.peer, requester);
+            self.subscribers.retain(|link, _| context.links.get_role(*link).is_some());
+            self.subscribers.insert(requester.link, requester);
         }
         let is_equal = root.is_some() && root == replica.compute_root();
         let buckets = if is_equal { Vec::new() } else { replica.list_buckets() };
