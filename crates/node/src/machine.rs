@@ -125,6 +125,8 @@ impl Components {
             Frame::Lookup(LookupFrame::Answer(answers)) => {
                 self.pins.handle_answers(context, answers)
             }
+            // The next answer tells whether the group has stored the events.
+            Frame::Lookup(LookupFrame::Shown(_)) => {}
             Frame::Lookup(_) => context.io.close(link),
             Frame::Directory(frame) => self.directory.handle_frame(context, frame),
 

@@ -10,7 +10,7 @@ use zoweave_protocol::key_log::start_verification;
 use zoweave_protocol::notice::{ExpectedNotice, NoticeError, check_notice_age};
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, Continuation, LookupFrame, MAX_NOTICE_WAIT, MAX_QUERY_COUNT, PageCursor,
-    Query, QueryMode,
+    Query, QueryMode, Submission,
 };
 use zoweave_protocol::{AgentId, HubId, Instant, Notice, Tip};
 use zoweave_runtime::{LinkId, RequestId, Timers};
@@ -113,7 +113,9 @@ impl Pins {
             return Resolution::Failed(ResolveError::Duplicitous);
         }
         let Some(pin) = self.table.get_pin(&context.io.store, agent) else {
-            let is_pending = hub_hint.is_some_and(|hub| self.fetch_notice(context, agent, hub));
+            let is_pending = hub_hint.is_some_and(|hub| {
+                context.federation.get_hub(hub).is_some() && self.fetch_notice(context, agent, hub)
+            });
             let failure = Resolution::Failed(ResolveError::Unknown);
             return if is_pending { Resolution::Pending } else { failure };
         };
@@ -164,7 +166,7 @@ impl Pins {
         self.start_lookup_unless_failed(context, (agent, Goal::Log(tip)), home)
     }
 
-    fn fetch_notice(&mut self, context: &Context, agent: AgentId, home: HubId) -> bool {
+    pub(super) fn fetch_notice(&mut self, context: &Context, agent: AgentId, home: HubId) -> bool {
         self.start_lookup_unless_failed(context, (agent, Goal::Notice(home)), home)
     }
 
@@ -233,6 +235,9 @@ impl Pins {
             (Continuation::QueryAgain, _) => return self.resolver.queue_query(context, exchange),
             (Continuation::Invalid, _) => Conclusion::InvalidAnswer,
             (Continuation::Complete, AnswerStatus::Noticed(notice)) => {
+                if queried_tip.is_some_and(|tip| tip.sequence_number > notice.tip.sequence_number) {
+                    self.show_next_event(context, (agent, exchange.home), notice.tip);
+                }
                 self.record_notice(context, agent, notice)
             }
             (Continuation::Complete, status) => Conclusion::Status(status),
@@ -252,6 +257,17 @@ impl Pins {
             }
         }
         self.conclude_exchange(context, key, conclusion);
+    }
+
+    /// Gives a group the pinned event after its `tip`. A restore can erase an event that has reached
+    /// only this node, which would otherwise reject the agent's key until its next rotation.
+    fn show_next_event(&self, context: &mut Context, (agent, home): (AgentId, HubId), tip: Tip) {
+        if let Some(link) = self.watch_list.get_synchronized_link()
+            && let Some(event) = table::get_event(&context.io.store, agent, tip.sequence_number + 1)
+        {
+            let submission = Submission { tag: 0, agent, home, events: vec![event] };
+            context.io.send_early(link, LookupFrame::Show(vec![submission]));
+        }
     }
 
     fn record_notice(

@@ -11,7 +11,7 @@ use zoweave_protocol::{
 };
 
 use super::Pins;
-use super::table::{self, KnownNotice};
+use super::table::{self, KnownNotice, Pin};
 use crate::Context;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -147,6 +147,11 @@ impl Pins {
             return if is_pending { Ok(None) } else { Err(SenderRejection::UnverifiedTip { tip }) };
         };
         if state.tip != tip {
+            // The answer shows whether the sender's group has lost the pinned tip.
+            if self.table.get_pin(&context.io.store, agent).and_then(Pin::get_notice_time).is_none()
+            {
+                self.fetch_notice(context, agent, home);
+            }
             return Err(self.reject_other_tip(context, &notice, state.tip));
         }
         if state.home_hub != home {

@@ -8,7 +8,8 @@ use zoweave_client::types::{
 use zoweave_node::Reply;
 use zoweave_node::command::{IdentityCommand, PinsCommand};
 use zoweave_protocol::Frame;
-use zoweave_protocol::wire::Lane;
+use zoweave_protocol::wire::group::GroupBody;
+use zoweave_protocol::wire::{GroupFrame, Lane};
 use zoweave_sim::{
     Agent, Backup, ConsumerMode, FrameAction, Host, MessageRequest, Observation, Options,
     Simulation, StopKind,
@@ -165,4 +166,52 @@ fn every_call_ends_although_no_hub_replies() {
         simulation.wait_for_outcome(message).failure.unwrap().reason,
         FailureReason::Expired
     );
+}
+
+#[test]
+fn request_on_an_abandoned_link_does_not_stall_a_cold_start() {
+    let mut simulation =
+        Simulation::start(Options { hub_count: 2, node_hubs: vec![0], ..Options::default() });
+    let home = simulation.hub_id(0);
+    // The home hub cannot catch up, and the cosigner's first request arrives after its second.
+    simulation.set_frame_filter(move |_, receiver, frame| match frame {
+        Frame::Group(frame) if receiver == Host::Hub(0) && frame.home == home => FrameAction::Hold,
+        _ => FrameAction::Deliver,
+    });
+    simulation.run_for(SECOND / 10);
+    simulation.delay_frames(Host::Hub(1), Host::Hub(0), SECOND);
+    simulation.reset_links(Host::Hub(1), Host::Hub(0));
+    simulation.set_frame_filter(|_, receiver, frame| match frame {
+        Frame::Group(GroupFrame { body: GroupBody::Reply(_), .. }) if receiver == Host::Hub(0) => {
+            FrameAction::Hold
+        }
+        _ => FrameAction::Deliver,
+    });
+    simulation.run_for(2 * SECOND);
+
+    simulation.clear_frame_filter();
+    simulation.create_agent(0, "alice");
+
+    assert!(simulation.now().duration_since(Default::default()) < 3 * SECOND);
+}
+
+#[test]
+fn peer_brings_back_a_rotation_that_the_group_and_the_node_have_lost() {
+    for is_peer_sender in [true, false] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.run_for(SECOND);
+        let backup = simulation.take_backup(Host::Node(0));
+        simulation.rotate_agent(&alice, RotateRequest::emergency(false));
+        simulation.run_for(SECOND);
+        simulation.restore_disk(Host::Node(0), &backup);
+        (0..6).for_each(|hub| simulation.restore_disk(Host::Hub(hub), &Backup::default()));
+        simulation.start_stopped_hosts();
+        simulation.run_for(SECOND);
+        assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 0);
+
+        let [sender, recipient] = if is_peer_sender { [&bob, &alice] } else { [&alice, &bob] };
+        measure_delivery(&mut simulation, sender, recipient, 1);
+
+        assert_eq!(simulation.get_agent_info(&alice).fence, 2);
+    }
 }
