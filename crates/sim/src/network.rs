@@ -264,6 +264,11 @@ impl Network {
         self.retry_stalled_packets(now);
     }
 
+    /// When the packets that are in transit will all have arrived.
+    pub fn last_arrival_time(&self) -> Instant {
+        self.arrivals.iter().map(|Reverse((time, _))| *time).max().unwrap_or_default()
+    }
+
     pub fn next_event_time(&self) -> Instant {
         let next_arrival = self.arrivals.peek().map(|Reverse((time, _))| *time);
         next_arrival.unwrap_or(self.next_keepalive).min(self.next_keepalive)

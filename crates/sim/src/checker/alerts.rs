@@ -44,6 +44,7 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
         AlertKind::Unconfirmed => {
             let is_hub_restarted = model.list_home_hubs(agent).map(Host::Hub).any(is_restarted);
             (is_hub_restarted && (is_restarted(host) || model.is_cloned(agent)))
+                || model.get_host(host).restore_index > attach_index
                 || model.has_group_loss(agent)
         }
         _ => true,

@@ -17,8 +17,9 @@ const OUTCOME_BOUND: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(super) struct MessageCheck<'a> {
     messages: BTreeMap<MessageIndex, Message<'a>>,
-    /// The latest handled message from each sender to each recipient.
-    last_handled: BTreeMap<(AgentId, AgentId), MessageIndex>,
+    /// The latest handled message from each sender to each copy of a recipient. A hub's confirmation
+    /// of a claim can reach a copy after another has replaced it.
+    last_handled: BTreeMap<(AgentId, AgentId, usize), MessageIndex>,
     /// The nodes whose consumer may have lost a claim.
     interrupted_nodes: BTreeSet<usize>,
     /// The agents that have recovered or were blocked.
@@ -33,6 +34,9 @@ struct Message<'a> {
     submitted_at: Instant,
     is_handled: bool,
     is_reported_unprocessed: bool,
+    /// A clone copied the message from a process that had never attached. That process cannot tell
+    /// the clone from its own restore, and may send another first copy.
+    is_copied_unnoticed: bool,
 }
 
 impl<'a> Check<'a> for MessageCheck<'a> {
@@ -47,6 +51,7 @@ impl<'a> Check<'a> for MessageCheck<'a> {
                     submitted_at: record.time,
                     is_handled: false,
                     is_reported_unprocessed: false,
+                    is_copied_unnoticed: false,
                 };
                 self.messages.insert(index, message);
             }
@@ -58,12 +63,20 @@ impl<'a> Check<'a> for MessageCheck<'a> {
                     return Ok(());
                 };
                 if !model.is_unprotected(recipient) && !model.is_unprotected(received.sender) {
-                    self.check_handler_run(model, recipient, message, received)?;
+                    self.check_handler_run(model, (node, recipient), message, received)?;
                 }
                 self.get_message(message).is_handled = true;
             }
             Observation::MessageFinished { message, ref outcome } => {
                 self.check_outcome(model, message, outcome.failure, record.time)?;
+            }
+            Observation::Cloned { original, ref backup, .. } => {
+                let start_index = model.get_host(Host::Node(original)).start_index;
+                for message in self.messages.values_mut() {
+                    message.is_copied_unnoticed |= message.sender.node == original
+                        && (start_index..backup.history_length).contains(&message.creation_index)
+                        && model.get_attach(original, message.sender.id).index < start_index;
+                }
             }
             Observation::ConsumerStopped { node }
             | Observation::Paused { host: Host::Node(node) } => {
@@ -87,12 +100,15 @@ impl<'a> MessageCheck<'a> {
     fn check_handler_run(
         &mut self,
         model: &Model,
-        recipient: AgentId,
+        (node, recipient): (usize, AgentId),
         index: MessageIndex,
         received: &ReceivedMessage,
     ) -> Result<(), String> {
         let message = &self.messages[&index];
-        ensure!(!message.is_handled, "{index:?} was processed twice");
+        ensure!(
+            !message.is_handled || message.is_copied_unnoticed,
+            "{index:?} was processed twice"
+        );
         ensure!(
             !message.is_reported_unprocessed,
             "{index:?} was processed after it failed for good"
@@ -102,7 +118,7 @@ impl<'a> MessageCheck<'a> {
             message.get_recipient().is_none_or(|expected| expected == recipient),
             "{index:?} reached the wrong agent {recipient}"
         );
-        let last = self.last_handled.entry((received.sender, recipient)).or_insert(index);
+        let last = self.last_handled.entry((received.sender, recipient, node)).or_insert(index);
         // A sender names no predecessor that it has lost, or that its own clock shows as expired.
         let may_have_expired =
             received.expires_at <= received.accepted_at + model.max_clock_offset * 2;
@@ -174,9 +190,9 @@ impl<'a> MessageCheck<'a> {
                         .any(|node| self.interrupted_nodes.contains(node))
                     || model.is_cloned(agent)
             }),
-            FailureReason::UnknownRecipient => {
-                message.get_recipient().is_none_or(|agent| model.has_group_loss(agent))
-            }
+            FailureReason::UnknownRecipient => message
+                .get_recipient()
+                .is_none_or(|agent| model.has_group_loss(agent) || model.has_removed_home(agent)),
             FailureReason::Duplicitous => message.any_agent(|agent| model.may_be_forked(agent)),
             FailureReason::Retired => true,
             FailureReason::Blocked | FailureReason::Rejected => false,

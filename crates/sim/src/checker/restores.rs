@@ -121,16 +121,10 @@ impl RestoreCheck {
         Ok(())
     }
 
-    /// Whether the node's state and that of the handler run diverged after the message's creation.
     fn may_remember(&self, node: usize, run: &HandlerRun) -> bool {
-        let list_ancestors = |branch| {
-            let get_parent = |(branch, _): &(Branch, usize)| self.parents.get(branch).copied();
-            std::iter::successors(Some((branch, usize::MAX)), get_parent).filter_map(
-                |(branch, end_index)| (end_index > run.creation_index).then_some(branch),
-            )
-        };
-        list_ancestors(find_branch(&self.parents, node, usize::MAX))
-            .any(|own| list_ancestors(run.branch).any(|branch| branch == own))
+        let current = (find_branch(&self.parents, node, usize::MAX), usize::MAX);
+        std::iter::successors(Some(current), |(branch, _)| self.parents.get(branch).copied())
+            .any(|(branch, end_index)| branch == run.branch && end_index > run.creation_index)
     }
 
     fn check_task_message(

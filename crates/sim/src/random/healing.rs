@@ -143,7 +143,9 @@ impl Driver {
     fn exchange_new_messages(&mut self, timeout: Duration) -> Result<(), (Property, String)> {
         self.messages.clear();
         // Until a sender notices a dead link, it may rely on keys from before a recovery.
-        self.simulation.run_for(LINK_TIMEOUT);
+        let delay =
+            self.simulation.world.network.last_arrival_time().duration_since(self.simulation.now());
+        self.simulation.run_for(delay + LINK_TIMEOUT);
         let fences = self.list_fences();
         for index in 0..self.agents.len() {
             if let Some(info) = self.find_agent_info(&self.agents[index].clone()) {

@@ -18,7 +18,9 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::content::{Disposition, TaskPart};
-use zoweave_protocol::{AgentId, Failure, FailureReason, Instant, MessageId, Name, Timestamp};
+use zoweave_protocol::{
+    AgentId, Failure, FailureReason, Instant, MessageId, Name, StateVersion, Timestamp,
+};
 use zoweave_runtime::{RequestId, Store};
 
 use self::consumers::Consumers;
@@ -44,6 +46,10 @@ pub(super) struct Inbox {
     unknown_predecessors: BTreeSet<(InboxKey, MessageId)>,
     /// The agents whose hub holds their messages back until the inbox has room.
     paused_agents: HashSet<AgentId>,
+    /// The agents with claims from the store, and the version that must be confirmed before those
+    /// are offered. A release does not advance the version, so the presented one can also belong to
+    /// a backup without the claims.
+    loaded_claim_versions: HashMap<AgentId, Option<StateVersion>>,
     consumers: Consumers,
     settlements: Settlements,
     next_body_number: u64,
@@ -62,6 +68,7 @@ impl Inbox {
             ready: BTreeMap::new(),
             unknown_predecessors: BTreeSet::new(),
             paused_agents: HashSet::default(),
+            loaded_claim_versions: HashMap::default(),
             consumers: Consumers::default(),
             settlements: Settlements::default(),
             next_body_number: last_body.map_or(0, |(number, _)| number + 1),
@@ -76,6 +83,9 @@ impl Inbox {
                 inbox.next_position = inbox.next_position.max(message.position.unwrap_or(0) + 1);
                 inbox.add_usage(key, &message);
                 inbox.add_to_indexes(key, &message);
+                if message.is_claimed() {
+                    inbox.loaded_claim_versions.insert(key.agent, None);
+                }
             }
         }
         inbox.consumers.start_leases(now);
@@ -109,6 +119,9 @@ impl Inbox {
 
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
         self.paused_agents.swap_remove(&agent);
+        if let Some(version @ None) = self.loaded_claim_versions.get_mut(&agent) {
+            *version = Some(services.identity.request_confirmation(services.context, agent));
+        }
         if self.usage.contains_key(&agent) {
             self.consumers.notify_subscribers(agent, |_| true);
         }

@@ -13,7 +13,7 @@ use zoweave_client::types::{
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::content::{Disposition, Rejection, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, FailureReason, Name, TaskState};
+use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion, TaskState};
 use zoweave_runtime::RequestId;
 
 use super::consumers::{Offer, OpenPoll, Subscription};
@@ -269,7 +269,9 @@ impl Inbox {
             if byte_count >= TARGET_RESPONSE_BYTES || waiting_agents.contains(&key.agent) {
                 return true;
             }
-            if !is_confirmed(services, offer) {
+            let version =
+                offer.unseen_version.or_else(|| *self.loaded_claim_versions.get(&key.agent)?);
+            if !is_confirmed(services, key.agent, version) {
                 waiting_agents.insert(key.agent);
                 return true;
             }
@@ -294,11 +296,10 @@ impl Inbox {
     }
 }
 
-/// An attach confirms the version that the node presented, and so every claim from before it.
-fn is_confirmed(services: &Services, offer: &Offer) -> bool {
-    services.identity.get_agent(offer.key.agent).is_some_and(|agent| {
+fn is_confirmed(services: &Services, agent: AgentId, version: Option<StateVersion>) -> bool {
+    services.identity.get_agent(agent).is_some_and(|agent| {
         agent.is_attached()
-            && (offer.unseen_version <= Some(agent.confirmed_version())
+            && (version <= Some(agent.confirmed_version())
                 || mutation::is_removed(Rule::HubConfirmsClaim))
     })
 }

@@ -218,3 +218,24 @@ fn message_that_a_clone_of_its_sender_transmitted_is_fenced() {
     assert_failed(&mut simulation, message, FailureReason::OutcomeUnknown, true);
     assert_eq!(simulation.history().count_handler_runs(message), 1);
 }
+
+#[test]
+fn backup_that_released_a_claim_is_stale_once_an_earlier_backup_has_offered_it() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_path_blocked(BOB_NODE, BOB_HUB, true);
+    let message = simulation.send_message(&alice, &bob, "once");
+    simulation.run_for(SETTLE_TIME);
+    let with_claim = simulation.take_backup(BOB_NODE);
+    simulation.cut_links(BOB_NODE, BOB_HUB);
+    simulation.run_for(SETTLE_TIME);
+    let without_claim = simulation.take_backup(BOB_NODE);
+    simulation.restore_host(BOB_NODE, &with_claim);
+    simulation.heal_partitions();
+    simulation.wait_until(|simulation| simulation.history().count_handler_runs(message) == 1);
+
+    simulation.restore_host(BOB_NODE, &without_claim);
+    simulation.restart_consumer(1);
+
+    assert_failed(&mut simulation, message, FailureReason::OutcomeUnknown, true);
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+}
