@@ -1,0 +1,19 @@
+# When the MCP gateway acknowledges a message
+
+`delivered` means that the recipient processed the message. For a language model there is no handler whose return marks that
+moment. The options were compared by argument.
+
+| Option | Problem |
+|---|---|
+| Acknowledge when `read_inbox` returns | If the MCP client has timed out or dies, the sender sees `delivered` for a message that no model read. |
+| Acknowledge at the next tool call | Clients make calls in parallel, and call again after a timeout, so a later call proves nothing. |
+| Acknowledge only with a tool | A model can forget, and the sender then waits. |
+| A tool, and also a reply or a task update | Chosen. The usual next action acknowledges, and each `read_inbox` lists the handles that are still open. |
+
+A consumer that prefetches would hold claims on messages that the model may not read for hours, and they would all fail when the
+MCP client kills the server. Polling only within `read_inbox` would let the lease expire while the model works. So the Rust
+`Consumer` got `set_max_in_flight`: it polls with a limit of 0 between reads. That also replaced its separate code for a stopping
+server.
+
+A message id alone does not identify a message, since two senders can derive the same id from one idempotency key. The model gets
+a random 12-digit handle instead of copying a 44-character sender and an id.
