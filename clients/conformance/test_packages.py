@@ -48,7 +48,13 @@ def test_typescript_package(alice_node: Node, tmp_path: Path) -> None:
     )
     (tmp_path / "package.json").write_text('{"type": "module"}')
     run_program(
-        tmp_path, "npm", "install", "--silent", "--offline", *tmp_path.glob("zoweave-*.tgz")
+        tmp_path,
+        "npm",
+        "install",
+        "--silent",
+        "--prefer-offline",
+        "--no-audit",
+        *tmp_path.glob("zoweave-*.tgz"),
     )
     compiler = [
         f"{package}/node_modules/.bin/tsc",

@@ -1,7 +1,8 @@
 /** JSON over pooled HTTP connections, with a timeout on every call. */
 
-import http from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
+
+import { type Dispatcher, Pool } from "undici";
 
 import { ApiError, ClosedError, NodeConnectionError, ZoweaveError } from "./errors.js";
 import type { ErrorJson } from "./types.js";
@@ -27,8 +28,9 @@ export class Backoff {
 
 export class Transport {
   readonly #url: string;
-  readonly #headers: http.OutgoingHttpHeaders;
-  readonly #pool = new http.Agent({ keepAlive: true, timeout: IDLE_CONNECTION_TIMEOUT_MS });
+  readonly #basePath: string;
+  readonly #headers: string[];
+  readonly #pool: Pool;
   #isClosed = false;
 
   constructor(url: string, token: string) {
@@ -36,7 +38,14 @@ export class Transport {
     if (!this.#url.startsWith("http://")) {
       throw new TypeError(`url ${JSON.stringify(url)} is not of the form http://HOST:PORT`);
     }
-    this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
+    const { origin, pathname } = new URL(this.#url);
+    this.#basePath = pathname.replace(/\/$/, "");
+    this.#headers = ["authorization", `Bearer ${token.trim()}`, "content-type", "application/json"];
+    this.#pool = new Pool(origin, {
+      keepAliveTimeout: IDLE_CONNECTION_TIMEOUT_MS,
+      headersTimeout: RESPONSE_TIMEOUT_MS,
+      bodyTimeout: RESPONSE_TIMEOUT_MS,
+    });
   }
 
   /** A `body` of type string is JSON text. */
@@ -84,29 +93,34 @@ export class Transport {
 
   close(): void {
     this.#isClosed = true;
-    this.#pool.destroy();
+    this.#pool.destroy(() => {});
   }
 
   #fetchResponse(method: string, path: string, body?: string, signal?: AbortSignal) {
     return new Promise<{ status: number; content: string }>((resolve, reject) => {
-      const handleError = (error: Error) => reject(new NodeConnectionError(this.#url, error));
-      const options = {
-        method,
-        signal,
-        agent: this.#pool,
-        headers: this.#headers,
-        timeout: RESPONSE_TIMEOUT_MS,
+      const chunks: Buffer[] = [];
+      let status = 0;
+      let controller: Dispatcher.DispatchController | undefined;
+      const abortRequest = () => controller?.abort(signal?.reason as Error);
+      signal?.addEventListener("abort", abortRequest);
+      const handler: Dispatcher.DispatchHandler = {
+        onRequestStart(startedController) {
+          controller = startedController;
+          if (signal?.aborted) abortRequest();
+        },
+        onResponseStart: (_, statusCode) => (status = statusCode),
+        onResponseData: (_, chunk) => chunks.push(chunk),
+        onResponseEnd() {
+          signal?.removeEventListener("abort", abortRequest);
+          resolve({ status, content: Buffer.concat(chunks).toString() });
+        },
+        onResponseError: (_, error) => {
+          signal?.removeEventListener("abort", abortRequest);
+          reject(new NodeConnectionError(this.#url, error));
+        },
       };
-      const request = http.request(this.#url + path, options, (response) => {
-        const chunks: Buffer[] = [];
-        response.on("data", (chunk: Buffer) => chunks.push(chunk));
-        response.on("error", handleError);
-        response.on("end", () => {
-          resolve({ status: response.statusCode ?? 0, content: Buffer.concat(chunks).toString() });
-        });
-      });
-      request.on("timeout", () => request.destroy(new Error("timeout")));
-      request.on("error", handleError).end(body);
+      const request = { method, path: this.#basePath + path, headers: this.#headers, body };
+      this.#pool.dispatch(request, handler);
     });
   }
 }

@@ -1,20 +1,16 @@
 """JSON over pooled HTTP connections, with a timeout on every call."""
 
 import asyncio
-import io
 import json
 import logging
 from typing import Any
 
-import aiohttp
-
-from ._errors import ApiError, ClosedError, NodeConnectionError, ZoweaveError
+from ._errors import ApiError, ClosedError, ZoweaveError
+from ._http import ConnectionPool
 from ._types import JsonObject
 
 POLL_WAIT_MS = 20_000
 MAX_BATCH_ITEMS = 10_000
-# It exceeds POLL_WAIT_MS and each wait that the node sets itself.
-_RESPONSE_TIMEOUT = 90
 _MIN_RETRY_DELAY = 0.01
 # The node is local, so attempts are cheap and a restarted node is noticed quickly.
 _MAX_RETRY_DELAY = 0.2
@@ -38,43 +34,23 @@ class Backoff:
 
 class Transport:
     def __init__(self, url: str, token: str) -> None:
-        self._url = url.strip().rstrip("/")
-        if not self._url.startswith(("http://", "https://")):
-            raise ValueError(f"url {url!r} is not of the form http://HOST:PORT")
-        self._session = aiohttp.ClientSession(
-            # Long polls hold their connections, so a limit could block acknowledgements.
-            connector=aiohttp.TCPConnector(limit=0),
-            headers={
-                "Authorization": f"Bearer {token.strip()}",
-                "Content-Type": "application/json",
-            },
-            timeout=aiohttp.ClientTimeout(total=_RESPONSE_TIMEOUT),
-            cookie_jar=aiohttp.DummyCookieJar(),
-        )
+        self._pool = ConnectionPool(url, token)
+        self._is_closed = False
 
     async def send_request(
         self, method: str, path: str, body: JsonObject | bytes | None = None
     ) -> Any:
-        if self._session.closed:
+        if self._is_closed:
             raise ClosedError
         data = encode_json(body) if isinstance(body, dict) else body
-        try:
-            async with self._session.request(
-                method, self._url + path, data=_wrap_body(data)
-            ) as response:
-                content = await response.read()
-        except (aiohttp.ClientError, TimeoutError) as error:
-            raise NodeConnectionError(
-                f"no response from the node at {self._url}: {str(error) or 'timeout'}",
-                may_have_been_applied=not isinstance(error, aiohttp.ClientConnectorError),
-            ) from error
+        status, content = await self._pool.fetch_response(method, path, data or b"")
         try:
             result = json.loads(content)
-            if response.ok:
+            if status < 300:
                 return result
             raise ApiError(result["error"]["code"], result["error"]["message"])
         except (ValueError, KeyError, TypeError) as error:
-            message = f"the response with status {response.status} is not from a Zoweave node"
+            message = f"the response with status {status} is not from a Zoweave node"
             raise ZoweaveError(message) from error
 
     async def retry_request(self, method: str, path: str, body: JsonObject | None = None) -> Any:
@@ -91,9 +67,7 @@ class Transport:
             await backoff.sleep()
 
     async def close(self) -> None:
-        await self._session.close()
-
-
-def _wrap_body(data: bytes | None) -> bytes | io.BytesIO | None:
-    # aiohttp warns about larger bytes objects, and writes a stream in chunks.
-    return io.BytesIO(data) if data and len(data) > 1 << 20 else data
+        self._is_closed = True
+        self._pool.close()
+        # The event loop closes the sockets in its next iteration.
+        await asyncio.sleep(0)

@@ -1,0 +1,128 @@
+"""A pool of HTTP/1.1 connections to one server, on asyncio and the llhttp parser.
+
+A lone message needs four HTTP calls, so a general client's overhead would dominate its latency
+(journal/clients.md).
+"""
+
+import asyncio
+import time
+from urllib.parse import quote, urlsplit
+
+import httptools
+
+from ._errors import NodeConnectionError
+
+# It exceeds each wait that the client or the node sets.
+_RESPONSE_TIMEOUT = 90
+# Below the node's idle timeout, so that a request rarely meets a connection that is closing.
+_IDLE_TIMEOUT = 20
+
+
+class _Connection(asyncio.Protocol):
+    transport: asyncio.Transport
+
+    def __init__(self) -> None:
+        self.idle_since = 0.0
+        self._parser = httptools.HttpResponseParser(self)
+        self._chunks: list[bytes] = []
+        self._response: asyncio.Future[tuple[int, bytes]] | None = None
+
+    async def fetch_response(self, request: bytes) -> tuple[int, bytes]:
+        if self.transport.is_closing():
+            raise ConnectionResetError("the connection was closed")
+        loop = asyncio.get_running_loop()
+        self._response = loop.create_future()
+        self.transport.write(request)
+        timer = loop.call_later(_RESPONSE_TIMEOUT, self.connection_lost, TimeoutError("timeout"))
+        try:
+            return await self._response
+        finally:
+            timer.cancel()
+            self._response = None
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserError as error:
+            self.connection_lost(ConnectionError(f"invalid HTTP response: {error}"))
+
+    def connection_lost(self, error: Exception | None) -> None:
+        if self._response and not self._response.done():
+            self._response.set_exception(error or ConnectionResetError("the connection was closed"))
+
+    def on_body(self, chunk: bytes) -> None:
+        self._chunks.append(chunk)
+
+    def on_message_complete(self) -> None:
+        if self._response and not self._response.done():
+            self._response.set_result((self._parser.get_status_code(), b"".join(self._chunks)))
+        self._chunks.clear()
+        self.idle_since = time.monotonic()
+        if not self._parser.should_keep_alive():
+            self.transport.close()
+
+
+class ConnectionPool:
+    """It has no size limit: long polls hold their connections, and could block acknowledgements."""
+
+    def __init__(self, url: str, token: str) -> None:
+        self._url = urlsplit(url.strip().rstrip("/"))
+        if self._url.scheme not in ("http", "https") or not self._url.hostname:
+            raise ValueError(f"url {url!r} is not of the form http://HOST:PORT")
+        if not token.strip().isprintable():
+            raise ValueError("token contains a control character")
+        self._uses_tls = self._url.scheme == "https"
+        self._address = (self._url.hostname, self._url.port or (443 if self._uses_tls else 80))
+        self._headers = (
+            f"Host: {self._url.netloc}\r\nAuthorization: Bearer {token.strip()}\r\n"
+            "Content-Type: application/json\r\n"
+        )
+        self._connections: set[_Connection] = set()
+        self._idle_connections: list[_Connection] = []
+
+    async def fetch_response(self, method: str, path: str, body: bytes) -> tuple[int, bytes]:
+        """Returns the status and the body. It never repeats the request."""
+        target = quote(self._url.path + path, safe="/?&=%@:+,")
+        head = f"{quote(method.upper())} {target} HTTP/1.1\r\n{self._headers}"
+        request = b"%bContent-Length: %d\r\n\r\n%b" % (head.encode(), len(body), body)
+        connection = None
+        try:
+            connection = self._take_idle_connection() or await self._open_connection()
+            response = await connection.fetch_response(request)
+        except BaseException as error:
+            if connection:
+                self._close_connection(connection)
+            if not isinstance(error, OSError):
+                raise
+            raise NodeConnectionError(
+                f"no response from the node at {self._url.geturl()}: {str(error) or 'timeout'}",
+                may_have_been_applied=connection is not None,
+            ) from error
+        self._idle_connections.append(connection)
+        return response
+
+    def close(self) -> None:
+        for connection in list(self._connections):
+            self._close_connection(connection)
+
+    def _take_idle_connection(self) -> _Connection | None:
+        while self._idle_connections:
+            connection = self._idle_connections.pop()
+            is_recent = time.monotonic() - connection.idle_since < _IDLE_TIMEOUT
+            if is_recent and not connection.transport.is_closing():
+                return connection
+            self._close_connection(connection)
+        return None
+
+    async def _open_connection(self) -> _Connection:
+        async with asyncio.timeout(_RESPONSE_TIMEOUT):
+            transport, connection = await asyncio.get_running_loop().create_connection(
+                _Connection, *self._address, ssl=self._uses_tls
+            )
+        connection.transport = transport
+        self._connections.add(connection)
+        return connection
+
+    def _close_connection(self, connection: _Connection) -> None:
+        connection.transport.abort()
+        self._connections.discard(connection)
