@@ -14,7 +14,7 @@ const TWO_HUBS: &str = include_str!("../../../scenarios/two-hubs.toml");
 /// These three repeat `two-hubs.toml`, for the NATS side.
 pub const PAYLOAD_BYTES: usize = 1024;
 pub const TRIAL_DURATION: Duration = Duration::from_secs(20);
-pub const RECIPIENT_COUNT: u32 = 5_000;
+pub const AGENTS_PER_HUB: u32 = 5_000;
 
 const DEPLOYMENT_RATE: f64 = 833.0;
 const MAX_SUSTAINABLE_P99_MS: f64 = 250.0;

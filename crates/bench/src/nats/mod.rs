@@ -1,4 +1,4 @@
-//! Drives NATS JetStream as the lab drives Zoweave: Poisson arrivals, Zipf recipients, random
+//! Drives NATS JetStream as the lab drives Zoweave: Poisson arrivals, Zipf agents, random
 //! payloads, and latency from the scheduled time. NATS runs without TLS, sealing or receipts.
 
 mod client;
@@ -12,7 +12,7 @@ use zoweave_lab::plan::random::{Ranking, derive_rng};
 
 use self::client::{Connection, Publisher};
 use self::servers::Servers;
-use crate::messages::{PAYLOAD_BYTES, RECIPIENT_COUNT, TRIAL_DURATION, Trial};
+use crate::messages::{AGENTS_PER_HUB, PAYLOAD_BYTES, TRIAL_DURATION, Trial};
 use crate::process::read_cpu_seconds;
 use crate::results::compute_quantile;
 
@@ -62,12 +62,13 @@ pub async fn run_trial(rate: f64, stream_count: u32) -> Result<Trial> {
 fn build_schedule(rate: f64, stream_count: u32) -> Result<Vec<ScheduledMessage>> {
     let rng = &mut derive_rng(rand::random(), "nats");
     let ranking =
-        Ranking::new((0..RECIPIENT_COUNT).collect(), 1.0, rng).map_err(anyhow::Error::msg)?;
+        Ranking::new((0..AGENTS_PER_HUB).collect(), 1.0, rng).map_err(anyhow::Error::msg)?;
     let mut offset = Duration::ZERO;
     let draw_message = || {
         offset += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate);
-        let recipient = ranking.draw_instance(rng);
-        let subject = format!("mailbox.{}.{recipient}", recipient % stream_count);
+        // One stream per pair keeps the order that Zoweave keeps, and spreads the load most evenly.
+        let (sender, recipient) = (ranking.draw_instance(rng), ranking.draw_instance(rng));
+        let subject = format!("mailbox.{}.{recipient}", (sender + recipient) % stream_count);
         (offset < TRIAL_DURATION).then_some(ScheduledMessage { offset, subject })
     };
     Ok(std::iter::from_fn(draw_message).collect())
