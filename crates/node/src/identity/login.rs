@@ -9,7 +9,7 @@ use zoweave_protocol::wire::session::{
 use zoweave_protocol::{AgentId, Epoch, Notice, SigningKey, Tip, key_log, parallel};
 use zoweave_runtime::LinkId;
 
-use super::agent::{Agent, Mode, Session};
+use super::agent::{Agent, Session};
 use super::{Identity, RecoveryCause, Timer};
 use crate::links::JoinedLink;
 use crate::{Context, Event};
@@ -185,9 +185,8 @@ impl Identity {
         notice: Notice,
     ) {
         let agent = &mut self.agents[&id];
-        if !agent.stored.is_acknowledged || agent.stored.mode != Mode::Active {
+        if !agent.stored.is_acknowledged {
             agent.stored.is_acknowledged = true;
-            agent.stored.mode = Mode::Active;
             agent.save(&mut context.io.store);
         }
         agent.cosigner_count = agent.cosigner_count.max(notice.certificate.cosignatures.len());

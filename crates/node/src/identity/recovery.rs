@@ -160,6 +160,10 @@ impl Identity {
             self.report_blocked(context, id);
             self.delay_login(context, id, LOGIN_RETRY_DELAY);
         }
+        // The hub cannot judge such an agent's state, and might attach it.
+        if matches!(self.agents[&id].stored.mode, Mode::MustRecover(_)) {
+            self.delay_login(context, id, LOGIN_RETRY_DELAY);
+        }
         self.prepare_attach(id)
     }
 

@@ -1,5 +1,6 @@
 //! Agents that move to another hub or retire.
 
+use zoweave_node::keyring::KeyringStorage;
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::{LookupFrame, RelayFrame};
 
@@ -251,4 +252,26 @@ fn move_completes_once_an_unreachable_cosigner_is_replaced() {
     publish_change(&mut simulation, 1, &base, FederationChange::RemoveHubs(vec!["hub5".into()]));
 
     simulation.wait_for_state(&alice, AgentState::Attached);
+}
+
+#[test]
+fn move_without_the_old_hubs_verdict_does_not_attach_without_the_secret() {
+    let (mut simulation, alice, _) = start_with_agents();
+    simulation.set_frame_filter(|_, receiver, frame| match frame {
+        Frame::Session(SessionFrame::Login(logins))
+            if receiver == HUB && logins[0].tip.sequence_number == 2 =>
+        {
+            FrameAction::Drop
+        }
+        _ => FrameAction::Deliver,
+    });
+    let command = build_move(&mut simulation, &[&alice], 3, false);
+    call_for_agent(&mut simulation, 0, command).unwrap();
+    let secrets = simulation.keyring(0).take_secrets();
+
+    simulation.run_for(2 * WAIT);
+
+    assert_eq!(simulation.get_agent_info(&alice).state, AgentState::NeedsSecret);
+    simulation.keyring(0).append_secret(&secrets[0]).unwrap();
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 3);
 }
