@@ -398,7 +398,7 @@ impl Identity {
             Timer::Request(request) => self.finish_request(context, request),
             Timer::Reattach(hub) => self.release_next_batch(context, hub),
             Timer::Discovery => self.discover_agents(context),
-            Timer::RotationWindow => self.advance_rotation_window(context.io.now.monotonic),
+            Timer::RotationWindow => self.review_rotation_window(context.io.now.monotonic),
             Timer::RefreshNotices => self.refresh_notices(context),
             Timer::DeleteOldKeys => {
                 let has_more =

@@ -26,10 +26,6 @@ pub(super) struct Reattachment {
     released_count: usize,
 }
 
-pub(super) fn compute_batch_length(agent_count: usize) -> usize {
-    agent_count.div_ceil(BATCH_COUNT).max(MIN_BATCH_LENGTH)
-}
-
 impl Identity {
     /// Lets an agent with waiting work dial and log in before idle agents.
     pub fn prioritize_attach(&mut self, id: AgentId) {
@@ -99,7 +95,7 @@ impl Identity {
         else {
             return;
         };
-        let batch_length = compute_batch_length(agents.len());
+        let batch_length = agents.len().div_ceil(BATCH_COUNT).max(MIN_BATCH_LENGTH);
         let previous_batch = agents[..released_count].iter().rev().take(batch_length);
         if previous_batch.filter(|id| self.is_awaiting_hub(**id)).count() <= batch_length / 2 {
             for &id in agents[released_count..].iter().take(batch_length) {

@@ -54,7 +54,7 @@ fn routine_rotations_wait_for_a_slow_hub_while_their_agents_stay_attached() {
     let request = RotateAgentsRequest { agents, ..Default::default() };
     let rotation = simulation.submit_command(0, IdentityCommand::Rotate { request, wait: WAIT });
     simulation.run_for(SECOND);
-    assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 2 - 16);
+    assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 1);
 
     let emergency = RotateRequest { emergency: true, replace_secret: Some(false) };
     simulation.submit_rotation(&compromised, emergency);
