@@ -48,9 +48,12 @@ pub async fn measure_restore_with_shared_links(
 ) -> Result<()> {
     let mut scenario: Table = HUB_RESTORE.parse()?;
     // Building the key histories would double the time of the run.
-    (scenario["topology"].as_table_mut().context("the scenario has no topology")?)
-        .retain(|key, _| !matches!(key, "link_per_agent_hubs" | "history_length"));
+    remove_topology_key(&mut scenario, "history_length")?;
+    remove_topology_key(&mut scenario, "link_per_agent_hubs")?;
     scenario["topology"]["hub_agents"]["0"] = agent_count.into();
+    // As many agents rotate after the backup as on the hub of 8,000. `catch-up` covers 100,000.
+    (scenario["event"][1]["agents"].as_table_mut().context("the second event has no agents")?)
+        .insert("count".to_owned(), 8_000.into());
     let report = run_scenario(binary, &scenario).await?;
     let name = format!("Restore, {agent_count} agents, one link per node");
     add_recovery(results, &name, &report, costs.estimate_restore_ms(agent_count, 0));
@@ -72,6 +75,30 @@ pub async fn measure_revocation(
         costs.estimate_revocation_ms(),
     );
     compare_unaffected_traffic(binary, results, "Emergency rotations", scenario, &report).await
+}
+
+/// The background traffic alone keeps most of 8 cores busy, which a hub's own machine would not be.
+pub async fn measure_without_background(
+    binary: &Path,
+    costs: &Primitives,
+    results: &mut Results,
+) -> Result<()> {
+    let mut reports = Vec::new();
+    for text in [HUB_RESTORE, EMERGENCY_ROTATIONS] {
+        let mut scenario = text.parse()?;
+        remove_traffic(&mut scenario, "background")?;
+        remove_topology_key(&mut scenario, "history_length")?;
+        reports.push(run_scenario(binary, &scenario).await?);
+    }
+    let name = "Restore, 8000 links, no background traffic";
+    add_recovery(results, name, &reports[0], costs.estimate_restore_ms(8_000, 8_000));
+    results.add_comparison(
+        "Emergency rotations, no background traffic: `revocation_ms.p99`",
+        read_percentile(reports[1].revocation_ms.p99),
+        "roofline",
+        costs.estimate_revocation_ms(),
+    );
+    Ok(())
 }
 
 pub async fn measure_mass_rotation(
@@ -108,6 +135,17 @@ pub async fn measure_clone(binary: &Path, results: &mut Results) -> Result<()> {
     compare_unaffected_traffic(binary, results, "Cloned identity", scenario, &report).await
 }
 
+fn remove_traffic(scenario: &mut Table, name: &str) -> Result<()> {
+    let traffic = scenario["traffic"].as_array_mut().context("the scenario has no traffic")?;
+    traffic.retain(|traffic| traffic["name"].as_str() != Some(name));
+    Ok(())
+}
+
+fn remove_topology_key(scenario: &mut Table, key: &str) -> Result<()> {
+    scenario["topology"].as_table_mut().context("the scenario has no topology")?.remove(key);
+    Ok(())
+}
+
 fn add_recovery(results: &mut Results, name: &str, report: &Report, roofline_ms: f64) {
     let (recovery, notices) = (report.recovery_ms.p99, report.notice_recovery_ms.max);
     results.add_comparison(
@@ -128,8 +166,7 @@ async fn compare_unaffected_traffic(
     report: &Report,
 ) -> Result<()> {
     scenario.retain(|key, _| !matches!(key, "event" | "expect"));
-    let traffic = scenario["traffic"].as_array_mut().context("the scenario has no traffic")?;
-    traffic.retain(|traffic| traffic["name"].as_str() != Some("from-stolen-copy"));
+    remove_traffic(&mut scenario, "from-stolen-copy")?;
     let fault_free = run_scenario(binary, &scenario).await?;
     let [p99, fault_free_p99] = [report, &fault_free]
         .map(|report| read_percentile(report.traffic["control"].latency_ms.p99));

@@ -53,7 +53,7 @@ enum Benchmark {
     Restore,
     /// The same with one link per node
     RestoreSharedLinks,
-    /// The same with 100,000 agents
+    /// The same with 100,000 agents, of which 8,000 have rotated
     RestoreLargeHub,
     /// A hub with 100,000 agents has lost 0, 300 or 100,000 rotations
     CatchUp,
@@ -65,6 +65,8 @@ enum Benchmark {
     MassRotation,
     /// An owner returns while a stolen copy is attached
     Clone,
+    /// The restore and the emergency rotations without their background traffic
+    NoBackground,
     /// The slowest messages while a process is killed or paused at peak load
     Tails,
     /// Verify and store key events, against keripy
@@ -135,6 +137,9 @@ async fn run_benchmarks(arguments: Arguments) -> Result<()> {
                 Benchmark::CatchUp => catch_up::measure_catch_up(binary, costs, results).await,
                 Benchmark::Reconnect => reconnect::measure_reconnect(binary, costs, results).await,
                 Benchmark::Tails => tails::measure_tails(binary, results).await,
+                Benchmark::NoBackground => {
+                    failures::measure_without_background(binary, costs, results).await
+                }
                 Benchmark::Revocation => failures::measure_revocation(binary, costs, results).await,
                 Benchmark::MassRotation => {
                     failures::measure_mass_rotation(binary, costs, results).await
