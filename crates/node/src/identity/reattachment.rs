@@ -13,9 +13,9 @@ use super::{Identity, Timer};
 use crate::Context;
 use crate::links::SlotId;
 
-/// At [`BATCH_INTERVAL`], a hub that keeps up has every agent back after two seconds.
+/// At [`BATCH_INTERVAL`], a hub that keeps up has every agent back after three seconds.
 const BATCH_COUNT: usize = 16;
-const BATCH_INTERVAL: Duration = Duration::from_millis(125);
+const BATCH_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_BATCH_LENGTH: usize = 16;
 
 /// The agents that were attached when their link to one hub closed.
