@@ -20,10 +20,8 @@ use crate::witness::replica::{Replica, UpdateBatch};
 /// As a first sequence number: the cosigners are expected to hold the whole log.
 pub(super) const NO_EVENTS: u32 = u32::MAX;
 
-/// With fewer open rounds, a proposal starts its round at once.
-const EAGER_ROUND_COUNT: usize = 2;
-/// Otherwise rounds that are not full start this far apart, unless an open one ends first. A round
-/// costs the group 50 frames and 6 syncs however small it is.
+/// While proposals overlap, rounds that are not full start this far apart. A round costs the group
+/// 50 frames and 6 syncs however small it is. journal/rounds.md has the measurements.
 const ROUND_SPACING: Duration = Duration::from_millis(10);
 /// At `ROUND_SPACING`, this many rounds cover two round trips of 600 ms.
 const MAX_OPEN_ROUND_COUNT: usize = 128;
@@ -40,6 +38,7 @@ pub(super) struct Rounds {
     first_sequence_numbers: HashMap<AgentId, u32>,
     last_round_id: u64,
     last_started_at: Instant,
+    last_entry_count: usize,
     rounds: BTreeMap<u64, Round>,
     /// The agent, round id and index of each open entry.
     open_entries: BTreeSet<(AgentId, u64, u8)>,
@@ -87,8 +86,9 @@ impl Rounds {
     pub fn next_start_time(&self) -> Option<Instant> {
         let has_window = self.rounds.len() < MAX_OPEN_ROUND_COUNT
             && self.open_entries.len() < MAX_OPEN_ENTRY_COUNT;
-        let is_eager =
-            self.rounds.len() < EAGER_ROUND_COUNT || self.queue.len() >= MAX_ROUND_ENTRY_COUNT;
+        // Waiting cannot enlarge the batch of a caller that makes one proposal at a time.
+        let is_sequential = self.rounds.is_empty() && self.last_entry_count <= 1;
+        let is_eager = is_sequential || self.queue.len() >= MAX_ROUND_ENTRY_COUNT;
         let spacing = if is_eager { Duration::ZERO } else { ROUND_SPACING };
         (has_window && !self.queue.is_empty()).then(|| self.last_started_at + spacing)
     }
@@ -216,6 +216,7 @@ impl Rounds {
     ) -> &Round {
         self.last_round_id += 1;
         self.last_started_at = context.io.now.monotonic;
+        self.last_entry_count = updates.len();
         let round_id = self.last_round_id;
         let entries = updates.iter().zip(0..=u8::MAX);
         self.open_entries.extend(entries.map(|(update, index)| (update.agent, round_id, index)));
