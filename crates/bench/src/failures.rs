@@ -46,11 +46,7 @@ pub async fn measure_restore_with_shared_links(
     results: &mut Results,
     agent_count: u32,
 ) -> Result<()> {
-    let mut scenario: Table = HUB_RESTORE.parse()?;
-    // Building the key histories would double the time of the run.
-    remove_topology_key(&mut scenario, "history_length")?;
-    remove_topology_key(&mut scenario, "link_per_agent_hubs")?;
-    scenario["topology"]["hub_agents"]["0"] = agent_count.into();
+    let mut scenario = build_restore_with_shared_links(agent_count)?;
     // As many agents rotate after the backup as on the hub of 8,000. `catch-up` covers 100,000.
     (scenario["event"][1]["agents"].as_table_mut().context("the second event has no agents")?)
         .insert("count".to_owned(), 8_000.into());
@@ -101,6 +97,20 @@ pub async fn measure_without_background(
     Ok(())
 }
 
+/// All 100,000 agents rotate within 20 s, which leaves no cores for the background traffic.
+pub async fn measure_restore_of_rotated_hub(
+    binary: &Path,
+    costs: &Primitives,
+    results: &mut Results,
+) -> Result<()> {
+    let mut scenario = build_restore_with_shared_links(100_000)?;
+    remove_traffic(&mut scenario, "background")?;
+    let report = run_scenario(binary, &scenario).await?;
+    let name = "Restore, 100000 rotated agents, no background traffic";
+    add_recovery(results, name, &report, costs.estimate_restore_ms(100_000, 0));
+    Ok(())
+}
+
 pub async fn measure_mass_rotation(
     binary: &Path,
     costs: &Primitives,
@@ -133,6 +143,15 @@ pub async fn measure_clone(binary: &Path, results: &mut Results) -> Result<()> {
         CLONE_RULE_WAIT_MS,
     );
     compare_unaffected_traffic(binary, results, "Cloned identity", scenario, &report).await
+}
+
+fn build_restore_with_shared_links(agent_count: u32) -> Result<Table> {
+    let mut scenario: Table = HUB_RESTORE.parse()?;
+    // Building the key histories would double the time of the run.
+    remove_topology_key(&mut scenario, "history_length")?;
+    remove_topology_key(&mut scenario, "link_per_agent_hubs")?;
+    scenario["topology"]["hub_agents"]["0"] = agent_count.into();
+    Ok(scenario)
 }
 
 fn remove_traffic(scenario: &mut Table, name: &str) -> Result<()> {

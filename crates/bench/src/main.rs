@@ -55,6 +55,8 @@ enum Benchmark {
     RestoreSharedLinks,
     /// The same with 100,000 agents, of which 8,000 have rotated
     RestoreLargeHub,
+    /// The same after all 100,000 have rotated, without the background traffic
+    RestoreRotatedHub,
     /// A hub with 100,000 agents has lost 0, 300 or 100,000 rotations
     CatchUp,
     /// 8,000 independent clients reconnect at once
@@ -139,6 +141,9 @@ async fn run_benchmarks(arguments: Arguments) -> Result<()> {
                 Benchmark::Tails => tails::measure_tails(binary, results).await,
                 Benchmark::NoBackground => {
                     failures::measure_without_background(binary, costs, results).await
+                }
+                Benchmark::RestoreRotatedHub => {
+                    failures::measure_restore_of_rotated_hub(binary, costs, results).await
                 }
                 Benchmark::Revocation => failures::measure_revocation(binary, costs, results).await,
                 Benchmark::MassRotation => {
