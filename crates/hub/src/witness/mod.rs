@@ -297,6 +297,8 @@ impl Witness {
                 if replica::has_moved(&context.io.store, agent) {
                     for target in &mut members {
                         target.replica.copy_log(context, &source.replica, agent, change.source);
+                        // A group that has just got the agent can be the one that is behind.
+                        source.replica.copy_log(context, &target.replica, agent, change.source);
                     }
                 }
             }

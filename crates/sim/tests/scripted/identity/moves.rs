@@ -275,3 +275,22 @@ fn move_without_the_old_hubs_verdict_does_not_attach_without_the_secret() {
     simulation.keyring(0).append_secret(&secrets[0]).unwrap();
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 3);
 }
+
+#[test]
+fn key_that_was_revoked_before_the_first_attach_at_the_new_hub_gets_no_notice() {
+    let (mut simulation, alice, _) = start_with_agents();
+    simulation.set_frame_filter(|sender, receiver, frame| match (sender, receiver, frame) {
+        (NODE, Host::Hub(3), Frame::Session(SessionFrame::Login(_))) => FrameAction::Drop,
+        _ => FrameAction::Deliver,
+    });
+    let command = build_move(&mut simulation, &[&alice], 3, false);
+    call_for_agent(&mut simulation, 0, command).unwrap();
+    let backup = simulation.take_backup(NODE);
+    assert!(simulation.rotate_agent(&alice, RotateRequest::emergency(false)).cosigner_count >= 3);
+
+    let clone = simulation.clone_node(0, &backup, false);
+    simulation.start_host(Host::Node(clone));
+    simulation.run_for(SECOND);
+
+    assert_eq!(simulation.get_agent_info(&alice.on_node(clone)).state, AgentState::NeedsSecret);
+}
