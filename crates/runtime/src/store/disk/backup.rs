@@ -14,6 +14,8 @@ use crate::store::StoreError;
 /// A running process can delete a segment or reuse a log file while they are being opened. That
 /// looks like damage, so the attempt is repeated. Real damage fails every attempt.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 20;
+/// A large copy would otherwise evict the running process's data from the page cache.
+const MAX_CACHED_BYTES: u64 = 256 << 20;
 
 /// Writes the store in `source`, as of one commit, to the empty directory `target`, and verifies
 /// every checksum. It only reads `source`, and needs no cooperation from a process that has it open.
@@ -27,8 +29,10 @@ pub fn copy_store(source: &Path, target: &Path) -> Result<(), StoreError> {
         snapshot = snapshot.or_else(|_| take_snapshot(&source));
     }
     let (tree, RecoveredLog { previous, current, .. }) = snapshot?;
-    let merged_run = Compaction::new_full_copy(Arc::new(tree))
-        .merge_runs(SegmentWriter::create(&target, 0)?, &AtomicBool::new(false))?;
+    let mut segment = SegmentWriter::create(&target, 0)?;
+    segment.max_cached_bytes = MAX_CACHED_BYTES;
+    let merged_run =
+        Compaction::new_full_copy(Arc::new(tree)).merge_runs(segment, &AtomicBool::new(false))?;
     let mut copy = Tree::default();
     copy.replace_runs(0..0, merged_run);
     for (number, contents) in (1..).zip(previous.into_iter().chain([current])) {

@@ -62,6 +62,8 @@ pub struct SegmentWriter {
     length: u64,
     synced_length: u64,
     is_finished: bool,
+    /// Output beyond this length is dropped from the page cache once it is synced.
+    pub max_cached_bytes: u64,
 }
 
 impl SegmentWriter {
@@ -69,7 +71,15 @@ impl SegmentWriter {
         let path = directory.get_segment_path(number);
         let file = File::create_new(&path).map_err(files::add_context("create", &path))?;
         let file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
-        Ok(Self { file, path, number, length: 0, synced_length: 0, is_finished: false })
+        Ok(Self {
+            file,
+            path,
+            number,
+            length: 0,
+            synced_length: 0,
+            is_finished: false,
+            max_cached_bytes: u64::MAX,
+        })
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<Pointer, StoreError> {
@@ -94,7 +104,13 @@ impl SegmentWriter {
     fn sync(&mut self) -> std::io::Result<()> {
         self.file.flush()?;
         self.synced_length = self.length;
-        self.file.get_ref().sync_data()
+        self.file.get_ref().sync_data()?;
+        #[cfg(target_os = "linux")]
+        if self.length > self.max_cached_bytes {
+            use rustix::fs::{Advice, fadvise};
+            fadvise(self.file.get_ref(), self.max_cached_bytes, None, Advice::DontNeed)?;
+        }
+        Ok(())
     }
 }
 
