@@ -44,8 +44,8 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
 }
 
 proptest! {
-    // `PROPTEST_CASES` scales it. Each case syncs the disk about a hundred times.
-    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases / 32))]
+    // `PROPTEST_CASES` overrides it. Each case syncs the disk about a hundred times.
+    #![proptest_config(ProptestConfig::with_cases(8))]
 
     #[test]
     fn reads_match_the_model(operations in prop::collection::vec(generate_operation(), 1..200)) {
