@@ -7,6 +7,7 @@
 //! so they can be taken from anyone in any order.
 
 mod archive;
+mod offers;
 mod overlay;
 mod publisher;
 mod reconciler;

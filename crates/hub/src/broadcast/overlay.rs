@@ -20,6 +20,8 @@ use crate::Context;
 
 /// Gives 8 neighbors and 3 hops among 40 hubs, and 15 neighbors and 5 hops among 1,000.
 const RADIX: usize = 4;
+/// With a tenth of the hubs dead, one of these nearly always has what the tree failed to deliver.
+const DISTANT_NEIGHBOR_COUNT: usize = 4;
 /// In bytes: about 4,000 copies of a single rotation per second. A mass rotation exceeds it, and the
 /// tree then spreads the load over all hubs.
 const DIRECT_RATE: Rate = Rate { tokens_per_second: 2 << 20, burst_tokens: 4 << 20 };
@@ -139,6 +141,17 @@ pub(super) fn list_neighbors(federation: &Federation, hub: HubId) -> HashSet<Hub
     (list_children(0, hubs.len()).map(|distance| hubs[(index + distance) % hubs.len()].id))
         .chain(group.cosigners.iter().copied())
         .collect()
+}
+
+/// Whether `neighbor` is one of the neighbors farthest from `hub`. A subtree is a contiguous part of
+/// the ring, so these are the least likely to miss a bulletin together with `hub`.
+pub(super) fn is_distant_neighbor(federation: &Federation, hub: HubId, neighbor: HubId) -> bool {
+    let hub_count = federation.hubs().len();
+    federation.get_index(hub).zip(federation.get_index(neighbor)).is_some_and(|(start, end)| {
+        let distance = (end + hub_count - start) % hub_count;
+        let mut distances = list_children(0, hub_count).skip_while(|other| *other < distance);
+        distances.next() == Some(distance) && distances.count() < DISTANT_NEIGHBOR_COUNT
+    })
 }
 
 /// Lists the distances that replace one trailing zero digit of `distance`.

@@ -18,13 +18,10 @@ use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::archive::{self, Archive};
+use super::offers::{Audience, OfferQueues};
 use super::overlay::{self, Overlay};
 use crate::{Context, Event};
 
-/// Lets the spanning tree deliver a bulletin before neighbors learn of it and fetch a second copy.
-const OFFER_DELAY: Duration = Duration::from_millis(30);
-/// Under load, a hub sends each neighbor one offer per interval.
-const OFFER_INTERVAL: Duration = Duration::from_millis(200);
 /// After this time, a requested bulletin is also requested from the next neighbor that offered it.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// Per `Offer` and `Fetch` frame.
@@ -52,9 +49,7 @@ pub(super) struct Reconciler {
     synchronization_deadline: Option<Instant>,
     /// The hubs that have this hub as their neighbor.
     subscribers: HashMap<HubId, (LinkId, TokenBucket)>,
-    queued_offers: Vec<BulletinId>,
-    /// When `queued_offers` are due, or else the earliest time for the next offers.
-    next_offer_at: Instant,
+    offers: OfferQueues,
 }
 
 #[derive(Default)]
@@ -110,10 +105,7 @@ impl Reconciler {
     }
 
     pub fn queue_offer(&mut self, id: BulletinId, now: Instant) {
-        if self.queued_offers.is_empty() {
-            self.next_offer_at = self.next_offer_at.max(now + OFFER_DELAY);
-        }
-        self.queued_offers.push(id);
+        self.offers.push(id, now);
     }
 
     pub fn answer_compare(
@@ -192,11 +184,13 @@ impl Reconciler {
                 }
             }
         }
-        if !self.queued_offers.is_empty() && self.next_offer_at <= now {
-            self.next_offer_at = now + OFFER_INTERVAL;
-            let ids = std::mem::take(&mut self.queued_offers);
-            for &(link, _) in self.subscribers.values() {
-                send_offers(context, link, &ids);
+        while let Some((audience, ids)) = self.offers.pop_due(now) {
+            for (&hub, &(link, _)) in &self.subscribers {
+                let is_distant =
+                    overlay::is_distant_neighbor(context.federation, hub, context.hub_id);
+                if is_distant == (audience == Audience::Distant) {
+                    send_offers(context, link, &ids);
+                }
             }
         }
         if !self.is_synchronized && self.has_merged_enough(overlay, now) {
@@ -207,8 +201,7 @@ impl Reconciler {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        let offer_at = (!self.queued_offers.is_empty()).then_some(self.next_offer_at);
-        [offer_at, self.requested_ids.next(), self.synchronization_deadline]
+        [self.offers.next_timeout(), self.requested_ids.next(), self.synchronization_deadline]
             .into_iter()
             .flatten()
             .min()

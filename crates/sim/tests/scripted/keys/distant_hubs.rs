@@ -2,6 +2,8 @@
 
 use zoweave_client::types::RotateRequest;
 use zoweave_hub::{Command, Reply};
+use zoweave_protocol::Frame;
+use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation, StopKind};
 
 use super::support::*;
@@ -60,4 +62,19 @@ fn start_announcement_closes_a_passive_link_that_a_power_loss_left_open() {
     simulation.run_for(SECOND);
     assert!(!has_link_from_alice(&mut simulation, hub));
     exchange_message(&mut simulation, &alice, &bob);
+}
+
+#[test]
+fn only_four_neighbors_offer_a_rotation_at_once() {
+    let (mut simulation, alice, _, hub) = start_distant_pair();
+    simulation.run_for(2 * SECOND);
+    let offer_count = sum_frames(&mut simulation, move |receiver, frame| {
+        let is_offer = matches!(frame, Frame::Broadcast(BroadcastFrame::Offer(_)));
+        usize::from(is_offer && receiver == Host::Hub(hub))
+    });
+    simulation.submit_rotation(&alice, RotateRequest::emergency(false));
+    simulation.run_for(SECOND / 2);
+    assert_eq!(offer_count.get(), 4);
+    simulation.run_for(SECOND);
+    assert!(offer_count.get() >= 8);
 }

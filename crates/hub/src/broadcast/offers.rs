@@ -1,0 +1,66 @@
+//! When a hub offers the ids of new bulletins to the hubs that have it as their neighbor.
+//!
+//! Offers are nearly always redundant, and each one wakes its receiver. So a hub hears promptly only
+//! from its most distant neighbors, and from the others in one batch per second.
+
+use std::time::Duration;
+
+use zoweave_protocol::Instant;
+use zoweave_protocol::bulletin::BulletinId;
+
+/// Lets the spanning tree deliver a bulletin before neighbors learn of it and fetch a second copy.
+const DISTANT_DELAY: Duration = Duration::from_millis(30);
+/// The least time between two offers to a distant hub.
+const DISTANT_INTERVAL: Duration = Duration::from_millis(200);
+/// A hub that reaches none of its distant neighbors learns of a revocation this much later.
+const NEAR_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Audience {
+    Distant,
+    Near,
+}
+
+#[derive(Default)]
+pub(super) struct OfferQueues {
+    distant: OfferQueue,
+    near: OfferQueue,
+}
+
+#[derive(Default)]
+struct OfferQueue {
+    ids: Vec<BulletinId>,
+    /// When `ids` are due, or when the previous ones were.
+    due_at: Instant,
+}
+
+impl OfferQueues {
+    pub fn push(&mut self, id: BulletinId, now: Instant) {
+        self.distant.push(id, (now + DISTANT_DELAY).max(self.distant.due_at + DISTANT_INTERVAL));
+        self.near.push(id, now + NEAR_DELAY);
+    }
+
+    pub fn pop_due(&mut self, now: Instant) -> Option<(Audience, Vec<BulletinId>)> {
+        [(Audience::Distant, &mut self.distant), (Audience::Near, &mut self.near)]
+            .into_iter()
+            .find(|(_, queue)| queue.next_timeout().is_some_and(|due_at| due_at <= now))
+            .map(|(audience, queue)| (audience, std::mem::take(&mut queue.ids)))
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        [&self.distant, &self.near].into_iter().filter_map(OfferQueue::next_timeout).min()
+    }
+}
+
+impl OfferQueue {
+    fn push(&mut self, id: BulletinId, due_at: Instant) {
+        if self.ids.is_empty() {
+            self.due_at = due_at;
+        }
+        self.ids.push(id);
+    }
+
+    fn next_timeout(&self) -> Option<Instant> {
+        (!self.ids.is_empty()).then_some(self.due_at)
+    }
+}
