@@ -90,7 +90,7 @@ class Lab:
         samples = []
         for run_seconds in phase:
             self.sleep_until(run_seconds)
-            byte_count = int(Path("/sys/class/net/lo/statistics/rx_bytes").read_text())
+            byte_count = int(Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
             samples.append((time.time(), sum(map(read_cpu_microseconds, hubs)), byte_count))
         seconds, cpu, traffic = (end - start for start, end in zip(*samples, strict=True))
         return cpu / seconds / len(hubs), traffic / seconds / len(hubs)
