@@ -33,13 +33,35 @@ impl<K: std::hash::Hash + Eq, V> Cache<K, V> {
 
     pub fn insert(&mut self, key: K, value: V) {
         if self.newer.len() >= self.generation_capacity {
-            self.older = std::mem::take(&mut self.newer);
+            self.advance_generation();
         }
         self.newer.insert(key, value);
+    }
+
+    /// Evicts the entries that were not used since the previous generation began.
+    pub fn advance_generation(&mut self) {
+        self.older = std::mem::take(&mut self.newer);
     }
 
     pub fn remove(&mut self, key: &K) {
         self.newer.swap_remove(key);
         self.older.swap_remove(key);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_generation_evicts_only_the_entries_that_the_previous_one_did_not_use() {
+        let mut cache = Cache::new(100);
+        cache.insert("used", 1);
+        cache.insert("unused", 2);
+        cache.advance_generation();
+        assert_eq!(cache.get(&"used"), Some(&1));
+        cache.advance_generation();
+        assert_eq!(cache.get(&"used"), Some(&1));
+        assert_eq!(cache.get(&"unused"), None);
     }
 }

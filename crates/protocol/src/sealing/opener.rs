@@ -1,12 +1,14 @@
 //! The receiving side.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 use super::CACHE_CAPACITY;
 use super::authentication::{Authentication, SignatureCheck, hash_leaf};
 use super::transport_key::{TransportKey, WrappedKey};
 use crate::collections::Cache;
-use crate::{DecryptionKey, Digest, Envelope, PublicKey, codec, parallel};
+use crate::{DecryptionKey, Digest, Envelope, Instant, PublicKey, codec, parallel};
 
 pub struct OpenRequest<'a> {
     pub envelope: &'a Envelope,
@@ -30,10 +32,13 @@ pub struct Opener {
     transport_keys: Cache<Digest, TransportKey>,
     valid_delegations: Cache<SignatureCheck, ()>,
     valid_roots: Cache<SignatureCheck, ()>,
+    next_eviction_at: Instant,
 }
 
 /// The envelopes of one tree arrive close together, so few roots are worth keeping.
 const ROOT_CACHE_CAPACITY: usize = 256;
+/// Senders replace their keys every 15 minutes and at each rotation, and never use the old ones again.
+const EVICTION_INTERVAL: Duration = Duration::from_mins(5);
 
 /// Decrypted content whose signatures are not checked yet.
 struct Unverified {
@@ -48,11 +53,21 @@ impl Default for Opener {
             transport_keys: Cache::new(CACHE_CAPACITY),
             valid_delegations: Cache::new(CACHE_CAPACITY),
             valid_roots: Cache::new(ROOT_CACHE_CAPACITY),
+            next_eviction_at: Instant::default(),
         }
     }
 }
 
 impl Opener {
+    /// Forgets the keys that were unused for five to ten minutes.
+    pub fn evict_unused_keys(&mut self, now: Instant) {
+        if self.next_eviction_at <= now {
+            self.next_eviction_at = now + EVICTION_INTERVAL;
+            self.transport_keys.advance_generation();
+            self.valid_delegations.advance_generation();
+        }
+    }
+
     /// Returns each envelope's authenticated content, in order.
     pub fn open_batch(&mut self, requests: &[OpenRequest<'_>]) -> Vec<Result<Bytes, OpenError>> {
         let transport_keys =

@@ -111,6 +111,7 @@ impl Receiver {
             decryption_key: checked.decryption_key.clone(),
             sender_key: checked.sender.signing_key,
         });
+        self.opener.evict_unused_keys(services.context.io.now.monotonic);
         let results = self.opener.open_batch(&requests.collect::<Vec<_>>());
         for (CheckedArrival { arrival, sender, .. }, result) in checked.into_iter().zip(results) {
             let header = &arrival.transfer.envelope.header;
