@@ -91,8 +91,10 @@ fn list_revocation_delays(
             pins.find(|pin| pin.node == node && pin.tip.sequence_number() >= tip.sequence_number());
         let end = pin.map(|pin| pin.time).or(index.get_end_time(node))?;
         let may_have_lost_pin = index.faults.get_node(node).has_rollback(0, rotation.called);
-        let is_measurable =
-            index.is_connected(node, rotation.called, end) && (pin.is_some() || !may_have_lost_pin);
+        // A node that lost the pin, and made a new one, reports only later rotations.
+        let has_reported_tip = pin.is_some_and(|pin| pin.tip == tip);
+        let is_measurable = index.is_connected(node, rotation.called, end)
+            && (has_reported_tip || !may_have_lost_pin);
         is_measurable.then(|| pin.map(|pin| pin.time - rotation.called))
     };
     pinning_nodes.into_iter().filter_map(measure_delay).collect()
