@@ -2,14 +2,13 @@
 
 use std::path::Path;
 use std::process::Stdio;
-use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::support::{build_run_command, check_history_file, run_lab, write_temporary_file};
-
-const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+use crate::support::{
+    build_run_command, check_history_file, run_lab, wait_until, write_temporary_file,
+};
 
 const SCENARIO: &str = r#"
 name = "<script>"
@@ -33,14 +32,6 @@ fn list_process_states(directory: &Path) -> Vec<char> {
 }
 
 #[track_caller]
-fn wait_until(condition: impl Fn() -> bool) {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    while !condition() {
-        assert!(Instant::now() < deadline, "the condition is false after {WAIT_TIMEOUT:?}");
-        std::thread::sleep(Duration::from_millis(50));
-    }
-}
-
 #[test]
 fn file_with_crlf_and_byte_order_mark_runs_and_its_history_gives_the_same_report() {
     let scenario = write_temporary_file(&format!("\u{feff}{}", SCENARIO.replace('\n', "\r\n")));

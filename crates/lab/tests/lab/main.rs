@@ -2,6 +2,7 @@
 
 mod checker;
 mod command;
+mod multi_host;
 mod scenario_files;
 mod small_scenarios;
 mod support;

@@ -3,12 +3,14 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::LazyLock;
+use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_zoweave-lab");
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_zoweave-lab");
+const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
-static ZOWEAVE_BINARY: LazyLock<PathBuf> =
+pub static ZOWEAVE_BINARY: LazyLock<PathBuf> =
     LazyLock::new(|| zoweave_lab::cluster::find_binary_beside(EXECUTABLE.as_ref()).unwrap());
 
 pub struct LabResult {
@@ -47,4 +49,12 @@ pub fn write_temporary_file(text: &str) -> tempfile::NamedTempFile {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, text).unwrap();
     file
+}
+
+pub fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition is false after {WAIT_TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
 }

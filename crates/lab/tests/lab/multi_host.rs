@@ -1,0 +1,102 @@
+//! Three loopback addresses play three hosts, of which one crashes and resumes.
+
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::SystemTime;
+
+use serde_json::Value;
+
+use crate::support::{EXECUTABLE, ZOWEAVE_BINARY, wait_until};
+
+const HOST_COUNT: u8 = 3;
+/// Setup takes under a second on an idle machine.
+const SETUP_SECONDS: u64 = 12;
+const SCENARIO: &str = r#"
+name = "multi-host"
+duration = "8s"
+topology = { hubs = 6, agents = 30 }
+settings = { message_ttl = "60s" }
+traffic = [{ name = "messages", rate = 30 }]
+event = [
+    { at = "500ms", action = "backup", hubs = [0], label = "old" },
+    { at = "1s", action = "rotate", emergency = true, over = "6s" },
+    { at = "5s", action = "restore", hubs = [0], label = "old" },
+]
+"#;
+
+/// Kills the lab when it is dropped. The lab's hubs and nodes end with it.
+struct LabProcess(Child);
+
+impl LabProcess {
+    fn start(directory: &Path, arguments: &str) -> Self {
+        let mut command = Command::new(EXECUTABLE);
+        Self(command.current_dir(directory).args(arguments.split_whitespace()).spawn().unwrap())
+    }
+
+    fn wait_for_exit(mut self) -> Option<i32> {
+        self.0.wait().unwrap().code()
+    }
+}
+
+impl Drop for LabProcess {
+    fn drop(&mut self) {
+        let _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+#[test]
+fn sharded_and_central_checks_agree_after_a_host_resumes() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    std::fs::write(directory.join("scenario.toml"), SCENARIO).unwrap();
+    std::os::unix::fs::symlink(&*ZOWEAVE_BINARY, directory.join("zoweave")).unwrap();
+    let read_file = |name: &str| std::fs::read_to_string(directory.join(name)).unwrap_or_default();
+    let run_lab = |arguments: &str| LabProcess::start(directory, arguments).wait_for_exit();
+
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let addresses =
+        Vec::from_iter((0..HOST_COUNT).map(|host| format!("127.20{host}.{high}.{low}")));
+    let hosts = addresses.join(",");
+    let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + SETUP_SECONDS;
+    let start_host = |host: u8| {
+        let arguments = format!(
+            "run scenario.toml --binary zoweave --hosts {hosts} --host-index {host} \
+             --start-time {start_time} --history {host}.jsonl --directory {host}"
+        );
+        LabProcess::start(directory, &arguments)
+    };
+    let mut labs: Vec<_> = (0..HOST_COUNT).map(start_host).collect();
+    wait_until(|| read_file("2.jsonl").matches("{\"outcome\"").count() >= 10);
+    labs.pop();
+    wait_until(|| {
+        let is_closed = |port| std::net::TcpStream::connect((&*addresses[2], port)).is_err();
+        is_closed(7501) && is_closed(7502)
+    });
+    labs.push(start_host(2));
+    labs.into_iter().for_each(|lab| assert_eq!(lab.wait_for_exit(), Some(0)));
+
+    let start_check = |host: u8| {
+        let arguments = format!("check {host}.jsonl --hosts {hosts} --summary {host}.json");
+        LabProcess::start(directory, &arguments)
+    };
+    let checks: Vec<_> = (0..HOST_COUNT).map(start_check).collect();
+    assert_eq!(run_lab("check 0.jsonl 1.jsonl 2.jsonl --report central.json"), Some(0));
+    checks.into_iter().for_each(|check| assert_eq!(check.wait_for_exit(), Some(0)));
+    assert_eq!(run_lab("merge 0.json 1.json 2.json --report sharded.json"), Some(0));
+    let [central, sharded] = ["central.json", "sharded.json"].map(|name| {
+        let mut report: Value = serde_json::from_str(&read_file(name)).unwrap();
+        // Sums of floating-point numbers depend on their order.
+        report["resources"].take();
+        report
+    });
+    assert_eq!(central, sharded);
+    assert_eq!(central["checked"]["P4"], central["traffic"]["messages"]["scheduled"]);
+    // Each node of the crashed host went down together with its hub.
+    assert!(central["alerts"]["unconfirmed"].as_u64().unwrap() > 0);
+
+    assert_eq!(run_lab("merge 0.json 1.json"), Some(2));
+    assert_eq!(run_lab("check 0.jsonl 1.jsonl"), Some(1));
+    let faults = format!("fault = [{{ kind = \"loss\", hosts = [2], start = {start_time} }}]");
+    std::fs::write(directory.join("faults.toml"), faults).unwrap();
+    assert_eq!(run_lab("check 0.jsonl 1.jsonl --faults faults.toml"), Some(0));
+}
