@@ -154,7 +154,9 @@ fn build_restore_with_shared_links(agent_count: u32) -> Result<Table> {
     Ok(scenario)
 }
 
+/// Also removes the expectations, which may refer to it.
 fn remove_traffic(scenario: &mut Table, name: &str) -> Result<()> {
+    scenario.remove("expect");
     let traffic = scenario["traffic"].as_array_mut().context("the scenario has no traffic")?;
     traffic.retain(|traffic| traffic["name"].as_str() != Some(name));
     Ok(())
@@ -184,7 +186,7 @@ async fn compare_unaffected_traffic(
     mut scenario: Table,
     report: &Report,
 ) -> Result<()> {
-    scenario.retain(|key, _| !matches!(key, "event" | "expect"));
+    scenario.remove("event");
     remove_traffic(&mut scenario, "from-stolen-copy")?;
     let fault_free = run_scenario(binary, &scenario).await?;
     let [p99, fault_free_p99] = [report, &fault_free]
