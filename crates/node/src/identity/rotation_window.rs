@@ -12,7 +12,9 @@ use zoweave_protocol::{AgentId, Instant};
 use super::{Identity, Timer};
 
 /// An answer is late if it takes this much longer than the fastest one so far.
-const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(250);
+const MAX_QUEUEING_DELAY: Duration = Duration::from_secs(1);
+/// A hub can be slow for other reasons, and rotations must then still advance.
+const MIN_LIMIT: usize = 4;
 /// The three round trips of a rotation between continents.
 const INITIAL_MIN_DURATION: Duration = Duration::from_secs(1);
 
@@ -38,7 +40,7 @@ impl RotationWindow {
     fn halve_if_late(&mut self, signed_at: Instant, now: Instant) -> bool {
         let is_late = signed_at + self.min_duration + MAX_QUEUEING_DELAY < now;
         if is_late && signed_at >= self.halved_at {
-            self.limit = (self.limit.min(self.signed.len()) / 2).max(1);
+            self.limit = (self.limit.min(self.signed.len()) / 2).max(MIN_LIMIT);
             self.halved_at = now;
         }
         is_late
