@@ -52,7 +52,7 @@ impl Identity {
         self.assign_slot(context, id);
         let agent = &self.agents[&id];
         // The old hub may be dead, and its cosigners have the move too.
-        if !agent.is_blocked() && self.secrets.find_lost_move(agent).is_some() {
+        if !agent.is_blocked() && !agent.may_sign && self.secrets.find_lost_move(agent).is_some() {
             self.cosigners.show_tip(context, agent);
         }
         match agent.stored.mode {

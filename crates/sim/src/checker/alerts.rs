@@ -2,6 +2,7 @@
 
 use zoweave_protocol::{AgentId, AlertKind};
 
+use super::model::Attach;
 use super::{Check, Model, ensure};
 use crate::history::Record;
 use crate::{Host, Observation};
@@ -31,16 +32,17 @@ impl Check<'_> for AlertCheck {
 }
 
 fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool {
-    let attach_index = match host {
-        Host::Node(node) => model.get_attach(node, agent).index,
-        _ => 0,
+    let Attach { index: attach_index, fence_index, .. } = match host {
+        Host::Node(node) => model.get_attach(node, agent),
+        _ => Attach::default(),
     };
     let is_restarted = |host| model.get_host(host).start_index > attach_index;
     match kind {
         AlertKind::Duplicity => model.may_be_forked(agent),
         AlertKind::Clone => model.is_cloned(agent) || model.may_be_forked(agent),
         AlertKind::Rollback => model.max_clock_offset * 2 > model.settings.max_clock_skew,
-        AlertKind::Restored => model.has_diverged_since(agent, attach_index),
+        // A lost rotation that was still in transit can expose a restore after an attach.
+        AlertKind::Restored => model.has_diverged_since(agent, fence_index),
         AlertKind::Unconfirmed => {
             let is_hub_restarted = model.list_home_hubs(agent).map(Host::Hub).any(is_restarted);
             (is_hub_restarted && (is_restarted(host) || model.is_cloned(agent)))

@@ -56,6 +56,8 @@ struct AgentModel {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct Attach {
     pub index: usize,
+    /// The first attach with this fence.
+    pub fence_index: usize,
     pub sequence_number: u32,
     pub fence: u32,
 }
@@ -120,7 +122,9 @@ impl<'a> Model<'a> {
                 self.agents.entry(agent).or_default().home_hubs.insert(hub);
             }
             Observation::Attached { node, agent, sequence_number, fence, .. } => {
-                self.attaches.insert((node, agent), Attach { index, sequence_number, fence });
+                let attach = self.attaches.entry((node, agent)).or_default();
+                let fence_index = if fence == attach.fence { attach.fence_index } else { index };
+                *attach = Attach { index, fence_index, sequence_number, fence };
             }
             Observation::LogForked { agent } => {
                 self.agents.entry(agent).or_default().is_forked = true

@@ -15,8 +15,8 @@ use crate::{Agent, Host, Observation, StopKind};
 
 /// Covers a link's timeout, a login's timeout and a move without the old hub, one after another.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
-/// Covers a keepalive, which ends each link whose peer has restarted, and the next attach.
-const LINK_TIMEOUT: Duration = Duration::from_secs(12);
+/// Covers the timeout of a link to a stopped hub, and the next attach.
+const LINK_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Driver {

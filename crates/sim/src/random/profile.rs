@@ -29,56 +29,58 @@ enum Focus {
     DishonestHome,
     /// Several diverging states of one node.
     Branches,
+    /// Moves and changes of the federation file.
+    Moves,
 }
 
 /// Each action, with the percentage of runs that enable it under each [`Focus`].
 macro_rules! define_actions {
     ($($method:ident $percentages:expr,)*) => {
-        const ACTIONS: &[(Action, [u32; 5])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
+        const ACTIONS: &[(Action, [u32; 6])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
     };
 }
 
 define_actions! {
-    send_message              [ 10,  95, 100,   0, 100],
-    open_task                 [  0,  30,  60,   0,  20],
-    update_task               [  0,  40,  80,   0,   0],
-    rotate_routinely          [ 90,  70,  60,   0,  80],
-    rotate_in_emergency       [ 30,  30,  50,   0,  60],
-    replace_secret            [  5,   8,  20,   0,   0],
-    move_agent                [  8,   8,  25,   0,   0],
-    abandon_hub               [  2,   2,   8,   0,   0],
-    change_federation         [ 20,   6,  30,   0,   0],
-    retire_agent              [  2,   2,   8,   0,   0],
-    resolve_agent             [ 20,   5,  30,   0,   0],
-    query_notices             [ 40,   0,  20,   0,   0],
-    recover_agent             [  0,  10,  20,   0,   0],
-    stop_hub                  [ 30,  45,  50,  30,   0],
-    stop_node                 [ 60,  45,  50,   0,  30],
-    stop_node_and_hub         [  5,  20,  20,   0,   0],
-    pause_host                [ 15,  15,  30,  10,   0],
-    restore_hub               [ 85,  25,  50, 100,   0],
-    restore_several_hubs      [ 55,   3,  15,   0,   0],
-    restore_node              [ 10,  75,  50,   0, 100],
-    restore_node_and_stop_hub [  3,  30,  15,   0,   0],
-    undo_restore              [ 10,  20,  20,   0, 100],
-    clone_node                [  2,  20,  20,   0,  20],
-    block_path                [ 50,  25,  40,  50,   0],
-    isolate_hub               [ 30,  10,  20,  30,   0],
-    isolate_node              [ 30,  10,  10,   0,  80],
-    cut_links                 [ 15,  35,  40,  20,   0],
-    delay_frames              [ 20,  35,  40,  30,   0],
-    abandon_link              [ 15,  55,  30,  10,   0],
-    step_clock                [ 10,  10,  25,   0,   0],
-    fill_disk                 [  2,   3,  10,   0,   0],
-    remove_secret             [  0,   5,  10,   0,   0],
-    restart_consumer          [  0,  15,  25,   0,   0],
-    stall_consumer            [  0,  20,  30,   0,   0],
-    disconnect_application    [  0,  20,  25,   0,   0],
-    fork_log                  [  5,   2,  10,   0,   0],
-    forge_envelope            [  5,  10,  30,   0,   0],
-    tamper_with_envelopes     [  0,   5,  15,   0,   0],
-    suppress_bulletins        [ 55,   0,   0,  55,   0],
-    propose_dishonestly       [  0,   0,   0, 100,   0],
+    send_message              [ 10,  95, 100,   0, 100,  90],
+    open_task                 [  0,  30,  60,   0,  20,  20],
+    update_task               [  0,  40,  80,   0,   0,  20],
+    rotate_routinely          [ 90,  70,  60,   0,  80,  20],
+    rotate_in_emergency       [ 30,  30,  50,   0,  60,  55],
+    replace_secret            [  5,   8,  20,   0,   0,  30],
+    move_agent                [  8,   8,  25,   0,   0,  95],
+    abandon_hub               [  2,   2,   8,   0,   0,  55],
+    change_federation         [ 20,   6,  30,   0,   0,  55],
+    retire_agent              [  2,   2,   8,   0,   0,  15],
+    resolve_agent             [ 20,   5,  30,   0,   0,   0],
+    query_notices             [ 40,   0,  20,   0,   0,  15],
+    recover_agent             [  0,  10,  20,   0,   0,  15],
+    stop_hub                  [ 30,  45,  50,  30,   0,  50],
+    stop_node                 [ 60,  45,  50,   0,  30,  40],
+    stop_node_and_hub         [  5,  20,  20,   0,   0,   0],
+    pause_host                [ 15,  15,  30,  10,   0,   0],
+    restore_hub               [ 85,  25,  50, 100,   0,  40],
+    restore_several_hubs      [ 55,   3,  15,   0,   0,   0],
+    restore_node              [ 10,  75,  50,   0, 100,  60],
+    restore_node_and_stop_hub [  3,  30,  15,   0,   0,   0],
+    undo_restore              [ 10,  20,  20,   0, 100,  20],
+    clone_node                [  2,  20,  20,   0,  20,  55],
+    block_path                [ 50,  25,  40,  50,   0,  40],
+    isolate_hub               [ 30,  10,  20,  30,   0,  30],
+    isolate_node              [ 30,  10,  10,   0,  80,   0],
+    cut_links                 [ 15,  35,  40,  20,   0,   0],
+    delay_frames              [ 20,  35,  40,  30,   0,   0],
+    abandon_link              [ 15,  55,  30,  10,   0,  30],
+    step_clock                [ 10,  10,  25,   0,   0,   0],
+    fill_disk                 [  2,   3,  10,   0,   0,   0],
+    remove_secret             [  0,   5,  10,   0,   0,  30],
+    restart_consumer          [  0,  15,  25,   0,   0,   0],
+    stall_consumer            [  0,  20,  30,   0,   0,   0],
+    disconnect_application    [  0,  20,  25,   0,   0,   0],
+    fork_log                  [  5,   2,  10,   0,   0,   5],
+    forge_envelope            [  5,  10,  30,   0,   0,  15],
+    tamper_with_envelopes     [  0,   5,  15,   0,   0,   0],
+    suppress_bulletins        [ 55,   0,   0,  55,   0,   0],
+    propose_dishonestly       [  0,   0,   0, 100,   0,   0],
 }
 
 const MAIN_ACTION_PERCENTAGE: u32 = 55;
@@ -154,6 +156,7 @@ impl Profile {
                 (Focus::Group, 6),
                 (Focus::Node, 8),
                 (Focus::Branches, 3),
+                (Focus::Moves, 3),
                 (Focus::Everything, 4),
                 (Focus::DishonestHome, 1),
             ],
@@ -163,7 +166,9 @@ impl Profile {
             Focus::Node => choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)]),
             Focus::Branches => 2,
             Focus::DishonestHome => choose_weighted(rng, &[(4, 4), (5, 1), (6, 2)]),
-            Focus::Everything => choose_weighted(rng, &[(2, 3), (3, 3), (4, 4), (6, 2), (8, 1)]),
+            Focus::Everything | Focus::Moves => {
+                choose_weighted(rng, &[(2, 3), (3, 3), (4, 4), (6, 2), (8, 1)])
+            }
         };
         let node_count = choose_weighted(rng, &[(2, 4), (3, 1)]);
         let node_hubs = (0..node_count).map(|node| match node {
@@ -208,7 +213,7 @@ impl Profile {
             triggers: match focus {
                 Focus::Node | Focus::Branches => &TRIGGERS[..4],
                 Focus::Group | Focus::DishonestHome => &TRIGGERS[3..],
-                Focus::Everything => &TRIGGERS,
+                Focus::Everything | Focus::Moves => &TRIGGERS,
             },
             max_fault_length: choose_weighted(rng, &[(1, 2), (3, 3), (8, 2), (30, 1)]),
             checkpoint_bias: choose_weighted(rng, &[(0.0, 1), (0.5, 1), (0.9, 2)]),

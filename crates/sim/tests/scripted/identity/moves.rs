@@ -1,5 +1,8 @@
 //! Agents that move to another hub or retire.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use zoweave_node::keyring::KeyringStorage;
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::{LookupFrame, RelayFrame};
@@ -293,4 +296,32 @@ fn key_that_was_revoked_before_the_first_attach_at_the_new_hub_gets_no_notice() 
     simulation.run_for(SECOND);
 
     assert_eq!(simulation.get_agent_info(&alice.on_node(clone)).state, AgentState::NeedsSecret);
+}
+
+#[test]
+fn recorded_move_that_no_hub_has_seen_is_asked_for_once() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let backup = simulation.take_backup(NODE);
+    let request_count = Rc::new(Cell::new(0));
+    let counter = request_count.clone();
+    simulation.set_frame_filter(move |_, _, frame| {
+        let sequence_number = match frame {
+            Frame::Session(SessionFrame::Login(logins)) => logins[0].tip.sequence_number,
+            Frame::Lookup(LookupFrame::Show(submissions)) => {
+                counter.update(|count| count + 1);
+                submissions[0].events[0].sequence_number()
+            }
+            _ => 0,
+        };
+        if sequence_number == 2 { FrameAction::Drop } else { FrameAction::Deliver }
+    });
+    let command = build_move(&mut simulation, &[&alice], 3, false);
+    simulation.submit_command(0, command);
+    simulation.run_for(SECOND / 10);
+
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.restore_host(NODE, &backup);
+    simulation.run_for(SECOND);
+
+    assert!((10..30).contains(&request_count.get()), "{request_count:?}");
 }
