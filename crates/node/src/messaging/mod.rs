@@ -223,6 +223,9 @@ impl Pipeline {
 
     fn handle_blocked_agent(&mut self, services: &mut Services, agent: AgentId) {
         let reason = services.get_terminal_reason(agent);
+        if reason == Some(FailureReason::Conflict) {
+            self.outbox.record_possible_clone(agent);
+        }
         self.end_tasks(services, agent, reason.unwrap_or(FailureReason::Restored));
         let Some(reason) = reason else { return };
         services.receipts.resume_agent(agent);

@@ -32,10 +32,15 @@ impl Outbox {
         if cause == RecoveryCause::Clone
             || services.identity.get_agent(agent).is_some_and(Agent::was_attached)
         {
-            self.first_private_positions.insert(agent, self.next_position);
+            self.record_possible_clone(agent);
         }
         let now = services.now().wall;
         services.store_mut().put(&RECOVERIES, &agent, &now);
+    }
+
+    /// Another process may have a copy of the agent's pending messages.
+    pub fn record_possible_clone(&mut self, agent: AgentId) {
+        self.first_private_positions.insert(agent, self.next_position);
     }
 
     /// Whether no other process can have transmitted `message`.

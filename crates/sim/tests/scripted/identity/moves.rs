@@ -6,6 +6,7 @@ use std::rc::Rc;
 use zoweave_node::keyring::KeyringStorage;
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::{LookupFrame, RelayFrame};
+use zoweave_sim::Observation;
 
 use super::*;
 use crate::federation_changes::publish_change;
@@ -301,7 +302,6 @@ fn key_that_was_revoked_before_the_first_attach_at_the_new_hub_gets_no_notice() 
 #[test]
 fn recorded_move_that_no_hub_has_seen_is_asked_for_once() {
     let (mut simulation, alice, _) = start_with_agents();
-    let backup = simulation.take_backup(NODE);
     let request_count = Rc::new(Cell::new(0));
     let counter = request_count.clone();
     simulation.set_frame_filter(move |_, _, frame| {
@@ -317,6 +317,13 @@ fn recorded_move_that_no_hub_has_seen_is_asked_for_once() {
     });
     let command = build_move(&mut simulation, &[&alice], 3, false);
     simulation.submit_command(0, command);
+    simulation.wait_until(|simulation| {
+        let mut observations = simulation.history().observations();
+        observations.any(|observation| {
+            matches!(observation, Observation::Attached { sequence_number: 1, .. })
+        })
+    });
+    let backup = simulation.take_backup(NODE);
     simulation.run_for(SECOND / 10);
 
     simulation.stop_host(HUB, StopKind::Kill);

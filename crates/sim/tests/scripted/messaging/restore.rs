@@ -239,3 +239,23 @@ fn backup_that_released_a_claim_is_stale_once_an_earlier_backup_has_offered_it()
     assert_failed(&mut simulation, message, FailureReason::OutcomeUnknown, true);
     assert_eq!(simulation.history().count_handler_runs(message), 1);
 }
+
+#[test]
+fn message_that_expires_in_conflict_may_have_been_processed() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.isolate_host(ALICE_NODE);
+    simulation.cut_links(ALICE_NODE, Host::Hub(0));
+    simulation.run_for(SETTLE_TIME);
+    let request = SendRequest { ttl_ms: Some(10_000), ..SendRequest::new(bob.address, "copied") };
+    let message = simulation.send_request(&alice, MessageRequest::Send(request));
+    simulation.run_for(SETTLE_TIME);
+    let backup = simulation.take_backup(ALICE_NODE);
+    let clone = simulation.clone_node(0, &backup, true);
+    simulation.start_host(Host::Node(clone));
+    simulation.rotate_agent(&alice.on_node(clone), Default::default());
+
+    simulation.heal_partitions();
+
+    assert_failed(&mut simulation, message, FailureReason::Expired, true);
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+}
