@@ -31,7 +31,7 @@ use crate::store::{CommitNumber, Store, StoreError};
 /// A process that did not run for this long may be a restored memory snapshot.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
 
-/// How often the driver checks the clocks and the free disk space.
+/// How often the driver checks the clocks and the free disk space, and reseeds the generator.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long writes that no output waits for may stay unsynced, so that they share a later sync.
 const LAZY_SYNC_DELAY: Duration = Duration::from_millis(100);
@@ -212,6 +212,9 @@ impl<M: Machine> Driver<M> {
         if now.monotonic >= self.maintenance_deadline {
             self.maintenance_deadline = now.monotonic + MAINTENANCE_INTERVAL;
             self.clock.reload_offset();
+            // The generator's state yields all its past and future output, such as the secret that
+            // is to replace one that was stolen from this process's memory.
+            self.runner.io_mut().rng = rand::SeedableRng::from_seed(generate_seed());
             self.check_disk_space();
         }
         let started_at = std::time::Instant::now();

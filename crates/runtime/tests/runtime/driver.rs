@@ -152,3 +152,15 @@ async fn passive_end_answers_keepalives_beyond_the_idle_timeout() {
     link.send(build_frame("after the timeout"));
     assert_eq!(link.receive().await, Ok(build_frame("after the timeout")));
 }
+
+#[tokio::test]
+async fn copy_of_the_generator_does_not_predict_later_output() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = Server::start(directory.path()).await;
+    let read_seed: Command = |io, request| {
+        io.reply(request, u64::from_le_bytes(*io.rng.get_seed().first_chunk().unwrap()))
+    };
+    let copied_seed = server.handle.request(read_seed).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_ne!(server.handle.request(read_seed).await.unwrap(), copied_seed);
+}
