@@ -44,6 +44,11 @@ pub fn raise_descriptor_limit() {
     }
 }
 
+/// A panic aborts the process, and its core dump would contain private keys.
+pub fn disable_core_dumps() -> io::Result<()> {
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?)
+}
+
 pub fn get_descriptor_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

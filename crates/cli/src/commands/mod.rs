@@ -93,6 +93,7 @@ enum Command {
 
 impl Cli {
     pub fn run(self) -> Result<ExitCode> {
+        zoweave_runtime::process::disable_core_dumps()?;
         let runtime = zoweave_runtime::process::build_runtime()?;
         let result = runtime.block_on(self.command.run(self.output));
         // A blocked read of stdin or a DNS lookup must not delay the exit.

@@ -6,7 +6,7 @@ use zoweave_protocol::wire::{LinkError, RelayFrame};
 use zoweave_protocol::{Frame, HubEntry, SigningKey};
 use zoweave_runtime::network::{ClientLink, MAX_UNAUTHENTICATED_FRAME_BYTES};
 
-use crate::support::{TestFederation, deliver_text, run_command, run_with_timeout};
+use crate::support::{TestFederation, deliver_text, run_command, run_with_timeout, wait_until};
 use crate::traffic::Traffic;
 
 /// Sends `request`, and returns all that the server sends before it closes the connection.
@@ -100,4 +100,22 @@ async fn idle_connections_exhaust_no_descriptors_and_lock_nobody_out() {
     assert!(run_command(federation.path(), rotate).contains("has reached 2 of 2 hubs"));
     traffic.stop_and_verify().await;
     assert!(!std::fs::read_to_string(log_path).unwrap().contains("Too many open files"));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn node_disables_the_core_dumps_that_its_parent_allows() {
+    let mut federation = TestFederation::start(2, 1).await;
+    let process = &mut federation.nodes[0].process;
+    process.stop().await.unwrap();
+    process
+        .start_with_launcher(&["sh", "-c", r#"ulimit -Sc "$(ulimit -Hc)"; exec "$@""#, "sh"])
+        .unwrap();
+    let read_file =
+        |name| std::fs::read_to_string(format!("/proc/{}/{name}", process.id().unwrap()));
+    wait_until(async || {
+        let has_started = read_file("comm")?.starts_with("zoweave");
+        Ok(has_started && read_file("limits")?.replace(' ', "").contains("Maxcorefilesize0"))
+    })
+    .await;
 }

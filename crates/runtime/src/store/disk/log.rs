@@ -70,7 +70,7 @@ impl LogFile {
         if !path.try_exists()? {
             let mut contents = FileHeader::new(generation, 0).encode();
             contents.resize(MIN_FILE_BYTES as usize, 0);
-            files::replace_file(path, &contents)?;
+            files::replace_file_with_mode(path, &contents, 0o600)?;
         }
         Ok(())
     }

@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
@@ -69,7 +69,9 @@ pub struct SegmentWriter {
 impl SegmentWriter {
     pub fn create(directory: &DataDirectory, number: SegmentNumber) -> Result<Self, StoreError> {
         let path = directory.get_segment_path(number);
-        let file = File::create_new(&path).map_err(files::add_context("create", &path))?;
+        let file =
+            (File::options().read(true).write(true).create_new(true).mode(0o600).open(&path))
+                .map_err(files::add_context("create", &path))?;
         let file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
         Ok(Self {
             file,

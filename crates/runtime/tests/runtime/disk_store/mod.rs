@@ -2,6 +2,7 @@ mod faults;
 mod model;
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 use zoweave_runtime::store::StoreError;
-use zoweave_runtime::store::disk::{FORMAT_VERSION, Writer, open_store};
+use zoweave_runtime::store::disk::{FORMAT_VERSION, Writer, copy_store, open_store};
 use zoweave_runtime::{Store, Table};
 
 type RowKey = (u8, u16);
@@ -153,4 +154,18 @@ async fn deleted_values_return_their_disk_space_although_each_segment_keeps_one(
     };
     fixture.wait_until(is_compact).await;
     assert!(read_all_rows(&fixture.store) == fixture.model);
+}
+
+#[tokio::test]
+async fn files_with_rows_are_private_even_in_a_public_directory() {
+    let mut fixture = Fixture::new();
+    fixture.write_row(0, (0, 0), Some(b"private key".into()));
+    fixture.append_batch();
+    let ((source, _), target) = (fixture.close().await, TempDir::new().unwrap());
+    copy_store(source.path(), target.path()).unwrap();
+    for entry in target.path().read_dir().unwrap().map(Result::unwrap) {
+        if !["FORMAT", "MANIFEST"].iter().any(|name| entry.file_name() == *name) {
+            assert_eq!(entry.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{entry:?}");
+        }
+    }
 }
