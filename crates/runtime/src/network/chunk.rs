@@ -98,6 +98,10 @@ impl Reassembler {
         }
     }
 
+    pub fn count_allocated_bytes(&self) -> usize {
+        self.partial_frames.iter().map(Vec::capacity).sum()
+    }
+
     /// Returns the size of the larger incomplete frame.
     pub fn partial_frame_bytes(&self) -> usize {
         self.partial_frames[0].len().max(self.partial_frames[1].len())

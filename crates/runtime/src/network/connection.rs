@@ -78,8 +78,8 @@ struct EventSink {
 impl EventSink {
     fn push(&self, lane: Lane, kind: LinkEventKind, encoded_size: usize) {
         let cost = encoded_size + EVENT_OVERHEAD_BYTES;
-        self.shared.lock().unhandled_bytes += cost;
-        self.events.push(lane, LinkEvent { link: self.link, kind, cost });
+        let priority = self.shared.lock().add_event(lane, cost);
+        self.events.push(priority, LinkEvent { link: self.link, kind, cost });
     }
 
     /// Uses the bulk lane if needed to follow the link's frames in both lanes.
@@ -203,11 +203,18 @@ impl Connection {
         } else {
             (MAX_UNAUTHENTICATED_FRAME_BYTES, IO_BYTES)
         };
+        let partial_bytes = self.reassembler.count_allocated_bytes();
+        let previous_bytes = std::mem::replace(&mut state.partial_bytes, partial_bytes);
+        if !state.is_authenticated && partial_bytes > previous_bytes {
+            self.sink.events.record_buffer_growth(partial_bytes - previous_bytes);
+        }
         let is_oversized = self.reassembler.partial_frame_bytes() > limit;
         if is_oversized && state.unhandled_bytes == 0 {
             return Err(ConnectionError::FrameTooLarge { limit });
         }
-        state.is_read_paused = is_oversized || state.unhandled_bytes >= max_unhandled_bytes;
+        state.is_read_paused = is_oversized
+            || state.unhandled_bytes >= max_unhandled_bytes
+            || state.has_throttled_events();
         Ok(!state.is_read_paused)
     }
 

@@ -36,4 +36,6 @@ pub enum ConnectionError {
     SendQueueFull { limit: usize },
     #[error("this was the oldest of over {limit} unauthenticated links")]
     TooManyUnauthenticatedLinks { limit: usize },
+    #[error("unauthenticated links buffer over {limit} bytes, and this one was among the largest")]
+    UnauthenticatedBuffersFull { limit: usize },
 }

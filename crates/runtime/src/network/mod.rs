@@ -19,7 +19,6 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES};
-use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{Frame, PublicKey, SigningKey, codec};
 
 pub use self::client::{ClientLink, LinkClosed};
@@ -27,7 +26,7 @@ use self::error::ConnectionError;
 use self::handshake::Origin;
 pub(crate) use self::listener::LinkListener;
 pub use self::listener::bind_listener;
-use self::queue::{EventQueue, LinkEvent, LinkEventKind, SharedLink};
+use self::queue::{EventQueue, LinkEvent, LinkEventKind, Priority, SharedLink};
 pub use self::tls::WIRE_PROTOCOLS;
 use crate::machine::Liveness;
 use crate::{Input, LinkId, process};
@@ -40,6 +39,8 @@ pub const MAX_UNAUTHENTICATED_FRAME_BYTES: usize = 2 * TARGET_BATCH_BYTES;
 /// in flight to less, so only a peer that does not read reaches it.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const MAX_UNAUTHENTICATED_QUEUED_BYTES: usize = 8 << 20;
+/// The incomplete, unhandled and unsent frames of all unauthenticated links together.
+const MAX_UNAUTHENTICATED_BUFFER_BYTES: usize = 128 << 20;
 /// Counts unfinished handshakes too. It is twice the 8,000 links that reconnect to a restored hub.
 const MAX_UNAUTHENTICATED_LINKS: u64 = 16_384;
 /// Covers a hub's peers and nodes in a federation of 40 hubs.
@@ -107,10 +108,9 @@ impl Network {
         self.unauthenticated_links.insert(link);
         let limit = self.max_unauthenticated_links;
         if self.unauthenticated_links.len() > limit
-            && let Some(oldest) = self.unauthenticated_links.pop_first()
+            && let Some(&oldest) = self.unauthenticated_links.first()
         {
-            self.mark_closed(oldest, &ConnectionError::TooManyUnauthenticatedLinks { limit });
-            self.evict_task(self.links[&oldest].task.clone());
+            self.evict_link(oldest, &ConnectionError::TooManyUnauthenticatedLinks { limit });
         }
     }
 
@@ -136,7 +136,7 @@ impl Network {
 
     pub fn send(&mut self, link: LinkId, frame: &Frame) {
         let Some(Link { shared, is_closed: false, .. }) = self.links.get(&link) else { return };
-        if let Err(error) = enqueue_frame(shared, frame) {
+        if let Err(error) = enqueue_frame(shared, &self.events, frame) {
             tracing::warn!(%link, %error, "dropping a link");
             self.abort(link, &error);
         }
@@ -172,6 +172,9 @@ impl Network {
 
     /// Appends the link inputs of one step. Call [`Network::finish_step`] after handling them.
     pub fn take_inputs<C>(&mut self, inputs: &mut Vec<Input<C>>) {
+        if self.events.take_buffer_check() {
+            self.limit_unauthenticated_buffers();
+        }
         for LinkEvent { link, kind, cost } in self.events.take_batch() {
             let Some(Link { shared, is_closed, .. }) = self.links.get(&link) else { continue };
             self.taken_events.push((shared.clone(), cost));
@@ -235,6 +238,29 @@ impl Network {
         }
     }
 
+    /// Evicts the links that buffer the most, so that small requests are still served.
+    fn limit_unauthenticated_buffers(&mut self) {
+        let mut sizes: Vec<_> = (self.unauthenticated_links.iter())
+            .map(|link| (self.links[link].shared.lock().count_buffered_bytes(), *link))
+            .collect();
+        sizes.sort_unstable();
+        let (mut total_bytes, limit) = (0, MAX_UNAUTHENTICATED_BUFFER_BYTES);
+        for (byte_count, link) in sizes {
+            total_bytes += byte_count;
+            if total_bytes > limit {
+                self.evict_link(link, &ConnectionError::UnauthenticatedBuffersFull { limit });
+            }
+        }
+        self.events
+            .retain_throttled(|link| self.links.get(&link).is_some_and(|entry| !entry.is_closed));
+    }
+
+    fn evict_link(&mut self, link: LinkId, error: &ConnectionError) {
+        self.unauthenticated_links.remove(&link);
+        self.mark_closed(link, error);
+        self.evict_task(self.links[&link].task.clone());
+    }
+
     fn evict_task(&mut self, task: AbortHandle) {
         task.abort();
         self.evicted_tasks.push(task);
@@ -256,7 +282,7 @@ impl Network {
         let entry = self.links.get_mut(&link).filter(|entry| !entry.is_closed)?;
         entry.is_closed = true;
         let kind = LinkEventKind::Closed { reason: error.to_string() };
-        self.events.push(Lane::Control, LinkEvent { link, kind, cost: 0 });
+        self.events.push(Priority::Control, LinkEvent { link, kind, cost: 0 });
         Some(entry)
     }
 }
@@ -267,7 +293,11 @@ impl Drop for Network {
     }
 }
 
-fn enqueue_frame(shared: &SharedLink, frame: &Frame) -> Result<(), ConnectionError> {
+fn enqueue_frame(
+    shared: &SharedLink,
+    events: &EventQueue,
+    frame: &Frame,
+) -> Result<(), ConnectionError> {
     let encoded_frame = codec::encode(frame);
     if encoded_frame.len() > MAX_FRAME_BYTES {
         return Err(ConnectionError::FrameTooLarge { limit: MAX_FRAME_BYTES });
@@ -279,10 +309,43 @@ fn enqueue_frame(shared: &SharedLink, frame: &Frame) -> Result<(), ConnectionErr
     if queued_bytes > limit {
         return Err(ConnectionError::SendQueueFull { limit });
     }
+    if !state.is_authenticated {
+        events.record_buffer_growth(encoded_frame.len());
+    }
     state.send_queue.push(frame.lane(), encoded_frame.into());
     drop(state);
     if queued_bytes == 0 {
         shared.changed.notify_one();
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::wire::LinkError;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn unauthenticated_links_share_one_buffer_limit() {
+        const FRAME_BYTES: usize = 15 << 20;
+        let socket = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = socket.local_addr().unwrap();
+        let mut listener = LinkListener::new(socket, &SigningKey::from_seed([1; 32])).unwrap();
+        let (mut network, mut clients) = (Network::new(None), Vec::new());
+        let large_frame_count = MAX_UNAUTHENTICATED_BUFFER_BYTES / FRAME_BYTES + 1;
+        let sizes = std::iter::once(1).chain(std::iter::repeat_n(FRAME_BYTES, large_frame_count));
+        for (number, byte_count) in (0..).zip(sizes) {
+            clients.push(tokio::net::TcpStream::connect(address).await.unwrap());
+            listener.wait_for_connection().await;
+            network.accept(LinkId(number), listener.try_accept().unwrap());
+            network.send(LinkId(number), &LinkError { message: "x".repeat(byte_count) }.into());
+        }
+
+        let mut inputs = Vec::<Input<()>>::new();
+        network.take_inputs(&mut inputs);
+
+        let [Input::LinkClosed { link, reason }] = &inputs[..] else { panic!("{inputs:?}") };
+        assert!(*link != LinkId(0) && reason.contains("buffer"), "{link}: {reason}");
+    }
 }

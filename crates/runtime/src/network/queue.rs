@@ -15,6 +15,13 @@ use crate::machine::Liveness;
 const MAX_CONTROL_BYTES_PER_STEP: usize = 4 << 20;
 /// About 600 small envelopes, which a node opens in tens of milliseconds.
 const MAX_BULK_BYTES_PER_STEP: usize = 1 << 20;
+/// About 300 key events, whose signatures take at most 30 ms.
+const MAX_THROTTLED_BYTES_PER_STEP: usize = 128 << 10;
+/// What a link may send at full priority before it is authenticated. It covers a node's `Join`, a
+/// hub's first requests and a few emergency rotations.
+const MAX_UNTHROTTLED_BYTES: usize = 8 << 10;
+/// The buffers of unauthenticated links are measured each time they may have grown by this much.
+const BUFFER_CHECK_BYTES: usize = 16 << 20;
 
 /// One link's queues and flags.
 #[derive(Default)]
@@ -34,6 +41,48 @@ pub struct LinkState {
     pub is_authenticated: bool,
     pub liveness: Liveness,
     pub is_closing: bool,
+    /// The memory of the link's incomplete frames.
+    pub partial_bytes: usize,
+    /// The cost of all events from before the link was authenticated.
+    unauthenticated_bytes: usize,
+    /// Whether the link's latest event went to [`Priority::Throttled`].
+    is_throttled: bool,
+}
+
+/// Where an event waits. Each queue is FIFO, and no event overtakes a `Control` event.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    Control,
+    Bulk,
+    /// All unauthenticated links share a small part of each step, so they cannot stall the others.
+    Throttled,
+}
+
+impl LinkState {
+    /// Whether a further event must be throttled too, since it would overtake one.
+    pub fn has_throttled_events(&self) -> bool {
+        self.is_throttled && self.unhandled_bytes > 0
+    }
+
+    /// Counts an event of `cost` bytes as unhandled, and returns its queue.
+    pub fn add_event(&mut self, lane: Lane, cost: usize) -> Priority {
+        self.is_throttled = self.has_throttled_events();
+        self.unhandled_bytes += cost;
+        if !self.is_authenticated {
+            self.unauthenticated_bytes += cost;
+            self.is_throttled |=
+                lane == Lane::Bulk || self.unauthenticated_bytes > MAX_UNTHROTTLED_BYTES;
+        }
+        match lane {
+            _ if self.is_throttled => Priority::Throttled,
+            Lane::Control => Priority::Control,
+            Lane::Bulk => Priority::Bulk,
+        }
+    }
+
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.partial_bytes + self.unhandled_bytes + self.send_queue.byte_count()
+    }
 }
 
 impl SharedLink {
@@ -67,15 +116,46 @@ pub struct EventQueue {
 struct Lanes {
     control: VecDeque<LinkEvent>,
     bulk: VecDeque<LinkEvent>,
+    throttled: VecDeque<LinkEvent>,
+    /// The most that unauthenticated links have buffered since the last measurement.
+    unmeasured_bytes: usize,
 }
 
 impl EventQueue {
-    pub fn push(&self, lane: Lane, event: LinkEvent) {
-        match lane {
-            Lane::Control => self.lock().control.push_back(event),
-            Lane::Bulk => self.lock().bulk.push_back(event),
+    pub fn push(&self, priority: Priority, event: LinkEvent) {
+        match priority {
+            Priority::Control => self.lock().control.push_back(event),
+            Priority::Bulk => self.lock().bulk.push_back(event),
+            Priority::Throttled => {
+                self.record_buffer_growth(event.cost);
+                self.lock().throttled.push_back(event);
+            }
         }
         self.pushed.notify_one();
+    }
+
+    /// Notes that an unauthenticated link buffers `byte_count` more bytes.
+    pub fn record_buffer_growth(&self, byte_count: usize) {
+        let mut lanes = self.lock();
+        lanes.unmeasured_bytes += byte_count;
+        if lanes.unmeasured_bytes >= BUFFER_CHECK_BYTES {
+            self.pushed.notify_one();
+        }
+    }
+
+    /// Returns whether the caller is to measure the buffers of the unauthenticated links.
+    pub fn take_buffer_check(&self) -> bool {
+        let mut lanes = self.lock();
+        let is_due = lanes.unmeasured_bytes >= BUFFER_CHECK_BYTES;
+        if is_due {
+            lanes.unmeasured_bytes = 0;
+        }
+        is_due
+    }
+
+    /// Frees the throttled events of the links that are not `is_open`.
+    pub fn retain_throttled(&self, is_open: impl Fn(LinkId) -> bool) {
+        self.lock().throttled.retain(|event| is_open(event.link));
     }
 
     pub async fn wait_for_event(&self) {
@@ -90,13 +170,15 @@ impl EventQueue {
         move_events(&mut lanes.control, &mut events, MAX_CONTROL_BYTES_PER_STEP);
         if lanes.control.is_empty() {
             move_events(&mut lanes.bulk, &mut events, MAX_BULK_BYTES_PER_STEP);
+            move_events(&mut lanes.throttled, &mut events, MAX_THROTTLED_BYTES_PER_STEP);
         }
         events
     }
 
     fn is_empty(&self) -> bool {
         let lanes = self.lock();
-        lanes.control.is_empty() && lanes.bulk.is_empty()
+        [&lanes.control, &lanes.bulk, &lanes.throttled].iter().all(|events| events.is_empty())
+            && lanes.unmeasured_bytes < BUFFER_CHECK_BYTES
     }
 
     fn lock(&self) -> MutexGuard<'_, Lanes> {
@@ -121,17 +203,30 @@ mod tests {
     #[test]
     fn steps_take_control_events_first_and_a_bounded_amount() {
         let queue = EventQueue::default();
-        for (number, lane) in (0..).zip([Lane::Bulk, Lane::Bulk, Lane::Control, Lane::Control]) {
+        use Priority::{Bulk, Control, Throttled};
+        for (number, priority) in (0..).zip([Bulk, Bulk, Control, Control, Throttled, Throttled]) {
             let kind = LinkEventKind::Closed { reason: String::new() };
             queue.push(
-                lane,
+                priority,
                 LinkEvent { link: LinkId(number), kind, cost: MAX_CONTROL_BYTES_PER_STEP },
             );
         }
         let take_numbers = || Vec::from_iter(queue.take_batch().iter().map(|event| event.link.0));
         assert_eq!(
             [take_numbers(), take_numbers(), take_numbers()],
-            [vec![2], vec![3, 0], vec![1]]
+            [vec![2], vec![3, 0, 4], vec![1, 5]]
         );
+    }
+
+    #[test]
+    fn unauthenticated_link_is_throttled_and_keeps_its_order() {
+        let mut state = LinkState::default();
+        assert_eq!(state.add_event(Lane::Control, MAX_UNTHROTTLED_BYTES), Priority::Control);
+        state.unhandled_bytes = 0;
+        assert_eq!(state.add_event(Lane::Control, 1), Priority::Throttled);
+        state.is_authenticated = true;
+        assert_eq!(state.add_event(Lane::Control, 1), Priority::Throttled);
+        state.unhandled_bytes = 0;
+        assert_eq!(state.add_event(Lane::Control, 1), Priority::Control);
     }
 }
