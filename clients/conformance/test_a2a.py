@@ -273,6 +273,7 @@ async def test_refused_requests_do_not_reach_the_agent(
         (f"{carol_url}/rpc", {}, 403),
         (f"{gateway.url}/rest", {}, 404),
         (url, {"Origin": "null"}, 403),
+        (url, {"Sec-Fetch-Site": "cross-site"}, 403),
         (url, {"Host": "site.invalid"}, 403),
         (url, {"Zoweave-Sender": gateway.bob_address}, 200),
     ]:

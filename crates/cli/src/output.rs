@@ -95,7 +95,9 @@ fn escape_json(json: &str) -> String {
 
 /// Includes the line separators and the characters that reorder bidirectional text.
 fn can_control_terminal(character: char) -> bool {
-    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+    character.is_control()
+        || matches!(character, '\u{061c}' | '\u{200e}' | '\u{200f}')
+        || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 pub fn quote_shell_word(word: &str) -> String {
@@ -103,4 +105,13 @@ pub fn quote_shell_word(word: &str) -> String {
         return word.to_owned();
     }
     format!("'{}'", word.replace('\'', r"'\''"))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn controls_and_directional_marks_are_escaped() {
+        let escaped = super::escape_text("é\n\u{9b}\u{61c}\u{200f}\u{202e}");
+        assert_eq!(escaped, r"é\n\u{9b}\u{61c}\u{200f}\u{202e}");
+    }
 }

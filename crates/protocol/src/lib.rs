@@ -14,6 +14,7 @@ pub mod envelope;
 pub mod federation;
 pub mod ids;
 pub mod invitation;
+pub mod json;
 pub mod key_log;
 pub mod limits;
 mod merkle;

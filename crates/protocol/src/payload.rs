@@ -6,17 +6,16 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use serde::de::{DeserializeOwned, DeserializeSeed, Error, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
 
 use crate::base64_bytes::Base64Bytes;
 use crate::codec::deserialize_shared_bytes;
+use crate::json::{parse_untrusted_json, validate_json};
 
 /// The limit of RFC 6838 for a type and a subtype.
 pub const MAX_CONTENT_TYPE_LENGTH: usize = 255;
-/// With the levels of the enclosing response, this stays below the 128 that serde_json accepts.
-pub const MAX_JSON_DEPTH: usize = 100;
 
 /// A JSON payload keeps its exact text, so serde cannot deserialize one inside a flattened field or
 /// an internally tagged enum.
@@ -57,7 +56,7 @@ impl Payload {
     }
 
     pub fn parse_json<T: DeserializeOwned>(&self) -> serde_json::Result<T> {
-        serde_json::from_slice(&self.bytes)
+        parse_untrusted_json(str::from_utf8(&self.bytes).map_err(serde_json::Error::custom)?)
     }
 
     fn to_json_form(&self) -> JsonForm<'_> {
@@ -171,75 +170,11 @@ impl utoipa::PartialSchema for Payload {
 
 impl utoipa::ToSchema for Payload {}
 
-/// Accepts only JSON that common parsers accept: bounded depth, finite numbers, paired surrogates.
-fn validate_json(text: &str) -> serde_json::Result<()> {
-    let mut deserializer = serde_json::Deserializer::from_str(text);
-    DepthLimit(MAX_JSON_DEPTH).deserialize(&mut deserializer)?;
-    deserializer.end()
-}
-
-/// Visits a JSON value without building it, and fails below this many levels of nesting.
-#[derive(Clone, Copy)]
-struct DepthLimit(usize);
-
-impl DepthLimit {
-    fn enter_level<E: Error>(self) -> Result<Self, E> {
-        let remaining_levels = self.0.checked_sub(1);
-        remaining_levels
-            .map(Self)
-            .ok_or_else(|| E::custom(format_args!("nesting exceeds {MAX_JSON_DEPTH} levels")))
-    }
-}
-
-impl<'de> DeserializeSeed<'de> for DepthLimit {
-    type Value = ();
-
-    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<(), D::Error> {
-        deserializer.deserialize_any(self)
-    }
-}
-
-macro_rules! accept_scalars {
-    ($($method:ident($($value:ty)?)),*) => {
-        $(fn $method<E>(self $(, _: $value)?) -> Result<(), E> {
-            Ok(())
-        })*
-    };
-}
-
-impl<'de> Visitor<'de> for DepthLimit {
-    type Value = ();
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("a JSON value")
-    }
-
-    accept_scalars!(
-        visit_unit(),
-        visit_bool(bool),
-        visit_i64(i64),
-        visit_u64(u64),
-        visit_f64(f64),
-        visit_str(&str)
-    );
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {
-        let limit = self.enter_level()?;
-        while elements.next_element_seed(limit)?.is_some() {}
-        Ok(())
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
-        let limit = self.enter_level()?;
-        while entries.next_entry_seed(limit, limit)?.is_some() {}
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::codec;
+    use crate::json::MAX_JSON_DEPTH;
 
     fn build_nested_array(depth: usize) -> String {
         "[".repeat(depth) + &"]".repeat(depth)

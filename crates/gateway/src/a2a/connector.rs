@@ -15,6 +15,7 @@ use hyper::{HeaderMap, StatusCode, Uri};
 use tokio::sync::Mutex;
 use zoweave_client::types::{Address, OpenTaskRequest};
 use zoweave_client::{Agent, Task, to_milliseconds};
+use zoweave_protocol::json::parse_untrusted_json;
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 
 use super::card::{CARD_PATHS, Card, rewrite_card};
@@ -103,8 +104,12 @@ impl FromRequestParts<Arc<ConnectorState>> for LocalOrigin {
         state: &Arc<ConnectorState>,
     ) -> Result<Self, Response> {
         let refuse = |text| Err(Response::from_text(StatusCode::FORBIDDEN, text));
-        if parts.headers.contains_key(ORIGIN) {
-            return refuse("requests with an Origin header, as from a web page, are refused");
+        // A browser's GET has no `Origin`. It would bring the cookies of `localhost` to the peer,
+        // and render the peer's response as a page.
+        if parts.headers.contains_key(ORIGIN) || parts.headers.contains_key("sec-fetch-site") {
+            return refuse(
+                "a request with Origin or Sec-Fetch-Site, as from a browser, is refused",
+            );
         }
         let host_header = parts.headers.get(HOST).map(|host| Authority::try_from(host.as_bytes()));
         let Some(Ok(authority)) = host_header else { return refuse("the Host header is invalid") };
@@ -133,7 +138,7 @@ async fn serve_card(
         },
     };
     if response.status == StatusCode::OK {
-        let Ok(mut card) = serde_json::from_str::<Card>(&response.body) else {
+        let Ok(mut card) = parse_untrusted_json::<Card>(&response.body) else {
             return Response::from_text(StatusCode::BAD_GATEWAY, "the card is not a JSON object");
         };
         rewrite_card(&mut card, &origin);

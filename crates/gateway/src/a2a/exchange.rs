@@ -14,6 +14,7 @@ use sse_stream::Sse;
 use tokio::sync::{mpsc, oneshot};
 use zoweave_client::types::{Failure, FailureReason, TaskState};
 use zoweave_client::{Error, Task, generate_name};
+use zoweave_protocol::json::parse_untrusted_json;
 
 use super::card::rewrite_card;
 use super::connector::ConnectorState;
@@ -205,7 +206,7 @@ impl Exchange {
     /// Returns `None` if the agent's `response` needs no change.
     fn rewrite_result(&self, response: &str) -> Option<String> {
         let parse_result =
-            || Some(serde_json::from_str::<Value>(response).ok()?.get_mut("result")?.take());
+            || Some(parse_untrusted_json::<Value>(response).ok()?.get_mut("result")?.take());
         match self.call.operation {
             Operation::GetExtendedCard => {
                 let mut card = parse_result()?;

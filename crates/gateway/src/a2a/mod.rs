@@ -19,6 +19,7 @@ mod failure;
 mod registry;
 mod rpc;
 mod upstream;
+mod webhook;
 mod wire;
 
 pub use connector::Connector;

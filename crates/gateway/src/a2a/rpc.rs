@@ -2,6 +2,9 @@
 
 use a2a::{A2AError, error_code, methods};
 use serde_json::{Value, json};
+use zoweave_protocol::json::parse_untrusted_json;
+
+use super::webhook::may_configure_webhook;
 
 /// Task and context ids are kept in memory, so a task with a longer one is not tracked.
 const MAX_ID_BYTES: usize = 512;
@@ -67,7 +70,6 @@ impl Operation {
             methods::GET_EXTENDED_AGENT_CARD | "agent/getAuthenticatedExtendedCard" => {
                 Self::GetExtendedCard
             }
-            _ if names_push_notifications(method) => Self::ConfigurePush,
             _ => Self::Other,
         }
     }
@@ -75,14 +77,14 @@ impl Operation {
 
 impl Call {
     pub fn parse(body: &str) -> Result<Self, A2AError> {
-        let request: Value = serde_json::from_str(body).map_err(|error| {
+        let request: Value = parse_untrusted_json(body).map_err(|error| {
             A2AError::new(error_code::PARSE_ERROR, format!("invalid JSON: {error}"))
         })?;
         if !request.is_object() {
             return Err(A2AError::new(error_code::INVALID_REQUEST, "the request is not an object"));
         }
         let (method, params) = (request["method"].as_str().unwrap_or(""), &request["params"]);
-        let operation = if has_webhook(params) {
+        let operation = if may_configure_webhook(body) {
             Operation::ConfigurePush
         } else {
             Operation::from_method(method)
@@ -124,7 +126,7 @@ impl Call {
 impl TaskSnapshot {
     /// Returns `None` unless the JSON-RPC `response` holds a task or a status update.
     pub fn from_response(response: &str) -> Option<Self> {
-        let response: Value = serde_json::from_str(response).ok()?;
+        let response: Value = parse_untrusted_json(response).ok()?;
         let result = response.get("result")?;
         // Version 1.0 wraps the results of messages and streams in a field that names their type.
         let task = result.get("task").or(result.get("statusUpdate")).unwrap_or(result);
@@ -142,39 +144,9 @@ fn read_id(value: &Value) -> Option<String> {
     value.as_str().filter(|id| (1..=MAX_ID_BYTES).contains(&id.len())).map(str::to_owned)
 }
 
-fn has_webhook(params: &Value) -> bool {
-    (params.as_object().into_iter().flatten())
-        .filter(|(name, _)| name.eq_ignore_ascii_case("configuration"))
-        .flat_map(|(_, configuration)| configuration.as_object().into_iter().flatten())
-        .any(|(name, value)| names_push_notifications(name) && !value.is_null())
-}
-
-/// ProtoJSON accepts field names in snake case too, and Go's decoder ignores letter case.
-fn names_push_notifications(name: &str) -> bool {
-    name.replace('_', "").to_ascii_lowercase().contains("pushnotification")
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn webhook_is_found_in_each_spelling() {
-        let parse_operation = |method: &str, configuration: Value| {
-            let request = json!({ "method": method, "params": { "configuration": configuration } });
-            Call::parse(&request.to_string()).unwrap().operation
-        };
-        for (method, configuration) in [
-            ("tasks/pushNotificationConfig/set", Value::Null),
-            ("CreateTaskPushNotificationConfig", Value::Null),
-            ("message/send", json!({ "pushNotificationConfig": {} })),
-            ("SendMessage", json!({ "task_push_notification_config": {} })),
-        ] {
-            assert_eq!(parse_operation(method, configuration), Operation::ConfigurePush);
-        }
-        let no_webhook = json!({ "pushNotificationConfig": null });
-        assert_eq!(parse_operation("message/send", no_webhook), Operation::SendMessage);
-    }
 
     #[test]
     fn task_state_is_read_in_both_versions() {

@@ -9,7 +9,7 @@ use zoweave_client::types::{Failure, Name, Payload};
 pub(super) const SENDER_HEADER: &str = "zoweave-sender";
 
 /// Request headers that describe one HTTP connection, or that only a trusted proxy may set.
-const DROPPED_REQUEST_HEADERS: [&str; 13] = [
+const DROPPED_REQUEST_HEADERS: [&str; 16] = [
     "accept-encoding",
     "connection",
     "content-encoding",
@@ -18,13 +18,17 @@ const DROPPED_REQUEST_HEADERS: [&str; 13] = [
     "forwarded",
     "host",
     "keep-alive",
+    "proxy",
     "te",
     "trailer",
     "transfer-encoding",
     "upgrade",
+    "x-method-override",
     "x-real-ip",
+    "x-rewrite-url",
 ];
-const DROPPED_REQUEST_HEADER_PREFIXES: [&str; 3] = ["proxy-", "x-forwarded-", "zoweave-"];
+const DROPPED_REQUEST_HEADER_PREFIXES: [&str; 5] =
+    ["proxy-", "x-forwarded-", "x-http-method", "x-original-", "zoweave-"];
 
 /// No other response header passes, so a peer cannot redirect a client or set a cookie on loopback.
 const RESPONSE_HEADERS: [&str; 6] =
@@ -143,5 +147,12 @@ mod tests {
         let list_names = |map: HeaderMap| map.keys().map(HeaderName::to_string).collect::<Vec<_>>();
         assert_eq!(list_names(headers.to_request_headers()), ["a2a-version", "location"]);
         assert_eq!(list_names(headers.to_response_headers()), ["a2a-version"]);
+    }
+
+    #[test]
+    fn peer_cannot_override_the_path_or_the_method() {
+        let names = ["X-Original-URL", "X-Rewrite-URL", "X-HTTP-Method-Override", "Proxy"];
+        let headers = Headers(names.map(|name| (name.to_owned(), "1".to_owned())).into());
+        assert!(headers.to_request_headers().is_empty());
     }
 }

@@ -36,8 +36,28 @@ impl IntoCallToolResult for ToolError {
     }
 }
 
-pub(super) fn build_result(value: Value) -> ToolResult {
+pub(super) fn build_result(mut value: Value) -> ToolResult {
+    escape_tag_characters(&mut value);
     Ok(CallToolResult::structured(value))
+}
+
+/// Unicode's tag characters mirror ASCII. A model reads them, but its user's screen shows nothing.
+fn escape_tag_characters(value: &mut Value) {
+    let is_tag = |character| matches!(character, '\u{e0000}'..='\u{e007f}');
+    match value {
+        Value::String(text) if text.contains(is_tag) => {
+            for character in std::mem::take(text).chars() {
+                if is_tag(character) {
+                    text.extend(character.escape_unicode());
+                } else {
+                    text.push(character);
+                }
+            }
+        }
+        Value::Array(items) => items.iter_mut().for_each(escape_tag_characters),
+        Value::Object(fields) => fields.values_mut().for_each(escape_tag_characters),
+        _ => {}
+    }
 }
 
 pub(super) fn parse_argument<T: FromStr<Err: Display>>(name: &str, text: &str) -> ToolResult<T> {
@@ -59,4 +79,17 @@ pub(super) fn parse_payload(text: String, is_json: bool) -> ToolResult<Payload> 
     }
     (serde_json::from_str::<&RawValue>(&text).and_then(Payload::from_json))
         .map_err(|error| ApiError::invalid_request(format!("text is not JSON: {error}")).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn result_contains_no_tag_character() {
+        let result = build_result(json!({ "messages": ["é\u{e0041}"] })).ok().unwrap();
+        assert_eq!(result.structured_content, Some(json!({ "messages": [r"é\u{e0041}"] })));
+    }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use zoweave_client::types::{ApiError, CardInfo, CardRequest, ErrorCode, Listing};
 use zoweave_protocol::card::{Card, CardContent};
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::json::parse_untrusted_json;
 use zoweave_protocol::wire::DirectoryFrame;
 use zoweave_protocol::{AgentId, Instant, Name};
 use zoweave_runtime::{RequestId, Table, Timers};
@@ -145,6 +146,6 @@ impl Directory {
 
 fn describe_card(content: CardContent) -> CardInfo {
     let CardContent { title, description, tags, details, published_at } = content;
-    let details = details.and_then(|text| serde_json::from_str(&text).ok());
+    let details = details.and_then(|text| parse_untrusted_json(&text).ok());
     CardInfo { title, description, tags, details, published_at }
 }

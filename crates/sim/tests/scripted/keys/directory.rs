@@ -97,3 +97,13 @@ fn search_names_the_hubs_that_did_not_answer() {
     assert_eq!(response.items.len(), 1);
     assert_eq!(response.unavailable_hubs, ["hub3", "hub9"]);
 }
+
+#[test]
+fn details_that_clients_cannot_parse_are_omitted() {
+    let (mut simulation, alice, _) = start_federation();
+    let details = ("[".repeat(127) + &"]".repeat(127)).parse().unwrap();
+    let card = CardRequest { title: "Deep".into(), details: Some(details), ..Default::default() };
+    let command = DirectoryCommand::SetCard { agent: alice.name, card: Some(card) };
+    simulation.call_node::<Listing>(alice.node, command);
+    assert!(search_cards(&mut simulation, "deep", 20).items[0].card.details.is_none());
+}
