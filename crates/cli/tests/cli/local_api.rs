@@ -179,6 +179,8 @@ async fn agent_token_reaches_only_its_agent() {
         ("POST /v1/agents/alice/rotations", json!({})),
         ("POST /v1/contacts", json!({"alias": "bank", "address": "alice"})),
         ("POST /v1/access-rules", json!({"agent": "bob", "access": "block"})),
+        ("POST /v1/access-rules", json!({"access": "allow"})),
+        ("POST /v1/access-rules", json!({"access": null})),
         ("POST /v1/agents/bob/messages", message.clone()),
         ("POST /v1/agents/bob/tasks", message.clone()),
         (&format!("POST /v1/agents/bob/tasks/{id}/updates"), json!({})),

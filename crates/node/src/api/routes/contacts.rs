@@ -50,6 +50,10 @@ async fn remove_contact(caller: Caller, Path(alias): Path<Name>) -> JsonResult<C
 #[utoipa::path(post, path = "/v1/access-rules", request_body = AccessRule,
     responses((status = OK, body = AccessRule)))]
 async fn set_access_rule(caller: Caller, Json(rule): Json<AccessRule>) -> JsonResult<AccessRule> {
+    // An agent's rule outranks the node's, so its token could otherwise undo the operator's blocks.
+    if rule.access != Some(Access::Block) {
+        caller.require_node_scope()?;
+    }
     let rule = AccessRule { agent: caller.restrict_filter(rule.agent)?, ..rule };
     caller.forward_command(ContactsCommand::SetAccessRule(rule)).await
 }
