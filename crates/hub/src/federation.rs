@@ -7,8 +7,12 @@ use zoweave_runtime::LinkId;
 use zoweave_runtime::federation::{FederationUpdater, read_version};
 
 use crate::links::LinkRole;
+use crate::lookup::Limiter;
 use crate::witness::{GroupStatus, Witness};
 use crate::{Context, Event};
+
+/// A report hashes the federation file, which takes about one token for this many hubs.
+const HUBS_PER_TOKEN: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct FederationUpdates {
@@ -20,9 +24,11 @@ impl FederationUpdates {
         &mut self,
         context: &mut Context,
         witness: &Witness,
+        limiter: &mut Limiter,
         link: LinkId,
         frame: FederationFrame,
     ) {
+        let token_count = context.federation.hubs().len().div_ceil(HUBS_PER_TOKEN) as u64;
         match frame {
             FederationFrame::Announce { version } => {
                 self.handle_peer_version(context, link, version);
@@ -30,12 +36,20 @@ impl FederationUpdates {
                     context.emit(Event::PeerAppliedFederation { hub });
                 }
             }
+            FederationFrame::Request { .. } | FederationFrame::RequestReport
+                if !limiter.admit_request(context, link, token_count) =>
+            {
+                // Hubs and nodes repeat an unanswered request.
+                if context.links.get_role(link) == Some(LinkRole::Stranger) {
+                    context.reject_link(link, "the hub is at its rate limit for lookups");
+                }
+            }
             FederationFrame::Request { version } => {
                 let file = read_version(&context.io.store, version).map(Box::new);
-                context.io.send_early(
-                    link,
-                    file.map_or(FederationFrame::Missing { version }, FederationFrame::File),
-                );
+                let reply =
+                    file.map_or(FederationFrame::Missing { version }, FederationFrame::File);
+                limiter.charge_reply(context, link, &reply);
+                context.io.send_early(link, reply);
             }
             FederationFrame::File(file) => self.apply_file(context, link, *file),
             FederationFrame::Missing { .. } => self.updater.remove_source(link),

@@ -264,7 +264,8 @@ impl Context<'_> {
 
     /// A peer that rejects a link, for example from a hub that it no longer lists, will reject the
     /// next one too. Its hello must not keep the redial delay at the minimum.
-    pub(crate) fn handle_link_error(&mut self, link: LinkId, error: &LinkError) {
+    pub(crate) fn handle_link_error(&mut self, link: LinkId, mut error: LinkError) {
+        error.truncate_message();
         if let Some(LinkRole::OutboundHub(hub)) = self.links.get_role(link) {
             tracing::warn!(%hub, error = ?error.message, "a peer rejected this hub's link");
             self.links.peers[&hub].failure_count = REJECTION_FAILURE_COUNT;

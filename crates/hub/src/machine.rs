@@ -123,10 +123,14 @@ impl Components {
                 context.handle_hello(link, hello);
                 self.federation.handle_peer_version(context, link, hello.federation_version);
             }
-            Frame::Federation(frame) => {
-                self.federation.handle_frame(context, &self.witness, link, frame)
-            }
-            Frame::Error(error) => context.handle_link_error(link, &error),
+            Frame::Federation(frame) => self.federation.handle_frame(
+                context,
+                &self.witness,
+                &mut self.lookup.limiter,
+                link,
+                frame,
+            ),
+            Frame::Error(error) => context.handle_link_error(link, error),
 
             Frame::Group(frame) => self.witness.handle_frame(context, link, frame),
 

@@ -220,7 +220,8 @@ impl Links {
         }
     }
 
-    pub(crate) fn handle_error(&mut self, link: LinkId, error: LinkError) {
+    pub(crate) fn handle_error(&mut self, link: LinkId, mut error: LinkError) {
+        error.truncate_message();
         if let Some(connection) = self.connections.get_mut(&link) {
             tracing::warn!(%link, error = ?error.message, "the home hub refused the link");
             connection.refusal = Some(error.message);

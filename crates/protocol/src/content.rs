@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_PAYLOAD_BYTES;
+use crate::payload::MAX_CONTENT_TYPE_LENGTH;
+use crate::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
 use crate::{AgentId, Failure, MessageId, Name, Payload, TaskId, TaskState, Timestamp};
 
 /// A receipt expires this long after the message that it answers, so that it can report the expiry.
@@ -75,6 +78,40 @@ pub enum Rejection {
     Unreadable,
     #[error("the recipient's inbox is at its limit")]
     InboxLimit,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{name} = {value} exceeds the limit of {maximum}")]
+pub struct LimitError {
+    name: &'static str,
+    value: u64,
+    maximum: u64,
+}
+
+impl MessageContent {
+    /// Repeats the checks of the sending node's API, which a sender need not use. They bound how
+    /// much the recipient stores for the message, and for how long.
+    pub fn check_limits(&self, expires_at: Timestamp, now: Timestamp) -> Result<(), LimitError> {
+        // No valid `max_clock_skew` exceeds `MAX_NOTICE_TTL`.
+        let latest_time = now + MAX_MESSAGE_TTL + MAX_NOTICE_TTL;
+        let deadline = match self.task {
+            Some(TaskPart::Request { deadline, .. }) => deadline,
+            _ => now,
+        };
+        let Payload { content_type, bytes, .. } = &self.body.payload;
+        let content_type_length = content_type.as_ref().map_or(0, String::len);
+        for (name, value, maximum) in [
+            ("payload length", bytes.len() as u64, MAX_PAYLOAD_BYTES as u64),
+            ("content_type length", content_type_length as u64, MAX_CONTENT_TYPE_LENGTH as u64),
+            ("expires_at", expires_at.0, latest_time.0),
+            ("deadline", deadline.0, latest_time.0),
+        ] {
+            if value > maximum {
+                return Err(LimitError { name, value, maximum });
+            }
+        }
+        Ok(())
+    }
 }
 
 impl TaskId {

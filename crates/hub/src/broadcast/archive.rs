@@ -174,7 +174,10 @@ impl Archive {
         let events = match content {
             BulletinContent::Rotations(events) => events.as_slice(),
             BulletinContent::Evidence(_) => &[],
-            BulletinContent::HubStart(_) => return self.insert_start(context, id, bulletin),
+            // Announcements have no quota, and any hub can generate further keys.
+            BulletinContent::HubStart(_) => {
+                return origin != OTHER_ORIGIN && self.insert_start(context, id, bulletin);
+            }
         };
         let charged_bytes = bulletin.content.len() as u64 + BULLETIN_OVERHEAD_BYTES;
         // Bulletins that were about to expire, and so reached no other hub, must not fill the quota.

@@ -299,7 +299,9 @@ impl Broadcast {
             Route::Origin { is_urgent } => {
                 self.overlay.queue_direct_copies(context, &bulletin, is_urgent)
             }
-            Route::Tree { direct_recipients } => direct_recipients,
+            Route::Tree { direct_recipients } => {
+                direct_recipients.truncate(context.federation.hubs().len())
+            }
             Route::Fetch => return,
         };
         // While many hubs start together, bypassing those that are not up yet would connect all pairs.

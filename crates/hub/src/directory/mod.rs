@@ -10,7 +10,8 @@ use zoweave_protocol::collections::Cache;
 use zoweave_protocol::wire::directory::{
     DirectoryFrame, MAX_SEARCH_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT,
 };
-use zoweave_protocol::{AgentId, HubId};
+use zoweave_protocol::wire::is_relayable;
+use zoweave_protocol::{AgentId, HubId, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
@@ -19,8 +20,8 @@ use crate::links::LinkRole;
 use crate::sessions::Sessions;
 use crate::witness::Witness;
 
-/// Per asker, in cards read. A search costs [`SEARCH_COST`] more, so the burst admits a few searches
-/// of 1,000 hubs.
+/// Per asker, in cards read and KiB returned. A search costs [`SEARCH_COST`] more, so the burst
+/// admits a few searches of 1,000 hubs.
 const SEARCH_RATE: Rate = Rate { tokens_per_second: 4_000, burst_tokens: 40_000 };
 const SEARCH_COST: u64 = 10;
 /// The searching node has its own timeout, so an unanswered search is simply evicted.
@@ -53,6 +54,7 @@ impl Directory {
             (Some(LinkRole::OutboundHub(hub)), DirectoryFrame::Found { tag, page }) => {
                 if let Some(&(asker, asker_tag)) = self.forwards.get(&(hub, tag)) {
                     self.forwards.remove(&(hub, tag));
+                    let page = page.filter(is_relayable);
                     context.io.send_early(asker, DirectoryFrame::Found { tag: asker_tag, page });
                 }
             }
@@ -72,7 +74,8 @@ impl Directory {
                     let is_current = |card: &Card| is_card_current(context, witness, card);
                     let (page, read_count) =
                         index::search_cards(&context.io.store, &query, limit, is_current);
-                    bucket.take_tokens(SEARCH_RATE, now, read_count);
+                    let size_kibibytes = codec::compute_encoded_size(&page) as u64 / 1024;
+                    bucket.take_tokens(SEARCH_RATE, now, read_count + size_kibibytes);
                     context.io.send_early(link, DirectoryFrame::Found { tag, page: Some(page) });
                 } else if is_admitted && role == LinkRole::Node {
                     let tag = self.record_forward(hub, link, tag);

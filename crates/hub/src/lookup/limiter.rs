@@ -35,7 +35,7 @@ const MAX_OPEN_COUNT: usize = 524_288;
 const MAX_OPEN_COUNT_FOR_STRANGERS: usize = 65_536;
 const AGENT_BUCKET_CAPACITY: usize = 16_384;
 
-pub(super) struct Limiter {
+pub(crate) struct Limiter {
     links: HashMap<LinkId, LinkBudget>,
     all_strangers: TokenBucket,
     extensions: Cache<AgentId, TokenBucket>,

@@ -15,11 +15,11 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, LookupFrame, MAX_PAGE_LENGTH, MAX_QUERY_COUNT, Submission,
 };
-use zoweave_protocol::wire::split_into_batches;
+use zoweave_protocol::wire::{is_relayable, split_into_batches};
 use zoweave_runtime::LinkId;
 
 use self::forwarder::Forwarder;
-use self::limiter::Limiter;
+pub(crate) use self::limiter::Limiter;
 use self::queries::HeldQueries;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
@@ -30,7 +30,7 @@ use crate::{Context, Event};
 pub(crate) struct Lookup {
     forwarder: Forwarder,
     held_queries: HeldQueries,
-    limiter: Limiter,
+    pub limiter: Limiter,
     queued_answers: HashMap<LinkId, Vec<Answer>>,
 }
 
@@ -46,12 +46,12 @@ impl Lookup {
         let Some(role) = context.links.get_role(link) else { return };
         match (role, frame) {
             (LinkRole::OutboundHub(hub), LookupFrame::Answer(answers)) => {
-                for answer in answers {
+                for answer in answers.into_iter().filter(is_relayable) {
                     self.relay_answer(context, broadcast, hub, answer);
                 }
             }
             (LinkRole::OutboundHub(hub), LookupFrame::Shown(results)) => {
-                for result in results {
+                for result in results.into_iter().filter(is_relayable) {
                     self.relay_result(context, hub, result);
                 }
             }

@@ -25,7 +25,10 @@ impl Lookup {
             let Submission { tag, agent, home, .. } = submission;
             if !self.limiter.admit_shown_events(context, link, agent, submission.events.len()) {
                 results.push(SubmissionResult::from_outcome(tag, SubmissionOutcome::RateLimited));
-            } else if context.is_member_of(home) || witness.has_evidence(context, agent) {
+            } else if witness.has_evidence(context, agent) {
+                // A merge would read the evidence, of up to 14 MiB, before the rate limit applies.
+                results.push(self.build_result(context, witness, link, &submission, None));
+            } else if context.is_member_of(home) {
                 local_submissions.push(submission);
             } else if let Err(outcome) = self.forward_submission(context, link, submission) {
                 results.push(SubmissionResult::from_outcome(tag, outcome));

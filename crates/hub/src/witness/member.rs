@@ -1,14 +1,14 @@
 //! This hub's membership in one group: what the home hub and a cosigner have in common.
 
-use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::{Group, HubId, Instant, key_log};
 
 use super::budget::Budget;
 use super::catch_up::{self, CatchUp, Quorum};
-use super::downloads::{Downloads, MAX_LOG_COUNT};
+use super::downloads::Downloads;
 use super::frames::{FrameQueue, InboundFrame};
 use super::replica::{LogChanges, Replica, UpdateBatch};
+use super::validation::is_within_limits;
 use super::{GroupStatus, LogSource};
 use crate::Context;
 
@@ -186,8 +186,11 @@ impl<R: Role + ?Sized> Member<R> {
     fn process_frame(&mut self, context: &mut Context, budget: &mut Budget, inbound: InboundFrame) {
         let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
         match &inbound.frame.body {
-            GroupBody::Request(request) if !has_valid_size(request) => {
-                context.reject_link(inbound.link, "a group request has too many entries");
+            body if !is_within_limits(body, context.io.now.wall) => {
+                context.reject_link(
+                    inbound.link,
+                    "an entry count or a number in a group frame is over its limit",
+                );
             }
             GroupBody::Request(GroupRequest::Propose(proposal)) => {
                 if peer == self.replica.group.home {
@@ -270,15 +273,5 @@ impl<R: Role + ?Sized> Member<R> {
             // Without those events the pull must not count as complete.
             self.catch_up.restart_pull(context, &self.replica, peer);
         }
-    }
-}
-
-fn has_valid_size(request: &GroupRequest) -> bool {
-    match request {
-        GroupRequest::Propose(proposal) => proposal.updates.len() <= MAX_ROUND_ENTRY_COUNT,
-        GroupRequest::Confirm(entries) => entries.len() <= MAX_ROUND_ENTRY_COUNT,
-        GroupRequest::Fetch(fetch) => fetch.buckets.len() <= catch_up::AGENTS_PER_FETCH,
-        GroupRequest::ReadLogs(logs) => logs.len() <= MAX_LOG_COUNT,
-        GroupRequest::Compare { .. } => true,
     }
 }

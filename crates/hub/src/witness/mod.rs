@@ -24,6 +24,7 @@ mod queries;
 mod replica;
 #[cfg(test)]
 mod tests;
+mod validation;
 
 use std::time::Duration;
 

@@ -10,12 +10,19 @@ use zoweave_protocol::{
     AgentId, Epoch, HubId, Instant, KeyEvent, KeyState, Name, Notice, Registration, RotationSecret,
     SigningKey, StateVersion, Tip,
 };
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{LinkId, Store};
 
 use super::tables;
 use crate::keyring::Change;
 use crate::links::SlotId;
 use crate::{Context, Event};
+
+/// A hub's verdicts cause at most 64 rotations at once, and then one in ten minutes. False verdicts
+/// thus need over a year to fill a log, after which the agent could neither rotate nor move.
+const FORCED_ROTATION_RATE: Rate =
+    Rate { tokens_per_second: 1, burst_tokens: 64 * FORCED_ROTATION_COST };
+const FORCED_ROTATION_COST: u64 = 600;
 
 pub struct Agent {
     pub(super) stored: StoredAgent,
@@ -39,6 +46,7 @@ pub struct Agent {
     pub(super) last_refusal: Option<LoginRefusal>,
     pub(super) recovery: Option<Box<Recovery>>,
     pub(super) rotation: Option<Box<PendingRotation>>,
+    forced_rotations: TokenBucket,
 }
 
 /// The durable part of an agent, apart from its log and its state version.
@@ -149,6 +157,7 @@ impl Agent {
             last_refusal: None,
             recovery: None,
             rotation: None,
+            forced_rotations: TokenBucket::default(),
         }
     }
 
@@ -250,6 +259,12 @@ impl Agent {
     pub(super) fn is_taking_over(&self) -> bool {
         self.recovery.as_ref().is_some_and(|recovery| recovery.is_takeover)
             || self.rotation.as_ref().is_some_and(|rotation| rotation.bypass_hub_at.is_some())
+    }
+
+    /// Returns whether the agent may sign a rotation that rests on its hub's word alone.
+    pub(super) fn admit_forced_rotation(&mut self, now: Instant) -> bool {
+        self.is_taking_over()
+            || self.forced_rotations.try_take(FORCED_ROTATION_RATE, now, FORCED_ROTATION_COST)
     }
 
     pub(super) fn is_logging_in(&self) -> bool {

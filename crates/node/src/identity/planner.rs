@@ -6,7 +6,7 @@ use zoweave_protocol::wire::session::Intent;
 use zoweave_protocol::{AgentId, Instant};
 
 use super::agent::Mode;
-use super::login::LoginJob;
+use super::login::{LOGIN_RETRY_DELAY, LoginJob};
 use super::rotation::RotationJob;
 use super::{Identity, RecoveryCause};
 use crate::Context;
@@ -114,6 +114,11 @@ impl Identity {
         };
         self.leave_needs_secret(context, id);
         if self.agents[&id].may_sign {
+            if !self.agents[&id].admit_forced_rotation(context.io.now.monotonic) {
+                self.agents[&id].may_sign = false;
+                self.delay_login(context, id, LOGIN_RETRY_DELAY);
+                return None;
+            }
             if mutation::is_removed(Rule::TipReachesFenceBeforeAttach) {
                 self.commit_recovery(context, id);
                 self.agents[&id].rotation.get_or_insert_default();

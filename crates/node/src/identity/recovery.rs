@@ -109,7 +109,9 @@ impl Identity {
             CloneKey::Revoked => "another process logged in with a revoked key of this agent",
         };
         context.raise_alert(AlertKind::Clone, Some(id), detail.to_owned());
-        if key == CloneKey::Current {
+        if key == CloneKey::Current
+            && self.agents[&id].admit_forced_rotation(context.io.now.monotonic)
+        {
             self.agents[&id].rotation.get_or_insert_default().is_emergency = true;
             self.due_agents.push_front(id);
         }

@@ -69,7 +69,11 @@ impl Federation {
 
     /// Checks that `file` is a safe next version, signed by a threshold of this version's
     /// maintainers and by a threshold of its own.
-    pub fn verify_successor(&self, file: FederationFile) -> Result<Self, FederationError> {
+    pub fn verify_successor(&self, mut file: FederationFile) -> Result<Self, FederationError> {
+        // No signature covers `signatures`, and every hub and node would store a relay's additions.
+        file.signatures.retain(|key, _| {
+            self.file().maintainers.keys.contains(key) || file.maintainers.keys.contains(key)
+        });
         file.verify_signatures(&self.file().maintainers)?;
         file.validate_succession(self.file())?;
         Self::new(file)

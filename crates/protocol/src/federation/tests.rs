@@ -192,3 +192,14 @@ fn former_groups_are_kept_while_their_notices_can_be_valid() {
         assert_eq!(third.hubs[0].former_groups.len(), expected_count);
     }
 }
+
+#[test]
+fn successor_keeps_only_the_signatures_of_maintainers() {
+    let federation = Federation::new(create_file(8, 8)).unwrap();
+    let mut expected =
+        federation.file().plan_change(build_replacement("hub1"), Timestamp(2)).unwrap().remove(0);
+    expected.sign(&create_maintainer_key());
+    let mut padded = expected.clone();
+    padded.sign(&SigningKey::from_seed([1; 32]));
+    assert_eq!(*federation.verify_successor(padded).unwrap().file(), expected);
+}

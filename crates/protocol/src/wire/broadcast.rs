@@ -85,6 +85,13 @@ impl From<Bulletin> for Publication {
 }
 
 impl HubSet {
+    /// Drops the bytes that describe none of the first `hub_count` hubs.
+    #[must_use]
+    pub fn truncate(mut self, hub_count: usize) -> Self {
+        self.0.truncate(hub_count.div_ceil(8));
+        self
+    }
+
     pub fn contains(&self, index: usize) -> bool {
         self.0.get(index / 8).is_some_and(|byte| byte & (1 << (index % 8)) != 0)
     }

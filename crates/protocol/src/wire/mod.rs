@@ -20,7 +20,7 @@ pub use self::group::GroupFrame;
 pub use self::lookup::LookupFrame;
 pub use self::relay::RelayFrame;
 pub use self::session::SessionFrame;
-use crate::limits::TARGET_BATCH_BYTES;
+use crate::limits::{MAX_ENVELOPE_BYTES, TARGET_BATCH_BYTES};
 use crate::{ProcessId, Timestamp, codec};
 
 macro_rules! define_frame {
@@ -80,6 +80,20 @@ pub struct Hello {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkError {
     pub message: String,
+}
+
+impl LinkError {
+    /// Bounds a peer's text before it is logged, or copied into each agent's status.
+    pub fn truncate_message(&mut self) {
+        const MAX_MESSAGE_BYTES: usize = 1024;
+        self.message = self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)].into();
+    }
+}
+
+/// Whether a peer's `entry` fits in a frame after any batch. Passing on a larger one could exceed the
+/// frame size limit, and so close the link to an honest receiver.
+pub fn is_relayable(entry: &impl Serialize) -> bool {
+    codec::compute_encoded_size(entry) <= MAX_ENVELOPE_BYTES
 }
 
 /// Splits `entries` into batches that end once their encoded size reaches [`TARGET_BATCH_BYTES`].

@@ -160,7 +160,7 @@ impl Network {
     pub fn publish_version(&mut self, hub: usize, file: &FederationFile) {
         let frame = FederationFrame::File(file.clone().into());
         self.run_components(hub, |witness, updates, context| {
-            updates.handle_frame(context, witness, LinkId(0), frame)
+            updates.handle_frame(context, witness, &mut Default::default(), LinkId(0), frame)
         });
     }
 
@@ -233,7 +233,9 @@ impl Network {
                     context.handle_hello(link, hello);
                     updates.handle_peer_version(context, link, hello.federation_version);
                 }
-                Frame::Federation(frame) => updates.handle_frame(context, witness, link, frame),
+                Frame::Federation(frame) => {
+                    updates.handle_frame(context, witness, &mut Default::default(), link, frame)
+                }
                 Frame::Group(frame) => witness.handle_frame(context, link, frame),
                 _ => {}
             },

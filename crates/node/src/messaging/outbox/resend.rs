@@ -254,5 +254,9 @@ fn find_answered_message(
 ) -> Option<(OutboxKey, PendingMessage)> {
     let key = (header.recipient, header.message_id);
     let message = services.store().get(&PENDING, &key)?;
-    (message.recipient == header.sender).then_some((key, message))
+    // An idempotency key may be used again after its message has expired, and a hub may replay the
+    // receipt of that earlier message.
+    let answered_expiry = header.expires_at - RECEIPT_EXPIRY_EXTENSION;
+    let is_outdated = answered_expiry < message.expires_at.min(services.now().wall);
+    (message.recipient == header.sender && !is_outdated).then_some((key, message))
 }

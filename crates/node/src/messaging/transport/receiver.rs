@@ -118,7 +118,7 @@ impl Receiver {
             let result = result.map_err(|error| error.to_string()).and_then(|content| {
                 transmitter.record_peer_pin(header);
                 dispatch_content(services, inbox, outbox, &arrival.transfer, sender, &content)
-                    .map_err(|error| format!("the content has a {error}"))
+                    .map_err(|error| format!("invalid content: {error}"))
             });
             if let Err(reason) = result {
                 reject_envelope(services, outbox, header, Rejection::Unreadable, reason);
@@ -199,11 +199,12 @@ fn dispatch_content(
     transfer: &Transfer,
     sender: VerifiedSender,
     content: &Bytes,
-) -> Result<(), codec::DecodeError> {
+) -> Result<(), Box<dyn std::error::Error>> {
     let (header, redelivered) = (transfer.envelope.header, transfer.redelivered);
     match header.kind {
         EnvelopeKind::Message => {
             let content: MessageContent = codec::decode_shared(content)?;
+            content.check_limits(header.expires_at, services.now().wall)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
             inbox
                 .record_message(services, AcceptedMessage { header, redelivered, sender, content });

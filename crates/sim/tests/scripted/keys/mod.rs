@@ -7,3 +7,4 @@ mod duplicity;
 mod lookup;
 mod revocation;
 mod support;
+mod untrusted_input;

@@ -102,6 +102,16 @@ pub fn seal_envelope(
     bob: &Agent,
     number: u8,
 ) -> Envelope {
+    seal_content(simulation, keys, bob, number, &MessageContent::default())
+}
+
+pub fn seal_content(
+    simulation: &mut Simulation,
+    keys: &SenderKeys,
+    bob: &Agent,
+    number: u8,
+    content: &MessageContent,
+) -> Envelope {
     let recipient_event = simulation.query_log(BOB_HUB, BOB_HUB, bob.id).events.pop().unwrap();
     let header = EnvelopeHeader {
         kind: EnvelopeKind::Message,
@@ -117,7 +127,7 @@ pub fn seal_envelope(
     let request = SealRequest {
         header,
         credentials: Credentials::encode(&keys.notice, &keys.log),
-        content: codec::encode(&MessageContent::default()),
+        content: codec::encode(content),
         signing_key: &keys.signing_key,
         encryption_key: recipient_event.encryption_key(),
     };
