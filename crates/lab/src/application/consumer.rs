@@ -11,7 +11,8 @@ use anyhow::anyhow;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use zoweave_client::types::{
-    DeliveryKey, PollRequest, ReceivedMessage, SettleRequest, SettleStatus, Settlement,
+    DeliveryKey, ErrorCode, PollRequest, PollResponse, ReceivedMessage, SettleRequest,
+    SettleStatus, Settlement,
 };
 use zoweave_protocol::{Name, TaskState};
 
@@ -23,6 +24,8 @@ use crate::scenario::Action;
 
 /// How long after a `kill_consumer` the node gives up the old consumer's claims.
 const LEASE_MILLISECONDS: u64 = 5000;
+/// How long a poll that omits missing agents waits, before they are tried again.
+const PARTIAL_POLL_MILLISECONDS: u64 = 500;
 /// Enough unacknowledged messages for 100,000 a second at 40 ms each.
 const MAX_IN_FLIGHT: usize = 4096;
 
@@ -112,7 +115,7 @@ impl Application {
             let processing_time = processing_times.borrow_and_update().values().max().copied();
             request.max_in_flight_per_agent = processing_time.map(|_| 1);
             let result = tokio::select! {
-                result = self.process.client.poll_inbox(&request) => result,
+                result = self.poll_known_agents(&request) => result,
                 _ = processing_times.changed() => continue,
             };
             let Ok(mut response) = result else {
@@ -127,6 +130,26 @@ impl Application {
                 let acknowledgement = SettleRequest { consumer: name.clone(), messages };
                 handlers.spawn(self.clone().finish_handlers(acknowledgement, processing_time));
             }
+        }
+    }
+
+    /// A node that lost its disk gets its agents back later, and may never get back a frozen one.
+    async fn poll_known_agents(
+        &self,
+        request: &PollRequest,
+    ) -> zoweave_client::Result<PollResponse> {
+        let client = &self.process.client;
+        match (client.poll_inbox(request).await, &request.agents) {
+            (Err(error), Some(agents)) if error.code() == Some(ErrorCode::NotFound) => {
+                let names = client.list_agents().await?.into_iter().map(|info| info.name);
+                let known: Vec<_> = names.filter(|name| agents.contains(name)).collect();
+                if known.is_empty() {
+                    return Err(error);
+                }
+                let (agents, wait_ms) = (Some(known), PARTIAL_POLL_MILLISECONDS);
+                client.poll_inbox(&PollRequest { agents, wait_ms, ..request.clone() }).await
+            }
+            (result, _) => result,
         }
     }
 
