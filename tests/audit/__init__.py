@@ -1,0 +1,1 @@
+"""A black-box audit of the documented promises. See README.md."""

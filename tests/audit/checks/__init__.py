@@ -1,0 +1,1 @@
+"""The checks of a history against the promises."""

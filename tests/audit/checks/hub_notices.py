@@ -1,0 +1,71 @@
+"""P1: a hub never vouches for an older tip."""
+
+from collections.abc import Iterator
+
+from audit.checks.observations import (
+    Case,
+    Observations,
+    get_sequence_number,
+    group_records,
+    list_notices,
+)
+from audit.history import Record
+
+
+def check_signed_tips(observations: Observations) -> Iterator[Case]:
+    """No notice is issued for a tip shorter than one that was signed before `issued_at`."""
+    signed_tips = group_records(_list_signed_tips(observations), "id")
+    for notice in list_notices(observations):
+        yield from _compare_tips(notice, notice["issued_at"], signed_tips[notice["id"]])
+
+
+def check_served_tips(observations: Observations) -> Iterator[Case]:
+    """No stranger gets a notice for a tip shorter than one that was signed before it asked."""
+    signed_tips = group_records(_list_signed_tips(observations), "id")
+    for answer in observations["identity"]:
+        if answer["status"] == "verified":
+            yield from _compare_tips(answer, answer.started_at, signed_tips[answer["id"]])
+
+
+def check_known_agents(observations: Observations) -> Iterator[Case]:
+    """A home hub never answers `unknown` for one of its agents."""
+    for answer in observations["identity"]:
+        yield answer["status"] != "unknown", [answer]
+
+
+def check_isolated_hubs(observations: Observations) -> Iterator[Case]:
+    """A restored hub without a read quorum is not ready, and ends up `unverifiable`."""
+    for isolation in observations["isolation"]:
+        answers = [
+            answer
+            for answer in observations["identity"]
+            if answer.process == isolation.process
+            and isolation.started_at <= answer.started_at <= answer.ended_at <= isolation.ended_at
+        ]
+        statuses = {answer["status"] for answer in answers} - {"withheld"}
+        has_alert = any(
+            alert.store == isolation.store and alert["kind"] == "unverifiable"
+            for alert in observations["alert"]
+        )
+        is_ready = isolation["ready_status"] == 200
+        yield statuses == {"unverifiable"} and has_alert and not is_ready, [isolation, *answers]
+
+
+def _list_signed_tips(observations: Observations) -> list[Record]:
+    """Return, for each tip, the earliest record which shows that it had a notice."""
+    records = [agent for agent in observations["agent"] if agent["witnessed"]]
+    # The notices of the forked branch come from the disconnected copy of the federation.
+    records = [record for record in records if not record.process.endswith("-fork")]
+    groups = group_records(
+        records + list_notices(observations), lambda record: record["tip"]["digest"]
+    )
+    return [min(group, key=lambda record: record.ended_at) for group in groups.values()]
+
+
+def _compare_tips(record: Record, time: float, signed_tips: list[Record]) -> Iterator[Case]:
+    tip = record.data.get("notice", record.data)["tip"]
+    earlier_tips = [signed for signed in signed_tips if signed.ended_at < time]
+    longest = max(earlier_tips, key=get_sequence_number, default=None)
+    if longest and get_sequence_number(longest) > 0:
+        is_longer = tip["sequence_number"] > get_sequence_number(longest)
+        yield is_longer or tip == longest["tip"], [longest, record]

@@ -1,0 +1,115 @@
+"""Lists every check, with a falsification of the observations that the check must detect."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from audit.checks import acceptance, delivery, duplicity, hub_notices, operations, recovery, tasks
+from audit.checks.observations import Check, Observations
+from audit.history import Record
+
+# Edits a copy of the observations, given the records of a case in which the check held.
+Mutation = Callable[[Observations, list[Record]], None]
+
+INCEPTION_TIP = {"sequence_number": 0, "digest": "E" + "A" * 43}
+
+
+def edit_record(edit: Callable[[Record], Record]) -> Mutation:
+    """Apply `edit` to the case's last record, and to the others of its kind from the same call."""
+
+    def mutate(observations: Observations, case: list[Record]) -> None:
+        target = case[-1]
+        observations[target.kind] = [
+            edit(record) if record.ended_at == target.ended_at else record
+            for record in observations[target.kind]
+        ]
+
+    return mutate
+
+
+def set_fields(**fields: Any) -> Mutation:
+    return edit_record(lambda record: replace(record, data=record.data | fields))
+
+
+def edit_notice(edit: Callable[[dict[str, Any]], dict[str, Any]]) -> Mutation:
+    return edit_record(
+        lambda record: replace(record, data=record.data | {"notice": edit(record["notice"])})
+    )
+
+
+def remove_records(kind: str) -> Mutation:
+    return lambda observations, _: observations[kind].clear()
+
+
+def corrupt_character(text: str, index: int) -> str:
+    return text[:index] + ("B" if text[index] == "A" else "A") + text[index + 1 :]
+
+
+def corrupt_last_signature(export: Record) -> Record:
+    cesr = corrupt_character(export["cesr"], export["cesr"].rindex("}-AAB") + 20)
+    return replace(export, data=export.data | {"cesr": cesr})
+
+
+def add_handler_run(observations: Observations, case: list[Record]) -> None:
+    observations["handled"].append(case[-1])
+
+
+def continue_task(observations: Observations, case: list[Record]) -> None:
+    restore, exchange = case
+    observations[exchange.kind].append(replace(exchange, generation=restore.generation))
+
+
+def fail_tasks(observations: Observations, _: list[Record]) -> None:
+    observations["task"] = [
+        replace(task, data=task.data | {"state": "failed"}) for task in observations["task"]
+    ]
+
+
+def fail_outcome(reason: str) -> Mutation:
+    return set_fields(state="failed", failure={"reason": reason})
+
+
+roll_back_notice = edit_notice(lambda notice: notice | {"tip": INCEPTION_TIP})
+
+MUTATIONS: dict[Check, Mutation] = {
+    hub_notices.check_signed_tips: roll_back_notice,
+    hub_notices.check_served_tips: roll_back_notice,
+    hub_notices.check_known_agents: set_fields(status="unknown"),
+    hub_notices.check_isolated_hubs: set_fields(status="verified"),
+    acceptance.check_notice_signatures: edit_notice(
+        lambda notice: notice | {"encoded": corrupt_character(notice["encoded"], -20)}
+    ),
+    acceptance.check_notice_logs: roll_back_notice,
+    acceptance.check_notice_tips: roll_back_notice,
+    acceptance.check_notice_ages: edit_notice(lambda notice: notice | {"issued_at": 0}),
+    acceptance.check_revocation_on_arrival: set_fields(sender_tip={"sequence_number": -1}),
+    acceptance.check_revocation_on_claim: set_fields(sender_tip={"sequence_number": -1}),
+    acceptance.check_pins: set_fields(tip={"sequence_number": -1}),
+    recovery.check_restore_fences: set_fields(fence=0),
+    recovery.check_restore_reports: remove_records("alert"),
+    recovery.check_interrupted_tasks: continue_task,
+    recovery.check_clone_alerts: remove_records("alert"),
+    recovery.check_conflict_persistence: set_fields(state="attached"),
+    tasks.check_task_deadlines: set_fields(state="working"),
+    tasks.check_task_finality: set_fields(state="working"),
+    tasks.check_task_results: remove_records("handled"),
+    tasks.check_task_survival: fail_tasks,
+    delivery.check_single_processing: add_handler_run,
+    delivery.check_delivered_outcomes: remove_records("handled"),
+    delivery.check_unprocessed_outcomes: add_handler_run,
+    delivery.check_message_contents: set_fields(payload={"text": "forged"}),
+    delivery.check_message_order: edit_record(lambda send: replace(send, ended_at=0)),
+    delivery.check_outcome_finality: set_fields(state="pending"),
+    delivery.check_outcome_deadlines: set_fields(state="pending"),
+    delivery.check_outbox_durability: fail_outcome("sender_restored"),
+    delivery.check_message_survival: fail_outcome("outcome_unknown"),
+    duplicity.check_evidence: edit_record(corrupt_last_signature),
+    duplicity.check_duplicity_alerts: remove_records("alert"),
+    duplicity.check_frozen_lookups: set_fields(status="verified"),
+    duplicity.check_frozen_senders: add_handler_run,
+    operations.check_alert_causes: set_fields(kind="duplicity", agent="unforked"),
+    operations.check_payload_secrecy: set_fields(has_payload=True),
+    operations.check_secret_locations: set_fields(has_secret=True),
+    operations.check_exit_codes: set_fields(exit_code=101),
+    operations.check_probes: set_fields(actual=None),
+}

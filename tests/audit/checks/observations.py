@@ -1,0 +1,124 @@
+"""Splits the recorded HTTP calls into one record per fact, and indexes them."""
+
+import re
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from dataclasses import replace
+
+from audit.history import JsonObject, Record
+
+# Records by kind, in the order of `ended_at`.
+Observations = defaultdict[str, list[Record]]
+
+# Whether a promise held in one instance to which it applies, and the records that show it.
+Case = tuple[bool, list[Record]]
+Check = Callable[[Observations], Iterator[Case]]
+
+SEND_PATH_PATTERN = re.compile(r"/v1/agents/([^/]+)/(messages|tasks|tasks/\w+/updates)")
+
+
+def extract_observations(history: list[Record]) -> Observations:
+    observations: Observations = defaultdict(list)
+    for record in history:
+        if record.kind == "call":
+            for kind, data in _split_call(record):
+                observations[kind].append(replace(record, kind=kind, data=data))
+        elif record.kind == "handled":
+            number = record["payload"]["json"]["number"]
+            observations["handled"].append(replace(record, data=record.data | {"number": number}))
+        else:
+            observations[record.kind].append(record)
+    numbers = {(send["agent"], send["id"]): send["number"] for send in observations["send"]}
+    observations["outcome"] = [
+        replace(outcome, data=outcome.data | {"number": numbers[key]})
+        for outcome in observations["outcome"]
+        if (key := (outcome["agent"], outcome["id"])) in numbers
+    ]
+    return observations
+
+
+def group_records(
+    records: Iterable[Record], key: str | Callable[[Record], Hashable]
+) -> defaultdict[Hashable, list[Record]]:
+    """Group `records` by the field named `key`, or by the result of the function `key`."""
+    groups: defaultdict[Hashable, list[Record]] = defaultdict(list)
+    for record in records:
+        groups[record[key] if isinstance(key, str) else key(record)].append(record)
+    return groups
+
+
+def get_sequence_number(record: Record, field: str = "tip") -> int:
+    return int(record[field]["sequence_number"])
+
+
+def get_agent_ids(observations: Observations) -> dict[str, str]:
+    return {agent["name"]: agent["id"] for agent in observations["agent"]}
+
+
+def get_forked_ids(observations: Observations) -> set[str]:
+    return {fork["id"] for fork in observations["fork"]}
+
+
+def list_notices(observations: Observations) -> list[Record]:
+    """Return the first sighting of each notice, with its agent as `id`."""
+    sightings = [(message, message["sender"]) for message in observations["handled"]]
+    sightings += [(answer, answer["id"]) for answer in observations["identity"]]
+    notices: dict[str, Record] = {}
+    for record, agent_id in sorted(sightings, key=lambda sighting: sighting[0].ended_at):
+        if (notice := record.data.get("notice")) and notice["encoded"] not in notices:
+            notices[notice["encoded"]] = replace(record, data=notice | {"id": agent_id})
+    return list(notices.values())
+
+
+def measure_running_time(observations: Observations, query: Record, since: float) -> float:
+    """Return for how long after `since` the process had run, without a fault, before `query`."""
+    resumptions = [
+        running.ended_at
+        for running in observations["running"]
+        if running.process == query.process and running.started_at <= query.ended_at
+    ]
+    return query.started_at - max([since, *resumptions])
+
+
+def _split_call(call: Record) -> Iterator[tuple[str, JsonObject]]:
+    path, response = call["path"].partition("?")[0], call["response"]
+    if path.endswith("/rotations") and call["body"].get("emergency"):
+        # docs/runbooks/recover-agents.md: an emergency rotation also ends `conflict`.
+        yield "operator_recovery", {}
+    if (match := SEND_PATH_PATTERN.fullmatch(path)) and "json" in call["body"]["payload"]:
+        yield from _split_send(call, agent=match[1], route=match[2].rpartition("/")[2])
+    elif call["status"] != 200:
+        return
+    elif path == "/v1/events":
+        for event in response["events"]:
+            yield event["type"], event.get("alert", event)
+    elif path == "/v1/alerts":
+        yield from (("alert", alert) for alert in response)
+    elif path == "/v1/batch/outcomes":
+        yield from (("outcome", item | {"is_query": True}) for item in response["items"])
+    elif path == "/v1/tasks":
+        yield from (("task", item | {"is_query": True}) for item in response["items"])
+    elif path == "/v1/evidence":
+        # A hub names the identifier `agent`, and a node `id`.
+        yield from (("evidence", {"id": item.get("agent")} | item) for item in response["items"])
+    elif path == "/v1/agents":
+        yield from (("agent", item) for item in response.get("items", [response]))
+    elif path.endswith("/rotations"):
+        yield "agent", response
+        yield "rotation_request", response
+    elif re.fullmatch(r"/v1/agents/[^/]+", path):
+        yield "agent", response
+    elif re.fullmatch(r"/v1/agents/[^/]+/tasks/\w+", path):
+        yield "task", response | {"is_query": True}
+
+
+def _split_send(call: Record, agent: str, route: str) -> Iterator[tuple[str, JsonObject]]:
+    """Yield a `send` for the attempt. Its `id` is None unless the node accepted it."""
+    number = call["body"]["payload"]["json"]["number"]
+    send = call["body"] | {"agent": agent, "route": route, "number": number}
+    if call["status"] == 200:
+        outcome = call["response"].get("message", call["response"])
+        yield "send", send | {"id": outcome["id"], "task": call["response"].get("task")}
+        yield "outcome", outcome
+    else:
+        yield "send", send | {"id": None, "task": None}

@@ -1,0 +1,62 @@
+"""Promises about alerts, secrecy, process exits and single API calls."""
+
+import signal
+from collections.abc import Iterator
+
+from audit.checks.observations import Case, Observations, group_records
+from audit.history import Record
+
+
+def check_alert_causes(observations: Observations) -> Iterator[Case]:
+    """An injected fault explains each alert about an agent. In particular, no restore forks."""
+    groups = group_records(
+        observations["alert"],
+        lambda alert: (alert.process, alert["kind"], alert.data.get("agent"), alert["raised_at"]),
+    )
+    for alert, *_ in groups.values():
+        if alert["kind"] not in ("unverifiable", "no_spare_cosigner"):
+            yield _is_explained(observations, alert), [alert]
+
+
+def check_payload_secrecy(observations: Observations) -> Iterator[Case]:
+    """No log and no hub's store or backup holds a payload.
+
+    Nodes store plaintext, so a match in their files shows that the scan can find one.
+    """
+    if any(file["has_payload"] for file in observations["file"]):
+        for file in observations["file"]:
+            if file["category"] != "node":
+                yield not file["has_payload"], [file]
+
+
+def check_secret_locations(observations: Observations) -> Iterator[Case]:
+    """No log, store or backup holds a rotation secret, hub key, token or invitation."""
+    for file in observations["file"]:
+        yield not file["has_secret"], [file]
+
+
+def check_exit_codes(observations: Observations) -> Iterator[Case]:
+    """A process runs until it gets a signal, and exits with 0 after SIGTERM."""
+    for stop in observations["stop"]:
+        yield stop["exit_code"] == (0 if stop["signal"] == "SIGTERM" else -signal.SIGKILL), [stop]
+
+
+def check_probes(observations: Observations) -> Iterator[Case]:
+    """Each probe of a limit, token, access rule or failure reason got the documented answer."""
+    for probe in observations["probe"]:
+        yield probe["actual"] == probe["expected"], [probe]
+
+
+def _is_explained(observations: Observations, alert: Record) -> bool:
+    agent_id, raised_at = alert["agent"], alert["raised_at"]
+    causes = [fork for fork in observations["fork"] if fork["id"] == agent_id]
+    if alert["kind"] == "clone":
+        causes += [clone for clone in observations["clone"] if agent_id in clone["agents"]]
+    match alert["kind"]:
+        case "duplicity" | "clone":
+            return any(cause.ended_at <= raised_at for cause in causes)
+        case "restored" | "unconfirmed":
+            phases = observations["lossless_phase"]
+            return not any(phase.started_at < raised_at < phase.ended_at for phase in phases)
+        case _:
+            return False

@@ -1,0 +1,1 @@
+"""The faults. Each one leaves every process running and connected."""

@@ -1,0 +1,22 @@
+"""What a fault acts on."""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from random import Random
+
+from audit.harness.federation import Federation
+from audit.workload.load import Load
+
+
+@dataclass(frozen=True)
+class Context:
+    federation: Federation
+    load: Load
+    random: Random
+
+    def draw_outage_s(self) -> float:
+        """Return a duration on either side of the hub's 250 ms detach delay."""
+        return self.random.choice((0.1, 1.0, 2.5)) * self.random.random()
+
+
+Fault = Callable[[Context], Awaitable[None]]

@@ -1,0 +1,1 @@
+"""Process control, proxies and the recording HTTP client."""

@@ -1,0 +1,176 @@
+"""One hub or node process: its lifecycle, its HTTP API and its commands, all recorded."""
+
+import asyncio
+import json
+import signal
+import subprocess
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any, Literal, TextIO
+
+import aiohttp
+
+from audit.harness.network import Network
+from audit.harness.waiting import repeat_until
+from audit.history import JsonObject, Record, get_time_ms, write_record
+
+
+@dataclass
+class Environment:
+    """What all processes of a run share."""
+
+    binary: Path
+    directory: Path
+    history_file: TextIO
+    session: aiohttp.ClientSession
+    network: Network
+    resources: ExitStack
+
+    def add_record(self, kind: str, started_at: float | None = None, **data: Any) -> None:
+        now = get_time_ms()
+        write_record(self.history_file, Record(kind, "audit", 0, started_at or now, now, data))
+
+    async def run_command(self, *arguments: str | Path, check: bool = True) -> str:
+        """Run the binary and return its stdout. If `check`, raise unless it exits with 0."""
+        started_at = get_time_ms()
+        words = [str(argument) for argument in arguments]
+        result = await asyncio.to_thread(
+            subprocess.run,
+            [str(self.binary), *words],
+            cwd=self.directory,
+            env={},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+        )
+        self.add_record(
+            "command", started_at, words=words, exit_code=result.returncode, stderr=result.stderr
+        )
+        if check and result.returncode != 0:
+            raise RuntimeError(f"zoweave {' '.join(words)} failed: {result.stderr}")
+        return result.stdout
+
+
+@dataclass(frozen=True)
+class Backup:
+    """A backup that lacks everything after `completed_at`. No `directory` means an empty store."""
+
+    directory: Path | None
+    completed_at: float
+
+
+EMPTY_BACKUP = Backup(None, 0)
+
+
+@dataclass(eq=False)
+class Process:
+    environment: Environment
+    role: Literal["hub", "node"]
+    name: str
+    generation: int = 0
+    backups: list[Backup] = field(default_factory=lambda: [EMPTY_BACKUP])
+
+    def __post_init__(self) -> None:
+        self.directory = self.environment.directory / self.name
+        self.http_port = self.environment.network.reserve_port()
+        self.link_port = self.environment.network.reserve_port()
+        self._token = ""
+
+    def add_record(self, kind: str, started_at: float | None = None, **data: Any) -> None:
+        now = get_time_ms()
+        record = Record(kind, self.name, self.generation, started_at or now, now, data)
+        write_record(self.environment.history_file, record)
+
+    async def start(self) -> None:
+        token_file = "admin.token" if self.role == "hub" else "api.token"
+        self._token = (self.directory / "secrets" / token_file).read_text().strip()
+        with (self.environment.directory / f"{self.name}.log").open("a") as log_file:
+            self._child = subprocess.Popen(
+                [self.environment.binary, self.role, "run", self.directory],
+                env={"RUST_BACKTRACE": "1"},
+                stdout=log_file,
+                stderr=log_file,
+            )
+        self.environment.resources.enter_context(self._child)
+        self.environment.resources.callback(self._child.kill)
+        await self._wait_until_running()
+
+    async def stop(self, stop_signal: signal.Signals = signal.SIGKILL) -> None:
+        started_at = get_time_ms()
+        self._child.send_signal(stop_signal)
+        async for _ in repeat_until(f"{self.name} has exited after {stop_signal.name}"):
+            if self._child.poll() is not None:
+                break
+        self.add_record(
+            "stop", started_at, signal=stop_signal.name, exit_code=self._child.returncode
+        )
+
+    async def pause(self, duration_s: float) -> None:
+        self.add_record("pause", duration_s=duration_s)
+        self._child.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(duration_s)
+        self._child.send_signal(signal.SIGCONT)
+        await self._wait_until_running()
+
+    async def create_backup(self) -> Backup:
+        directory = self.directory / f"backup-{len(self.backups)}"
+        await self.environment.run_command(self.role, "backup", self.directory, directory)
+        self.backups.append(Backup(directory, get_time_ms()))
+        return self.backups[-1]
+
+    async def restore_backup(self, backup: Backup) -> None:
+        """Replace the data of the stopped process."""
+        source = backup.directory or "--empty"
+        await self.environment.run_command(self.role, "restore", self.directory, source)
+        self.generation += 1
+        self.add_record(
+            "restore", role=self.role, source=str(source), backup_at=backup.completed_at
+        )
+
+    async def call_api(
+        self, path: str, body: JsonObject | None = None, token: str | None = None
+    ) -> tuple[int, Any]:
+        """POST `body`, or GET without one. Return the status, 0 for no response, and the JSON."""
+        started_at = get_time_ms()
+        try:
+            async with self.environment.session.request(
+                "GET" if body is None else "POST",
+                f"http://127.0.0.1:{self.http_port}{path}",
+                json=body,
+                headers={"Authorization": f"Bearer {token or self._token}"},
+            ) as reply:
+                status, text = reply.status, await reply.text()
+                response = json.loads(text) if reply.content_type == "application/json" else text
+        except aiohttp.ClientError as error:
+            status, response = 0, type(error).__name__
+        self.add_record("call", started_at, path=path, body=body, status=status, response=response)
+        return status, response
+
+    async def call_until_success(self, path: str, body: JsonObject | None = None) -> Any:
+        async for _ in repeat_until(f"{path} succeeds at {self.name}"):
+            status, response = await self.call_api(path, body)
+            if status == 200:
+                return response
+
+    async def list_items(self, path: str) -> list[JsonObject]:
+        """Return the items of all pages of the list at `path`."""
+        page = await self.call_until_success(path)
+        items = list(page["items"])
+        while page.get("next"):
+            page = await self.call_until_success(f"{path}?after={page['next']}")
+            items += page["items"]
+        return items
+
+    async def read_alerts(self) -> None:
+        """Record the stored alerts, before a later restore can discard them."""
+        if self.role == "hub":
+            await self.call_until_success("/v1/alerts")
+        else:
+            await self.call_until_success("/v1/events", {"types": ["alert"], "wait_ms": 0})
+        self.add_record("alerts_read")
+
+    async def _wait_until_running(self) -> None:
+        started_at = get_time_ms()
+        await self.call_until_success("/v1/status")
+        self.add_record("running", started_at)

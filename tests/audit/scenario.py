@@ -1,0 +1,142 @@
+"""One run: data loss, then outages, then a fork, all under load, and then the API probes."""
+
+import asyncio
+import signal
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import aiohttp
+
+from audit.faults import agents, clones, fork, outages, restores
+from audit.faults.context import Context, Fault
+from audit.harness.federation import Federation
+from audit.harness.network import Network
+from audit.harness.process import Environment
+from audit.harness.scanning import scan_files
+from audit.history import get_time_ms
+from audit.workload.load import Load
+from audit.workload.probes import probe_api
+
+HISTORY_FILE = "history.jsonl"
+HOME_HUB_INDEXES = (0, 1, 2, 0)
+AGENTS_PER_NODE = 3
+
+LOSSLESS_FAULTS: list[Fault] = [
+    outages.kill_node,
+    outages.kill_hubs,
+    outages.terminate_process,
+    outages.pause_processes,
+    outages.partition_processes,
+    agents.move_agents,
+]
+LOSSY_FAULTS: list[Fault] = [
+    restores.restore_node,
+    restores.restore_isolated_hub,
+    restores.restore_all_hubs,
+    restores.kill_node_and_hub,
+    restores.overlap_faults,
+    clones.clone_attached_node,
+    clones.clone_isolated_node,
+    agents.revoke_queued_message,
+    agents.abandon_claim,
+    agents.replace_secret,
+]
+# Drawn only while `duration_s` lasts, which keeps the default run short.
+EXTRA_FAULTS: list[Fault] = [
+    *LOSSLESS_FAULTS,
+    restores.restore_node_without_secret,
+    agents.move_from_dead_hub,
+]
+LONG_FAULTS: list[Fault] = [outages.suspend_process, outages.expire_notices]
+
+
+@dataclass(frozen=True)
+class Options:
+    binary: Path
+    seed: int
+    duration_s: float
+    message_rate: float
+    has_long_faults: bool
+
+
+async def record_run(options: Options, directory: Path) -> None:
+    """Run the scenario in `directory`, and write `HISTORY_FILE` there."""
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        with ExitStack() as resources:
+            history_file = resources.enter_context((directory / HISTORY_FILE).open("w"))
+            environment = Environment(
+                options.binary, directory, history_file, session, Network(resources), resources
+            )
+            federation = await _start_federation(environment)
+            async with asyncio.TaskGroup() as task_group:
+                load = Load(federation, task_group, options.seed, options.message_rate)
+                await _run_phases(Context(federation, load, Random(options.seed)), options)
+            await probe_api(federation)
+            for processes in (federation.nodes, federation.hubs):
+                await asyncio.gather(*(process.stop(signal.SIGTERM) for process in processes))
+            scan_files(environment)
+
+
+async def _start_federation(environment: Environment) -> Federation:
+    federation = Federation(environment)
+    await federation.start_hubs()
+    for hub_index in HOME_HUB_INDEXES:
+        await federation.add_node(federation.hubs[hub_index], AGENTS_PER_NODE)
+    await federation.wait_until_ready()
+    await asyncio.gather(*(process.create_backup() for process in federation.processes))
+    return federation
+
+
+async def _run_phases(context: Context, options: Options) -> None:
+    federation, load = context.federation, context.load
+    forked_agent = context.random.choice(federation.agents)
+    branch = await fork.create_branch(context, forked_agent)
+    for node in federation.nodes:
+        load.start_application(node, federation.get_agents(node))
+
+    required_faults = LOSSY_FAULTS + (LONG_FAULTS if options.has_long_faults else [])
+    async with load.generate_traffic(emergency_share=0.3):
+        await _inject_faults(context, required_faults, EXTRA_FAULTS, options.duration_s * 3 / 4)
+
+    started_at = get_time_ms()
+    # An emergency rotation of a detached agent counts as a recovery, so this phase has none.
+    async with load.generate_traffic(emergency_share=0):
+        await _inject_faults(context, LOSSLESS_FAULTS, [], options.duration_s / 4)
+    federation.environment.add_record("lossless_phase", started_at)
+
+    async with load.generate_traffic(emergency_share=0.3):
+        await fork.publish_branch(context, forked_agent, branch)
+        await federation.wait_until_ready()
+        await asyncio.gather(*map(load.deliver_message, federation.agents))
+
+    await _read_alerts(federation)
+    for agent in federation.agents:
+        log = await agent.node.call_until_success(f"{agent.path}/log")
+        agent.node.add_record("key_log", **log)
+    for node in federation.nodes:
+        load.stop_application(node)
+
+
+async def _inject_faults(
+    context: Context, required_faults: list[Fault], extra_faults: list[Fault], duration_s: float
+) -> None:
+    """Inject each of `required_faults` once, then draw from both lists until `duration_s`."""
+    deadline = time.monotonic() + duration_s
+    schedule = Random(context.random.random())
+    remaining = schedule.sample(required_faults, len(required_faults))
+    while remaining or time.monotonic() < deadline:
+        fault = remaining.pop() if remaining else schedule.choice(required_faults + extra_faults)
+        context.federation.environment.add_record("fault", name=fault.__name__)
+        await fault(Context(context.federation, context.load, Random(schedule.random())))
+        await context.federation.wait_until_ready()
+        await _read_alerts(context.federation)
+        # A message to each node shows that its attachment is live, and not merely unexpired.
+        recipients = context.federation.agents[::AGENTS_PER_NODE]
+        await asyncio.gather(*map(context.load.deliver_message, recipients))
+
+
+async def _read_alerts(federation: Federation) -> None:
+    await asyncio.gather(*(process.read_alerts() for process in federation.processes))

@@ -1,0 +1,1 @@
+"""The applications that load and observe the federation."""

@@ -1,0 +1,118 @@
+"""The application of one node: it sends, consumes, works on tasks and observes the node."""
+
+import asyncio
+import itertools
+from collections.abc import Coroutine
+from random import Random
+from typing import Any
+
+from audit.harness.federation import Agent
+from audit.harness.process import Process
+from audit.harness.waiting import repeat_until
+from audit.history import JsonObject
+from audit.settings import PAYLOAD_MARKER
+from audit.workload.consumer import Consumer
+
+RETRIED_STATUSES = frozenset({0, 429, 500, 503, 504})
+MAX_BATCH_SIZE = 10_000
+
+# Numbers the messages of all applications, in the order of their first send attempts.
+_message_numbers = itertools.count()
+
+
+class Application:
+    def __init__(self, node: Process, task_group: asyncio.TaskGroup, random: Random) -> None:
+        self.node = node
+        self.pending_messages: set[tuple[str, str]] = set()
+        self.events: list[JsonObject] = []
+        self.is_draining = False
+        self._sent_messages: set[tuple[str, str]] = set()
+        self._handled_numbers: set[int] = set()
+        self._task_group = task_group
+        self._random = random
+        self._jobs: set[asyncio.Task[None]] = set()
+
+    def start(self, agents: list[Agent]) -> None:
+        self.start_job(self._follow_events())
+        self.start_job(self._sample_state())
+        for agent in agents:
+            self.start_job(Consumer(agent, self.handle_message).consume_messages(self._random))
+
+    def stop(self) -> None:
+        for job in self._jobs:
+            job.cancel()
+
+    def start_job(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        job = self._task_group.create_task(coroutine)
+        self._jobs.add(job)
+        job.add_done_callback(self._jobs.discard)
+        return job
+
+    async def send_message(
+        self, agent: Agent, route: str, content: JsonObject, **fields: Any
+    ) -> JsonObject:
+        """POST to `route` below `agent` until the answer is definite, and track the message.
+
+        Return the response, with the `number` that identifies the message in its payload.
+        """
+        number = next(_message_numbers)
+        payload = {"json": {"marker": PAYLOAD_MARKER, "number": number, **content}}
+        body = {"payload": payload, "idempotency_key": str(number), "retry": False, **fields}
+        async for _ in repeat_until(f"{self.node.name} answers the send of message {number}"):
+            status, response = await self.node.call_api(f"{agent.path}/{route}", body)
+            if status not in RETRIED_STATUSES:
+                break
+            body["retry"] = body["retry"] or status != 429
+        if status == 200:
+            key = (agent.name, response.get("message", response)["id"])
+            self._sent_messages.add(key)
+            self.pending_messages.add(key)
+        return {"number": number, **response}
+
+    def handle_message(self, agent: Agent, message: JsonObject) -> None:
+        self._handled_numbers.add(message["payload"]["json"]["number"])
+        if "remaining_steps" in message["payload"]["json"]:
+            self.start_job(self._continue_task(agent, message))
+
+    def has_handled(self, number: int) -> bool:
+        return number in self._handled_numbers
+
+    async def query_all_outcomes(self) -> None:
+        await self._query_outcomes(list(self._sent_messages))
+
+    async def _continue_task(self, agent: Agent, message: JsonObject) -> None:
+        """Answer the peer's update. The worker completes the task when no step remains."""
+        await asyncio.sleep(self._random.uniform(0, 0.4))
+        route = f"tasks/{message['task']['id']}/updates"
+        remaining_steps = message["payload"]["json"]["remaining_steps"]
+        if message["task"]["role"] == "worker" and (remaining_steps <= 0 or self.is_draining):
+            await self.send_message(agent, route, {}, state="completed")
+        else:
+            await self.send_message(agent, route, {"remaining_steps": remaining_steps - 1})
+
+    async def _query_outcomes(self, keys: list[tuple[str, str]]) -> None:
+        for offset in range(0, len(keys), MAX_BATCH_SIZE):
+            batch = keys[offset : offset + MAX_BATCH_SIZE]
+            messages = [{"agent": name, "id": message_id} for name, message_id in batch]
+            response = await self.node.call_until_success(
+                "/v1/batch/outcomes", {"messages": messages, "wait_ms": 0}
+            )
+            for outcome in response["items"]:
+                if outcome["state"] != "pending":
+                    self.pending_messages.discard((outcome["agent"], outcome["id"]))
+
+    async def _sample_state(self) -> None:
+        while True:
+            await self._query_outcomes(list(self.pending_messages))
+            await self.node.list_items("/v1/agents")
+            await asyncio.sleep(0.3)
+
+    async def _follow_events(self) -> None:
+        cursor = None
+        while True:
+            response = await self.node.call_until_success(
+                "/v1/events", {"cursor": cursor, "wait_ms": 5000}
+            )
+            cursor = response["cursor"]
+            self.events += [event for event in response["events"] if event["type"] != "outcome"]
+            await asyncio.sleep(0.05)
