@@ -60,7 +60,12 @@ impl Sessions {
             self.nodes[link].probing_agents.insert(agent);
             return None;
         }
-        self.outgoing.clones.push(session.link, (agent, session.attachment.epoch, key));
+        let clone = (agent, session.attachment.epoch, key);
+        self.outgoing.clones.push(session.link, clone);
+        if key == CloneKey::Revoked {
+            // The newcomer's verdict alone would look like an ordinary restore.
+            self.outgoing.clones.push(pending.link, clone);
+        }
         let (newcomer, attached) = (pending.process_id, session.attachment.process_id);
         let key_name = if key == CloneKey::Current { "the current key" } else { "a revoked key" };
         let detail = format!(

@@ -28,7 +28,7 @@ use std::time::Duration;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::LinkBatches;
+use zoweave_protocol::wire::session::{CloneKey, LinkBatches};
 use zoweave_protocol::{
     AgentId, DecryptionKey, Epoch, HubId, Instant, KeyEvent, Name, StateVersion,
 };
@@ -240,7 +240,9 @@ impl Identity {
             }
             SessionFrame::ClonesDetected(clones) => {
                 for (id, epoch, key) in clones {
-                    if self.is_current_epoch(id, link, epoch) {
+                    if self.is_current_epoch(id, link, epoch)
+                        || (key == CloneKey::Revoked && self.agents.contains_key(&id))
+                    {
                         self.handle_clone(context, id, key);
                     }
                 }

@@ -102,11 +102,13 @@ impl Identity {
         self.handle_superseded(context, id);
     }
 
-    /// Another process logged in while this one is attached.
+    /// One process logged in while another was attached. With the current key, this is the latter.
     pub(super) fn handle_clone(&mut self, context: &mut Context, id: AgentId, key: CloneKey) {
         let detail = match key {
             CloneKey::Current => "another process logged in with this agent's current key",
-            CloneKey::Revoked => "another process logged in with a revoked key of this agent",
+            CloneKey::Revoked => {
+                "a process logged in with a revoked key while another was attached"
+            }
         };
         context.raise_alert(AlertKind::Clone, Some(id), detail.to_owned());
         if key == CloneKey::Current

@@ -49,7 +49,7 @@ pub enum SessionFrame {
     ProbeReply {
         number: u64,
     },
-    /// Hub to node: another running process logged in as these attached agents.
+    /// Hub to node: one process logged in as these agents while another was attached.
     ClonesDetected(Vec<(AgentId, Epoch, CloneKey)>),
     /// Hub to node: mail waits for these agents, which the process had attached before. The node
     /// dials their links first.
