@@ -280,6 +280,7 @@ mod tests {
             previous: None,
             next: None,
             recipient_sequence_number: None,
+            min_recipient_sequence_number: 0,
             is_retry: false,
             task: None,
         }

@@ -142,6 +142,7 @@ impl Outbox {
         self.check_capacity(services, &stream_key)
             .map_err(|message| ApiError::new(ErrorCode::Backpressure, message))?;
 
+        let peer = services.pins.get_peer(services.context, recipient);
         let message = PendingMessage {
             position: self.next_position,
             recipient,
@@ -152,6 +153,7 @@ impl Outbox {
             queue: submission.queue,
             previous: None,
             next: None,
+            min_recipient_sequence_number: peer.map_or(0, |peer| peer.tip.sequence_number),
             recipient_sequence_number: None,
             is_retry: submission.is_retry,
             task: submission.task,

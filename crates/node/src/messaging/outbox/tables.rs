@@ -34,6 +34,9 @@ pub(super) struct PendingMessage {
     /// `previous` of its head and the `next` of its tail are not kept up to date.
     pub previous: Option<MessageId>,
     pub next: Option<MessageId>,
+    /// The recipient's pinned sequence number when the message was created, or 0. No copy from any
+    /// process can have been sealed to an earlier key.
+    pub min_recipient_sequence_number: u32,
     /// Set in the commit of the first transmission, with the sequence numbers in `task`.
     pub recipient_sequence_number: Option<u32>,
     /// The application said that an earlier call may have reached the node.

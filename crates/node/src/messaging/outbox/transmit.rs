@@ -125,9 +125,13 @@ impl Outbox {
         peer: Peer,
     ) {
         let (agent, id) = key;
+        // A recovery ends all tasks, so no restore has erased a call that updated an open task.
+        let may_repeat_lost_send = message.is_retry
+            && !matches!(message.task, Some(TaskPart::Update { .. }))
+            && self.may_have_lost_sends(services, agent);
         let is_first_copy = message.recipient_sequence_number.is_none()
             && self.is_private(agent, &message)
-            && !(message.is_retry && self.may_have_lost_sends(services, agent));
+            && !may_repeat_lost_send;
         let stream_key = message.build_stream_key(agent);
         let (Some(stream), Some(attached), Some(body)) = (
             self.streams.get_mut(&stream_key),
@@ -141,7 +145,13 @@ impl Outbox {
         stream.notice_issued_at.get_or_insert(attached.notice.issued_at());
 
         if message.recipient_sequence_number.is_none() {
-            message.recipient_sequence_number = Some(if is_first_copy { peer_number } else { 0 });
+            message.recipient_sequence_number = Some(if is_first_copy {
+                peer_number
+            } else if may_repeat_lost_send {
+                0
+            } else {
+                message.min_recipient_sequence_number
+            });
             fix_task_sequence_numbers(services, key, &mut message, own_number, peer_number);
             services.store_mut().put(&PENDING, &key, &message);
         }

@@ -160,3 +160,14 @@ fn hold_transfers(simulation: &mut Simulation, host: Host) {
         _ => FrameAction::Deliver,
     });
 }
+
+/// Restores `recipient`'s node to before a message, so that its fence is above 0 from now on.
+fn raise_fence(simulation: &mut Simulation, sender: &Agent, recipient: &Agent) {
+    let node = Host::Node(recipient.node);
+    let backup = simulation.take_backup(node);
+    let message = simulation.send_message(sender, recipient, "before the restore");
+    simulation.assert_delivered(message);
+    simulation.restore_host(node, &backup);
+    simulation.wait_for_state(recipient, zoweave_client::types::AgentState::Attached);
+    simulation.run_for(Duration::from_secs(5));
+}

@@ -259,3 +259,19 @@ fn message_that_expires_in_conflict_may_have_been_processed() {
     assert_failed(&mut simulation, message, FailureReason::Expired, true);
     assert_eq!(simulation.history().count_handler_runs(message), 1);
 }
+
+#[test]
+fn senders_restart_loses_no_message_to_a_recipient_that_recovered_earlier() {
+    let (mut simulation, alice, bob) = start_pair();
+    raise_fence(&mut simulation, &alice, &bob);
+    simulation.stop_host(Host::Hub(0), StopKind::Graceful);
+    simulation.run_for(SETTLE_TIME);
+    let message = simulation.send_message(&alice, &bob, "untransmitted");
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+    simulation.start_host(ALICE_NODE);
+    simulation.start_host(Host::Hub(0));
+
+    simulation.assert_delivered(message);
+}

@@ -186,3 +186,16 @@ fn death_of_the_workers_consumer_ends_the_task_on_both_sides() {
         assert_task_ended(&mut simulation, agent, task, Err(FailureReason::OutcomeUnknown));
     }
 }
+
+#[test]
+fn retried_update_is_delivered_although_both_sides_recovered_earlier() {
+    let (mut simulation, alice, bob) = start_pair();
+    raise_fence(&mut simulation, &alice, &bob);
+    raise_fence(&mut simulation, &bob, &alice);
+    let task = start_task(&mut simulation, &alice, &bob);
+
+    let request = UpdateTaskRequest { retry: true, ..Default::default() };
+    let update = simulation.send_request(&bob, MessageRequest::UpdateTask(task, request));
+
+    simulation.assert_delivered(update);
+}
