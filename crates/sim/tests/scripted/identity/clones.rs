@@ -144,3 +144,17 @@ fn fork_of_an_own_log_freezes_the_agent_across_restarts() {
     simulation.restart_host(NODE, StopKind::Kill);
     assert_eq!(simulation.get_agent_info(&alice).state, AgentState::Duplicitous);
 }
+
+#[test]
+fn login_with_a_revoked_key_alerts_the_hub_and_both_nodes() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let copy = Host::Node(clone_node(&mut simulation, false));
+    simulation.rotate_agent(&alice, RotateRequest::default());
+
+    simulation.start_host(copy);
+    simulation.run_for(SECOND);
+
+    for host in [HUB, NODE, copy] {
+        assert!(list_alert_kinds(&simulation, host).contains(&AlertKind::Clone), "{host:?}");
+    }
+}
