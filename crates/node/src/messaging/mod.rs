@@ -194,9 +194,9 @@ impl Pipeline {
                 self.inbox.handle_confirmation(services, agent)
             }
             Event::AgentRecovered { agent, cause } => {
+                self.outbox.record_recovery(services, agent, cause);
                 self.end_tasks(services, agent, FailureReason::Restored);
                 self.inbox.abandon_messages(services, agent);
-                self.outbox.record_recovery(services, agent, cause);
             }
             Event::AgentBlocked { agent } => self.handle_blocked_agent(services, agent),
             Event::NoticeRenewed { agent } => self.outbox.renew_notices(services, agent),

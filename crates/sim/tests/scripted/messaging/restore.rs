@@ -199,17 +199,9 @@ fn node_that_lost_its_disk_does_not_let_a_consumer_forget_a_claim() {
 
 #[test]
 fn message_that_a_clone_of_its_sender_transmitted_is_fenced() {
-    let (mut simulation, alice, bob) = start_pair();
-    simulation.isolate_host(ALICE_NODE);
-    simulation.cut_links(ALICE_NODE, Host::Hub(0));
-    simulation.run_for(SETTLE_TIME);
+    let (mut simulation, alice, bob) = start_with_isolated_sender();
     let message = simulation.send_message(&alice, &bob, "once");
-    simulation.run_for(SETTLE_TIME);
-    let backup = simulation.take_backup(ALICE_NODE);
-    let clone = Host::Node(simulation.clone_node(0, &backup, false));
-    simulation.start_host(clone);
-    simulation.run_for(SETTLE_TIME);
-    simulation.stop_host(clone, StopKind::Graceful);
+    run_clone_of_sender(&mut simulation);
     simulation.restore_host(BOB_NODE, &Backup::default());
     simulation.run_for(SETTLE_TIME);
 
@@ -242,10 +234,7 @@ fn backup_that_released_a_claim_is_stale_once_an_earlier_backup_has_offered_it()
 
 #[test]
 fn message_that_expires_in_conflict_may_have_been_processed() {
-    let (mut simulation, alice, bob) = start_pair();
-    simulation.isolate_host(ALICE_NODE);
-    simulation.cut_links(ALICE_NODE, Host::Hub(0));
-    simulation.run_for(SETTLE_TIME);
+    let (mut simulation, alice, bob) = start_with_isolated_sender();
     let request = SendRequest { ttl_ms: Some(10_000), ..SendRequest::new(bob.address, "copied") };
     let message = simulation.send_request(&alice, MessageRequest::Send(request));
     simulation.run_for(SETTLE_TIME);
@@ -274,4 +263,32 @@ fn senders_restart_loses_no_message_to_a_recipient_that_recovered_earlier() {
     simulation.start_host(Host::Hub(0));
 
     simulation.assert_delivered(message);
+}
+
+#[test]
+fn task_request_that_a_clone_transmitted_may_have_been_processed() {
+    let (mut simulation, alice, bob) = start_with_isolated_sender();
+    let (_, message) = simulation.open_task(&alice, &bob, "copied");
+    run_clone_of_sender(&mut simulation);
+
+    simulation.heal_partitions();
+
+    assert_failed(&mut simulation, message, FailureReason::Restored, true);
+}
+
+fn start_with_isolated_sender() -> (Simulation, Agent, Agent) {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.isolate_host(ALICE_NODE);
+    simulation.cut_links(ALICE_NODE, Host::Hub(0));
+    simulation.run_for(SETTLE_TIME);
+    (simulation, alice, bob)
+}
+
+fn run_clone_of_sender(simulation: &mut Simulation) {
+    simulation.run_for(SETTLE_TIME);
+    let backup = simulation.take_backup(ALICE_NODE);
+    let clone = Host::Node(simulation.clone_node(0, &backup, false));
+    simulation.start_host(clone);
+    simulation.run_for(SETTLE_TIME);
+    simulation.stop_host(clone, StopKind::Graceful);
 }
