@@ -59,6 +59,21 @@ def get_forked_ids(observations: Observations) -> set[str]:
     return {fork["id"] for fork in observations["fork"]}
 
 
+def list_ambiguous_retries(observations: Observations) -> list[Record]:
+    """Return the repeated sends and task opens of recovered agents, which may fail.
+
+    docs/guarantees.md states this limit. It does not apply to task updates.
+    """
+    recovered = group_records((each for each in observations["agent"] if each["fence"]), "name")
+    return [
+        send
+        for send in observations["send"]
+        if send["retry"]
+        and send["route"] != "updates"
+        and any(agent.ended_at < send.ended_at for agent in recovered[send["agent"]][:1])
+    ]
+
+
 def list_notices(observations: Observations) -> list[Record]:
     """Return the first sighting of each notice, with its agent as `id`."""
     sightings = [(message, message["sender"]) for message in observations["handled"]]

@@ -69,16 +69,11 @@ def check_interrupted_tasks(observations: Observations) -> Iterator[Case]:
 
 
 def check_clone_alerts(observations: Observations) -> Iterator[Case]:
-    """When two copies of an agent run at once, the hub and both nodes raise `clone`.
-
-    A copy with a revoked key and no secret cannot ask whether the mailbox is in use, so it raises
-    `restored`.
-    """
+    """When two copies of an agent run at once, the hub and both nodes raise `clone`."""
     for clone in observations["concurrent_clone"]:
-        expected_kinds = ("clone", "restored") if clone["lacks_secret"] else ("clone",)
         has_alert = any(
             alert.process == clone.process
-            and alert["kind"] in expected_kinds
+            and alert["kind"] == "clone"
             and alert["agent"] == clone["agent"]
             and clone.started_at <= alert["raised_at"] <= clone.ended_at
             for alert in observations["alert"]

@@ -3,7 +3,13 @@
 from collections.abc import Iterator
 
 from audit.checks.delivery import FINALITY_BOUND_MS
-from audit.checks.observations import Case, Observations, group_records, measure_running_time
+from audit.checks.observations import (
+    Case,
+    Observations,
+    group_records,
+    list_ambiguous_retries,
+    measure_running_time,
+)
 from audit.settings import FINAL_TASK_STATES, LONG_TTL_MS
 
 
@@ -41,8 +47,14 @@ def check_task_results(observations: Observations) -> Iterator[Case]:
 
 def check_task_survival(observations: Observations) -> Iterator[Case]:
     """Crashes, pauses, partitions, rotations and moves end no task."""
+    retries = list_ambiguous_retries(observations)
+    exempt_ids = {send["task"]["id"] for send in retries if send["task"]}
     for phase in observations["lossless_phase"]:
-        tasks = [task for task in observations["task"] if task.ended_at < phase.ended_at]
+        tasks = [
+            task
+            for task in observations["task"]
+            if task.ended_at < phase.ended_at and task["id"] not in exempt_ids
+        ]
         for samples in group_records(tasks, lambda task: (task["agent"], task["id"])).values():
             if samples[0]["deadline"] - LONG_TTL_MS > phase.started_at:
                 yield any(task["state"] == "completed" for task in samples), samples[-1:]

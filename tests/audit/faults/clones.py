@@ -19,31 +19,23 @@ async def clone_attached_node(context: Context) -> None:
     await _resolve_conflict(context, node, copies)
     for copy in copies:
         for process in (node, copy.node, context.federation.home_hubs[node]):
-            lacks_secret = process is copy.node and not has_secret
-            process.add_record(
-                "concurrent_clone", started_at, agent=copy.id, lacks_secret=lacks_secret
-            )
+            process.add_record("concurrent_clone", started_at, agent=copy.id)
 
 
 async def clone_isolated_node(context: Context) -> None:
     """Let a clone take over while the original is cut off and still accepts sends."""
     node = context.random.choice(context.federation.nodes)
     with context.federation.partition_network([node], reset=context.random.random() < 0.7):
-        # The clone may deliver this message, which the original never transmits.
-        sender = context.federation.get_agents(node)[0]
-        recipient = next(agent for agent in context.federation.agents if agent.node is not node)
-        await context.load.applications[node].send_message(
-            sender, "messages", {}, to=recipient.address, ttl_ms=3000
-        )
         copies = await _start_clone(context, node, has_secret=True)
         for copy in copies:
             await copy.wait_for_state("attached")
             await copy.rotate_keys()
-        await asyncio.sleep(3)
+        await asyncio.sleep(context.draw_outage_s())
     await _resolve_conflict(context, node, copies)
 
 
 async def _start_clone(context: Context, node: Process, *, has_secret: bool) -> list[Agent]:
+    started_at = get_time_ms()
     backup = await node.create_backup()
     clone = copy_secrets(node, f"{node.name}-clone-{len(node.backups)}")
     await configure_process(clone, context.federation.hubs)
@@ -51,7 +43,7 @@ async def _start_clone(context: Context, node: Process, *, has_secret: bool) -> 
     if not has_secret:
         (clone.directory / "secrets" / "rotation.secret").unlink()
     copies = [replace(agent, node=clone) for agent in context.federation.get_agents(node)]
-    clone.add_record("clone", agents=[copy.id for copy in copies])
+    clone.add_record("clone", started_at, original=node.name, agents=[copy.id for copy in copies])
     await clone.start()
     context.load.start_application(clone, copies)
     return copies

@@ -28,6 +28,8 @@ async def create_branch(context: Context, agent: Agent) -> Agent:
     for _ in range(context.random.choice((0, 20))):
         await branch.rotate_keys()
     await asyncio.gather(*(process.stop() for process in [*hubs, node]))
+    # With the secret, the node would also take over the other agents of the original.
+    (node.directory / "secrets" / "rotation.secret").unlink()
     # The replacement is event 2, so the original log needs an event 2 of its own.
     await agent.rotate_keys()
     await agent.rotate_keys()

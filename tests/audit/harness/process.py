@@ -133,6 +133,7 @@ class Process:
     ) -> tuple[int, Any]:
         """POST `body`, or GET without one. Return the status, 0 for no response, and the JSON."""
         started_at = get_time_ms()
+        status, response = 0, None
         try:
             async with self.environment.session.request(
                 "GET" if body is None else "POST",
@@ -144,7 +145,11 @@ class Process:
                 response = json.loads(text) if reply.content_type == "application/json" else text
         except aiohttp.ClientError as error:
             status, response = 0, type(error).__name__
-        self.add_record("call", started_at, path=path, body=body, status=status, response=response)
+        finally:
+            # A cancelled call is recorded too, since it may have taken effect.
+            self.add_record(
+                "call", started_at, path=path, body=body, status=status, response=response
+            )
         return status, response
 
     async def call_until_success(self, path: str, body: JsonObject | None = None) -> Any:
