@@ -5,6 +5,7 @@ import signal
 import time
 from contextlib import ExitStack
 from dataclasses import dataclass
+from itertools import product
 from pathlib import Path
 from random import Random
 
@@ -101,6 +102,9 @@ async def _run_phases(context: Context, options: Options) -> None:
     async with load.generate_traffic(emergency_share=0.3):
         await _inject_faults(context, required_faults, EXTRA_FAULTS, options.duration_s * 3 / 4)
 
+    # docs/guarantees.md: a restart may fail a first message to a peer that has recovered.
+    for node, agent in product(federation.nodes, federation.agents):
+        await node.call_until_success(f"/v1/identities/{agent.address}")
     started_at = get_time_ms()
     # An emergency rotation of a detached agent counts as a recovery, so this phase has none.
     async with load.generate_traffic(emergency_share=0):
