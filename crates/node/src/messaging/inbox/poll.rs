@@ -215,7 +215,7 @@ impl Inbox {
         let Some(mut message) = self.get_unfinished(services.store(), key) else { return };
         if message.dead_letter_reason.is_none() {
             let (tip, expires_at) = (message.copy.sender_tip, message.copy.expires_at);
-            if services.pins.check_tip(services.context, key.sender, tip).is_err() {
+            if has_revoked_key(services, key, &message) {
                 let (sender_sequence_number, rejection) =
                     (tip.sequence_number, Rejection::SenderNotVerified);
                 queue_receipt(
@@ -255,7 +255,7 @@ impl Inbox {
         }
     }
 
-    /// Also returns whether it failed a message instead, which gives the consumer new demand.
+    /// Also returns whether it ended a claim instead, which gives the consumer new demand.
     fn take_confirmed_offers(
         &mut self,
         services: &mut Services,
@@ -263,7 +263,7 @@ impl Inbox {
     ) -> (Vec<ReceivedMessage>, bool) {
         let (mut messages, mut rejected, mut byte_count) = (Vec::new(), Vec::new(), 0);
         let Some(consumer) = self.consumers.get_mut(name) else { return (messages, false) };
-        let mut waiting_agents = HashSet::default();
+        let (mut waiting_agents, mut agents_with_revoked_claims) = (HashSet::default(), Vec::new());
         consumer.offers.retain(|_, offer| {
             let key = offer.key;
             if byte_count >= TARGET_RESPONSE_BYTES || waiting_agents.contains(&key.agent) {
@@ -278,6 +278,11 @@ impl Inbox {
             let Some(message) = services.store().get(&super::UNFINISHED, &key) else {
                 return false;
             };
+            if offer.unseen_version.is_some() && has_revoked_key(services, key, &message) {
+                waiting_agents.insert(key.agent);
+                agents_with_revoked_claims.push(key.agent);
+                return true;
+            }
             if has_failed_task(services, key, &message) {
                 rejected.push((*offer, message));
             } else if let Some(message) = build_received_message(services, key, &message) {
@@ -286,7 +291,10 @@ impl Inbox {
             }
             false
         });
-        let has_rejections = !rejected.is_empty();
+        let has_rejections = !rejected.is_empty() || !agents_with_revoked_claims.is_empty();
+        for agent in agents_with_revoked_claims {
+            self.release_unseen_claims(services, name, Some(agent));
+        }
         for (offer, mut message) in rejected {
             message.is_redelivered |= offer.unseen_version.is_none();
             let failure = message.build_failure(FailureReason::TaskEnded);
@@ -302,6 +310,12 @@ fn is_confirmed(services: &Services, agent: AgentId, version: Option<StateVersio
             && (version <= Some(agent.confirmed_version())
                 || mutation::is_removed(Rule::HubConfirmsClaim))
     })
+}
+
+/// An operator's retry of a dead letter is exempt, since its sender will not seal it again.
+fn has_revoked_key(services: &mut Services, key: InboxKey, message: &InboxMessage) -> bool {
+    message.dead_letter_reason.is_none()
+        && services.pins.check_tip(services.context, key.sender, message.copy.sender_tip).is_err()
 }
 
 fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {

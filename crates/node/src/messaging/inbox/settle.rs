@@ -185,6 +185,8 @@ impl Inbox {
         match settlement {
             Settlement::Acknowledge => self.finish_message(services, key, message, Ok(())),
             Settlement::Release => {
+                // Later claims that the consumer has not seen must not overtake the message.
+                self.release_unseen_claims(services, name, Some(key.agent));
                 self.set_state(services.store_mut(), key, &mut message, State::Ready)
             }
             Settlement::Reject => {

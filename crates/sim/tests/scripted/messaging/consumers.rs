@@ -209,3 +209,41 @@ fn lease_does_not_run_while_the_node_is_paused() {
     settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &message);
     assert_eq!(simulation.wait_for_outcome(messages[0]).failure, None);
 }
+
+/// Claims up to the consumer's demand in a poll that ends before the hub confirms the claims.
+fn claim_without_offer(simulation: &mut Simulation, consumer: &mut PollRequest) {
+    simulation.pause_host(BOB_HUB);
+    assert_eq!(poll_payloads(simulation, consumer), "");
+    simulation.resume_host(BOB_HUB);
+}
+
+#[test]
+fn released_message_is_not_overtaken_by_an_unseen_claim() {
+    let (mut simulation, _) = start_with_backlog(2);
+    let consumer = &mut create_consumer("first", 1);
+    let first = poll_inbox(&mut simulation, consumer).remove(0);
+    consumer.max_in_flight = 2;
+    claim_without_offer(&mut simulation, consumer);
+
+    settle_message(&mut simulation, consumer, Settlement::Release, &first);
+
+    assert_eq!(poll_payloads(&mut simulation, consumer), "01");
+}
+
+#[test]
+fn unseen_claim_is_not_offered_under_a_key_that_was_revoked_since() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.send_message(&alice, &bob, "text");
+    simulation.run_for(SETTLE_TIME);
+    let consumer = &mut PollRequest { wait_ms: 1000, ..create_consumer("first", 1) };
+    claim_without_offer(&mut simulation, consumer);
+
+    hold_transfers(&mut simulation, BOB_NODE);
+    simulation.rotate_agent(&alice, zoweave_client::types::RotateRequest::emergency(false));
+    simulation.run_for(Duration::from_millis(100));
+
+    assert_eq!(poll_payloads(&mut simulation, consumer), "");
+    simulation.clear_frame_filter();
+    assert_eq!(poll_inbox(&mut simulation, consumer)[0].sender_tip.sequence_number, 1);
+}
