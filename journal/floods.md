@@ -31,8 +31,8 @@ One sender must be able to queue a million messages, so its quota is 4 GiB. On a
 | At most a quarter of the free space per sender | The first plan. A backlog of 2 GiB would need a 10 GiB disk. |
 | At most 1, 2 and 3 times the free space for a sender, a peer and a mailbox | Chosen. They stop at 1/2, 2/3 and 3/4 of the disk, and a second flooder gets a share of the rest. |
 
-The free space is measured once a second, so a fast flood can overshoot on a very small disk. No quota counts all agents
-of one invitation together; the remedy for such a node is to revoke it.
+The free space is measured once a second, so a fast flood can overshoot on a very small disk. The [security review](security-review.md)
+later gave each invitation the same share as a peer.
 
 ## The connection cap did not bound descriptors
 

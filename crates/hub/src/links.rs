@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::RngExt;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::{Hello, LinkError};
-use zoweave_protocol::{Frame, HubId, Instant, ProcessId, PublicKey, codec};
+use zoweave_protocol::{Frame, HubId, Instant, InvitationId, ProcessId, PublicKey, codec};
 use zoweave_runtime::machine::{LinkId, Liveness};
 use zoweave_runtime::timers::Timers;
 
@@ -44,6 +44,7 @@ pub enum LinkRole {
 #[derive(Default)]
 pub struct Links {
     roles: HashMap<LinkId, LinkRole>,
+    invitations: HashMap<LinkId, InvitationId>,
     peers: HashMap<HubId, Peer>,
     /// For a connected peer, the next idle check. Otherwise the end of its backoff.
     timers: Timers<HubId>,
@@ -98,6 +99,11 @@ impl Links {
     /// Returns `None` once the link is closed.
     pub fn get_role(&self, link: LinkId) -> Option<LinkRole> {
         self.roles.get(&link).copied()
+    }
+
+    /// Returns what the node on `link` presented, while that link is open.
+    pub fn get_invitation(&self, link: LinkId) -> Option<InvitationId> {
+        self.invitations.get(&link).copied()
     }
 
     pub(crate) fn list_links(&self) -> Vec<(LinkId, LinkRole)> {
@@ -182,9 +188,10 @@ impl Context<'_> {
     }
 
     /// Records that the stranger on `link` has presented a valid invitation.
-    pub fn admit_node(&mut self, link: LinkId) {
+    pub fn admit_node(&mut self, link: LinkId, invitation: InvitationId) {
         if let Some(role @ LinkRole::Stranger) = self.links.roles.get_mut(&link) {
             *role = LinkRole::Node;
+            self.links.invitations.insert(link, invitation);
             self.io.mark_authenticated(link);
         }
     }
@@ -274,6 +281,7 @@ impl Context<'_> {
 
     pub(crate) fn handle_link_closed(&mut self, link: LinkId) {
         let Some(role) = self.links.roles.swap_remove(&link) else { return };
+        self.links.invitations.swap_remove(&link);
         self.emit(Event::LinkClosed { link });
         let LinkRole::OutboundHub(hub) = role else { return };
         let peer = &mut self.links.peers[&hub];

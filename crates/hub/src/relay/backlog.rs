@@ -3,7 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::wire::relay::Refusal;
-use zoweave_protocol::{Digest, Envelope, EnvelopeKey, HubId, ProcessId, Timestamp, codec};
+use zoweave_protocol::{
+    Digest, Envelope, EnvelopeKey, HubId, InvitationId, ProcessId, Timestamp, codec,
+};
 use zoweave_runtime::{Store, Table};
 
 use super::queue::QueueId;
@@ -26,13 +28,19 @@ pub(super) struct EnvelopeSummary {
     pub recipient_hub: HubId,
     pub expires_at: Timestamp,
     pub size_bytes: u64,
+    /// Absent for another hub's sender, and if the sender's link closed before this was stored.
+    pub invitation: Option<InvitationId>,
     /// The process that received the envelope with its `redelivered` flag clear, and had not
     /// transmitted it when it wrote this row. For any other process the flag is set.
     pub clear_for: Option<ProcessId>,
 }
 
 impl EnvelopeSummary {
-    pub fn new(envelope: &Envelope, clear_for: Option<ProcessId>) -> Self {
+    pub fn new(
+        envelope: &Envelope,
+        invitation: Option<InvitationId>,
+        clear_for: Option<ProcessId>,
+    ) -> Self {
         let header = &envelope.header;
         Self {
             key: header.key(),
@@ -40,6 +48,7 @@ impl EnvelopeSummary {
             recipient_hub: header.recipient_hub,
             expires_at: header.expires_at,
             size_bytes: envelope.size_bytes() as u64,
+            invitation,
             clear_for,
         }
     }

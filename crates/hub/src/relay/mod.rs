@@ -362,7 +362,9 @@ impl Relay {
         }
         let store = &mut context.io.store;
         let is_clear = progress == Progress::Received { redelivered: false };
-        let mut summary = EnvelopeSummary::new(envelope, is_clear.then_some(context.process_id));
+        let invitation = context.links.get_invitation(source.link);
+        let mut summary =
+            EnvelopeSummary::new(envelope, invitation, is_clear.then_some(context.process_id));
         let copy = self
             .scheduler
             .contains_queue(queue)

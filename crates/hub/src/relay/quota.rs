@@ -1,4 +1,4 @@
-//! Counts stored envelopes per mailbox, sender and peer hub, and enforces the quotas.
+//! Counts stored envelopes per mailbox, sender, invitation and peer hub, and enforces the quotas.
 //!
 //! A quota refuses new envelopes and never evicts one. The default for a sender is below that for
 //! a peer hub, which is below that for a mailbox. So one sender cannot use up its hub's share, and
@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::relay::Refusal;
-use zoweave_protocol::{AgentId, HubId};
+use zoweave_protocol::{AgentId, HubId, InvitationId};
 use zoweave_runtime::{Store, Table};
 
 use super::backlog::EnvelopeSummary;
@@ -22,6 +22,12 @@ const MAILBOX: u8 = 1;
 const SENDER: u8 = 2;
 const FROM_PEER: u8 = 3;
 const TO_PEER: u8 = 4;
+/// The invitation's id takes the first bytes of the agent. It has only a share of the disk as its
+/// quota, since one node may host all agents of the hub.
+const INVITATION: u8 = 5;
+
+/// A peer hub or an invitation may hold this many times the space that is left.
+const SOURCE_DISK_FACTOR: u64 = 2;
 
 const USAGE: Table<Account, Usage> = Table::new(8, "relay_usage");
 
@@ -58,7 +64,7 @@ impl Quotas {
             |quota: ByteSize, factor| quota.min(ByteSize(usable_disk_bytes.saturating_mul(factor)));
         Self {
             sender_bytes: limit_quota(self.sender_bytes, 1),
-            peer_bytes: limit_quota(self.peer_bytes, 2),
+            peer_bytes: limit_quota(self.peer_bytes, SOURCE_DISK_FACTOR),
             mailbox_bytes: limit_quota(self.mailbox_bytes, 3),
             ..self
         }
@@ -96,6 +102,10 @@ impl Accounts {
                 SENDER => (quotas.sender_messages, quotas.sender_bytes, Refusal::SenderQuota),
                 FROM_PEER | TO_PEER => {
                     (quotas.peer_messages, quotas.peer_bytes, Refusal::PeerQuota)
+                }
+                INVITATION => {
+                    let max_bytes = usable_disk_bytes.saturating_mul(SOURCE_DISK_FACTOR);
+                    (u64::MAX, ByteSize(max_bytes), Refusal::SenderQuota)
                 }
                 _ => continue,
             };
@@ -142,21 +152,21 @@ impl Accounts {
     }
 
     /// A sender's account includes its hub, which cannot therefore charge another hub's agent.
-    fn list_accounts(&self, summary: &EnvelopeSummary) -> impl Iterator<Item = Account> + use<> {
+    fn list_accounts(&self, summary: &EnvelopeSummary) -> [Account; 4] {
         let destination = if summary.recipient_hub == self.own_hub {
             (MAILBOX, summary.key.recipient, HubId::MIN)
         } else {
             (TO_PEER, AgentId::MIN, summary.recipient_hub)
         };
-        let source = (summary.sender_hub != self.own_hub).then_some((
-            FROM_PEER,
-            AgentId::MIN,
-            summary.sender_hub,
-        ));
-        [(SENDER, summary.key.sender, summary.sender_hub)]
-            .into_iter()
-            .chain(source)
-            .chain([destination, TOTAL_ACCOUNT])
+        let source = if summary.sender_hub == self.own_hub {
+            let (mut padded_id, id) =
+                (AgentId::MIN, summary.invitation.unwrap_or(InvitationId::MIN));
+            padded_id.0[..id.0.len()].copy_from_slice(&id.0);
+            (INVITATION, padded_id, HubId::MIN)
+        } else {
+            (FROM_PEER, AgentId::MIN, summary.sender_hub)
+        };
+        [(SENDER, summary.key.sender, summary.sender_hub), source, destination, TOTAL_ACCOUNT]
     }
 }
 
@@ -188,4 +198,40 @@ pub(crate) fn list_mailbox_usage(store: &Store, after: Option<AgentId>) -> Vec<(
         after.map_or((MAILBOX, AgentId::MIN, HubId::MIN), |agent| (MAILBOX, agent, HubId::MAX));
     let rows = store.scan(&USAGE, start..=(MAILBOX, AgentId::MAX, HubId::MAX), MAILBOXES_PER_PAGE);
     rows.into_iter().map(|(account, usage)| (account.1, usage)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::{EnvelopeKey, EnvelopeKind, MessageId, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn agents_of_one_invitation_cannot_fill_the_disk() {
+        let (hub, store, mut usable_disk_bytes) = (HubId::MAX, Store::in_memory(), 90);
+        let mut accounts = Accounts::new(hub, Quotas::default());
+        let mut store_envelope = |invitation: u8, agent: u8| {
+            let (agent, kind) = (AgentId([agent; 32]), EnvelopeKind::Message);
+            let summary = EnvelopeSummary {
+                key: EnvelopeKey {
+                    sender: agent,
+                    recipient: agent,
+                    message_id: MessageId::MIN,
+                    kind,
+                },
+                sender_hub: hub,
+                recipient_hub: hub,
+                expires_at: Timestamp(0),
+                size_bytes: 1,
+                invitation: Some(InvitationId([invitation; 8])),
+                clear_for: None,
+            };
+            accounts.check_quotas(&store, &summary, usable_disk_bytes)?;
+            accounts.charge_envelope(&store, &summary);
+            usable_disk_bytes -= 1;
+            Ok::<_, Refusal>(())
+        };
+        assert_eq!((0..90).filter(|&agent| store_envelope(1, agent).is_ok()).count(), 60);
+        assert_eq!(store_envelope(2, 90), Ok(()));
+    }
 }

@@ -113,8 +113,8 @@ impl Sessions {
         if let Err(message) = self.admission.check_invitation(context, invitation) {
             return context.reject_link(link, message);
         }
+        context.admit_node(link, node.invitation);
         self.nodes.insert(link, node);
-        context.admit_node(link);
         context.io.send_early(link, SessionFrame::Joined);
         for agent in self.waiting_mail.add_link(process_id, link) {
             self.outgoing.waiting_mail.push(link, agent);
