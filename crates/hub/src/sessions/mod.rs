@@ -192,6 +192,9 @@ impl Sessions {
             }
             Event::DuplicityFound { evidence } => {
                 self.suspend_session(context, evidence.agent());
+                // No round follows for a duplicitous agent, so a stopping node must not await one.
+                self.end_session(context, witness, evidence.agent());
+                self.handle_witnessed_detach(context, evidence.agent());
                 self.wake_logins(evidence.agent());
             }
             Event::MailWaiting { agent } => self.announce_mail(context, witness, *agent),

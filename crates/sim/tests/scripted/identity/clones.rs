@@ -116,8 +116,8 @@ fn new_secret_defeats_an_attached_clone_that_has_the_old_one() {
     assert_eq!(list_alert_kinds(&simulation, HUB), [AlertKind::Clone]);
 }
 
-#[test]
-fn fork_of_an_own_log_freezes_the_agent_across_restarts() {
+/// Returns the agent and its attached clone, just before the hub learns of their fork.
+fn fork_own_log() -> (Simulation, Agent, Agent) {
     let (mut simulation, alice, _) = start_with_agents();
     let clone = alice.on_node(clone_node(&mut simulation, true));
     // The event that replaces the secret reaches no hub, and the clone signs another in its place.
@@ -138,6 +138,23 @@ fn fork_of_an_own_log_freezes_the_agent_across_restarts() {
     simulation.wait_for_state(&clone, AgentState::Attached);
 
     simulation.start_host(NODE);
+    (simulation, alice, clone)
+}
+
+#[test]
+fn graceful_stop_awaits_no_detach_round_of_a_frozen_agent() {
+    let (mut simulation, _, clone) = fork_own_log();
+    simulation.wait_for_state(&clone, AgentState::Duplicitous);
+
+    let start = simulation.now();
+    simulation.stop_host(Host::Node(clone.node), StopKind::Graceful);
+
+    assert!(simulation.now().duration_since(start) < SECOND);
+}
+
+#[test]
+fn fork_of_an_own_log_freezes_the_agent_across_restarts() {
+    let (mut simulation, alice, clone) = fork_own_log();
 
     assert_eq!(get_stable_states(&mut simulation, [&alice, &clone]), [AgentState::Duplicitous; 2]);
     assert_eq!(list_alert_kinds(&simulation, NODE), [AlertKind::Duplicity]);
