@@ -23,6 +23,8 @@ pub struct HubStatus {
     pub process_id: ProcessId,
     pub time: Timestamp,
     pub federation_version: u32,
+    /// Whether that version no longer lists the hub.
+    pub is_removed: bool,
     /// The hub's state in its own group.
     pub state: WitnessStatus,
     /// The hub's own group, then those that it cosigns for.
@@ -113,6 +115,7 @@ impl HubStatus {
             process_id: context.process_id,
             time: context.io.now.wall,
             federation_version: context.federation.version(),
+            is_removed: group.is_none(),
             state: witness.status(),
             groups: witness.list_groups(),
             cosigner_threshold,
@@ -142,6 +145,9 @@ impl HubStatus {
     }
 
     pub fn describe_readiness(&self) -> String {
+        if self.is_removed {
+            return "removed from the federation".to_owned();
+        }
         let state = match self.state {
             WitnessStatus::Recovering => "recovering",
             WitnessStatus::Unverifiable => "unverifiable",

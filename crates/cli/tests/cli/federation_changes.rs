@@ -197,6 +197,16 @@ async fn unsafe_and_conflicting_plans_are_not_published() {
 }
 
 #[tokio::test]
+async fn removed_hub_reports_its_removal() {
+    let federation = TestFederation::start(3, 0).await;
+    plan_and_sign(federation.path(), "remove-hub", "hub-2");
+    run_command(federation.path(), PUBLISH);
+    wait_for_version(&federation.hubs, 2).await;
+    let status = run_command(federation.path(), "hub status hub-2");
+    assert!(status.contains("removed from the federation"), "{status}");
+}
+
+#[tokio::test]
 async fn maintainers_sign_separate_copies_of_a_plan() {
     let federation = TestFederation::start(2, 0).await;
     let directory = federation.path();
