@@ -238,7 +238,9 @@ impl Links {
         self.join_timers.cancel(&link);
         hub.dialing_count -= 1;
         hub.outage = None;
-        hub.last_error = None;
+        if hub.last_error.take().is_some() {
+            tracing::info!(hub = %hub.invitation.hub, "connected to the home hub");
+        }
         let previous_process_id = std::mem::replace(&mut hub.process_id, hub_process_id);
         let is_hub_restarted = previous_process_id != hub_process_id;
         context.emit(Event::LinkUp { link, hub: hub.invitation.hub, is_hub_restarted });
@@ -264,6 +266,9 @@ impl Links {
         if !(hub.has_agents_for(slot.index) || (is_hub_needed && slot.index == 0)) {
             hub.slots[slot.index].is_active = false;
             hub.dial_queue.retain(|(_, index)| *index != slot.index);
+        }
+        if hub.last_error.is_none() && refusal.is_none() && !self.is_stopping {
+            tracing::warn!(hub = %hub.invitation.hub, ?reason, "no link to the home hub");
         }
         hub.last_error = Some(refusal.unwrap_or(reason));
         if hub.slots[slot.index].joined.take().is_none() {

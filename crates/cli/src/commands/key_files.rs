@@ -10,6 +10,7 @@ use zoweave_client::types::Address;
 
 use super::connection::NodeArguments;
 use super::verify;
+use super::wait_reason::report_delay;
 use crate::output::{Output, format_rows};
 
 #[derive(Debug, clap::Subcommand)]
@@ -48,7 +49,9 @@ impl LogCommand {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         match self {
             Self::Export(ExportArguments { address, node }) => {
-                let log = node.create_client()?.export_log(&address).await?;
+                let client = node.create_client()?;
+                let log =
+                    report_delay(&client, "the agent's hub", client.export_log(&address)).await?;
                 print_cesr(output, &log, &log.cesr)?;
             }
             Self::Verify { file } => return verify::verify_log(&file, output),

@@ -28,6 +28,7 @@ mod task;
 mod token;
 mod up;
 mod verify;
+mod wait_reason;
 
 use std::process::ExitCode;
 
@@ -53,7 +54,7 @@ enum Command {
     Up(up::UpCommand),
     /// Create, rotate, move and recover agents
     Agent(WithNode<agent::AgentCommand>),
-    /// Send a message
+    /// Send a message and print its id
     Send(send::SendCommand),
     /// Print and acknowledge an agent's messages
     Receive(receive::ReceiveCommand),

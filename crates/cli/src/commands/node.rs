@@ -42,6 +42,7 @@ pub enum NodeCommand {
 
 #[derive(Debug, clap::Args)]
 pub struct InitArguments {
+    /// The directory to create
     directory: PathBuf,
     /// The signed federation file
     #[arg(long, value_name = "FILE")]
@@ -140,5 +141,6 @@ fn format_status(status: &NodeStatus) -> String {
     let summary = summary.map(|(label, value)| [label.to_owned(), value]);
     let counts = status.agent_counts.iter();
     let counts = counts.map(|(state, count)| [format!("{state} agents"), count.to_string()]);
-    format_table(summary.into_iter().chain(counts))
+    let reason = status.wait_reason.clone().map(|reason| ["waits because".to_owned(), reason]);
+    format_table(summary.into_iter().chain(counts).chain(reason))
 }

@@ -1,5 +1,6 @@
 //! `zoweave receive`: prints messages, and acknowledges each one once it is printed.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io::Write;
 use std::num::NonZeroUsize;
@@ -13,6 +14,7 @@ use zoweave_runtime::process::listen_for_stop_signal;
 
 use super::connection::NodeArguments;
 use super::payload::print_message;
+use super::wait_reason::report_delay;
 use crate::output::Output;
 
 #[derive(Debug, clap::Args)]
@@ -60,12 +62,14 @@ impl ReceiveCommand {
             max_in_flight: self.max_in_flight.get(),
             ..ConsumerOptions::default()
         };
-        let mut consumer = Consumer::start(client, options);
+        let mut consumer = Consumer::start(client.clone(), options);
+        let is_file_written = Cell::new(false);
         let handle_message = async |message: &ReceivedMessage| {
             if let Some(mut file) = file.as_ref() {
                 file.write_all(&message.payload.bytes)
                     .and_then(|()| file.sync_all())
                     .context("cannot write --output-file")?;
+                is_file_written.set(true);
             }
             print_message(output, message)?;
             if let Some(text) = self.reply.as_deref().filter(|_| message.reply_queue.is_some()) {
@@ -73,7 +77,13 @@ impl ReceiveCommand {
             }
             Ok(())
         };
-        let result = self.handle_messages(&mut consumer, stop_signal, handle_message).await;
+        let operation = self.handle_messages(&mut consumer, stop_signal, handle_message);
+        let subject = format!("messages to {}", agent.address());
+        let result = report_delay(&client, &subject, operation).await;
+        if let Some(path) = self.output_file.as_ref().filter(|_| !is_file_written.get()) {
+            // The file would make the next attempt fail.
+            std::fs::remove_file(path).ok();
+        }
         result.and(consumer.close().await.context("the node did not confirm the acknowledgement"))
     }
 

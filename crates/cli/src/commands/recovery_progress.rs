@@ -9,6 +9,7 @@ use zoweave_hub::status::HubStatus;
 use zoweave_node::server::NodeDirectory;
 
 use crate::admin_client::AdminClient;
+use crate::output::escape_text;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -36,11 +37,12 @@ pub async fn wait_for_node(directory: &NodeDirectory) -> Result<NodeStatus> {
     follow_progress(directory.common.settings.recovery_timeout, async || {
         let status = client.get_status().await?;
         let progress = format!(
-            "{} to {}; {} of {} agents attached",
+            "{} to {}; {} of {} agents attached{}",
             if status.hub_connected { "connected" } else { "connecting" },
             status.hub,
             status.agent_counts.get(&AgentState::Attached).unwrap_or(&0),
             status.agent_counts.values().sum::<u64>(),
+            status.wait_reason.as_ref().map(|reason| format!("; {reason}")).unwrap_or_default(),
         );
         Ok((progress, status.ready.then_some(status)))
     })
@@ -57,7 +59,7 @@ async fn follow_progress<T>(
         let (progress, result) =
             poll().await.unwrap_or_else(|error| (format!("waiting: {error:#}"), None));
         if progress != last_progress {
-            eprintln!("{:>7.1} s  {progress}", started_at.elapsed().as_secs_f64());
+            eprintln!("{:>7.1} s  {}", started_at.elapsed().as_secs_f64(), escape_text(&progress));
             last_progress = progress;
         }
         if let Some(result) = result {

@@ -10,6 +10,7 @@ use zoweave_runtime::config::load_federation;
 use zoweave_runtime::stranger::{ResolvedStatus, resolve_agent};
 
 use super::connection::NodeArguments;
+use super::wait_reason::report_delay;
 use crate::output::{Output, format_fields, format_optional};
 
 #[derive(Debug, clap::Args)]
@@ -30,7 +31,11 @@ impl ResolveCommand {
     pub async fn run(self, output: Output) -> Result<ExitCode> {
         let info = match &self.federation {
             Some(path) => resolve_without_node(path, &self.address).await?,
-            None => self.node.create_client()?.resolve_identity(&self.address).await?,
+            None => {
+                let client = self.node.create_client()?;
+                report_delay(&client, "the agent's hub", client.resolve_identity(&self.address))
+                    .await?
+            }
         };
         output.print(&info, format_identity(&info))?;
         Ok(ExitCode::from(u8::from(self.check && info.status != IdentityStatus::Verified)))

@@ -8,6 +8,7 @@ use zoweave_client::{Agent, Error, to_milliseconds};
 
 use super::connection::NodeArguments;
 use super::payload::{PayloadArguments, print_message};
+use super::wait_reason::{report_delay, report_wait_reasons};
 use crate::output::Output;
 
 #[derive(Debug, clap::Args)]
@@ -61,22 +62,27 @@ impl SendCommand {
         let client = self.node.create_client()?;
         let agent = Agent::new(client.clone(), client.get_agent(&from).await?);
         if self.request {
-            let printed = async { print_message(output, &agent.request(request).await?) }.await;
+            let reply = report_delay(&client, "the reply", agent.request(request));
+            let printed = async { print_message(output, &reply.await?) }.await;
             return printed.and(agent.close().await.map_err(Into::into));
         }
 
         let mut outcome = client.send_message(&from, &request, Duration::ZERO).await?;
         if self.wait {
-            let result = match agent.wait_for_outcome(outcome.id).await {
+            let id = outcome.id;
+            let get_reason = async || match client.get_message(&from, id).await {
+                Ok(info) => Some(format!("message {id} is waiting for {}", info.waiting_for?)),
+                Err(error) => Some(format!("waiting: {error}")),
+            };
+            let result = match report_wait_reasons(agent.wait_for_outcome(id), get_reason).await {
                 Err(Error::Failed(failure)) => Err(failure),
-                Err(error) => {
-                    return Err(error).context(format!("message {} is queued", outcome.id));
-                }
+                Err(error) => return Err(error).context(format!("message {id} is queued")),
                 Ok(()) => Ok(()),
             };
-            outcome = Outcome::from_result(from, outcome.id, result);
+            outcome = Outcome::from_result(from, id, result);
         }
-        output.print(&outcome, format_args!("{} {}", outcome.id, outcome.state))?;
+        let state = if self.wait { format!(" {}", outcome.state) } else { String::new() };
+        output.print(&outcome, format_args!("{}{state}", outcome.id))?;
         outcome.failure.map_or(Ok(()), Err).context("the message failed")
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use serde::de::value::{Error as NameError, StrDeserializer};
 use zoweave_client::types::{
@@ -13,6 +13,7 @@ use zoweave_runtime::process::listen_for_stop_signal;
 
 use super::payload::{PayloadArguments, print_message};
 use super::send::SubmissionArguments;
+use super::wait_reason::report_delay;
 use crate::output::{Output, format_optional, format_rows};
 
 #[derive(Debug, clap::Subcommand)]
@@ -58,9 +59,9 @@ pub struct OpenArguments {
 #[derive(Debug, clap::Args)]
 pub struct TaskArguments {
     id: TaskId,
-    /// The node's agent that takes part in the task
+    /// The node's agent that takes part in the task [default: search all agents]
     #[arg(long)]
-    agent: Name,
+    agent: Option<Name>,
 }
 
 impl TaskCommand {
@@ -80,8 +81,9 @@ impl TaskCommand {
                     UpdateTaskRequest { state: Some(TaskState::Canceled), ..Default::default() };
                 task.update_task(&client, output, request).await
             }
-            Self::Show(TaskArguments { id, agent }) => {
-                let task = client.get_task(&agent, id, Duration::ZERO).await?;
+            Self::Show(arguments) => {
+                let agent = arguments.find_agent(&client).await?;
+                let task = client.get_task(&agent, arguments.id, Duration::ZERO).await?;
                 output.print(&task, format_tasks([&task]))
             }
             Self::List { agent } => {
@@ -93,13 +95,24 @@ impl TaskCommand {
 }
 
 impl TaskArguments {
+    async fn find_agent(&self, client: &Client) -> Result<Name> {
+        if let Some(agent) = &self.agent {
+            return Ok(agent.clone());
+        }
+        let id = self.id;
+        let mut tasks = client.list_tasks(None).await?.into_iter().filter(|task| task.id == id);
+        let task = tasks.next().with_context(|| format!("the node has no task {id}"))?;
+        ensure!(tasks.next().is_none(), "the node has both sides of task {id}; pass --agent");
+        Ok(task.agent)
+    }
+
     async fn update_task(
         self,
         client: &Client,
         output: Output,
         request: UpdateTaskRequest,
     ) -> Result<()> {
-        let change = client.update_task(&self.agent, self.id, &request).await?;
+        let change = client.update_task(&self.find_agent(client).await?, self.id, &request).await?;
         output.print(&change, format_args!("{} {}", change.task.id, change.task.state))
     }
 }
@@ -132,8 +145,9 @@ async fn follow_task(agent: &Agent, output: Output, request: OpenTaskRequest) ->
         }
         anyhow::Ok(state)
     };
+    let subject = format!("the worker to finish task {}; Ctrl-C cancels it", task.id());
     let state = tokio::select! {
-        state = print_updates => state?,
+        state = report_delay(agent.client(), &subject, print_updates) => state?,
         () = listen_for_stop_signal()? => task.cancel().await.map(|()| TaskState::Canceled)?,
     };
     ensure!(state == TaskState::Completed, "task {} ended as {state}", task.id());
@@ -141,7 +155,7 @@ async fn follow_task(agent: &Agent, output: Output, request: OpenTaskRequest) ->
 }
 
 fn parse_state(text: &str) -> Result<TaskState, NameError> {
-    TaskState::deserialize(StrDeserializer::new(text))
+    TaskState::deserialize(StrDeserializer::new(&text.to_ascii_lowercase().replace('-', "_")))
 }
 
 fn format_tasks<'a>(tasks: impl IntoIterator<Item = &'a TaskInfo>) -> String {

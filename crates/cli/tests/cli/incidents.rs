@@ -117,7 +117,7 @@ async fn owner_leaves_conflict_and_locks_out_a_clone_that_has_the_secret() {
     wait_for_state(clone, &alice, AgentState::Conflict).await;
     for command in ["recover", "rotate --emergency --replace-secret"] {
         let arguments = format!("agent {command} --all --node node-2");
-        assert_command_fails(path, &arguments, "1 of 1 agents failed");
+        assert_command_fails(path, &arguments, "is in state conflict");
     }
     deliver_text(&alice, &bob, "from the owner").await;
     deliver_text(&bob, &alice, "to the owner").await;

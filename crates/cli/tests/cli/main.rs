@@ -17,3 +17,4 @@ mod support;
 mod traffic;
 mod up;
 mod upgrades;
+mod wait_reasons;

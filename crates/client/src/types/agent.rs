@@ -24,6 +24,9 @@ pub struct NodeStatus {
     pub agent_counts: BTreeMap<AgentState, u64>,
     /// Agents with a rotation, move or retirement that their group has yet to acknowledge.
     pub rotating_agent_count: usize,
+    /// What keeps the node from being `ready`, if it knows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait_reason: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

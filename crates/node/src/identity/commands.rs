@@ -117,10 +117,34 @@ impl Identity {
                 "the node has no invitation for hub {hub}; supply one with `zoweave agent move`"
             ))
         } else if let Some(error) = self.links.get_last_error(hub) {
-            Some(format!("the home hub is unreachable: {error}"))
+            let detail = if agent.has_urgent_rotation() {
+                "; the rotation needs answers from more of its cosigners"
+            } else {
+                ""
+            };
+            Some(format!("the home hub is unreachable: {error}{detail}"))
         } else {
             agent.last_refusal.map(|refusal| refusal.to_string())
         }
+    }
+
+    /// Says what keeps the default hub from serving this node, if the node knows.
+    pub(super) fn explain_hub_wait(&self) -> Option<String> {
+        match self.links.get_last_error(self.default_hub) {
+            Some(error) => Some(format!("the home hub is unreachable: {error}")),
+            None if self.links.get_first_link(self.default_hub).is_none() => {
+                Some("the home hub has not accepted the link yet".to_owned())
+            }
+            None if !self.is_discovery_complete() => Some(
+                "the home hub has not listed this node's agents; it does so once enough of its cosigners have answered it".to_owned(),
+            ),
+            None => None,
+        }
+    }
+
+    fn explain_node_wait(&self) -> Option<String> {
+        let agent_reason = self.agents.values().find_map(|agent| self.explain_wait(agent));
+        agent_reason.or_else(|| self.explain_hub_wait())
     }
 
     pub(super) fn build_secret_error(&mut self) -> ApiError {
@@ -139,22 +163,24 @@ impl Identity {
         for agent in self.agents.values() {
             *agent_counts.entry(agent.state()).or_default() += 1;
         }
-        let hub_connected = self.links.get_primary_link().is_some();
         let is_waiting = [AgentState::Attaching, AgentState::Recovering]
             .iter()
             .any(|state| agent_counts.contains_key(state));
+        let ready =
+            self.links.get_primary_link().is_some() && !is_waiting && self.is_discovery_complete();
         let has_rotation_secret = self.secrets.list_secrets().next().is_some();
         let hub = context.federation.get_hub(self.default_hub);
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: context.process_id,
             hub: hub.map_or_else(|| self.default_hub.to_string(), |hub| hub.name.clone()),
-            hub_connected,
-            ready: hub_connected && !is_waiting && self.is_discovery_complete(),
+            hub_connected: self.links.get_first_link(self.default_hub).is_some(),
+            ready,
             has_rotation_secret,
             federation_version: context.federation.version().into(),
             agent_counts,
             rotating_agent_count: self.agents.values().filter(|agent| agent.is_rotating()).count(),
+            wait_reason: (!ready).then(|| self.explain_node_wait()).flatten(),
         }
     }
 

@@ -45,9 +45,8 @@ impl Identity {
     pub(super) fn cancel_creation(&mut self, request: RequestId) -> Option<ApiError> {
         let index = self.creations.iter().position(|creation| creation.request == request)?;
         self.creations.remove(index);
-        let reason = self.links.get_last_error(self.default_hub).unwrap_or("it is not current");
-        let message =
-            format!("creating an agent needs the home hub, which did not answer: {reason}");
+        let reason = self.explain_hub_wait().unwrap_or_else(|| "repeat the call".to_owned());
+        let message = format!("not all agents were created in time: {reason}");
         Some(ApiError::new(ErrorCode::Unavailable, message))
     }
 
@@ -107,7 +106,6 @@ impl Identity {
         let agent = Agent::new(stored, StateVersion::default());
         tables::write_event(&mut context.io.store, inception);
         agent.save(&mut context.io.store);
-        context.emit(Event::AgentKeysAdded);
         context.emit(Event::AgentKeysAdded);
         self.add_agent(context, agent);
     }

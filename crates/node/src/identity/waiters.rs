@@ -180,7 +180,10 @@ impl Identity {
         }
         let reason =
             self.explain_wait(agent).unwrap_or_else(|| "its group has not answered".to_owned());
-        let message = format!("the event of agent {:?} is still pending: {reason}", agent.name());
+        let message = format!(
+            "the event of agent {:?} is still pending, and the node keeps trying: {reason}",
+            agent.name()
+        );
         Err(ApiError::new(ErrorCode::Timeout, message))
     }
 }

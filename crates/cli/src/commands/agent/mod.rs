@@ -6,7 +6,7 @@ mod spread;
 
 use anyhow::Result;
 use zoweave_client::Client;
-use zoweave_client::types::{AgentInfo, Name};
+use zoweave_client::types::{AgentInfo, AgentState, ApiError, ErrorCode, Name};
 
 use self::rotation::{MoveArguments, RecoverArguments, RetireArguments, RotateArguments};
 use self::signing::{SigningArguments, check_results, print_results};
@@ -49,6 +49,7 @@ impl AgentCommand {
                     client.create_agents(names, signer.timeout).await
                 };
                 let results = signer.run_batches(&expand_names(names, count)?, create).await?;
+                let results = results.into_iter().map(|result| require_usable(result?)).collect();
                 print_results(output, &results, |agent| agent.address.to_string())?;
                 check_results(&results)
             }
@@ -83,6 +84,16 @@ impl AgentCommand {
             Self::Recover(arguments) => arguments.run(client, output).await,
         }
     }
+}
+
+/// Creation returns an existing agent in any state, but a printed address must be usable.
+fn require_usable(agent: AgentInfo) -> Result<AgentInfo, ApiError> {
+    let AgentInfo { name, state, .. } = &agent;
+    if matches!(state, AgentState::Retired | AgentState::Duplicitous) {
+        let message = format!("agent {name:?} exists and is {state}; choose another name");
+        return Err(ApiError::new(ErrorCode::InvalidState, message));
+    }
+    Ok(agent)
 }
 
 fn expand_names(names: Vec<Name>, count: Option<u32>) -> Result<Vec<Name>> {

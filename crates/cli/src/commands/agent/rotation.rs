@@ -31,7 +31,7 @@ pub struct RotateArguments {
     #[arg(long, group = "secret", requires = "emergency")]
     keep_secret: bool,
     /// The rotation secret may have leaked too, so replace it. Needs --all
-    #[arg(long, group = "secret", conflicts_with = "names")]
+    #[arg(long, group = "secret")]
     replace_secret: bool,
     #[command(flatten)]
     signing: SigningArguments,
@@ -79,6 +79,10 @@ impl RotateArguments {
         output: Output,
     ) -> Result<()> {
         let Self { selection: Selection { names, all }, emergency, replace_secret, .. } = self;
+        ensure!(
+            all || !replace_secret,
+            "--replace-secret needs --all instead of names, since the node's agents share one secret"
+        );
         let mut signer = self.signing.load_signer(client.clone())?;
         if let (true, Some(file)) = (replace_secret, &mut signer.secret_file) {
             file.add_secret()?;

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use zoweave_client::Client;
-use zoweave_client::types::limits::MAX_BATCH_ITEMS;
+use zoweave_client::types::limits::{MAX_BATCH_ITEMS, MAX_WAIT_MS};
 use zoweave_client::types::{AgentInfo, AgentState, BatchResults, Name};
 
 use crate::commands::secret_file::{SecretArguments, SecretFile};
+use crate::commands::wait_reason::{describe_wait, report_wait_reasons};
 use crate::output::{Output, escape_text};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
@@ -28,9 +29,9 @@ pub struct Selection {
 pub struct SigningArguments {
     #[command(flatten)]
     secret: SecretArguments,
-    /// How long to wait for the hubs
-    #[arg(long, default_value = "2m")]
-    timeout: humantime::Duration,
+    /// How long to wait for the hubs; at most 5m
+    #[arg(long, default_value = "2m", value_parser = parse_timeout)]
+    timeout: Duration,
 }
 
 pub struct Signer {
@@ -41,7 +42,7 @@ pub struct Signer {
 
 impl SigningArguments {
     pub fn load_signer(self, client: Client) -> Result<Signer> {
-        Ok(Signer { client, secret_file: self.secret.load_file()?, timeout: *self.timeout })
+        Ok(Signer { client, secret_file: self.secret.load_file()?, timeout: self.timeout })
     }
 }
 
@@ -79,8 +80,18 @@ impl Signer {
                     }
                 }
             };
+            let mut last_position = bar.position();
+            let get_reason = async || {
+                let position = bar.position();
+                if std::mem::replace(&mut last_position, position) != position {
+                    return None;
+                }
+                let subject = "the home hub and its cosigners; `zoweave doctor` checks them";
+                Some(describe_wait(&client, subject).await)
+            };
+            let operation = report_wait_reasons(call(&client, batch), get_reason);
             tokio::select! {
-                batch_results = call(&client, batch) => results.extend(batch_results?),
+                batch_results = operation => results.extend(batch_results?),
                 () = show_progress => {}
             }
         }
@@ -88,25 +99,34 @@ impl Signer {
     }
 }
 
-/// Prints one line per agent, and each error to stderr.
+fn parse_timeout(text: &str) -> Result<Duration> {
+    let timeout = humantime::parse_duration(text)?;
+    let maximum = Duration::from_millis(MAX_WAIT_MS);
+    ensure!(timeout <= maximum, "the maximum is {}", humantime::format_duration(maximum));
+    Ok(timeout)
+}
+
+/// Prints one line per agent that did not fail.
 pub fn print_results(
     output: Output,
     results: &BatchResults<AgentInfo>,
     format_agent: fn(&AgentInfo) -> String,
 ) -> Result<()> {
-    for error in
-        results.iter().filter_map(|result| result.as_ref().err()).take(MAX_PRINTED_ERROR_COUNT)
-    {
-        eprintln!("error: {}", escape_text(&error.to_string()));
-    }
     results.iter().flatten().try_for_each(|agent| output.print(agent, format_agent(agent)))
 }
 
 /// Fails unless every agent's group has acknowledged its tip.
 pub fn check_results(results: &BatchResults<AgentInfo>) -> Result<()> {
-    let (total_count, failed_count) =
-        (results.len(), results.iter().filter(|result| result.is_err()).count());
-    ensure!(failed_count == 0, "{failed_count} of {total_count} agents failed");
+    let errors = results.iter().filter_map(|result| result.as_ref().err());
+    let (total_count, failed_count) = (results.len(), errors.clone().count());
+    let messages =
+        errors.take(MAX_PRINTED_ERROR_COUNT).map(|error| escape_text(&error.to_string()));
+    let messages = messages.collect::<Vec<_>>().join("\n  ");
+    match (failed_count, total_count) {
+        (0, _) => {}
+        (_, 1) => bail!("{messages}"),
+        _ => bail!("{failed_count} of {total_count} agents failed:\n  {messages}"),
+    }
     let is_settled = |agent: &AgentInfo| {
         agent.witnessed || (agent.state == AgentState::Retired && agent.wait_reason.is_none())
     };

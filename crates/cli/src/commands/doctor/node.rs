@@ -39,10 +39,11 @@ fn check_status(report: &mut Report, status: NodeStatus) {
     if status.hub_connected {
         report.add_success("process", format!("the node is connected to {}", status.hub));
     } else {
+        let cause = status.wait_reason.map(|reason| format!(": {reason}")).unwrap_or_default();
         report.add_error(
             "process",
-            format!("the node is not connected to {}", status.hub),
-            "if the hub is reachable, ask its operator whether the invitation was revoked",
+            format!("the node is not connected to {}{cause}", status.hub),
+            "contact the hub's operator; the node keeps dialing",
         );
     }
     for (state, count) in status.agent_counts {

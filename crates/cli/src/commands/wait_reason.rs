@@ -1,0 +1,54 @@
+//! Prints why a command is still waiting. The lines go to stderr.
+
+use std::time::Duration;
+
+use zoweave_client::Client;
+
+use crate::output::escape_text;
+
+/// A call that nothing blocks finishes well within one interval, and so prints nothing.
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Runs `operation`, and meanwhile prints each new result of `get_reason`.
+pub async fn report_wait_reasons<T>(
+    operation: impl Future<Output = T>,
+    mut get_reason: impl AsyncFnMut() -> Option<String>,
+) -> T {
+    let print_reasons = async {
+        let mut last_reason = String::new();
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if let Some(reason) = get_reason().await.filter(|reason| *reason != last_reason) {
+                // On a terminal the line may hold a progress bar.
+                let terminal = console::Term::stderr();
+                if terminal.is_term() {
+                    terminal.clear_line().ok();
+                }
+                eprintln!("{}", escape_text(&reason));
+                last_reason = reason;
+            }
+        }
+    };
+    tokio::select! {
+        result = operation => result,
+        never = print_reasons => never,
+    }
+}
+
+/// Runs `operation`, and reports a delay with [`describe_wait`].
+pub async fn report_delay<T>(
+    client: &Client,
+    subject: &str,
+    operation: impl Future<Output = T>,
+) -> T {
+    report_wait_reasons(operation, async || Some(describe_wait(client, subject).await)).await
+}
+
+/// Names what blocks the node, or else `subject`, which completes the phrase "waiting for".
+pub async fn describe_wait(client: &Client, subject: &str) -> String {
+    let cause = client.get_status().await.map(|status| status.wait_reason);
+    match cause.unwrap_or_else(|error| Some(error.to_string())) {
+        Some(cause) => format!("waiting: {cause}"),
+        None => format!("waiting for {subject}"),
+    }
+}
