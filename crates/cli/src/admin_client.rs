@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
+use zoweave_client::types::ErrorCode;
 use zoweave_client::{Client, Error};
 use zoweave_hub::server::HubDirectory;
 use zoweave_hub::status::HubStatus;
@@ -44,6 +45,10 @@ impl AdminClient {
                     "cannot connect to the hub at {url}: {cause}; start it with `zoweave hub run`"
                 )
             }
+            Err(error) if error.code() == Some(ErrorCode::Unauthorized) => anyhow::bail!(
+                "the process at {} refused this hub's admin token; does another hub have the same admin_listen?",
+                self.url()
+            ),
             result => result.with_context(|| format!("GET {}{path} failed", self.url())),
         }
     }

@@ -4,12 +4,25 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use zoweave::commands::Cli;
+use zoweave::output::{StdoutClosed, escape_text};
 
 fn main() -> ExitCode {
     Cli::parse().run().unwrap_or_else(|error| {
-        for line in format!("error: {error:#}").lines() {
-            eprintln!("{}", zoweave::output::escape_text(line));
+        if !error.is::<StdoutClosed>() {
+            print_error(&error);
         }
         ExitCode::FAILURE
     })
+}
+
+fn print_error(error: &anyhow::Error) {
+    let remedy = match error.downcast_ref() {
+        Some(zoweave_client::Error::Connect { .. }) => {
+            "; start it with `zoweave node run` or `zoweave up`"
+        }
+        _ => "",
+    };
+    for line in format!("error: {error:#}{remedy}").lines() {
+        eprintln!("{}", escape_text(line));
+    }
 }

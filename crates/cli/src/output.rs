@@ -1,9 +1,9 @@
 //! What commands print: text for people, or with `--json` one JSON value per line.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::Serialize;
 
 #[derive(Debug, Clone, Copy, clap::Args)]
@@ -24,9 +24,17 @@ impl Output {
     }
 }
 
+/// The reader of stdout, such as `head`, has exited.
+#[derive(Debug, thiserror::Error)]
+#[error("stdout is closed")]
+pub struct StdoutClosed;
+
 /// Unlike `println!`, it returns an error if stdout is closed.
 pub fn print_line(text: impl Display) -> Result<()> {
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Err(StdoutClosed.into()),
+        result => result.context("cannot write to stdout"),
+    }
 }
 
 /// Aligns the columns of `rows`, and escapes control characters in each cell.

@@ -1,6 +1,7 @@
 //! TOML configuration files. The environment variable `ZOWEAVE_KEY` overrides the key `key`.
 
 use std::collections::BTreeMap;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -17,6 +18,8 @@ use crate::process::LogFormat;
 pub enum ConfigError {
     #[error(transparent)]
     Io(#[from] std::io::Error),
+    #[error("{path} does not exist; name a directory that `zoweave {role} init` created, or a {role}-N directory of `zoweave up`", role = path.file_stem().unwrap_or_default().display())]
+    MissingFile { path: PathBuf },
     #[error("{path} is not valid TOML: {detail}")]
     Syntax { path: PathBuf, detail: String },
     #[error("invalid value for {key} in {origin}: {detail}")]
@@ -44,7 +47,12 @@ pub struct ConfigFile {
 
 impl ConfigFile {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = std::fs::read_to_string(path).map_err(files::add_context("read", path))?;
+        let text = std::fs::read_to_string(path).map_err(|error| match error.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => {
+                ConfigError::MissingFile { path: path.into() }
+            }
+            _ => files::add_context("read", path)(error).into(),
+        })?;
         let table = toml::from_str(&text).map_err(|error| ConfigError::Syntax {
             path: path.into(),
             detail: error.to_string(),
@@ -132,7 +140,7 @@ impl CommonConfig {
         if config_path.try_exists()? {
             let message =
                 format!("{} already exists; choose another directory", config_path.display());
-            return Err(std::io::Error::new(std::io::ErrorKind::AlreadyExists, message));
+            return Err(std::io::Error::new(ErrorKind::AlreadyExists, message));
         }
         let secrets_directory = config_path.with_file_name(Self::DEFAULT_SECRETS_DIRECTORY);
         files::create_private_directory(&secrets_directory)?;

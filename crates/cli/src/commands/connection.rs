@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use zoweave_client::Client;
 use zoweave_node::server::NodeDirectory;
 
@@ -31,8 +31,10 @@ impl NodeArguments {
     pub fn create_client(&self) -> Result<Client> {
         match self.load_directory()? {
             Some(directory) => Ok(directory.create_client()?),
-            None => Client::from_env()
-                .context("pass --node DIRECTORY, or set ZOWEAVE_URL and ZOWEAVE_TOKEN"),
+            None if std::env::var_os("ZOWEAVE_URL").is_some() => Ok(Client::from_env()?),
+            None => bail!(
+                "no node is selected; pass --node DIRECTORY, or set ZOWEAVE_NODE, or ZOWEAVE_URL and ZOWEAVE_TOKEN"
+            ),
         }
     }
 }

@@ -1,9 +1,10 @@
 //! `zoweave hub`: operates a hub.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use zoweave_hub::server::{HubDirectory, NewHub, run_hub};
 use zoweave_hub::status::HubStatus;
 use zoweave_runtime::http::format_local_url;
@@ -53,6 +54,7 @@ pub enum HubCommand {
 
 #[derive(Debug, clap::Args)]
 pub struct InitArguments {
+    /// The directory to create
     directory: PathBuf,
     /// The hub's name in agent addresses
     #[arg(long)]
@@ -60,9 +62,9 @@ pub struct InitArguments {
     /// Who runs the hub; cosigners are spread over other operators
     #[arg(long)]
     operator: String,
-    /// Where to accept TLS links
-    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:7410")]
-    listen: SocketAddr,
+    /// Where to accept TLS links [default: 0.0.0.0, with the port of --address]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
     /// What other hosts dial [default: the --listen address]
     #[arg(long, value_name = "HOST:PORT")]
     address: Option<String>,
@@ -109,15 +111,16 @@ impl HubCommand {
 fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
     let InitArguments { directory: path, name, operator, listen, address, admin_listen } =
         arguments;
-    ensure!(
-        address.is_some() || !listen.ip().is_unspecified(),
-        "other hosts cannot dial {listen}; name this hub's public HOST:PORT with --address"
-    );
-    let address = address.unwrap_or_else(|| listen.to_string());
-    let is_valid = address.rsplit_once(':').is_some_and(|(host, port)| {
-        !host.is_empty() && !host.contains('/') && port.parse::<std::num::NonZeroU16>().is_ok()
-    });
-    ensure!(is_valid, "address {address:?} must be HOST:PORT with a port from 1 to 65535");
+    let dialable_listen = listen.filter(|listen| !listen.ip().is_unspecified());
+    let address = (address.or(dialable_listen.map(|listen| listen.to_string())))
+        .context("name the HOST:PORT at which other hosts reach this hub with --address")?;
+    let port = (address.rsplit_once(':'))
+        .filter(|(host, _)| !host.is_empty() && !host.contains('/'))
+        .and_then(|(_, port)| port.parse::<NonZeroU16>().ok())
+        .with_context(|| {
+            format!("address {address:?} must be HOST:PORT with a port from 1 to 65535")
+        })?;
+    let listen = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port.get()).into());
 
     let hub = NewHub { name: name.to_ascii_lowercase(), operator, address, listen, admin_listen };
     let descriptor = HubDirectory::create(&path, hub)?;

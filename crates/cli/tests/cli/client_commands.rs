@@ -41,7 +41,9 @@ async fn receive_takes_only_its_count_and_prints_no_control_sequence() {
     std::fs::write(directory.join("input.bin"), [0, 255]).unwrap();
     std::fs::write(directory.join("input.json"), "\u{feff}{\r\n\"a\": 1}\r\n").unwrap();
     for payload in [text, text, "--file input.bin", "--as-json --file input.json"] {
-        assert!(run_command(directory, &format!("{SEND} {payload}")).ends_with(" pending"));
+        let id = run_command(directory, &format!("{SEND} {payload}"));
+        let message = run_json_command(directory, &format!("message show {id} --node node-0"));
+        assert_eq!(message["state"], "pending");
     }
 
     assert!(run_command(directory, RECEIVE).ends_with(r"@hub-0: a\u{1b}[2J\u{9b}\u{7f}\u{202e}é"));
@@ -51,7 +53,9 @@ async fn receive_takes_only_its_count_and_prints_no_control_sequence() {
     run_command(directory, &format!("{RECEIVE} --output-file output.bin"));
     assert_eq!(std::fs::read(directory.join("output.bin")).unwrap(), [0, 255]);
     assert_eq!(run_json_command(directory, RECEIVE)["payload"], json!({"json": {"a": 1}}));
-    assert_command_fails(directory, "receive --node node-1 --timeout 50ms bob", "no message");
+    let arguments = "receive --node node-1 --timeout 50ms bob --output-file unused.bin";
+    assert_command_fails(directory, arguments, "no message");
+    assert!(!directory.join("unused.bin").exists());
 
     let request = start_command(directory, &format!("{SEND} ping --request"));
     run_command(directory, &format!("{RECEIVE} --reply pong"));
@@ -79,12 +83,17 @@ async fn task_runs_between_two_command_lines() {
     assert_command_fails(directory, &update, "task_ended");
 
     let id = run_command(directory, open);
-    run_command(directory, &format!("task cancel --node node-0 --agent alice {id}"));
+    run_command(directory, &format!("task cancel --node node-0 {id}"));
     assert_eq!(
         run_json_command(directory, &format!("task show --node node-0 --agent alice {id}"))["state"],
         "canceled"
     );
     assert_eq!(run_command(directory, "task list --node node-0").lines().count(), 3);
+
+    run_command(directory, "agent create carol --node node-0");
+    let id = run_command(directory, "task open --node node-0 --from alice carol work");
+    run_command(directory, "receive --node node-0 --timeout 60s carol");
+    assert_command_fails(directory, &format!("task cancel --node node-0 {id}"), "pass --agent");
 }
 
 #[tokio::test]
@@ -145,4 +154,19 @@ async fn contacts_pin_identifiers_and_filter_senders() {
     assert_eq!(format!("{}@hub-1", report["prefix"].as_str().unwrap()), successor);
     assert_eq!(run_json_command(directory, "evidence list --node node-0"), json!([]));
     assert_command_fails(directory, "evidence export bob --node node-0", "no evidence");
+}
+
+#[tokio::test]
+async fn name_of_a_retired_agent_is_refused() {
+    let federation = TestFederation::start(2, 1).await;
+    run_command(federation.path(), "agent create alice --node node-0");
+    run_command(federation.path(), "agent retire alice --yes --node node-0");
+    assert_command_fails(federation.path(), "agent create alice --node node-0", "is retired");
+}
+
+#[test]
+fn closed_stdout_prints_no_error() {
+    let (_, writer) = std::io::pipe().unwrap();
+    let output = build_command(".".as_ref(), "completions bash").stdout(writer).output().unwrap();
+    assert!(!output.status.success() && output.stderr.is_empty(), "{output:?}");
 }

@@ -4,6 +4,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use zoweave::local::{LocalHub, LocalNode, ReservedPorts};
+use zoweave_hub::server::HubDirectory;
 
 use crate::support::{EXECUTABLE, assert_command_fails, build_command, deliver_text, run_command};
 
@@ -75,6 +76,13 @@ async fn assembled_federation_delivers_and_keeps_its_secrets() {
 }
 
 #[test]
+fn hub_listens_on_the_port_of_its_address() {
+    let directory = tempfile::tempdir().unwrap();
+    run_command(directory.path(), "hub init . --name a --operator a --address a.example:443");
+    assert_eq!(HubDirectory::load(directory.path()).unwrap().listen.to_string(), "0.0.0.0:443");
+}
+
+#[test]
 fn setup_mistakes_are_named() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
@@ -100,6 +108,11 @@ fn setup_mistakes_are_named() {
         ("hub run west", "does not list the hub"),
         ("hub run south", "0 valid maintainer signatures"),
         ("hub status north", "start it with `zoweave hub run`"),
+        ("agent list --node south-node", "start it with `zoweave node run`"),
+        ("agent list --node north", "a directory that `zoweave node init` created"),
+        ("hub run north/hub.toml", "a directory that `zoweave hub init` created"),
+        ("agent rotate a --emergency --replace-secret --node south-node", "needs --all"),
+        ("agent rotate a --timeout 10m --node south-node", "the maximum is 5m"),
         ("node run north-node", "unknown key \"lisen\""),
         (
             "node init new --federation federation.json --invitation-file invitation.txt",

@@ -34,7 +34,7 @@ const IDEMPOTENCY_KEY_CAPACITY: usize = 8192;
 
 #[derive(Debug, thiserror::Error)]
 pub enum McpError {
-    #[error("the MCP handshake on stdin failed: {0}")]
+    #[error("the MCP handshake on stdin failed; an MCP client must start this command")]
     Handshake(#[from] Box<ServerInitializeError>),
     #[error(transparent)]
     Node(#[from] zoweave_client::Error),

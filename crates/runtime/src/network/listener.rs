@@ -24,7 +24,11 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     socket.bind(&address.into()).and_then(|()| socket.listen(BACKLOG)).map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        let remedy = match error.kind() {
+            io::ErrorKind::AddrInUse => "; stop the other process, or configure another port",
+            _ => "",
+        };
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}{remedy}"))
     })?;
     Ok(socket.into())
 }
