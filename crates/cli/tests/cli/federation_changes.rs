@@ -212,20 +212,28 @@ async fn maintainers_sign_separate_copies_of_a_plan() {
     let directory = federation.path();
     let keys = ["second", "third"]
         .map(|name| run_command(directory, &format!("federation maintainer-key {name}.key")));
+    let address = &federation.federation.hubs()[0].address.replace("127.0.0.1", "localhost");
+    plan_and_sign(directory, "set-address", &format!("hub-0 {address}"));
+    run_command(directory, PUBLISH);
     plan_and_sign(directory, "set-maintainers", &format!("{} --threshold 2", keys.join(" ")));
     assert_command_fails(directory, PUBLISH, "0 valid maintainer signatures and needs 2");
 
     for name in ["second", "third"] {
-        for extension in ["json", "plan.json"] {
-            let [source, target] =
-                ["federation", name].map(|stem| directory.join(stem).with_extension(extension));
-            std::fs::copy(source, target).unwrap();
+        // The hub's directory still has version 1.
+        for (source, extension) in
+            [("hub-0/federation.json", "json"), ("federation.plan.json", "plan.json")]
+        {
+            let target = directory.join(name).with_extension(extension);
+            std::fs::copy(directory.join(source), target).unwrap();
         }
-        run_command(directory, &format!("federation sign {name}.json --maintainer-key {name}.key"));
+        let sign = format!("federation sign {name}.json --maintainer-key {name}.key");
+        assert_command_fails(directory, &sign, "`zoweave federation fetch`");
+        run_command(directory, &format!("federation fetch {name}.json"));
+        run_command(directory, &sign);
     }
     run_command(directory, "federation merge federation.json second.plan.json third.plan.json");
     run_command(directory, PUBLISH);
-    wait_for_version(&federation.hubs, 2).await;
+    wait_for_version(&federation.hubs, 3).await;
     let sign = "federation sign federation.json --maintainer-key maintainer.key";
     assert_command_fails(directory, sign, "is not a maintainer key");
 }

@@ -129,7 +129,7 @@ impl FederationCommand {
             Self::Publish { file, options } => {
                 publish::publish_plan(Plan::load(&file)?, options).await?
             }
-            Self::Fetch { file } => publish::fetch_latest(Plan::load(&file)?).await?,
+            Self::Fetch { file } => publish::fetch_latest(&file).await?,
             Self::Show { file } => Plan::load(&file)?,
         };
         output.print(&plan, describe::describe_plan(&plan))

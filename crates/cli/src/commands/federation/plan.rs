@@ -32,10 +32,16 @@ enum SignedCopy {
 
 impl Plan {
     pub fn load(path: &Path) -> Result<Self> {
+        let mut plan = Self::read_files(path)?;
+        plan.set_base(plan.base.clone())?;
+        Ok(plan)
+    }
+
+    /// The planned versions are unchecked until [`Self::set_base`] is called.
+    pub fn read_files(path: &Path) -> Result<Self> {
         let base = FederationFile::from_json(&files::read_text(path)?)
             .with_context(|| path.display().to_string())?;
-        let mut plan =
-            Self { path: path.to_owned(), base: base.clone(), planned_versions: Vec::new() };
+        let mut plan = Self { path: path.to_owned(), base, planned_versions: Vec::new() };
         let plan_path = plan.plan_path();
         if plan_path.exists() {
             plan.planned_versions = serde_json::from_str(&files::read_text(&plan_path)?)
@@ -43,7 +49,6 @@ impl Plan {
                     format!("{} is not a list of planned versions", plan_path.display())
                 })?;
         }
-        plan.set_base(base)?;
         Ok(plan)
     }
 
@@ -88,6 +93,15 @@ impl Plan {
             self.planned_versions.drain(..=index);
         }
         self.base = base;
+        if let Some(first) = self.planned_versions.first() {
+            ensure!(
+                first.version.saturating_sub(self.base.version) <= 1,
+                "{} has version {}, but the plan starts at version {}; update the file with `zoweave federation fetch`",
+                self.path.display(),
+                self.base.version,
+                first.version
+            );
+        }
         self.list_steps()
             .try_for_each(|(previous, next)| next.validate_succession(previous))
             .with_context(|| {

@@ -1,5 +1,6 @@
 //! Exchanges federation versions with the running hubs.
 
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -76,7 +77,8 @@ pub async fn publish_plan(mut plan: Plan, options: PublishOptions) -> Result<Pla
 }
 
 /// Advances the base to the latest version that a reachable hub can prove.
-pub async fn fetch_latest(mut plan: Plan) -> Result<Plan> {
+pub async fn fetch_latest(path: &Path) -> Result<Plan> {
+    let mut plan = Plan::read_files(path)?;
     let latest = fetch_latest_version(&Federation::new(plan.base.clone())?).await?;
     plan.set_base(latest.file().clone())?;
     plan.save()?;
