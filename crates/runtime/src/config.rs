@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -144,6 +145,9 @@ impl CommonConfig {
         }
         let secrets_directory = config_path.with_file_name(Self::DEFAULT_SECRETS_DIRECTORY);
         files::create_private_directory(&secrets_directory)?;
+        // An operator who restores a secret has created the directory, with any mode.
+        std::fs::set_permissions(&secrets_directory, PermissionsExt::from_mode(0o700))
+            .map_err(files::add_context("restrict access to", &secrets_directory))?;
         Ok(secrets_directory)
     }
 

@@ -149,6 +149,7 @@ async fn new_host_recovers_the_agents_and_their_mail_from_the_rotation_secret_al
     federation.start().await.unwrap();
 
     assert_eq!(list_addresses(), expected_addresses);
+    assert!(run_command(root, "doctor node-1").contains("only the owner can access"));
     let mut consumer = start_consumer(&federation.open_agent(1, "bob").await);
     assert_eq!(receive_text(&mut consumer).await, "while the host was lost");
     run_with_timeout(alice.wait_for_outcome(message)).await.unwrap();
