@@ -101,7 +101,13 @@ impl ReceiveCommand {
                 () = tokio::time::sleep(*timeout) => bail!("no message arrived within {timeout}"),
                 () = &mut stop_signal => break,
             };
-            handle_message(&delivery.message).await?;
+            if let Err(error) = handle_message(&delivery.message).await {
+                let id = delivery.message.id;
+                delivery.reject();
+                bail!(
+                    "{error:#}; get the message again with `zoweave message dead-letters retry {id}`"
+                );
+            }
             delivery.acknowledge();
         }
         Ok(())

@@ -164,6 +164,19 @@ async fn name_of_a_retired_agent_is_refused() {
     assert_command_fails(federation.path(), "agent create alice --node node-0", "is retired");
 }
 
+#[tokio::test]
+async fn message_that_cannot_be_printed_is_named() {
+    let federation = start_federation().await;
+    let id = run_command(federation.path(), &format!("{SEND} hello"));
+    let full_device = std::fs::File::create("/dev/full").unwrap();
+    let output = build_command(federation.path(), RECEIVE).stdout(full_device).output().unwrap();
+    let retry = format!("message dead-letters retry {id}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains(&retry), "{output:?}");
+
+    run_command(federation.path(), &format!("{retry} --node node-1"));
+    assert!(run_command(federation.path(), RECEIVE).ends_with(": hello"));
+}
+
 #[test]
 fn closed_stdout_prints_no_error() {
     let (_, writer) = std::io::pipe().unwrap();

@@ -117,8 +117,11 @@ impl Identity {
                 "the node has no invitation for hub {hub}; supply one with `zoweave agent move`"
             ))
         } else if let Some(error) = self.links.get_last_error(hub) {
+            let change = agent.rotation.as_ref().and_then(|rotation| rotation.change);
             let detail = if agent.has_urgent_rotation() {
                 "; the rotation needs answers from more of its cosigners"
+            } else if matches!(change, Some(Change::Move(_))) {
+                "; if it is gone for good, move with --without-old-hub"
             } else {
                 ""
             };
