@@ -64,7 +64,7 @@ export class Batcher<T> {
       if (repeatedItems.length < items.length) backoff = new Backoff();
       if (repeatedItems.length > 0) {
         this.#queue = repeatedItems.concat(this.#queue);
-        await backoff.sleep();
+        await backoff.sleep((results[items.indexOf(repeatedItems[0]!)] as Error).message);
       }
     }
     this.#posting = undefined;

@@ -149,7 +149,9 @@ export class Consumer {
         if (items[index] === "unconfirmed") queuedKeys.push(key);
         else this.#settledKeys.add(formatKey(key));
       });
-      if (items.includes("unconfirmed")) await backoff.sleep();
+      if (items.includes("unconfirmed")) {
+        await backoff.sleep("its hub has not confirmed a settlement");
+      }
     }
     this.#settling.delete(settlement);
   }

@@ -20,7 +20,11 @@ const MAX_RETRY_DELAY_MS = 200;
 export class Backoff {
   #delayMs = 0;
 
-  async sleep(): Promise<void> {
+  /** Emits a warning with the cause once, when the delay reaches its maximum. */
+  async sleep(cause: string): Promise<void> {
+    if (this.#delayMs < MAX_RETRY_DELAY_MS && 2 * this.#delayMs >= MAX_RETRY_DELAY_MS) {
+      process.emitWarning(`retrying a call to the node: ${cause}`, "ZoweaveWarning");
+    }
     this.#delayMs = Math.min(Math.max(2 * this.#delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
     await sleep(this.#delayMs);
   }
@@ -86,8 +90,8 @@ export class Transport {
       } catch (error) {
         signal?.throwIfAborted();
         if (!(error instanceof ZoweaveError && error.isTransient)) throw error;
+        await backoff.sleep(error.message);
       }
-      await backoff.sleep();
     }
   }
 

@@ -81,13 +81,14 @@ class Batcher:
                 ):
                     item.retry |= result.may_have_been_applied
                     repeated_items.append(item)
+                    cause = result
                 else:
                     item.finish(result)
             if len(repeated_items) < len(items):
                 backoff = Backoff()
             if repeated_items:
                 self._queue.extendleft(reversed(repeated_items))
-                await backoff.sleep()
+                await backoff.sleep(cause)
         self._posting = None
 
     def _take_batch(self) -> list[_Item]:

@@ -102,5 +102,5 @@ class Consumer:
                 else:
                     self._settled_keys.add(key)
             if "unconfirmed" in response["items"]:
-                await backoff.sleep()
+                await backoff.sleep("its hub has not confirmed a settlement")
         del self._settling[settlement]

@@ -25,11 +25,14 @@ def encode_json(value: object) -> bytes:
 
 class Backoff:
     def __init__(self) -> None:
-        self.delay = 0.0
+        self._delay = 0.0
 
-    async def sleep(self) -> None:
-        self.delay = min(max(2 * self.delay, _MIN_RETRY_DELAY), _MAX_RETRY_DELAY)
-        await asyncio.sleep(self.delay)
+    async def sleep(self, cause: ZoweaveError | str) -> None:
+        """Logs the cause once, when the delay reaches its maximum."""
+        if self._delay < _MAX_RETRY_DELAY <= 2 * self._delay:
+            logger.warning("retrying a call to the node: %s", cause)
+        self._delay = min(max(2 * self._delay, _MIN_RETRY_DELAY), _MAX_RETRY_DELAY)
+        await asyncio.sleep(self._delay)
 
 
 class Transport:
@@ -62,9 +65,7 @@ class Transport:
             except ZoweaveError as error:
                 if not error.is_transient:
                     raise
-                if not backoff.delay:
-                    logger.warning("retrying until the node answers: %s", error)
-            await backoff.sleep()
+                await backoff.sleep(error)
 
     async def close(self) -> None:
         self._is_closed = True
