@@ -66,6 +66,11 @@ Of 25 seeds of `all-actions.toml`, 4 failed at first. Apart from the order above
 | 1, 8 | False `unconfirmed` | The agent was moving, and the checker looked for the joint failure only at its new hub. |
 | 25 | P4 and P5: wrong sender | After a repair the lab created the agents by name, which the runbook does not do. A frozen agent whose hub had been wiped got a new identity. |
 
+Those four seeds pass now. So did 65 of 66 runs of variants with 480 agents: as written, with 3 hubs, with clock steps of
+90 s, with pauses of 35 s, and with long cuts but no restores. The failure came from the last fix above. The repaired
+node now lacked the frozen agent and refused every poll that named it, so the lab's consumer starved the other agents. It
+showed only because the senders' clocks had stepped back, which kept the messages from expiring before the drain ended.
+
 Two scenarios were wrong too. `old-backup.toml` claimed that the hubs had dropped the missed rotations after 24 s, but
 they keep them for at least 10 minutes; it now runs for 11. The small `cloned-identity.toml` required 90% delivered,
 which failed in 4 of 8 runs on two busy cores, at 84% to 89%. The histories showed only messages in transit at the kill
