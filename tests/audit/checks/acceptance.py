@@ -61,11 +61,19 @@ def check_revocation_on_arrival(observations: Observations) -> Iterator[Case]:
 
 
 def check_revocation_on_claim(observations: Observations) -> Iterator[Case]:
-    """A message sent before a rotation reaches a consumer started after it only under a new key."""
+    """A poll that starts after a reported rotation gets no new message under the earlier key."""
     sends = group_records(observations["send"], "number")
+    offers = group_records(observations["offer"], "number")
+    stops = group_records(observations["stop"], lambda stop: stop.process)
     for message, pins in _list_messages_with_pins(observations):
         for send in sends[message["number"]][:1]:
             started_at = message["consumer_started_at"]
+            # A crash can lose a response, so the first recorded offer may not be the first.
+            if not any(
+                send.started_at < stop.ended_at < message.ended_at
+                for stop in stops[message.process]
+            ):
+                started_at = offers[message["number"]][0].started_at
             intervening_pins = [pin for pin in pins if send.ended_at < pin.ended_at < started_at]
             yield from _compare_with_pins(message, intervening_pins)
 

@@ -107,6 +107,9 @@ def _split_call(call: Record) -> Iterator[tuple[str, JsonObject]]:
     elif path == "/v1/events":
         for event in response["events"]:
             yield event["type"], event.get("alert", event)
+    elif path == "/v1/inbox":
+        for message in response["messages"]:
+            yield "offer", {"number": message["payload"].get("json", {}).get("number")}
     elif path == "/v1/alerts":
         yield from (("alert", alert) for alert in response)
     elif path == "/v1/batch/outcomes":

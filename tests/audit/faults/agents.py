@@ -90,7 +90,7 @@ async def _move_node(context: Context, node: Process, *options: str) -> None:
     other_hubs = [hub for hub in federation.hubs if hub is not federation.home_hubs[node]]
     new_hub = context.random.choice(other_hubs)
     await node.environment.run_command(
-        *("agent", "move", "--all", "--node", node.directory, *options),
+        *("agent", "move", "--all", "--node", node.name, *options),
         *("--invitation-file", await federation.create_invitation(new_hub)),
     )
     federation.home_hubs[node] = new_hub
