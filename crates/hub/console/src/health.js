@@ -23,6 +23,13 @@ export function describeLink(peer) {
  * @returns {Label & { advice?: string }}
  */
 export function assessHealth(status) {
+  if (status.is_removed) {
+    return {
+      text: "Removed",
+      tone: "error",
+      advice: "The federation no longer lists this hub. It signs nothing, and can be stopped.",
+    };
+  }
   if (status.is_disk_full) {
     return {
       text: "Disk full",

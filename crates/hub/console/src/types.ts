@@ -55,6 +55,7 @@ export interface Status {
   };
   backlog: { total: Usage; queued_for_peers: [string, Usage][] };
   alert_count: number;
+  is_removed: boolean;
   is_disk_full: boolean;
   timing: { relay_latency: Histogram; round_latency: Histogram };
   driver: { commit_latency: Histogram };
