@@ -1,0 +1,76 @@
+# What the simulator found
+
+About 170 scripted tests passed before the first long sweep. The sweeps then found 20 product bugs. Most of them
+involve a move, a second restore or a change of the federation file, none of which the protocol's model covered.
+
+Each fix has a scripted test, and we saw each test fail without its fix. The exception is the last row, which only
+seeds cover. The rate is the number of seeds with that symptom in the sweep that first showed it.
+
+## Wrong answers
+
+| Bug | Rate | Fix |
+|---|---|---|
+| A first copy waited in the mailbox at a former hub. The agent processed a resend at its new hub, was restored, moved back, and processed the first copy too. | 1 in 12,000 | A copy that is sealed to a key from before a move counts as redelivered. |
+| A node released an unconfirmed claim without advancing its version. A backup with the claim offered it right after its attach. A backup without the claim had the same version, attached, and processed the message again. | 1 in 120,000 | A stored claim is offered only after the hub confirms a new version. |
+| A node with an empty disk answered an acknowledgement with `not_claimed`, because it did not know the agent. The consumer forgot the message, and a second restore offered it again. | 1 in 150,000 | The answer is `unconfirmed` until the hub has listed the node's agents. |
+| A clone sent a queued message, and the original later sent it as a first copy to a restored recipient. | 2 in 150,000 | See below. |
+| An agent that had to recover, but lacked its secret, kept asking to attach. A hub that could not judge its state attached it. | 1 in 120,000 | It only checks for the secret. |
+| An agent rotated through the cosigners before its first attach at a new hub. They stored the event for the old group only, and the new group then signed a notice for the revoked key. | 1 in 105,000 | A hub copies a log between its groups in both directions. |
+| A node in `conflict`, or in its recovery commit, reported a message that its clone had sent as not processed. | 1 in 90,000 | From then on, its pending messages may have been processed. |
+| A fenced message dropped its link to its predecessor, so its successor overtook older messages. | 1 in 20,000 | It keeps the link. |
+| All hubs lost the evidence of a fork and accepted one branch, while nodes still held the proof. | 4 in 12,000 | Nodes report their evidence to each new hub process. |
+| A restore to the middle of a move was reported as `unconfirmed`. | 16 in 12,000 | The old hub answers `stale` if it knows of an attach at the new one. |
+
+## Stalls
+
+| Bug | Rate | Fix |
+|---|---|---|
+| A member kept one subscription per peer for "I have caught up". A late request on an abandoned link replaced the live one, so a cosigner stayed recovering and the group signed nothing. | 5 in 120,000 | One subscription per link. |
+| One peer pinned a rotation that restores then erased at the hubs and at the agent's node. It rejected the agent from then on. | 1 in 120,000 | The peer shows the event to the group. |
+| A node lost its disk after a move of all agents had started, and asked only the new hub for its agents. | 8 in 12,000 | It asks the former hubs too. |
+| A backup from before a move waited for a hub that had been removed. | 1 in 20,000 | It asks the old cosigners, or the hub in its journal. |
+| Our fix for that asked the cosigners in a tight loop if they had nothing new. | 5 in 75,000 | It asks until a quorum has answered. |
+| A node with an empty disk started without its secret, and did not look for agents when the file returned. | 1 in 20,000 | It checks every 5 s. |
+| A move waited for cosigners that had been replaced. | 1 in 150,000 | It starts again for each version of the group. |
+| A hub that had missed its removal redialed each peer 24 times a second, because each hello reset the delay. | 1 in 12,000 | A rejection raises the delay to its maximum. |
+| An idle agent whose own link closed waited for another link to join. This bug was a few commits old. | 1 in 40,000 | A timer starts the reattachment. |
+| A message for a stranger at a removed hub stayed pending for a day. | 2 in 120,000 | It fails at once. |
+
+## Our worst mistake
+
+Four of 20,000 seeds reported that a node had lost a claim and attached without recovering. In the three that we
+traced, the handler had run right after an attach, for a claim from an earlier process. We took that for an imprecise checker, since both
+backups seemed to hold the claim, and weakened the rule. A later sweep showed the same pattern with the handler running
+twice. The four seeds had been an early warning that is far more frequent than the failure. We fixed the node and
+restored the rule.
+
+## The clone of a sender
+
+A clear `redelivered` flag means that the process created the message and never transmitted it. That says nothing
+about a copy of the process's store.
+
+| Option | Result |
+|---|---|
+| Every recovery sets the flag on all queued messages | Safe. But applications keep sending to a node that has just been restored, and each such message would fail at any recipient that has ever recovered. |
+| Set it only if the process had been attached, or found the mailbox in use | Chosen. Only another process can make such a process stale, so an ordinary restore loses nothing. An emergency rotation while detached pays the cost too. |
+| Record each store's ancestry in the replicated record | Exact, but needs an unbounded list or a new format. Not built. |
+
+One case remains, which 1 of 160,000 seeds hit: a node queues a message before its first attach, is cloned, the
+clone sends it and stops, and the recipient is restored. docs/guarantees.md lists it as a limit, and the checker exempts
+these messages. The same goes for a message that expires untransmitted before its node has learned of the clone.
+
+## A false alert that remains
+
+In 1 of 108,000 seeds, a process was killed while its recovery's login was delayed by 2 s. Its restored successor attached
+first, and then the dead process's login attached with a later key. The successor raised `clone` and entered `conflict`,
+as the rule for that case says. This is safe, but needs an operator. The hub would have to probe every newcomer whose key
+supersedes an attached process. We have not built that, and the checker still reports the case.
+
+## Failures that were no bugs
+
+| Seed showed | Why it is allowed |
+|---|---|
+| A new message failed as `outcome_unknown` just after the faults ended. | Its sender had not yet noticed a dead link. The driver now waits for that. |
+| A retired agent stayed `withheld`, or an attach was `unconfirmed`, after its whole group was restored. | All signers had lost the fact. |
+| A message ran after its successor. | The sender's fast clock had expired it, so it was nobody's predecessor; or two copies of the recipient ran one each. |
+| `unconfirmed` was raised again after a restore. | The backup held that verdict, and the node had been restored. |
