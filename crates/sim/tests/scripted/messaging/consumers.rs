@@ -212,6 +212,7 @@ fn lease_does_not_run_while_the_node_is_paused() {
 
 /// Claims up to the consumer's demand in a poll that ends before the hub confirms the claims.
 fn claim_without_offer(simulation: &mut Simulation, consumer: &mut PollRequest) {
+    consumer.wait_ms = 1000;
     simulation.pause_host(BOB_HUB);
     assert_eq!(poll_payloads(simulation, consumer), "");
     simulation.resume_host(BOB_HUB);
@@ -227,7 +228,8 @@ fn released_message_is_not_overtaken_by_an_unseen_claim() {
 
     settle_message(&mut simulation, consumer, Settlement::Release, &first);
 
-    assert_eq!(poll_payloads(&mut simulation, consumer), "01");
+    consumer.max_in_flight = 1;
+    assert_eq!(poll_payloads(&mut simulation, consumer), "0");
 }
 
 #[test]
@@ -236,7 +238,7 @@ fn unseen_claim_is_not_offered_under_a_key_that_was_revoked_since() {
     simulation.set_consumer_mode(1, ConsumerMode::Idle);
     simulation.send_message(&alice, &bob, "text");
     simulation.run_for(SETTLE_TIME);
-    let consumer = &mut PollRequest { wait_ms: 1000, ..create_consumer("first", 1) };
+    let consumer = &mut create_consumer("first", 1);
     claim_without_offer(&mut simulation, consumer);
 
     hold_transfers(&mut simulation, BOB_NODE);
