@@ -1,0 +1,51 @@
+# The cost of one message
+
+## Roofline
+
+From the sender's call to the recipient's handler, a 1 KiB message needs two syncs (the outbox and the
+claim), one signature and one verification, and seven one-way trips: five connections, and the
+hub's confirmation of the claim. That sums to 0.68 ms on the test machine. The receipt adds two syncs
+and five trips. Each hub moves about 1.9 KB for the message and 0.9 KB for the receipt, and
+needs neither a sync nor a signature.
+
+All runs below are `two-hubs.toml` on one 8-core virtual machine, one run per figure. The machine's
+speed drifted: one build's p99 at 833 messages a second ranged from 5.0 to 11.3 ms within ten minutes.
+Only runs that were adjacent are compared, and differences under 10% mean nothing.
+
+## Profile
+
+The first profile, at 16,000 messages a second, gave 21% of the machine threads' time to the
+allocator, 15% to store reads and 9% to sealing. At 833 a second it was flat: a third in the kernel,
+and everything else several times slower than in a loop, because a sleeping virtual core loses its
+caches. We counted about 31 wake-ups of hubs and nodes per message, and set out to remove them.
+
+## What each change gained
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| [Amortized sealing](sealing.md) | p99 31 s at 16,000/s | 220 ms | Yes |
+| The [log-structured store](storage.md), together with the next two rows | p99 15 to 18 ms and 3,130 µs of node CPU at 833/s | 6.7 ms and 2,380 µs | Yes |
+| A node gets acknowledgements with its next transfer | 2,341 and 2,626 µs of node CPU at 833/s | 2,267 and 2,447 | Yes, narrowly |
+| The hub confirms only claims and settlements | 2,265 and 2,447 | 2,267 and 2,447 | Yes: no gain, but a frame fewer |
+| A node syncs small commits on its own thread (`42d8217`) | 2,427 and 2,720 µs; p99 6.8 and 8.9 ms | 2,267 and 2,447 µs; p99 10.8 and 7.7 ms | No |
+| mimalloc | p99 70 ms at 16,000/s, 117 ms at 20,000/s; 13 MiB per node at 833/s | 60 ms, 88 ms; 18 MiB | No |
+| mimalloc with huge pages | 2,179 and 2,658 µs; 18 MiB per node | 2,267 and 2,447 µs; 32 MiB | No |
+| [A larger cut-through window](forwarding.md) | Collapse at 24,000/s | p99 117 ms at 20,000/s; not run at 24,000/s | Yes |
+| Fat link-time optimization in one code unit | 2,949, 2,866 and 2,701 µs; build under 3 min | 2,736, 2,456 and 2,338 µs; 6 min 42 s | Only in packages |
+
+## Wrong guesses
+
+- **Wake-ups.** Syncing on the machine's thread removes 8 of the nodes' 23 wake-ups per message. We
+  expected a third less CPU and a millisecond less latency. It saved under 10% of the CPU time and no
+  latency, since a confirmation then waits behind another message's sync. It also lets a stalled disk
+  stop the keepalives, so it was reverted.
+- **The allocator.** Its 21% were mostly cache misses on fresh memory, which moved into mimalloc with
+  the calls. The small gain at high rates did not justify 5 MiB more for each of hundreds of nodes.
+- **NATS.** The first comparison sharded its streams by recipient. With Zipf recipients one stream got a
+  sixth of the traffic, which was unfair. They are now sharded by pair, the unit that Zoweave orders.
+
+## What is left
+
+At 20,000 a second no function has over 8% of the machine threads' time. The rest is allocation,
+copying, hash table misses and BLAKE3 (5%, about 100 compressions per message). The next steps would
+be rows that stay decoded while a message is in flight, and a binary form of the batch API.
