@@ -12,6 +12,7 @@ mod incidents;
 mod keripy;
 mod local_api;
 mod manual_setup;
+mod markdown_links;
 mod storage_faults;
 mod support;
 mod traffic;
