@@ -95,9 +95,7 @@ async fn time_agent_commands(session: &mut Session) -> Result<()> {
     session.pair.fixture.local.nodes[0].process.stop().await?;
     session.time_command("node restore", "node-0 node-backup", ("in place", 1)).await?;
     let recovery_ms = measure_ms(session.pair.fixture.local.nodes[0].start()).await?;
-    session
-        .durations_ms
-        .push(("restored node's start until all have recovered".into(), recovery_ms));
+    session.durations_ms.push(("start from the backup until all are attached".into(), recovery_ms));
     Ok(())
 }
 
