@@ -1,6 +1,7 @@
 # What the simulator found
 
-About 170 scripted tests passed before the first long sweep. The sweeps then found 20 product bugs. Most of them
+About 170 scripted tests passed before the first long sweep. The sweeps then found 20 product bugs that we
+fixed, and two that remain. Many of them
 involve a move, a second restore or a change of the federation file, none of which the protocol's model covered.
 
 Each fix has a scripted test, and we saw each test fail without its fix. The exception is the last row, which only
@@ -59,7 +60,13 @@ One case remains, which 1 of 160,000 seeds hit: a node queues a message before i
 clone sends it and stops, and the recipient is restored. docs/guarantees.md lists it as a limit, and the checker exempts
 these messages. The same goes for a message that expires untransmitted before its node has learned of the clone.
 
-## A false alert that remains
+## Two bugs that remain
+
+In 1 of 160,000 seeds, a wiped home hub started with version 1 of the federation file. At version 2 it caught up from a
+former cosigner that had missed versions 3 to 6, and became current. It then applied those versions without catching up
+again, because a current home hub has signed every fact, and lacked four witnessed events. The seed shows only a false
+`unconfirmed`, but the hub could also have signed an old tip. It should withhold notices while it fetches an announced
+version, without letting a dishonest peer prolong that. We have not built this; docs/guarantees.md gives the precaution.
 
 In 1 of 108,000 seeds, a process was killed while its recovery's login was delayed by 2 s. Its restored successor attached
 first, and then the dead process's login attached with a later key. The successor raised `clone` and entered `conflict`,
