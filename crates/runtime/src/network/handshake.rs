@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -18,6 +19,9 @@ use super::error::ConnectionError;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Several times what one core needs for 8,000 queued handshakes.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A client sends nothing while it awaits the server's handshake. If the server died and its reset
+/// was lost, only a TCP probe ends that wait before the timeout.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A handshake takes about 0.3 ms of CPU, so established links wait at most about 10 ms for these.
 static RUNNABLE_HANDSHAKES: Semaphore = Semaphore::const_new(32);
@@ -37,10 +41,14 @@ pub async fn establish_session(
                 .unwrap_or_else(|elapsed| Err(elapsed.into()))
                 .map_err(|error| ConnectionError::Connect { address, error })?;
             configure_socket(&socket)?;
+            let probes =
+                TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+            SockRef::from(&socket).set_tcp_keepalive(&probes)?;
             // The pinned key identifies the server. An IP address keeps the name off the wire.
             let server_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
             let handshake = async { TlsConnector::from(config).connect(server_name, socket).await };
             let (socket, session) = run_handshake(handshake).await?.into_inner();
+            SockRef::from(&socket).set_keepalive(false)?;
             (socket, session.into())
         }
         Origin::Accepted { socket, config } => {
@@ -60,7 +68,7 @@ fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
     // Bulk data waits in the send queue, where control frames overtake it, and not in the kernel.
     // This only affects latency, so a kernel that lacks the option is no error.
     #[cfg(target_os = "linux")]
-    let _ = socket2::SockRef::from(socket).set_tcp_notsent_lowat(128 << 10);
+    let _ = SockRef::from(socket).set_tcp_notsent_lowat(128 << 10);
     socket.set_nodelay(true)
 }
 
