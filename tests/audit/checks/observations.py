@@ -121,10 +121,7 @@ def _split_call(call: Record) -> Iterator[tuple[str, JsonObject]]:
         yield from (("evidence", {"id": item.get("agent")} | item) for item in response["items"])
     elif path == "/v1/agents":
         yield from (("agent", item) for item in response.get("items", [response]))
-    elif path.endswith("/rotations"):
-        yield "agent", response
-        yield "rotation_request", response
-    elif re.fullmatch(r"/v1/agents/[^/]+", path):
+    elif re.fullmatch(r"/v1/agents/[^/]+(/rotations)?", path):
         yield "agent", response
     elif re.fullmatch(r"/v1/agents/[^/]+/tasks/\w+", path):
         yield "task", response | {"is_query": True}

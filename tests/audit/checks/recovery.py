@@ -6,9 +6,6 @@ from audit.checks.observations import Case, Observations, get_sequence_number, g
 from audit.history import Record
 from audit.settings import FINAL_TASK_STATES
 
-# How long a rotation may remain unwitnessed after the call that requested it has returned.
-ROTATION_MARGIN_MS = 2000
-
 
 def check_restore_fences(observations: Observations) -> Iterator[Case]:
     """An agent that acted after its backup attaches only with a fence above its earlier tips."""
@@ -78,15 +75,7 @@ def check_clone_alerts(observations: Observations) -> Iterator[Case]:
             and clone.started_at <= alert["raised_at"] <= clone.ended_at
             for alert in observations["alert"]
         )
-        # A rotation detaches the agent, and a login during it meets no attached copy.
-        was_rotating = any(
-            rotation["id"] == clone["agent"]
-            and rotation.started_at < clone.ended_at
-            and rotation.ended_at > clone.started_at - ROTATION_MARGIN_MS
-            for rotation in observations["rotation_request"]
-        )
-        if has_alert or not was_rotating:
-            yield has_alert, [clone]
+        yield has_alert, [clone]
 
 
 def check_conflict_persistence(observations: Observations) -> Iterator[Case]:

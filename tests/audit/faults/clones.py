@@ -12,11 +12,16 @@ from audit.history import get_time_ms
 
 
 async def clone_attached_node(context: Context) -> None:
+    """Start a clone that has a revoked key of one agent, and the current keys of the others."""
     node = context.random.choice(context.federation.nodes)
     started_at = get_time_ms()
-    has_secret = context.random.random() < 0.6
-    copies = await _start_clone(context, node, has_secret=has_secret)
-    await _resolve_conflict(context, node, copies)
+    # A rotation detaches its agent, and a login during it would meet no attached copy.
+    async with context.load.rotation_lock:
+        copies = await _create_clone(context, node, has_secret=context.random.random() < 0.6)
+        await context.federation.get_agents(node)[0].rotate_keys()
+        await context.federation.wait_until_ready()
+        await _start_clone(context, copies)
+        await _resolve_conflict(context, node, copies)
     for copy in copies:
         for process in (node, copy.node, context.federation.home_hubs[node]):
             process.add_record("concurrent_clone", started_at, agent=copy.id)
@@ -26,7 +31,8 @@ async def clone_isolated_node(context: Context) -> None:
     """Let a clone take over while the original is cut off and still accepts sends."""
     node = context.random.choice(context.federation.nodes)
     with context.federation.partition_network([node], reset=context.random.random() < 0.7):
-        copies = await _start_clone(context, node, has_secret=True)
+        copies = await _create_clone(context, node, has_secret=True)
+        await _start_clone(context, copies)
         for copy in copies:
             await copy.wait_for_state("attached")
             await copy.rotate_keys()
@@ -34,7 +40,7 @@ async def clone_isolated_node(context: Context) -> None:
     await _resolve_conflict(context, node, copies)
 
 
-async def _start_clone(context: Context, node: Process, *, has_secret: bool) -> list[Agent]:
+async def _create_clone(context: Context, node: Process, *, has_secret: bool) -> list[Agent]:
     started_at = get_time_ms()
     backup = await node.create_backup()
     clone = copy_secrets(node, f"{node.name}-clone-{len(node.backups)}")
@@ -44,9 +50,12 @@ async def _start_clone(context: Context, node: Process, *, has_secret: bool) -> 
         (clone.directory / "secrets" / "rotation.secret").unlink()
     copies = [replace(agent, node=clone) for agent in context.federation.get_agents(node)]
     clone.add_record("clone", started_at, original=node.name, agents=[copy.id for copy in copies])
-    await clone.start()
-    context.load.start_application(clone, copies)
     return copies
+
+
+async def _start_clone(context: Context, copies: list[Agent]) -> None:
+    await copies[0].node.start()
+    context.load.start_application(copies[0].node, copies)
 
 
 async def _resolve_conflict(context: Context, node: Process, copies: list[Agent]) -> None:

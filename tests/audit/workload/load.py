@@ -18,6 +18,8 @@ class Load:
         self, federation: Federation, task_group: asyncio.TaskGroup, seed: int, message_rate: float
     ) -> None:
         self.applications: dict[Process, Application] = {}
+        # A fault holds this lock to suspend the random rotations.
+        self.rotation_lock = asyncio.Lock()
         self._federation = federation
         self._task_group = task_group
         self._random = Random(f"load-{seed}")
@@ -121,7 +123,8 @@ class Load:
             agent = self._random.choice(self._federation.agents)
             is_emergency = self._random.random() < emergency_share
             body = {"emergency": True, "replace_secret": False} if is_emergency else {}
-            await agent.node.call_api(f"{agent.path}/rotations?wait_ms=500", body)
+            async with self.rotation_lock:
+                await agent.node.call_api(f"{agent.path}/rotations?wait_ms=500", body)
             await asyncio.sleep(self._random.uniform(0, 1))
 
     async def _resolve_agents(self) -> None:
