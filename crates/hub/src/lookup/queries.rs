@@ -7,13 +7,13 @@ use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, MAX_NOTICE_WAIT, MAX_PAGE_LENGTH, Query, QueryMode,
 };
-use zoweave_protocol::{AgentId, Instant};
+use zoweave_protocol::{AgentId, Instant, Tip};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Lookup;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
-use crate::witness::{AgentStatus, Witness};
+use crate::witness::{AgentStatus, Witness, WitnessStatus};
 use crate::{Context, Event};
 
 /// How long a [`QueryMode::Notice`] query waits for a round that can succeed. Notices are kept in
@@ -166,6 +166,8 @@ impl HeldQueries {
 fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> Decision {
     let Query { agent, home, known_tip, mode, .. } = query;
     let notice_wait = (mode == QueryMode::AwaitNotice).then_some(MAX_NOTICE_WAIT);
+    let is_behind =
+        |own_tip: Tip| known_tip.is_some_and(|tip| tip.sequence_number > own_tip.sequence_number);
     let (status, timeout) = match (witness.get_agent_status(context, agent), mode) {
         (AgentStatus::Duplicitous, _) => {
             let evidence = witness.get_evidence(context, agent);
@@ -181,7 +183,15 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
             witness.add_retirement_receipts(context, agent);
             (AnswerStatus::Retired, None)
         }
-        (AgentStatus::HomedElsewhere(_), _) => (AnswerStatus::Referred, None),
+        (AgentStatus::HomedElsewhere(_), _) => {
+            // An asker with a later tip has followed a move that this hub has lost or not yet seen.
+            let entry = witness.get_agent(context, agent);
+            match (entry.is_some_and(|entry| is_behind(entry.key_state.tip)), witness.status()) {
+                (false, _) => (AnswerStatus::Referred, None),
+                (true, WitnessStatus::Unverifiable) => (AnswerStatus::Unverifiable, None),
+                (true, _) => (AnswerStatus::Withheld, None),
+            }
+        }
         (AgentStatus::Withheld, _) => (AnswerStatus::Withheld, notice_wait),
         (AgentStatus::Unverifiable, _) => (AnswerStatus::Unverifiable, notice_wait),
         (AgentStatus::Active, _) => {
@@ -194,9 +204,8 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
             }
             match notice {
                 Some(notice) => {
-                    let is_behind = known_tip
-                        .is_some_and(|tip| tip.sequence_number > notice.tip.sequence_number);
-                    (AnswerStatus::Noticed(notice), notice_wait.filter(|_| is_behind))
+                    let timeout = notice_wait.filter(|_| is_behind(notice.tip));
+                    (AnswerStatus::Noticed(notice), timeout)
                 }
                 None => (AnswerStatus::Withheld, notice_wait.or(Some(ROUND_TIMEOUT))),
             }

@@ -155,6 +155,19 @@ fn wrong_hub_refers_to_the_home_hub_or_does_not_know_the_agent() {
 }
 
 #[test]
+fn hub_does_not_refer_an_asker_that_knows_a_later_tip() {
+    let (mut simulation, alice, _) = start_federation();
+    let known_tip = Some(Tip { sequence_number: 1, digest: Digest::MIN });
+    let query =
+        Query { home: simulation.hub_id(2), ..build_query(&simulation, alice.id, known_tip) };
+    let link = simulation.connect(2, None);
+
+    simulation.send_frame(link, LookupFrame::Query(vec![query]));
+
+    assert_eq!(wait_for_answers(&mut simulation, link)[0].status, AnswerStatus::Withheld);
+}
+
+#[test]
 fn flood_of_unknown_identifiers_is_limited_and_stores_nothing() {
     let (mut simulation, alice, bob) = start_federation();
     simulation.run_for(SECOND);
