@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import shutil
 import signal
 import sys
@@ -27,6 +28,12 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def check_run(directory: Path) -> bool:
+    # The history has no reference cycles, and each collection would traverse all of it.
+    gc.disable()
+    return report_checks(read_history(directory / HISTORY_FILE))
+
+
 def run_audit(options: Options, keep_directory: bool) -> bool:
     directory = Path(tempfile.mkdtemp(prefix=f"zoweave-audit-{options.seed}-"))
     print(f"Seed {options.seed}, in {directory}", flush=True)
@@ -37,7 +44,7 @@ def run_audit(options: Options, keep_directory: bool) -> bool:
         # The partial history is still checked, since a violation may explain the error.
         traceback.print_exc()
         is_complete = False
-    has_passed = report_checks(read_history(directory / HISTORY_FILE)) and is_complete
+    has_passed = check_run(directory) and is_complete
     if has_passed and not keep_directory:
         shutil.rmtree(directory)
     print("PASSED" if has_passed else f"FAILED: the history and the logs are in {directory}")
@@ -49,7 +56,7 @@ def main() -> None:
     # SIGTERM unwinds like SIGINT, which kills the hubs and nodes.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if arguments.check:
-        has_passed = report_checks(read_history(arguments.check / HISTORY_FILE))
+        has_passed = check_run(arguments.check)
     else:
         options = Options(
             binary=arguments.binary.resolve(),

@@ -33,6 +33,13 @@ def check_known_agents(observations: Observations) -> Iterator[Case]:
         yield answer["status"] != "unknown", [answer]
 
 
+def check_lookup_errors(observations: Observations) -> Iterator[Case]:
+    """No hub gives a stranger an answer that fails verification."""
+    for command in observations["command"]:
+        if command["words"][0] == "resolve":
+            yield "does not verify" not in command["stderr"], [command]
+
+
 def check_isolated_hubs(observations: Observations) -> Iterator[Case]:
     """A restored hub without a read quorum is not ready, and ends up `unverifiable`."""
     for isolation in observations["isolation"]:

@@ -75,6 +75,7 @@ MUTATIONS: dict[Check, Mutation] = {
     hub_notices.check_signed_tips: roll_back_notice,
     hub_notices.check_served_tips: roll_back_notice,
     hub_notices.check_known_agents: set_fields(status="unknown"),
+    hub_notices.check_lookup_errors: set_fields(stderr="the hub's answer does not verify"),
     hub_notices.check_isolated_hubs: set_fields(status="verified"),
     acceptance.check_notice_signatures: edit_notice(
         lambda notice: notice | {"encoded": corrupt_character(notice["encoded"], -20)}
