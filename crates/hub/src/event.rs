@@ -11,31 +11,20 @@ use crate::witness::LogSource;
 pub enum Event {
     // From links.
     /// The link that this hub dialed to `hub` is open.
-    PeerConnected {
-        hub: HubId,
-    },
+    PeerConnected { hub: HubId },
     /// The link to `hub` closed or could not be opened. Frames sent on it may be lost.
-    PeerDisconnected {
-        hub: HubId,
-    },
+    PeerDisconnected { hub: HubId },
     /// `hub` runs as `process_id`, according to a hello or a start announcement. The event can
     /// repeat for one process.
-    HubRestarted {
-        hub: HubId,
-        process_id: ProcessId,
-    },
+    HubRestarted { hub: HubId, process_id: ProcessId },
     /// A link of any role closed.
-    LinkClosed {
-        link: LinkId,
-    },
+    LinkClosed { link: LinkId },
 
     // From federation updates.
     /// `context.federation` has advanced by one version.
     FederationChanged,
     /// `hub` has applied a new version, and may have ignored requests that needed it.
-    PeerAppliedFederation {
-        hub: HubId,
-    },
+    PeerAppliedFederation { hub: HubId },
 
     // From the witness.
     /// The hub has caught up and replicated its start number, so it may attach agents.
@@ -59,9 +48,7 @@ pub enum Event {
         source: LogSource,
     },
     /// The hub has stored its first evidence against an agent.
-    DuplicityFound {
-        evidence: Evidence,
-    },
+    DuplicityFound { evidence: Evidence },
 
     // From the broadcast.
     /// The hub has merged its neighbors' rotations, so it may deliver envelopes.
@@ -69,19 +56,11 @@ pub enum Event {
 
     // From sessions.
     /// The attach reply for `agent` has been sent on `link`.
-    AgentAttached {
-        agent: AgentId,
-        link: LinkId,
-    },
-    AgentDetached {
-        agent: AgentId,
-    },
+    AgentAttached { agent: AgentId, link: LinkId },
 
     // From the relay and from lookups.
     /// A message for `agent` waits in its mailbox or at its sender.
-    MailWaiting {
-        agent: AgentId,
-    },
+    MailWaiting { agent: AgentId },
 
     // From the machine.
     /// A graceful stop has begun.

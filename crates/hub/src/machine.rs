@@ -15,6 +15,7 @@ use crate::status::{HubStatus, describe_peers};
 use crate::witness::Witness;
 use crate::{Command, Context, Event, HubConfig, Reply};
 
+/// Witnesses key logs, answers lookups and relays envelopes. [`Machine`] gives the call order.
 pub struct Hub {
     shared: SharedState,
     components: Components,
@@ -23,9 +24,7 @@ pub struct Hub {
 /// A component calls only those that precede it here.
 struct Components {
     witness: Witness,
-
     broadcast: Broadcast,
-
     lookup: Lookup,
     sessions: Sessions,
     relay: Relay,
@@ -83,20 +82,13 @@ impl Machine for Hub {
 impl Components {
     fn start(context: &mut Context) -> Self {
         let witness = Witness::start(context);
-
         let broadcast = Broadcast::start(context, &witness);
-
-        let lookup = Lookup::default();
-
-        let sessions = Sessions::default();
-
-        let relay = Relay::start(context);
         Self {
             witness,
             broadcast,
-            lookup,
-            sessions,
-            relay,
+            lookup: Lookup::default(),
+            sessions: Sessions::default(),
+            relay: Relay::start(context),
             federation: FederationUpdates::default(),
             directory: Directory::default(),
         }
@@ -131,9 +123,7 @@ impl Components {
                 frame,
             ),
             Frame::Error(error) => context.handle_link_error(link, error),
-
             Frame::Group(frame) => self.witness.handle_frame(context, link, frame),
-
             Frame::Broadcast(frame) => {
                 self.broadcast.handle_frame(context, &mut self.witness, link, frame);
             }
@@ -141,11 +131,9 @@ impl Components {
                 let Self { witness, broadcast, lookup, .. } = self;
                 lookup.handle_frame(context, witness, broadcast, link, frame);
             }
-
             Frame::Session(frame) => {
                 self.sessions.handle_frame(context, &mut self.witness, link, frame)
             }
-
             Frame::Relay(frame) => {
                 let Self { witness, broadcast, sessions, relay, .. } = self;
                 relay.handle_frame(
@@ -202,13 +190,9 @@ impl Components {
         while let Some(event) = context.events.pop_front() {
             self.federation.handle_event(&event);
             self.witness.handle_event(context, &event);
-
             self.broadcast.handle_event(context, &self.witness, &event);
-
             self.lookup.handle_event(context, &event);
-
             self.sessions.handle_event(context, &mut self.witness, &event);
-
             self.relay.handle_event(context, &event);
         }
         has_events
@@ -217,13 +201,9 @@ impl Components {
     fn flush(&mut self, context: &mut Context) {
         self.federation.flush(context);
         self.sessions.flush(context, &mut self.witness);
-
         self.lookup.flush(context, &mut self.witness, &mut self.broadcast);
-
         self.witness.flush(context);
-
         self.broadcast.flush(context, &mut self.witness);
-
         let Self { witness, broadcast, sessions, relay, .. } = self;
         relay.flush(context, &mut Routes { witness, broadcast, sessions });
     }

@@ -12,7 +12,6 @@ use zoweave_runtime::machine::Io;
 
 use crate::contacts::AccessRules;
 use crate::event_log::EventLog;
-
 use crate::keyring::{JournalEntry, KeyringStorage};
 use crate::statistics::NodeCounters;
 use crate::{Event, Reply};

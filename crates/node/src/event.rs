@@ -1,7 +1,7 @@
 //! What one component of the node tells the others. Every component sees each event within the
 //! step that emitted it, so their reactions commit together.
 
-use zoweave_protocol::{AgentId, Evidence, HubId, StateVersion, Tip};
+use zoweave_protocol::{AgentId, Evidence, HubId};
 use zoweave_runtime::LinkId;
 
 use crate::identity::RecoveryCause;
@@ -9,9 +9,8 @@ use crate::identity::RecoveryCause;
 #[derive(Debug, Clone)]
 pub enum Event {
     // From links and identity.
-    /// A home hub accepted the node's invitation on `link`.
+    /// A home hub accepted the node's invitation on a new link.
     LinkUp {
-        link: LinkId,
         hub: HubId,
         /// Set on the first link to each process of the hub.
         is_hub_restarted: bool,
@@ -29,9 +28,9 @@ pub enum Event {
     AgentDetached {
         agent: AgentId,
     },
+    /// The agent's `confirmed_version` has advanced.
     VersionConfirmed {
         agent: AgentId,
-        version: StateVersion,
     },
     /// A local agent was created or has rotated.
     AgentKeysAdded,
@@ -61,18 +60,13 @@ pub enum Event {
     /// A pinned peer has a later tip or a higher fence. Its earlier keys are revoked.
     PinAdvanced {
         agent: AgentId,
-        tip: Tip,
         fence: u32,
-        is_emergency: bool,
-        is_retired: bool,
     },
     PeerDuplicitous {
         agent: AgentId,
     },
     /// The hub has brought the pins up to date on a new primary link.
     PinsSynchronized,
-
-    // From the outbox, the inbox and tasks.
 
     // From the machine.
     /// A graceful stop has begun.

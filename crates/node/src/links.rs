@@ -243,7 +243,7 @@ impl Links {
         }
         let previous_process_id = std::mem::replace(&mut hub.process_id, hub_process_id);
         let is_hub_restarted = previous_process_id != hub_process_id;
-        context.emit(Event::LinkUp { link, hub: hub.invitation.hub, is_hub_restarted });
+        context.emit(Event::LinkUp { hub: hub.invitation.hub, is_hub_restarted });
         if self.primary_link.is_none() {
             self.select_primary_link(context);
         }

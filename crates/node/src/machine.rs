@@ -14,6 +14,7 @@ use crate::pins::Pins;
 use crate::statistics::NodeStatistics;
 use crate::{Command, Context, Event, NodeConfig, Reply};
 
+/// Holds agents' keys, outbox and inbox. [`Machine`] gives the call order.
 pub struct Node {
     shared: SharedState,
     components: Components,
@@ -74,13 +75,9 @@ impl Machine for Node {
 
 impl Components {
     fn start(context: &mut Context) -> Self {
-        let identity = Identity::start(context);
-
-        let pins = Pins::start(context);
-
         Self {
-            identity,
-            pins,
+            identity: Identity::start(context),
+            pins: Pins::start(context),
             federation: FederationUpdates::start(context),
             directory: Directory::default(),
             messaging: Messaging::start(context),
@@ -120,7 +117,6 @@ impl Components {
             Frame::Hello(hello) => self.identity.links.handle_hello(link, hello),
             Frame::Error(error) => self.identity.links.handle_error(link, error),
             Frame::Session(frame) => self.identity.handle_frame(context, link, frame),
-
             Frame::Broadcast(frame) => self.pins.handle_broadcast_frame(context, link, frame),
             Frame::Lookup(LookupFrame::Answer(answers)) => {
                 self.pins.handle_answers(context, answers)
@@ -129,11 +125,9 @@ impl Components {
             Frame::Lookup(LookupFrame::Shown(_)) => {}
             Frame::Lookup(_) => context.io.close(link),
             Frame::Directory(frame) => self.directory.handle_frame(context, frame),
-
             Frame::Relay(frame) => {
                 self.pass_to_messaging(context, MessagingInput::Frame(link, frame))
             }
-
             Frame::Group(_) => context.io.close(link),
         }
     }
@@ -141,14 +135,12 @@ impl Components {
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
         match command {
             Command::Identity(command) => self.identity.handle_command(context, request, command),
-
             Command::Directory(command) => {
                 self.directory.handle_command(context, &self.identity, request, command);
             }
             Command::Pins(command) => {
                 self.pins.handle_command(context, &self.identity, request, command)
             }
-
             Command::Outbox(command) => {
                 self.pass_to_messaging(context, MessagingInput::Outbox(request, command))
             }
@@ -158,7 +150,6 @@ impl Components {
             Command::Tasks(command) => {
                 self.pass_to_messaging(context, MessagingInput::Tasks(request, command))
             }
-
             Command::Contacts(command) => {
                 crate::contacts::handle_command(context, &self.identity, request, command);
             }

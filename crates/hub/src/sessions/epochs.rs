@@ -77,7 +77,7 @@ impl Sessions {
         } else if session.state != SessionState::Attaching {
             return false;
         }
-        if let Some(session) = self.remove_session(context, agent) {
+        if let Some(session) = self.remove_session(agent) {
             let last_version = session.last_version.max(presented.version);
             let state = SessionState::Attaching;
             self.insert_session(
@@ -143,7 +143,7 @@ impl Sessions {
         if self.sessions.get(&agent).is_some_and(|previous| previous.link != pending.link) {
             self.notify_node(agent);
         }
-        self.remove_session(context, agent);
+        self.remove_session(agent);
         let session = Session {
             attachment,
             tip,
@@ -225,13 +225,10 @@ impl Sessions {
     }
 
     /// Stops serving the epoch, tells the node, and schedules the detach round.
-    pub(super) fn suspend_session(&mut self, context: &mut Context, agent: AgentId) {
+    pub(super) fn suspend_session(&mut self, context: &Context, agent: AgentId) {
         self.notify_node(agent);
         let Some(session) = self.sessions.get_mut(&agent) else { return };
-        if std::mem::replace(&mut session.state, SessionState::Suspended) == SessionState::Attached
-        {
-            context.emit(Event::AgentDetached { agent });
-        }
+        session.state = SessionState::Suspended;
         self.timers.set_if_earlier(Timer::Detach(agent), context.io.now.monotonic + RESUME_WINDOW);
         self.wake_logins(agent);
     }
@@ -243,7 +240,7 @@ impl Sessions {
         witness: &mut Witness,
         agent: AgentId,
     ) {
-        if let Some(session) = self.remove_session(context, agent) {
+        if let Some(session) = self.remove_session(agent) {
             witness.propose_record(context, agent, session.to_final_attachment().into());
             self.wake_logins(agent);
         }
@@ -279,14 +276,11 @@ impl Sessions {
         self.sessions.insert(agent, session);
     }
 
-    fn remove_session(&mut self, context: &mut Context, agent: AgentId) -> Option<Session> {
+    fn remove_session(&mut self, agent: AgentId) -> Option<Session> {
         let session = self.sessions.swap_remove(&agent)?;
         self.timers.cancel(&Timer::Detach(agent));
         if let Some(node) = self.nodes.get_mut(&session.link) {
             node.agents.swap_remove(&agent);
-        }
-        if session.state == SessionState::Attached {
-            context.emit(Event::AgentDetached { agent });
         }
         Some(session)
     }

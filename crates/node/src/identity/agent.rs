@@ -309,7 +309,7 @@ impl Agent {
     pub(super) fn confirm_version(&mut self, context: &mut Context, version: StateVersion) {
         if self.confirmed_version < version && version <= self.version {
             self.confirmed_version = version;
-            context.emit(Event::VersionConfirmed { agent: self.id(), version });
+            context.emit(Event::VersionConfirmed { agent: self.id() });
         }
     }
 

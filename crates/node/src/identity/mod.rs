@@ -284,7 +284,7 @@ impl Identity {
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match *event {
             Event::StopRequested => self.begin_stop(context),
-            Event::LinkUp { hub, is_hub_restarted, .. } => {
+            Event::LinkUp { hub, is_hub_restarted } => {
                 self.start_reattachment(context, hub, is_hub_restarted)
             }
             Event::PeerDuplicitous { agent } if self.agents.contains_key(&agent) => {

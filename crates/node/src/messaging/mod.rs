@@ -190,9 +190,7 @@ impl Pipeline {
             }
             Event::AgentKeysAdded => self.transmitter.discard_process_keys(),
             Event::AgentDetached { agent } => self.inbox.handle_detach(services, agent),
-            Event::VersionConfirmed { agent, .. } => {
-                self.inbox.handle_confirmation(services, agent)
-            }
+            Event::VersionConfirmed { agent } => self.inbox.handle_confirmation(services, agent),
             Event::AgentRecovered { agent, cause } => {
                 self.outbox.record_recovery(services, agent, cause);
                 self.end_tasks(services, agent, FailureReason::Restored);
@@ -204,7 +202,7 @@ impl Pipeline {
                 self.receiver.resume_sender(agent);
                 self.outbox.schedule_recipient(agent);
             }
-            Event::PinAdvanced { agent, fence, .. } => {
+            Event::PinAdvanced { agent, fence } => {
                 services.tasks.handle_peer_fence(services.context, agent, fence);
                 self.outbox.resend_to_recipient(agent);
             }

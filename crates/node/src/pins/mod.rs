@@ -126,16 +126,15 @@ impl Pins {
             merge_events(agent, old_state, events, |number| table::get_event(store, agent, number));
         table::put_events(&mut context.io.store, merge.changed_events());
         if let Some(state) = merge.state {
-            let (tip, fence, is_retired) = (state.tip, state.fence, state.is_retired());
+            let (tip, fence) = (state.tip, state.fence);
             self.update_pin(context, state, |_| {});
-            let is_emergency = was_pinned && merge.appended.iter().any(is_emergency_rotation);
             if was_pinned {
-                context.emit(Event::PinAdvanced { agent, tip, fence, is_emergency, is_retired });
+                context.emit(Event::PinAdvanced { agent, fence });
             }
             if !merge.appended.is_empty() {
                 self.watch_list.handle_pin_advanced(agent, tip);
                 if was_pinned {
-                    let emergency = is_emergency;
+                    let emergency = merge.appended.iter().any(is_emergency_rotation);
                     context.publish(EventData::PinAdvanced { peer: agent, tip, emergency });
                 }
             }

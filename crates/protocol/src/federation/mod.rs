@@ -5,6 +5,8 @@ mod file;
 mod planning;
 mod publication;
 mod succession;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
@@ -153,9 +155,6 @@ impl Group {
         self.members().any(|member| member == hub)
     }
 }
-
-#[cfg(test)]
-mod tests;
 
 impl SigningGroup<'_> {
     pub fn threshold(&self) -> usize {

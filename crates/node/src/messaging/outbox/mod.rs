@@ -165,7 +165,7 @@ impl Outbox {
         let mut scan = PagedScan::new((agent, MessageId::MIN)..=(agent, MessageId::MAX));
         while let Some(rows) = scan.read_page(services.store(), &PENDING) {
             for (key, message) in rows {
-                // The row is read again, since finishing a neighbour changes it.
+                // The row is read again, since finishing a neighbor changes it.
                 if let Some(reason) = get_reason(services, key, &message)
                     && let Some(message) = services.store().get(&PENDING, &key)
                 {

@@ -30,7 +30,7 @@ pub(super) struct PendingMessage {
     pub size_bytes: u32,
     /// Detects an idempotency key that is used again for a different message.
     pub fingerprint: u32,
-    /// The neighbours in the stream. Read them through [`super::stream::Stream`], since the
+    /// The neighbors in the stream. Read them through [`super::stream::Stream`], since the
     /// `previous` of its head and the `next` of its tail are not kept up to date.
     pub previous: Option<MessageId>,
     pub next: Option<MessageId>,
