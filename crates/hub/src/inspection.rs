@@ -9,7 +9,6 @@ use zoweave_protocol::{
 use crate::Context;
 use crate::relay::{Usage, read_mailbox_usage};
 use crate::sessions::Sessions;
-use crate::status::get_hub_name;
 use crate::witness::{AgentStatus, Witness};
 
 const AGENTS_PER_PAGE: usize = 50;
@@ -115,7 +114,7 @@ impl Inspector<'_> {
                 AgentStatus::HomedElsewhere(_) => "homed_elsewhere",
                 AgentStatus::Active => "active",
             },
-            home_hub: get_hub_name(self.context, key_state.home_hub),
+            home_hub: self.context.federation.format_hub_name(key_state.home_hub),
             is_attached: self.sessions.get_attached_link(id).is_some(),
             tip: key_state.tip,
             mailbox: read_mailbox_usage(&self.context.io.store, id),
@@ -123,13 +122,14 @@ impl Inspector<'_> {
     }
 
     fn summarize_event(&self, event: &KeyEvent) -> EventSummary {
+        let federation = &self.context.federation;
         EventSummary {
             tip: event.tip(),
             signing_key: event.signing_key(),
             encryption_key: event.encryption_key(),
             next_key_digest: KeyState::from_verified_event(event).next_key_digest,
-            home_hub: get_hub_name(self.context, event.home_hub()),
-            previous_hub: event.previous_hub().map(|hub| get_hub_name(self.context, hub)),
+            home_hub: federation.format_hub_name(event.home_hub()),
+            previous_hub: event.previous_hub().map(|hub| federation.format_hub_name(hub)),
             reason: event.verify_statement().map(|statement| statement.reason),
             has_receipt: event.has_receipt(),
         }

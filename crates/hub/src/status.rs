@@ -109,7 +109,7 @@ impl HubStatus {
         let connected_count =
             peers.iter().filter(|peer| peer.is_cosigner && peer.is_connected).count();
         Self {
-            name: get_hub_name(context, context.hub_id),
+            name: context.federation.format_hub_name(context.hub_id),
             id: context.hub_id,
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: context.process_id,
@@ -192,9 +192,4 @@ pub(crate) fn describe_peers(
         .collect();
     peers.sort_by(|left, right| left.name.cmp(&right.name));
     peers
-}
-
-/// Returns the key of a hub that has left the federation.
-pub(crate) fn get_hub_name(context: &Context, hub: HubId) -> String {
-    context.federation.get_hub(hub).map_or_else(|| hub.to_string(), |entry| entry.name.clone())
 }

@@ -69,6 +69,13 @@ macro_rules! implement_arithmetic {
 implement_arithmetic!(Instant, from_micros, as_micros);
 implement_arithmetic!(Timestamp, from_millis, as_millis);
 
+impl Timestamp {
+    /// Returns the distance to `other`, whichever is earlier.
+    pub fn abs_diff(self, other: Self) -> Duration {
+        Duration::from_millis(self.0.abs_diff(other.0))
+    }
+}
+
 impl From<SystemTime> for Timestamp {
     fn from(time: SystemTime) -> Self {
         Self(0) + time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()

@@ -3,7 +3,7 @@
 use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use zeroize::Zeroizing;
 
@@ -73,6 +73,18 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
         .create(path)
         .map_err(add_context("create", path))?;
     sync_parent_directory(path)
+}
+
+/// Lists the `.json` files in `directory`, in no particular order. A missing directory has none.
+pub fn list_json_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    if directory.try_exists()? {
+        for entry in directory.read_dir().map_err(add_context("list", directory))? {
+            paths.push(entry?.path());
+        }
+    }
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+    Ok(paths)
 }
 
 /// Makes the creation, removal or renaming of `path` durable.

@@ -89,8 +89,7 @@ impl IdentityInfo {
     ) -> Self {
         let key_state = key_state.map(|state| KeyStateInfo {
             tip: state.tip,
-            hub: (federation.get_hub(state.home_hub))
-                .map_or_else(|| state.home_hub.to_string(), |hub| hub.name.clone()),
+            hub: federation.format_hub_name(state.home_hub),
             signing_key: state.signing_key,
             encryption_key: state.encryption_key,
         });

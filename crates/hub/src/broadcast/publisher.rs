@@ -84,7 +84,7 @@ impl Publisher {
         let now = context.io.now.monotonic;
         let home = event.previous_hub().unwrap_or(event.home_hub());
         if home == context.hub_id {
-            let is_routine = has_reason(event, RotationReason::Routine);
+            let is_routine = event.claims_reason(RotationReason::Routine);
             let interval = if is_routine { ROUTINE_INTERVAL } else { URGENT_INTERVAL };
             return self.last_published_at.map_or(now, |time| now.max(time + interval));
         }
@@ -177,12 +177,12 @@ impl Broadcast {
         let event = context.io.store.get(&UNPUBLISHED, &key)?;
         let mut is_needed = !self.archive.is_covered(context, &event);
         // After a restore, nodes repeat rotations that this hub's previous process has published.
-        if is_needed && !self.is_synchronized() && has_reason(&event, RotationReason::Routine) {
+        if is_needed && !self.is_synchronized() && event.claims_reason(RotationReason::Routine) {
             self.publisher.held_rotations.insert(key);
             return None;
         }
         if is_needed && self.archive.is_using_reserve(context.hub_id, Quota::Rotations) {
-            if !has_reason(&event, RotationReason::Emergency) {
+            if !event.claims_reason(RotationReason::Emergency) {
                 tracing::warn!(%agent, "half of the broadcast quota is used; leaving a rotation to others");
                 is_needed = false;
             } else if let Some(&time) =
@@ -202,13 +202,9 @@ impl Broadcast {
         let bulletin = Bulletin::sign(&content, context.io.now.wall, &context.config.key);
         let id = bulletin.compute_id(&content);
         let is_urgent = !matches!(&content, BulletinContent::Rotations(events)
-            if events.iter().all(|event| has_reason(event, RotationReason::Routine)));
+            if events.iter().all(|event| event.claims_reason(RotationReason::Routine)));
         if !self.store_bulletin(context, Route::Origin { is_urgent }, id, &bulletin, &content) {
             tracing::warn!(?id, "this hub's broadcast quota is exhausted");
         }
     }
-}
-
-fn has_reason(event: &KeyEvent, reason: RotationReason) -> bool {
-    event.unverified_statement().is_some_and(|statement| statement.reason == reason)
 }

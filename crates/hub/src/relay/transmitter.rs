@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::wire::relay::{RelayFrame, Transfer, WINDOW_BYTES};
 use zoweave_protocol::{Envelope, Instant};
 use zoweave_runtime::{Io, LinkId};
@@ -191,15 +190,8 @@ impl Transmitter {
             if let Some(window) = self.windows.get_mut(&link) {
                 window.silent_since.get_or_insert(io.now.monotonic);
             }
-            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-            let mut transfers = transfers.into_iter().peekable();
-            while let Some(transfer) = transfers.next() {
-                batch_bytes += transfer.envelope.size_bytes();
-                batch.push(transfer);
-                if batch_bytes >= TARGET_BATCH_BYTES || transfers.peek().is_none() {
-                    io.send_early(link, RelayFrame::Transfer(std::mem::take(&mut batch)));
-                    batch_bytes = 0;
-                }
+            for frame in RelayFrame::batch_transfers(transfers) {
+                io.send_early(link, frame);
             }
         }
     }

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use axum::extract::{Path, Request, State};
 use axum::http::StatusCode;
-use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
 use axum::{Json, Router};
 use zoweave_protocol::{AgentId, Digest, InvitationId};
+use zoweave_runtime::http::parse_bearer_token;
 use zoweave_runtime::monitoring::Metrics;
 use zoweave_runtime::{Handle, RequestError};
 
@@ -55,10 +55,8 @@ async fn check_token(
     next: Next,
 ) -> Result<Response, AdminError> {
     let expected = Digest::hash_bytes(state.directory.read_admin_token()?.as_bytes());
-    (request.headers().get(AUTHORIZATION))
-        .and_then(|header| header.to_str().ok()?.trim().split_once(' '))
-        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-        .filter(|(_, token)| Digest::hash_bytes(token.trim().as_bytes()) == expected)
+    parse_bearer_token(request.headers())
+        .filter(|token| Digest::hash_bytes(token.as_bytes()) == expected)
         .ok_or(AdminError::Unauthorized)?;
     Ok(next.run(request).await)
 }

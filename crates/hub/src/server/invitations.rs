@@ -46,17 +46,10 @@ impl HubDirectory {
 
     /// Returns the records, oldest first.
     pub fn list_invitations(&self) -> io::Result<Vec<InvitationRecord>> {
-        let directory = self.invitations_directory();
         let mut records: Vec<InvitationRecord> = Vec::new();
-        if directory.try_exists()? {
-            for entry in directory.read_dir().map_err(files::add_context("list", &directory))? {
-                let path = entry?.path();
-                if path.extension().is_some_and(|extension| extension == "json") {
-                    let record =
-                        serde_json::from_str(&files::read_text(&path)?).map_err(io::Error::from);
-                    records.push(record.map_err(files::add_context("read", &path))?);
-                }
-            }
+        for path in files::list_json_files(&self.invitations_directory())? {
+            let record = serde_json::from_str(&files::read_text(&path)?).map_err(io::Error::from);
+            records.push(record.map_err(files::add_context("read", &path))?);
         }
         records.sort_by_key(|record| (record.issued_at, record.id));
         Ok(records)

@@ -24,8 +24,8 @@ pub async fn run_hub(
 ) -> Result<(), ServerError> {
     let config = directory.load_hub_config()?;
     directory.read_admin_token()?;
-    let entry = config.federation.get_hub(config.key.public_key().into());
-    let source = format!("hub {}", entry.expect("the loaded federation lists this hub").name);
+    let hub_name = config.federation.format_hub_name(config.key.public_key().into());
+    let source = format!("hub {hub_name}");
     let webhook =
         directory.common.alert_webhook.clone().map(|url| Webhook::new(url, source)).transpose()?;
     let admin_listener = bind_listener(directory.admin_listen)?;

@@ -173,6 +173,5 @@ impl Sessions {
 }
 
 fn claims_emergency(login: &Login) -> bool {
-    let statement = login.events.last().and_then(|event| event.unverified_statement());
-    statement.is_some_and(|statement| statement.reason == RotationReason::Emergency)
+    login.events.last().is_some_and(|event| event.claims_reason(RotationReason::Emergency))
 }

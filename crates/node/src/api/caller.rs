@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
-use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{ApiError, BatchResults, ErrorCode, ListQuery, Name};
+use zoweave_runtime::http::parse_bearer_token;
 
 use super::ApiState;
 use super::extract::check_range;
@@ -34,13 +34,9 @@ impl FromRequestParts<Arc<ApiState>> for Caller {
         parts: &mut Parts,
         state: &Arc<ApiState>,
     ) -> Result<Self, HttpError> {
-        let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-        let token = match header.and_then(|value| value.split_once(' ')) {
-            Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => token.trim(),
-            _ => {
-                let message = "the header Authorization: Bearer TOKEN is missing; `zoweave node token` prints a token";
-                return Err(ApiError::new(ErrorCode::Unauthorized, message).into());
-            }
+        let Some(token) = parse_bearer_token(&parts.headers) else {
+            let message = "the header Authorization: Bearer TOKEN is missing; `zoweave node token` prints a token";
+            return Err(ApiError::new(ErrorCode::Unauthorized, message).into());
         };
         let scope = state.authenticate_token(token)?.agent;
         Ok(Self {

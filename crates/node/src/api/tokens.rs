@@ -109,13 +109,8 @@ impl Tokens {
     pub fn list_tokens(&self) -> Result<Vec<TokenInfo>, TokenError> {
         let directory = self.secrets_directory.join(NAMED_TOKEN_DIRECTORY);
         let mut tokens = Vec::new();
-        if directory.try_exists()? {
-            for entry in fs::read_dir(&directory).map_err(files::add_context("list", &directory))? {
-                let path = entry?.path();
-                if path.extension().is_some_and(|extension| extension == "json") {
-                    tokens.extend(read_token_file(&path)?.map(|file| file.info));
-                }
-            }
+        for path in files::list_json_files(&directory)? {
+            tokens.extend(read_token_file(&path)?.map(|file| file.info));
         }
         tokens.sort_by(|left, right| left.name.cmp(&right.name));
         Ok(tokens)

@@ -118,7 +118,7 @@ fn set_access_rule(
     rule: AccessRule,
 ) -> Result<AccessRule, ApiError> {
     if let Some(name) = &rule.agent {
-        identity.find_agent(name).ok_or_else(|| ApiError::unknown_agent(name))?;
+        identity.require_agent(name)?;
     }
     let sender =
         rule.sender.map(|address| resolve_address(context, identity, &address)).transpose()?;

@@ -96,7 +96,7 @@ impl Directory {
         name: Name,
         card: Option<CardRequest>,
     ) -> Result<(), ApiError> {
-        let agent = identity.find_agent(&name).ok_or_else(|| ApiError::unknown_agent(&name))?;
+        let agent = identity.require_agent(&name)?.id();
         let content = card.map(|CardRequest { title, description, tags, details }| CardContent {
             title,
             description,

@@ -157,10 +157,6 @@ impl Identity {
         ApiError::new(ErrorCode::NeedsSecret, message)
     }
 
-    fn require_agent(&self, name: &Name) -> Result<&Agent, ApiError> {
-        Ok(&self.agents[&self.find_agent(name).ok_or_else(|| ApiError::unknown_agent(name))?])
-    }
-
     fn describe_node(&mut self, context: &Context) -> NodeStatus {
         let mut agent_counts = BTreeMap::new();
         for agent in self.agents.values() {
@@ -172,11 +168,10 @@ impl Identity {
         let ready =
             self.links.get_primary_link().is_some() && !is_waiting && self.is_discovery_complete();
         let has_rotation_secret = self.secrets.list_secrets().next().is_some();
-        let hub = context.federation.get_hub(self.default_hub);
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: context.process_id,
-            hub: hub.map_or_else(|| self.default_hub.to_string(), |hub| hub.name.clone()),
+            hub: context.federation.format_hub_name(self.default_hub),
             hub_connected: self.links.get_first_link(self.default_hub).is_some(),
             ready,
             has_rotation_secret,

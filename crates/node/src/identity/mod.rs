@@ -25,6 +25,7 @@ mod waiters;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use zoweave_client::types::ApiError;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::SessionFrame;
@@ -109,6 +110,12 @@ impl Identity {
 
     pub fn find_agent(&self, name: &str) -> Option<AgentId> {
         self.ids_by_name.get(name).copied()
+    }
+
+    /// As [`Self::find_agent`], for a name in an API request.
+    pub fn require_agent(&self, name: &str) -> Result<&Agent, ApiError> {
+        let id = self.find_agent(name).ok_or_else(|| ApiError::unknown_agent(name))?;
+        Ok(&self.agents[&id])
     }
 
     pub fn get_agent(&self, agent: AgentId) -> Option<&Agent> {

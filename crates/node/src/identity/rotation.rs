@@ -97,8 +97,7 @@ impl Identity {
         }
         if !agent.stored.is_acknowledged
             && let Some(event) = tables::read_event(&context.io.store, id, sequence_number)
-            && let Some(Statement { reason: RotationReason::Emergency, .. }) =
-                event.unverified_statement()
+            && event.claims_reason(RotationReason::Emergency)
         {
             self.cosigners.show_tip(context, agent);
         }

@@ -39,7 +39,7 @@ impl Services<'_, '_> {
     }
 
     pub fn find_agent(&self, name: &Name) -> Result<AgentId, ApiError> {
-        self.identity.find_agent(name).ok_or_else(|| ApiError::unknown_agent(name))
+        self.identity.require_agent(name).map(Agent::id)
     }
 
     pub fn get_agent_name(&self, agent: AgentId) -> Option<Name> {

@@ -18,7 +18,7 @@ use zoweave_protocol::key_log::{MergeOutcome, merge_events};
 use zoweave_protocol::notice::NoticeVerifier;
 use zoweave_protocol::{
     AgentId, AlertKind, Credentials, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState,
-    PublicKey, RotationReason, Statement, Tip,
+    PublicKey, RotationReason, Tip,
 };
 
 use self::resolver::Resolver;
@@ -179,8 +179,7 @@ impl From<&KeyState> for Peer {
 }
 
 fn is_emergency_rotation(event: &KeyEvent) -> bool {
-    let is_emergency = |statement: Statement| statement.reason == RotationReason::Emergency;
-    event.unverified_statement().is_some_and(is_emergency) && event.verify_statement().is_some()
+    event.claims_reason(RotationReason::Emergency) && event.verify_statement().is_some()
 }
 
 /// Returns whether the node stores a verified log of `agent`.

@@ -23,8 +23,7 @@ pub async fn run_node(
     let config = directory.load_node_config()?;
     let tokens = directory.open_tokens();
     tokens.read_default_token().map_err(std::io::Error::other)?;
-    let hub = config.read_default_hub();
-    let hub_name = config.federation.get_hub(hub).map_or(hub.to_string(), |hub| hub.name.clone());
+    let hub_name = config.federation.format_hub_name(config.read_default_hub());
     let source = format!("node {} of hub {hub_name}", directory.listen);
     let webhook =
         directory.common.alert_webhook.clone().map(|url| Webhook::new(url, source)).transpose()?;

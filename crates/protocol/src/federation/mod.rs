@@ -102,6 +102,11 @@ impl Federation {
         self.get_index(hub).map(|index| &self.hubs()[index])
     }
 
+    /// Returns the hub's name, or its key as text if this version does not list it.
+    pub fn format_hub_name(&self, hub: HubId) -> String {
+        self.get_hub(hub).map_or_else(|| hub.to_string(), |entry| entry.name.clone())
+    }
+
     /// Finds a hub by name, in any letter case.
     pub fn find_hub(&self, name: &str) -> Option<&HubEntry> {
         let indexes = &self.0.indexes_by_name;

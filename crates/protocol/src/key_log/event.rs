@@ -7,7 +7,7 @@ use zoweave_keri as keri;
 
 use super::kel::{Content, Fields};
 use super::statement::SignedStatement;
-use super::{KeyState, Statement};
+use super::{KeyState, RotationReason, Statement};
 use crate::{AgentId, Digest, EncryptionKey, HubId, PublicKey, Signature, SigningKey, Tip};
 use crate::{codec, parallel};
 
@@ -133,6 +133,11 @@ impl KeyEvent {
     /// What the statement claims, for a caller that verifies only statements of interest.
     pub fn unverified_statement(&self) -> Option<Statement> {
         self.statement.as_deref().map(|signed| signed.statement)
+    }
+
+    /// Whether the unverified statement gives `reason`.
+    pub fn claims_reason(&self, reason: RotationReason) -> bool {
+        self.unverified_statement().is_some_and(|statement| statement.reason == reason)
     }
 
     /// Replaces the statement. `signing_key` is the one that this event introduces.

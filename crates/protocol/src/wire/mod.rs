@@ -100,13 +100,20 @@ pub fn is_relayable(entry: &impl Serialize) -> bool {
 pub fn split_into_batches<T: Serialize>(
     entries: impl IntoIterator<Item = T>,
 ) -> impl Iterator<Item = Vec<T>> {
+    split_by_size(entries, codec::compute_encoded_size)
+}
+
+fn split_by_size<T>(
+    entries: impl IntoIterator<Item = T>,
+    measure_entry: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = Vec<T>> {
     let mut entries = entries.into_iter();
     std::iter::from_fn(move || {
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while byte_count < TARGET_BATCH_BYTES
             && let Some(entry) = entries.next()
         {
-            byte_count += codec::compute_encoded_size(&entry);
+            byte_count += measure_entry(&entry);
             batch.push(entry);
         }
         (!batch.is_empty()).then_some(batch)

@@ -5,7 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, EnvelopeKey, HubId};
+use super::split_by_size;
+use crate::{AgentId, Envelope, EnvelopeKey, HubId};
 
 /// Sustains 100 MB/s on a link with a round trip of 300 ms.
 pub const WINDOW_BYTES: usize = 32 << 20;
@@ -27,8 +28,15 @@ pub enum RelayFrame {
     },
     /// Node to hub: deliver again to this agent, after the node answered [`Refusal::InboxFull`].
     ResumeDelivery {
-        recipient: crate::AgentId,
+        recipient: AgentId,
     },
+}
+
+impl RelayFrame {
+    /// Returns `transfers` in order, in frames of about the target batch size.
+    pub fn batch_transfers(transfers: Vec<Transfer>) -> impl Iterator<Item = Self> {
+        split_by_size(transfers, |transfer| transfer.envelope.size_bytes()).map(Self::Transfer)
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -257,9 +257,7 @@ impl PendingRound {
     /// forbids signing this round.
     fn sign_confirmed(&mut self, context: &mut Context, replica: &Replica) -> bool {
         let (now, requester) = (context.io.now.wall, self.check.requester);
-        let issued_at = self.header.issued_at;
-        let offset = now.duration_since(issued_at).max(issued_at.duration_since(now));
-        if offset > context.config.settings.max_clock_skew {
+        if now.abs_diff(self.header.issued_at) > context.config.settings.max_clock_skew {
             requester.send_reply(context, GroupReply::ClockMismatch { cosigner_time: now });
             return false;
         }

@@ -158,8 +158,7 @@ impl Rounds {
     ) {
         let Some(round) = self.rounds.get_mut(&round_id) else { return };
         let (now, max_clock_skew) = (context.io.now, context.config.settings.max_clock_skew);
-        let offset =
-            now.wall.duration_since(cosigner_time).max(cosigner_time.duration_since(now.wall));
+        let offset = now.wall.abs_diff(cosigner_time);
         round.clock_mismatches.insert(cosigner);
         if offset <= max_clock_skew
             && now.monotonic.duration_since(round.started_at) > max_clock_skew / 2

@@ -371,13 +371,12 @@ pub(super) fn build_received_message(
 ) -> Option<ReceivedMessage> {
     let StoredBody { notice, body } = services.store().get(&BODIES, &message.body_number)?;
     let copy = &message.copy;
-    let hub = services.context.federation.get_hub(copy.sender_hub);
     Some(ReceivedMessage {
         agent: services.get_agent_name(key.agent)?,
         sender: key.sender,
         id: key.id,
         payload: body.payload,
-        sender_hub: hub.map_or_else(|| copy.sender_hub.to_string(), |hub| hub.name.clone()),
+        sender_hub: services.context.federation.format_hub_name(copy.sender_hub),
         sender_tip: copy.sender_tip,
         notice: NoticeInfo {
             tip: copy.sender_tip,

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::{Transfer, WINDOW_BYTES};
@@ -141,16 +140,9 @@ impl Transmitter {
 
     pub fn send_sealed(&mut self, context: &mut Context) {
         for (link, transfers) in self.sealed.drain(..) {
-            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-            for transfer in transfers {
-                if batch_bytes >= TARGET_BATCH_BYTES {
-                    context.io.send(link, RelayFrame::Transfer(std::mem::take(&mut batch)));
-                    batch_bytes = 0;
-                }
-                batch_bytes += transfer.envelope.size_bytes();
-                batch.push(transfer);
+            for frame in RelayFrame::batch_transfers(transfers) {
+                context.io.send(link, frame);
             }
-            context.io.send(link, RelayFrame::Transfer(batch));
         }
     }
 
