@@ -9,16 +9,20 @@ mod directory;
 mod event;
 mod federation;
 pub mod inspection;
-pub mod links;
+mod links;
 mod lookup;
 mod machine;
 pub mod relay;
 pub mod server;
-pub mod sessions;
+mod sessions;
 pub mod status;
-pub mod witness;
+mod witness;
 
 pub use command::{Command, Reply};
-pub use context::{Context, HubConfig};
-pub use event::Event;
+pub use context::HubConfig;
 pub use machine::Hub;
+pub use sessions::SessionLimits;
+pub use witness::{GroupStatus, WitnessStatus};
+
+use context::Context;
+use event::Event;

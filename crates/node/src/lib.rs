@@ -10,16 +10,19 @@ mod directory;
 mod event;
 mod event_log;
 mod federation;
-pub mod identity;
+mod identity;
 pub mod keyring;
-pub mod links;
+mod links;
 mod machine;
 mod messaging;
-pub mod pins;
+mod pins;
 pub mod server;
 pub mod statistics;
 
 pub use command::{Command, Reply};
-pub use context::{Context, NodeConfig};
-pub use event::Event;
+pub use context::NodeConfig;
+pub use identity::{StoredKeys, read_log, read_stored_keys};
 pub use machine::Node;
+
+use context::Context;
+use event::Event;

@@ -186,10 +186,6 @@ impl Agent {
         self.stored.fence
     }
 
-    pub fn version(&self) -> StateVersion {
-        self.version
-    }
-
     /// The highest version that the hub has confirmed to this process.
     pub fn confirmed_version(&self) -> StateVersion {
         self.confirmed_version

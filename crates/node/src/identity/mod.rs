@@ -122,10 +122,6 @@ impl Identity {
         self.agents.get(&agent)
     }
 
-    pub fn list_agents(&self) -> impl Iterator<Item = &Agent> {
-        self.agents.values()
-    }
-
     /// Returns `None` unless the agent may claim, acknowledge and transmit.
     pub fn get_attached(&self, agent: AgentId) -> Option<Attached<'_>> {
         self.agents.get(&agent)?.get_attached()

@@ -23,7 +23,7 @@ use zoweave_protocol::{
 
 use self::resolver::Resolver;
 pub use self::resolver::{Resolution, ResolveError};
-pub use self::sender::{SenderCheck, SenderRejection, VerifiedSender};
+pub use self::sender::{SenderCheck, VerifiedSender};
 use self::table::PinTable;
 use self::watch::WatchList;
 use crate::{Context, Event};

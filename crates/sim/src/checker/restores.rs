@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use zoweave_client::types::ReceivedMessage;
-use zoweave_node::identity::read_stored_keys;
+use zoweave_node::read_stored_keys;
 use zoweave_protocol::{AgentId, TaskId, TaskState};
 
 use super::{Check, Model, ensure};

@@ -150,7 +150,7 @@ impl Driver {
     fn steal_keys(&mut self, agent: &Agent) -> (Vec<KeyEvent>, Vec<RotationSecret>) {
         let store = self.simulation.take_backup(Host::Node(agent.node)).snapshot.open_store();
         let secrets = self.simulation.keyring(agent.node).load_secrets().unwrap_or_default();
-        (zoweave_node::identity::read_log(&store, agent.id, 0, usize::MAX), secrets)
+        (zoweave_node::read_log(&store, agent.id, 0, usize::MAX), secrets)
     }
 
     fn choose_notice(&mut self, agent: AgentId) -> Option<Notice> {
