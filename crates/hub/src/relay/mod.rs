@@ -13,18 +13,17 @@ mod queue;
 mod quota;
 mod restarts;
 mod scheduler;
+mod transfers;
 mod transmitter;
-
-use std::time::Duration;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer};
-use zoweave_protocol::{AgentId, Envelope, Instant};
+use zoweave_protocol::wire::relay::RelayFrame;
+use zoweave_protocol::{AgentId, Instant};
 use zoweave_runtime::LinkId;
 
 use self::acknowledger::Acknowledger;
-use self::admission::{LinkOrder, check_envelope};
+use self::admission::LinkOrder;
 use self::backlog::{Backlog, EnvelopeSummary, Position};
 pub(crate) use self::delivery::Routes;
 use self::queue::{Destination, QueueId};
@@ -32,14 +31,9 @@ pub use self::quota::{BacklogUsage, Quotas, Usage};
 pub(crate) use self::quota::{list_mailbox_usage, read_mailbox_usage};
 use self::restarts::RestartNotifier;
 use self::scheduler::Scheduler;
-use self::transmitter::{CutThrough, InFlight, TransferId, Transmitter};
+use self::transmitter::{TransferId, Transmitter};
 use crate::links::LinkRole;
 use crate::{Context, Event};
-
-/// A node that refused an envelope says when to resume. These delays cover a signal that crossed
-/// with the refusal.
-const INBOX_FULL_RETRY_DELAY: Duration = Duration::from_secs(2);
-const NOT_ATTACHED_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Totals since the process started.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
@@ -70,18 +64,6 @@ pub(crate) struct Relay {
     resume_at: Option<Instant>,
     next_expiry_check: Instant,
     pub counters: RelayCounters,
-}
-
-/// What this process has done with an envelope that it is about to store.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Progress {
-    Received {
-        redelivered: bool,
-    },
-    /// Transmitted, and still awaiting the answer.
-    InTransit,
-    /// Transmitted, and to be transmitted again.
-    Returned,
 }
 
 impl Relay {
@@ -192,18 +174,7 @@ impl Relay {
     }
 
     pub fn flush(&mut self, context: &mut Context, routes: &mut Routes) {
-        while let Some((queue, position, cut_through)) =
-            self.transmitter.pop_timed_out(context.io.now.monotonic)
-        {
-            let CutThrough { source, envelope, .. } = cut_through;
-            self.store_and_acknowledge(
-                context,
-                source,
-                (queue, position),
-                &envelope,
-                Progress::InTransit,
-            );
-        }
+        self.store_timed_out_transfers(context);
         self.delete_expired(context);
         self.transmit_backlog(context, routes);
         for queue in self.shrunk_queues.drain(..) {
@@ -233,178 +204,6 @@ impl Relay {
         .min()
     }
 
-    fn receive_transfer(
-        &mut self,
-        context: &mut Context,
-        routes: &mut Routes,
-        (link, role): (LinkId, LinkRole),
-        transfer: Transfer,
-    ) {
-        let Transfer { tag, redelivered, envelope } = transfer;
-        let source = TransferId { link, tag };
-        self.counters.received_count += 1;
-        self.counters.received_bytes += envelope.size_bytes() as u64;
-        if let Err(refusal) = check_envelope(context, routes.sessions, (link, role), &envelope) {
-            return self.refuse_transfer(source, refusal);
-        }
-        let (queue, position) =
-            (QueueId::new(&envelope.header, context.hub_id), self.next_position);
-        self.next_position += 1;
-        if let Destination::Peer(hub) = queue.destination {
-            self.restarts.record_sender(hub, link);
-        }
-        match routes.find_link(context, queue.destination) {
-            Some(next_link)
-                if self.transmitter.can_cut_through(context.links, next_link)
-                    && self
-                        .transmitter
-                        .check_responsiveness(next_link, context.io.now.monotonic)
-                    && !self.scheduler.has_untransmitted(queue) =>
-            {
-                self.prepare_delivery(context, routes, next_link, &envelope);
-                let cut_through = CutThrough {
-                    source,
-                    envelope: envelope.clone(),
-                    received_at: context.io.now.monotonic,
-                };
-                self.transmitter.send_envelope(
-                    next_link,
-                    (queue, position),
-                    envelope,
-                    redelivered,
-                    Some(cut_through),
-                );
-            }
-            None if routes.is_unknown(context, queue.destination) => {
-                self.refuse_transfer(source, Refusal::UnknownRecipient)
-            }
-            _ => self.store_and_acknowledge(
-                context,
-                source,
-                (queue, position),
-                &envelope,
-                Progress::Received { redelivered },
-            ),
-        }
-    }
-
-    fn handle_ack(
-        &mut self,
-        context: &mut Context,
-        routes: &Routes,
-        in_flight: InFlight,
-        result: Result<(), Refusal>,
-    ) {
-        let retry_delay = match result {
-            Err(Refusal::InboxFull | Refusal::DiskFull) => Some(INBOX_FULL_RETRY_DELAY),
-            Err(Refusal::RecipientNotAttached) => Some(NOT_ATTACHED_RETRY_DELAY),
-            _ => None,
-        };
-        if let Some(delay) = retry_delay {
-            self.scheduler.pause_queue(in_flight.queue, context.io.now.monotonic + delay);
-            return self.return_to_backlog(context, in_flight);
-        }
-        self.scheduler.end_probe(in_flight.queue);
-        self.counters.forwarded_count += u64::from(result.is_ok());
-        if let Some(cut_through) = in_flight.cut_through {
-            let latency = context.io.now.monotonic.duration_since(cut_through.received_at);
-            context.measurements.timing.relay_latency.record_duration(latency);
-            let CutThrough { source, envelope, .. } = *cut_through;
-            if result.is_ok() && context.links.get_role(source.link) == Some(LinkRole::Node) {
-                let now = context.io.now.monotonic;
-                return self.acknowledger.defer_acknowledgement(now, source, envelope.size_bytes());
-            }
-            return self.acknowledger.acknowledge_early(source, result);
-        }
-        if let Some(EnvelopeSummary { key, .. }) =
-            self.delete_envelope(context, in_flight.queue, in_flight.position)
-            && let Err(refusal) = result
-            && let Some(sender_link) = routes.sessions.get_attached_link(key.sender)
-        {
-            context.io.send_early(sender_link, RelayFrame::Bounced { key, refusal });
-        }
-    }
-
-    /// Arranges for an unanswered or refused transfer to be transmitted again.
-    fn return_to_backlog(
-        &mut self,
-        context: &mut Context,
-        InFlight { queue, position, cut_through, .. }: InFlight,
-    ) {
-        match cut_through.as_deref() {
-            Some(CutThrough { source, envelope, .. }) => {
-                self.store_and_acknowledge(
-                    context,
-                    *source,
-                    (queue, position),
-                    envelope,
-                    Progress::Returned,
-                );
-            }
-            None if self.scheduler.contains_queue(queue) => {
-                self.scheduler.schedule_from(queue, position)
-            }
-            None => {}
-        }
-    }
-
-    /// Stores `envelope` as the only copy in its queue.
-    fn store_and_acknowledge(
-        &mut self,
-        context: &mut Context,
-        source: TransferId,
-        (queue, mut position): (QueueId, Position),
-        envelope: &Envelope,
-        progress: Progress,
-    ) {
-        if context.io.is_disk_full {
-            return self.refuse_transfer(source, Refusal::DiskFull);
-        }
-        let store = &mut context.io.store;
-        let is_clear = progress == Progress::Received { redelivered: false };
-        let invitation = context.links.get_invitation(source.link);
-        let mut summary =
-            EnvelopeSummary::new(envelope, invitation, is_clear.then_some(context.process_id));
-        let copy = self
-            .scheduler
-            .contains_queue(queue)
-            .then(|| Backlog::find_copy(store, queue, &summary))
-            .flatten();
-        match copy {
-            Some((later_position, _)) if later_position > position => {
-                return self.acknowledger.acknowledge_after_sync(source);
-            }
-            // A copy that was transmitted may be acknowledged at any moment, so its position
-            // cannot be reused.
-            Some((earlier_position, earlier))
-                if matches!(progress, Progress::Received { .. })
-                    && !self.scheduler.was_transmitted(queue, earlier_position) =>
-            {
-                (position, summary.clear_for) = (earlier_position, earlier.clear_for);
-            }
-            Some(_) => summary.clear_for = None,
-            None => {}
-        }
-        if let Err(refusal) = self.backlog.insert(
-            store,
-            (queue, position),
-            &summary,
-            envelope,
-            copy,
-            context.io.usable_disk_bytes,
-        ) {
-            return self.refuse_transfer(source, refusal);
-        }
-        if !matches!(progress, Progress::Received { .. }) {
-            self.scheduler.mark_transmitted(queue, position);
-        }
-        if progress != Progress::InTransit {
-            self.scheduler.schedule_from(queue, position);
-        }
-        self.counters.stored_count += 1;
-        self.acknowledger.acknowledge_after_sync(source);
-    }
-
     fn delete_envelope(
         &mut self,
         context: &mut Context,
@@ -413,10 +212,5 @@ impl Relay {
     ) -> Option<EnvelopeSummary> {
         self.shrunk_queues.insert(queue);
         self.backlog.remove(&mut context.io.store, queue, position)
-    }
-
-    fn refuse_transfer(&mut self, source: TransferId, refusal: Refusal) {
-        self.counters.refused_count += 1;
-        self.acknowledger.acknowledge_early(source, Err(refusal));
     }
 }

@@ -19,6 +19,7 @@ mod recovery;
 mod rotation;
 mod rotation_window;
 mod secrets;
+mod status;
 mod tables;
 mod waiters;
 

@@ -12,9 +12,11 @@
 mod expiry;
 mod inbox;
 mod outbox;
+mod paged_scan;
 mod services;
 mod tasks;
 mod transport;
+mod usage;
 
 use zoweave_client::types::AgentState;
 use zoweave_protocol::wire::RelayFrame;

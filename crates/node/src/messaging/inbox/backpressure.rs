@@ -7,7 +7,8 @@ use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::Refusal;
 
 use super::Inbox;
-use crate::messaging::services::{Services, Usage};
+use crate::messaging::services::Services;
+use crate::messaging::usage::Usage;
 
 /// The counterpart of `inbox_capacity` for large payloads.
 const CAPACITY_BYTES: u64 = 256 << 20;

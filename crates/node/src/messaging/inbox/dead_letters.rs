@@ -16,7 +16,8 @@ use super::poll::build_received_message;
 use super::tables::{
     BODIES, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredDeadLetter, UNFINISHED,
 };
-use crate::messaging::services::{PagedScan, Services};
+use crate::messaging::paged_scan::PagedScan;
+use crate::messaging::services::Services;
 
 /// Long enough for an operator's absence. It bounds the disk space of unattended dead letters.
 const RETENTION: Duration = Duration::from_hours(30 * 24);

@@ -6,6 +6,7 @@
 
 mod arrival;
 mod backpressure;
+mod claims;
 mod consumers;
 mod dead_letters;
 mod order;
@@ -30,8 +31,10 @@ use self::tables::{
     PRUNED_UNTIL, State, UNFINISHED,
 };
 use super::expiry::ExpiryIndex;
-use super::services::{PagedScan, Services, Usage};
+use super::paged_scan::PagedScan;
+use super::services::Services;
 use super::transport::Receipt;
+use super::usage::Usage;
 use crate::command::InboxCommand;
 
 /// A claim outlives its message's expiry. Its row is checked again at this interval.

@@ -23,8 +23,10 @@ pub(super) use self::submit::{Submission, create_message_id};
 pub(super) use self::tables::OutboxKey;
 use self::tables::{BODIES, EXPIRY, FINISHED, FinishedMessage, PENDING, PendingMessage};
 use super::expiry::ExpiryIndex;
-use super::services::{PagedScan, Services, Usage};
+use super::paged_scan::PagedScan;
+use super::services::Services;
 use super::transport::Transmitter;
+use super::usage::Usage;
 use crate::command::OutboxCommand;
 
 /// How long after `expires_at` a receipt is still awaited. The promised bound is 2 s.

@@ -11,8 +11,8 @@ use zoweave_protocol::{AgentId, HubId, Instant, MessageId, Name, Timestamp};
 use zoweave_runtime::Store;
 
 use super::tables::{OutboxKey, PENDING, PendingMessage};
-use crate::messaging::services::Usage;
 use crate::messaging::transport::TransferId;
+use crate::messaging::usage::Usage;
 
 /// Bounds the memory of a stream. Beyond it, the whole stream is resent.
 const MAX_SINGLE_RESEND_COUNT: u64 = 4096;

@@ -9,7 +9,8 @@ use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
 use super::stream::StreamKey;
 use super::tables::{BODIES, FINISHED, PENDING, PendingMessage};
 use super::{EXPIRY_GRACE_PERIOD, Outbox};
-use crate::messaging::services::{Services, Usage};
+use crate::messaging::services::Services;
+use crate::messaging::usage::Usage;
 use crate::{Context, contacts};
 
 /// Bounds the disk space of the node's pending messages.
