@@ -7,7 +7,7 @@ use zoweave_protocol::{
     AgentId, AlertKind, Federation, HubId, InvitationId, ProcessId, Settings, SigningKey,
 };
 use zoweave_runtime::alerts::AlertLog;
-use zoweave_runtime::federation::load_federation;
+use zoweave_runtime::federation::load_latest_federation;
 use zoweave_runtime::machine::{Io, LinkId};
 
 use crate::broadcast::ROTATION_QUOTA_BYTES;
@@ -80,7 +80,7 @@ impl SharedState {
         Self {
             hub_id: config.key.public_key().into(),
             process_id: ProcessId(io.generate_bytes()),
-            federation: load_federation(&mut io.store, &config.federation),
+            federation: load_latest_federation(&mut io.store, &config.federation),
             links: Links::default(),
             alerts: AlertLog::load(&io.store),
             measurements: Measurements::default(),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use zoweave_client::types::EventData;
 use zoweave_protocol::{AgentId, AlertKind, Federation, HubId, Invitation, ProcessId, Settings};
 use zoweave_runtime::alerts::AlertLog;
-use zoweave_runtime::federation::load_federation;
+use zoweave_runtime::federation::load_latest_federation;
 use zoweave_runtime::machine::Io;
 
 use crate::contacts::AccessRules;
@@ -95,7 +95,7 @@ impl SharedState {
         Self {
             process_id,
             event_log: EventLog::new(process_id),
-            federation: load_federation(&mut io.store, &config.federation),
+            federation: load_latest_federation(&mut io.store, &config.federation),
             access_rules: AccessRules::load(&io.store),
             alerts: AlertLog::load(&io.store),
             counters: NodeCounters::default(),

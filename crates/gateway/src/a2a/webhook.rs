@@ -25,7 +25,7 @@ fn names_push_notifications(normalized_name: &str) -> bool {
     normalized_name.contains("pushnotification")
 }
 
-/// The detour through upper case also folds characters such as U+017F, which Go takes for an `s`.
+/// Converting to upper case first folds characters such as U+017F, which Go takes for an `s`.
 fn normalize_name(name: &str) -> String {
     name.replace('_', "").to_uppercase().to_lowercase()
 }

@@ -166,7 +166,7 @@ impl Search {
         if let Some(cards) = &mut open.cards {
             cards.retain(|card| {
                 self.is_full()
-                    || match pins.resolve(context, card.agent, Some(open.hub)) {
+                    || match pins.resolve_peer(context, card.agent, Some(open.hub)) {
                         Resolution::Pending => true,
                         Resolution::Failed(_) => false,
                         Resolution::Ready(peer) => {

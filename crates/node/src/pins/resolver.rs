@@ -103,7 +103,7 @@ struct Exchange {
 
 impl Pins {
     /// Returns the keys to seal for. `hub_hint` is the hub in the agent's address.
-    pub fn resolve(
+    pub fn resolve_peer(
         &mut self,
         context: &mut Context,
         agent: AgentId,

@@ -30,7 +30,7 @@ pub struct FederationUpdater {
 }
 
 /// Returns the latest stored successor of `configured`, or `configured` itself.
-pub fn load_federation(store: &mut Store, configured: &Federation) -> Federation {
+pub fn load_latest_federation(store: &mut Store, configured: &Federation) -> Federation {
     match read_version(store, configured.version()) {
         Some(stored) if stored.compute_digest() == configured.file().compute_digest() => {}
         stored => {

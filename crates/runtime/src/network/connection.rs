@@ -65,7 +65,7 @@ pub async fn run_link(
         let frame = Frame::Error(LinkError { message: error.to_string() });
         connection.sink.shared.lock().send_queue.push(frame.lane(), codec::encode(&frame).into());
     }
-    // The machine already considers the link closed, so a failure here has no audience.
+    // The machine already considers the link closed, so it is not told of a failure here.
     let _ = tokio::time::timeout(CLOSE_TIMEOUT, connection.close_gracefully()).await;
 }
 

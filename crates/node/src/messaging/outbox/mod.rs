@@ -202,7 +202,7 @@ impl Outbox {
         }
     }
 
-    /// Fails a message without the recipient's word on it.
+    /// Fails a message without a `Finished` receipt.
     fn fail_message(
         &mut self,
         services: &mut Services,

@@ -166,7 +166,7 @@ impl Outbox {
         let is_transmitted = stream.has_passed(message);
         if !is_transmitted
             && let Resolution::Pending =
-                services.pins.resolve(services.context, message.recipient, stream.hub)
+                services.pins.resolve_peer(services.context, message.recipient, stream.hub)
         {
             return Some("the recipient's key log and notice from the recipient's hub".into());
         }

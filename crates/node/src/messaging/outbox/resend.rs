@@ -1,7 +1,7 @@
 //! Handles receipts, and decides when a stream transmits again.
 //!
-//! An event that can lose a whole queue rewinds the affected streams at once. A complaint about one
-//! copy resends after a delay that doubles, since the new copy may meet the same complaint.
+//! An event that can lose a whole queue rewinds the affected streams at once. A rejection of one
+//! copy resends after a delay that doubles, since the new copy may be rejected too.
 //! Silence only sends probes, at a limited rate for the whole node: its usual cause is an absent or
 //! overloaded recipient, and a full resend would add to the load that caused it.
 
@@ -23,7 +23,7 @@ use crate::messaging::transport::Transmitter;
 const MIN_RESEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// A recipient that is absent for a day costs each of its streams a few hundred probes.
 const MAX_RESEND_TIMEOUT: Duration = Duration::from_mins(5);
-/// Lets the complaints about one batch arrive before the resend.
+/// Lets the rejections of one batch arrive before the resend.
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(5);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
 
@@ -101,7 +101,7 @@ impl Outbox {
                 }
             }
             Disposition::Claimed => stream.diagnosis = Some(Diagnosis::Claimed(id)),
-            // In both remaining cases, a copy that is still to be transmitted settles the complaint.
+            // In both remaining cases, a copy that is still to be transmitted serves as the resend.
             _ if !stream.has_passed(&message) => {}
             Disposition::UnknownPredecessor(predecessor) => {
                 if services.store().contains(&PENDING, &(agent, predecessor)) {

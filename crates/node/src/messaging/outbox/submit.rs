@@ -96,7 +96,7 @@ impl Outbox {
         };
         match self.find_earlier_outcome(services, &submission)? {
             Some(outcome) => Ok(outcome),
-            None => self.submit(services, submission),
+            None => self.submit_message(services, submission),
         }
     }
 
@@ -128,7 +128,7 @@ impl Outbox {
     }
 
     /// Stores a message for which [`Outbox::find_earlier_outcome`] found nothing.
-    pub fn submit(
+    pub fn submit_message(
         &mut self,
         services: &mut Services,
         submission: Submission,

@@ -89,7 +89,7 @@ impl Outbox {
             services.identity.prioritize_attach(agent);
             return 0;
         }
-        let peer = match services.pins.resolve(services.context, recipient, stream.hub) {
+        let peer = match services.pins.resolve_peer(services.context, recipient, stream.hub) {
             Resolution::Pending => return 0,
             Resolution::Ready(peer) => Ok(peer),
             Resolution::Failed(ResolveError::Duplicitous) => Err(FailureReason::Duplicitous),
@@ -179,7 +179,7 @@ impl Outbox {
             receipt: None,
         };
         stream.hub = Some(peer.home);
-        let transfer = transmitter.queue(services, transmission);
+        let transfer = transmitter.queue_transmission(services, transmission);
         if stream.progressed_at.is_none() {
             let now = services.now().monotonic;
             (stream.progressed_at, stream.first_transfer) = (Some(now), Some(transfer));

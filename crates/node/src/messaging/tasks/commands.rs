@@ -132,7 +132,7 @@ fn open_task(
         let message = format!("the node has {MAX_OPEN_TASK_COUNT} open tasks, which is the limit");
         return Err(ApiError::new(ErrorCode::Backpressure, message));
     }
-    let message = outbox.submit(services, submission)?;
+    let message = outbox.submit_message(services, submission)?;
     let task = Task {
         agent_name,
         role: TaskRole::Requester,
@@ -176,7 +176,7 @@ fn update_task(
         return build_change(services, id, message);
     }
     check_update(services, key, &task, state)?;
-    let message = outbox.submit(services, submission)?;
+    let message = outbox.submit_message(services, submission)?;
     services.tasks.changed_agents.insert(agent);
     if let Some(state) = state {
         services.tasks.set_state(services.context, key, state, None);

@@ -107,6 +107,6 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             content: codec::encode(&receipt.to_content(attached.fence)),
             receipt: Some(receipt),
         };
-        transmitter.queue(services, transmission);
+        transmitter.queue_transmission(services, transmission);
     }
 }

@@ -80,7 +80,11 @@ impl Transmitter {
     }
 
     /// Adds a copy to this flush's batch. It has an outside effect, so the state version advances.
-    pub fn queue(&mut self, services: &mut Services, transmission: Transmission) -> TransferId {
+    pub fn queue_transmission(
+        &mut self,
+        services: &mut Services,
+        transmission: Transmission,
+    ) -> TransferId {
         services.identity.advance_version(services.context, transmission.agent);
         self.last_tag += 1;
         let transfer = (transmission.link, self.last_tag);
