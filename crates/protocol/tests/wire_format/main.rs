@@ -1,8 +1,10 @@
 //! Round trips and byte snapshots of every value that travels on a link.
 //!
-//! After an intended change of the format, run these tests with `UPDATE_SNAPSHOTS=1`.
+//! After an intended change of the format, run these tests with `UPDATE_SNAPSHOTS=1`, and update
+//! docs/protocol/frames.md.
 
 mod generator;
+mod reference;
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;
@@ -18,6 +20,7 @@ use zoweave_protocol::sealing::{OpenRequest, Opener, SealRequest, Sealer};
 use zoweave_protocol::{Credentials, DecryptionKey, Frame, Instant, SigningKey};
 
 use self::generator::{Mode, Variants, generate_value};
+use self::reference::assert_reference_decodes;
 
 /// Enough to reach every variant of a frame.
 const SNAPSHOT_SEED_COUNT: u64 = 20_000;
@@ -70,6 +73,12 @@ macro_rules! define_codec_tests {
             #[test]
             fn encoding_matches_the_snapshot() {
                 assert_snapshot_matches::<$type>(stringify!($name));
+            }
+
+            #[test]
+            fn frame_reference_decodes_the_snapshot() {
+                let snapshot = include_str!(concat!("snapshots/", stringify!($name), ".txt"));
+                assert_reference_decodes(stringify!($type), snapshot);
             }
 
             #[test]
