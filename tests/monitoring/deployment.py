@@ -1,14 +1,22 @@
 """A federation whose hubs a test can stop, restore and observe one by one."""
 
 import json
-import socket
 import subprocess
 import urllib.request
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
-from federation import BUILD_DIRECTORY, EXECUTABLE, TIMEOUT, Node, run_node, run_zoweave, wait_until
+from federation import (
+    BUILD_DIRECTORY,
+    EXECUTABLE,
+    TIMEOUT,
+    Node,
+    reserve_port,
+    run_node,
+    run_zoweave,
+    wait_until,
+)
 
 MARKUP = '<img src="x" onerror="alert(1)">'
 OPERATORS = {"oslo": "North", "lima": "South", "pune": "East", "reno": MARKUP}
@@ -79,11 +87,7 @@ class Deployment:
 
 
 def reserve_address(stack: ExitStack) -> str:
-    """A bound socket that does not listen keeps other programs off the port."""
-    reservation = stack.enter_context(socket.socket())
-    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-    reservation.bind(("127.0.0.1", 0))
-    return f"127.0.0.1:{reservation.getsockname()[1]}"
+    return f"127.0.0.1:{stack.enter_context(reserve_port())}"
 
 
 def call_node(node: Node, path: str, body: object = None) -> Any:
