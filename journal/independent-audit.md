@@ -53,7 +53,8 @@ All used the debug build on one machine with 8 cores, at a load average of 28 to
 | Code | Runs | Result |
 |---|---|---|
 | All fixes but the lookup's | Seeds 16 to 21; seed 1 on 2 cores; `--seed 106 --duration 360`; `--seed 107 --duration 240 --rate 120 --long-faults` | 9 of 9 passed |
-| `0d60107`, with all fixes | Seeds 22, 23 and 30 | 3 of 3 passed |
+| `0d60107`, with all fixes | Seeds 22, 23, 30 and 31; `--seed 104 --duration 400` | 5 of 5 passed |
+| `59e2f26` | Seeds 1 and 40 | 2 of 2 passed |
 
 A scripted move, restore and cut-off gave the lookup error before its fix, and `withheld` and then `unverifiable` after it.
 
