@@ -1,3 +1,5 @@
+//! `zoweave demo`.
+
 use crate::support::build_command;
 
 #[test]

@@ -1,3 +1,5 @@
+//! `zoweave up`.
+
 use std::fs::File;
 use std::path::Path;
 use std::process::Stdio;

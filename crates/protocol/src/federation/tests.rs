@@ -1,3 +1,5 @@
+//! Validation of federation files and of their successors.
+
 use std::collections::BTreeSet;
 
 use super::*;

@@ -1,3 +1,5 @@
+//! Building, merging and forking key logs.
+
 use zoweave_keri::{ValidationError, Verdict, WitnessPolicy, verify_log};
 
 use super::*;

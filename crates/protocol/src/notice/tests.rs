@@ -1,3 +1,5 @@
+//! A recipient's checks of a notice.
+
 use std::time::Duration;
 
 use super::*;

@@ -1,3 +1,5 @@
+//! Sealing and opening envelopes.
+
 use bytes::Bytes;
 use proptest::prelude::*;
 use rand::SeedableRng;

@@ -1,3 +1,5 @@
+//! Loading configuration files.
+
 use std::time::Duration;
 
 use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};

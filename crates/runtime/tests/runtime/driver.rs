@@ -1,3 +1,5 @@
+//! A machine on real sockets, clocks and disks.
+
 use std::path::Path;
 use std::time::Duration;
 

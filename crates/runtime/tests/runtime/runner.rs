@@ -1,3 +1,5 @@
+//! When the runner releases a step's outputs.
+
 use zoweave_protocol::Now;
 use zoweave_runtime::machine::{Runner, Step};
 use zoweave_runtime::store::MemoryDisk;

@@ -193,11 +193,6 @@ impl Simulation {
         &self.nodes[node].keyring
     }
 
-    /// The machine and the store of a running hub.
-    pub fn hub_runner(&self, hub: usize) -> Option<&Runner<Hub>> {
-        self.hubs[hub].runner()
-    }
-
     /// The machine and the store of a running node.
     pub fn node_runner(&self, node: usize) -> Option<&Runner<Node>> {
         self.nodes[node].process.runner()
