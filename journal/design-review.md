@@ -2,8 +2,8 @@
 
 The crates were written in parallel, so we expected logic that exists twice, dead code, and a specification that had
 drifted from the code. A model read `protocol`, `hub`, `node`, `client`, `gateway` and `runtime` against the protocol
-pages. It did not read most of the disk store, the TLS and queue files of the network, or the tools and tests; those
-were only searched. No behaviour, wire format or store format changed.
+pages. It only searched `keri`, `cli`, `sim`, `lab`, `bench`, the Python and TypeScript code, and the tests.
+No behaviour, wire format or store format changed.
 
 ## How each method did
 
