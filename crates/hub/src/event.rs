@@ -23,12 +23,16 @@ pub enum Event {
     // From federation updates.
     /// `context.federation` has advanced by one version.
     FederationChanged,
+    /// Another hub claims to have `version`, which is later than `context.federation`.
+    FederationAnnounced { version: u32 },
     /// `hub` has applied a new version, and may have ignored requests that needed it.
     PeerAppliedFederation { hub: HubId },
 
     // From the witness.
     /// The hub has caught up and replicated its start number, so it may attach agents.
     WitnessCurrent,
+    /// The current hub has caught up again after a change of its cosigners, so it may attach agents.
+    WitnessResumed,
     /// A higher `cold_start_number` has surfaced. Notices are withheld until agents log in again.
     LoginsRequired,
     /// `t` cosigners store `tip` and `attachment`, and `tip` is still the latest.

@@ -63,11 +63,14 @@ impl FederationUpdates {
     }
 
     /// Only hubs count as sources, so that strangers cannot delay an update by not answering.
-    pub fn handle_peer_version(&mut self, context: &Context, link: LinkId, version: u32) {
+    pub fn handle_peer_version(&mut self, context: &mut Context, link: LinkId, version: u32) {
         if let Some(LinkRole::InboundHub(_) | LinkRole::OutboundHub(_)) =
             context.links.get_role(link)
         {
             self.updater.handle_announcement(context.federation, link, version);
+            if version > context.federation.version() {
+                context.emit(Event::FederationAnnounced { version });
+            }
         }
     }
 

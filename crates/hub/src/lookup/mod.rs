@@ -76,7 +76,7 @@ impl Lookup {
 
     pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match event {
-            Event::WitnessCurrent => self.held_queries.mark_all_changed(),
+            Event::WitnessCurrent | Event::WitnessResumed => self.held_queries.mark_all_changed(),
             Event::AgentWitnessed { agent, .. } | Event::LogExtended { agent, .. } => {
                 self.held_queries.mark_changed(*agent);
             }

@@ -161,7 +161,9 @@ impl Relay {
                 self.scheduler.wake_destination(Destination::Peer(hub))
             }
             // Only after its catch-up does the hub know whom to tell of each waiting mailbox.
-            Event::BroadcastSynchronized | Event::WitnessCurrent => self.scheduler.wake_all(),
+            Event::BroadcastSynchronized | Event::WitnessCurrent | Event::WitnessResumed => {
+                self.scheduler.wake_all()
+            }
             Event::LinkClosed { link } => {
                 self.restarts.remove_link(link);
                 self.scheduler.remove_link(link);

@@ -165,7 +165,9 @@ impl Sessions {
     ) {
         match event {
             Event::LinkClosed { link } => self.handle_link_closed(context, *link),
-            Event::WitnessCurrent => self.due_agents.extend(self.waiting_logins.keys()),
+            Event::WitnessCurrent | Event::WitnessResumed => {
+                self.due_agents.extend(self.waiting_logins.keys())
+            }
             // The witness renews any notice that the new version invalidates.
             Event::FederationChanged => {
                 self.sessions.values_mut().for_each(|session| session.is_notice_requested = true);

@@ -91,6 +91,7 @@ impl<R: Role + ?Sized> Member<R> {
             self.role.handle_group_change(context);
             self.contact_peers(context);
         }
+        self.request_flush();
     }
 
     /// Ignores a frame for another version of the group. Whichever side has the older version is
@@ -144,7 +145,13 @@ impl<R: Role + ?Sized> Member<R> {
         }
     }
 
-    pub fn flush(&mut self, context: &mut Context, budget: &mut Budget) {
+    /// `fetch_deadline` is set while the hub awaits a later federation version.
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        budget: &mut Budget,
+        fetch_deadline: Option<Instant>,
+    ) {
         let now = context.io.now.monotonic;
         if !self.is_due(now) {
             return;
@@ -159,7 +166,8 @@ impl<R: Role + ?Sized> Member<R> {
         if frames.is_empty() {
             catch_up.expire_claims(now);
         }
-        if let Some(quorum) = catch_up.flush(context, replica, downloads, budget) {
+        let may_finish = fetch_deadline.is_none();
+        if let Some(quorum) = catch_up.flush(context, replica, downloads, budget, may_finish) {
             role.handle_caught_up(context, replica, quorum);
         }
         role.flush(context, replica, budget);
@@ -168,6 +176,7 @@ impl<R: Role + ?Sized> Member<R> {
         let backlog_timeout = (!frames.is_empty() || budget.is_exhausted()).then_some(now);
         let timeouts = [
             backlog_timeout,
+            fetch_deadline,
             downloads.next_timeout(),
             role.next_timeout(),
             replica.next_timeout(),

@@ -12,6 +12,7 @@
 //! The replicated state only grows ([`replica`]), so it can be merged from anyone in any order.
 //! docs/protocol/groups.md specifies the rules.
 
+mod announcements;
 mod budget;
 mod catch_up;
 mod cosigner;
@@ -33,6 +34,7 @@ use zoweave_protocol::wire::GroupFrame;
 use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant};
 use zoweave_runtime::LinkId;
 
+use self::announcements::Announcements;
 use self::budget::Budget;
 use self::cosigner::Cosigner;
 use self::frames::InboundFrame;
@@ -56,6 +58,7 @@ pub struct Witness {
     cosigned: Vec<Member<Cosigner>>,
     /// Logs to merge once the hub has caught up in its own group.
     deferred_logs: Vec<LogSubmission>,
+    announcements: Announcements,
     budget: Budget,
     stop: Option<GracefulStop>,
 }
@@ -89,8 +92,14 @@ impl Witness {
         let home = Home::new(context);
         let own = Member::start(context, get_own_group(context), home);
         let budget = Budget::new(context.io.now.monotonic);
-        let mut witness =
-            Self { own, cosigned: Vec::new(), deferred_logs: Vec::new(), budget, stop: None };
+        let mut witness = Self {
+            own,
+            cosigned: Vec::new(),
+            deferred_logs: Vec::new(),
+            announcements: Announcements::default(),
+            budget,
+            stop: None,
+        };
         witness.update_groups(context);
         witness
     }
@@ -197,7 +206,13 @@ impl Witness {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match *event {
-            Event::FederationChanged => self.update_groups(context),
+            Event::FederationChanged => {
+                self.announcements.restart_timeout(context);
+                self.update_groups(context);
+            }
+            Event::FederationAnnounced { version } => {
+                self.announcements.record_version(context, version)
+            }
             Event::WitnessCurrent => {
                 let logs = std::mem::take(&mut self.deferred_logs);
                 self.merge_logs(context, logs);
@@ -233,8 +248,11 @@ impl Witness {
             .count();
         self.cosigned.rotate_left(served_count);
         self.propagate_log_changes(context);
-        self.own.flush(context, &mut self.budget);
-        self.cosigned.iter_mut().for_each(|member| member.flush(context, &mut self.budget));
+        let fetch_deadline = self.announcements.get_deadline(context);
+        self.own.flush(context, &mut self.budget, fetch_deadline);
+        for member in &mut self.cosigned {
+            member.flush(context, &mut self.budget, fetch_deadline);
+        }
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {

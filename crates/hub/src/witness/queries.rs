@@ -60,7 +60,8 @@ impl Witness {
         self.own.role.status()
     }
 
-    /// The number for this process's epochs. It is present once the hub is current.
+    /// The number for this process's epochs. It is absent until the hub is current, and while it
+    /// catches up after a change of its cosigners.
     pub fn start_number(&self) -> Option<u64> {
         self.own.role.start_number()
     }
@@ -112,7 +113,8 @@ impl Witness {
         let Some((replica, entry)) = self.find_agent(context, agent) else {
             return match evidence::has_evidence(&context.io.store, agent) {
                 true => AgentStatus::Duplicitous,
-                false if is_current => AgentStatus::Unknown,
+                false if self.own.role.is_active() => AgentStatus::Unknown,
+                false if is_current => AgentStatus::Withheld,
                 false => withheld,
             };
         };

@@ -5,8 +5,9 @@
 //! completed pulls make the member current. A pull runs on one link, so it never spans a restart of
 //! the peer, and its only cursor is an agent identifier, which a restore cannot reuse.
 //!
-//! After a change of the group every member catches up again, while it keeps signing. Once `t`
-//! cosigners have, the change is settled: `t` members of the new group hold every earlier fact.
+//! After a change of the group every member catches up again, and only the cosigners keep signing
+//! meanwhile. Once `t` cosigners have caught up, the change is settled: `t` members of the new group
+//! hold every earlier fact.
 
 mod pull;
 mod quorum;
@@ -162,6 +163,7 @@ impl CatchUp {
         replica: &mut Replica,
         downloads: &Downloads,
         budget: &mut Budget,
+        may_finish: bool,
     ) -> Option<Quorum> {
         self.handle_timeouts(context, replica);
         // Taking turns spreads the fetches over the peers.
@@ -179,7 +181,7 @@ impl CatchUp {
             *merged_state = state.max(*merged_state);
             false
         });
-        let quorum = self.finish_catch_up(context, replica);
+        let quorum = if may_finish { self.finish_catch_up(context, replica) } else { None };
         self.record_settlement(&mut context.io.store, replica);
         quorum
     }

@@ -39,8 +39,9 @@ pub(super) fn find_quorum(
         return Some(Quorum::Complete);
     }
     match (member == group.home, is_current(&group.home)) {
-        // A current home hub signed every fact, so a change of cosigners leaves it nothing to learn.
-        (true, true) => Some(Quorum::Complete),
+        // The home hub may have become current under an obsolete version, so it needs a read quorum
+        // again. A removed hub has no cosigners.
+        (true, true) => group.cosigners.is_empty().then_some(Quorum::Complete),
         (true, false) => (merged_count == group.cosigners.len()).then_some(Quorum::ColdStart),
         // The other cosigners keep a dishonest home hub from hiding an event from this one.
         (false, true) => {
@@ -86,7 +87,8 @@ mod tests {
             ("C*CC--", None),
             ("-TCC--", Some(Complete)),
             ("CTC---", None),
-            ("T-----", Some(Complete)),
+            ("TCCrrr", None),
+            ("TCCC--", Some(Complete)),
             ("*CC--", Some(Complete)),
             ("*C-", Some(Complete)),
             ("*r-", None),

@@ -30,6 +30,8 @@ pub(super) struct Home {
     counters: Option<GroupCounters>,
     /// Whether a round has replicated the start number.
     is_current: bool,
+    /// Whether the hub has caught up under the group's latest version. No round starts otherwise.
+    is_caught_up: bool,
     rounds: Rounds,
     /// Only in memory, so that a restore cannot bring back a notice for an old tip.
     notices: HashMap<AgentId, Notice>,
@@ -42,6 +44,7 @@ impl Home {
             started_at: context.io.now.monotonic,
             counters: None,
             is_current: false,
+            is_caught_up: false,
             rounds: Rounds::default(),
             notices: HashMap::default(),
             alerts: Alerts::new(context),
@@ -61,8 +64,13 @@ impl Home {
         self.alerts.is_overdue()
     }
 
+    /// Whether the hub is current, and is not catching up after a change of its cosigners.
+    pub fn is_active(&self) -> bool {
+        self.is_current && self.is_caught_up
+    }
+
     pub fn start_number(&self) -> Option<u64> {
-        self.counters.filter(|_| self.is_current).map(|counters| counters.start_number)
+        self.counters.filter(|_| self.is_active()).map(|counters| counters.start_number)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -150,6 +158,10 @@ impl Home {
 
 impl Role for Home {
     fn handle_caught_up(&mut self, context: &mut Context, replica: &mut Replica, quorum: Quorum) {
+        self.is_caught_up = true;
+        if self.is_current {
+            context.emit(Event::WitnessResumed);
+        }
         if self.counters.is_some() {
             return;
         }
@@ -200,6 +212,7 @@ impl Role for Home {
     }
 
     fn handle_group_change(&mut self, context: &Context) {
+        self.is_caught_up = false;
         self.rounds.expire_rounds(Instant(u64::MAX));
         // A version that is published long after its date invalidates the latest notices.
         self.notices.retain(|&agent, notice| {
@@ -236,7 +249,7 @@ impl Role for Home {
             }
         }
         self.rounds.expire_rounds(context.io.now.monotonic);
-        if self.is_current {
+        if self.is_active() {
             while let Some(round) = self.rounds.start_next_round(context, replica) {
                 budget.charge_rows(round.entry_count());
                 if mutation::is_removed(Rule::HomeHubSignsLast) {
@@ -250,14 +263,14 @@ impl Role for Home {
                     break;
                 }
             }
-        } else if self.counters.is_some() {
+        } else if self.is_caught_up {
             self.rounds.start_empty_round(context, replica);
         }
         self.alerts.flush(context, replica, budget, self.is_current);
     }
 
     fn next_timeout(&self) -> Option<Instant> {
-        let next_round = self.rounds.next_start_time().filter(|_| self.is_current);
+        let next_round = self.rounds.next_start_time().filter(|_| self.is_active());
         [next_round, self.rounds.next_deadline(), self.alerts.next_timeout()]
             .into_iter()
             .flatten()

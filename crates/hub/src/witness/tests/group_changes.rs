@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use zoweave_protocol::federation::{FederationChange, FederationFile};
 use zoweave_protocol::key_log::RotationKind;
+use zoweave_protocol::wire::FederationFrame;
 use zoweave_protocol::wire::group::{GroupBody, GroupReply};
 use zoweave_protocol::{Federation, Settings};
 
@@ -26,6 +27,10 @@ fn remove_hub(network: &mut Network, hub: usize) {
 
 fn is_settled(network: &mut Network) -> bool {
     network.run_step(0, |witness, _| witness.list_groups()[0].is_settled)
+}
+
+fn can_decide_logins(network: &mut Network) -> bool {
+    network.run_step(0, |witness, _| witness.start_number().is_some())
 }
 
 #[test]
@@ -132,4 +137,59 @@ fn old_group_refers_to_the_new_hub_after_a_move() {
     let agent_counts =
         [0, 1].map(|hub| network.run_step(hub, |witness, _| witness.list_groups()[0].agent_count));
     assert_eq!(agent_counts, [0, 1]);
+}
+
+#[test]
+fn home_hub_that_caught_up_under_an_obsolete_version_catches_up_again() {
+    let mut network = Network::start_federation(2);
+    let backups = network.back_up_all();
+    let addition = publish_change(&mut network, FederationChange::AddHubs(vec![describe_hub(2)]));
+    network.add_hub(HubConfig::new(get_hub_key(2), Federation::new(addition.clone()).unwrap()));
+    network.start_hub(2);
+    network.run_until_settled();
+    let removal =
+        publish_change(&mut network, FederationChange::RemoveHubs(vec![describe_hub(1).name]));
+    let agent = network.create_agents(1).remove(0);
+    network.restore_hubs(&[0, 1], &backups);
+    network.run_until_settled();
+    assert!(can_decide_logins(&mut network));
+
+    network.hold_frames(|_, _, body| matches!(body, GroupBody::Reply(GroupReply::Fetched { .. })));
+    network.publish_version(0, &addition);
+    network.publish_version(0, &removal);
+    network.run_until_settled();
+    assert!(!can_decide_logins(&mut network));
+    assert_eq!(network.get_agent_status(agent.id), AgentStatus::Withheld);
+
+    network.release_frames();
+    network.run_until_settled();
+    network.log_in_agent(0, agent.id);
+    assert_eq!(network.request_notice_tip(agent.id), Some(agent.tip()));
+}
+
+/// Hub 1 announces `version` to the home hub, and cannot supply it.
+fn announce_version(network: &mut Network, version: u32) {
+    let home = network.get_hub_id(0);
+    network.run_step(1, |_, context| {
+        let link = context.links.get_outbound_link(home).unwrap();
+        context.io.send_early(link, FederationFrame::Announce { version });
+    });
+    network.run_until_settled();
+}
+
+#[test]
+fn announced_version_delays_catch_up_until_a_fixed_deadline() {
+    let (mut network, _, backups) = Network::start_with_agent();
+    network.hold_frames(|_, receiver, _| receiver == 0);
+    network.restore_hubs(&[0], &backups);
+    network.run_until_settled();
+    announce_version(&mut network, 2);
+
+    network.release_frames();
+    network.run_for(Duration::from_secs(9));
+    assert_eq!(network.get_home_status(), WitnessStatus::Recovering);
+
+    announce_version(&mut network, 3);
+    network.run_for(Duration::from_secs(1));
+    assert_eq!(network.get_home_status(), WitnessStatus::Current);
 }
