@@ -4,8 +4,6 @@
 use zoweave_protocol::{AgentId, Evidence, HubId};
 use zoweave_runtime::LinkId;
 
-use crate::identity::RecoveryCause;
-
 #[derive(Debug, Clone)]
 pub enum Event {
     // From links and identity.
@@ -38,7 +36,6 @@ pub enum Event {
     /// fail, and its unfinished inbox messages become dead letters.
     AgentRecovered {
         agent: AgentId,
-        cause: RecoveryCause,
     },
     /// The agent entered `needs_secret`, `conflict`, `duplicitous` or `retired`, and its tasks end.
     AgentBlocked {

@@ -195,10 +195,6 @@ impl Agent {
         self.has_recovered
     }
 
-    pub fn was_attached(&self) -> bool {
-        self.was_attached
-    }
-
     pub fn is_attached(&self) -> bool {
         matches!(self.session, Session::Attached { .. })
     }

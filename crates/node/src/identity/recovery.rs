@@ -208,7 +208,7 @@ impl Identity {
         agent.has_recovered = true;
         agent.save(&mut context.io.store);
         report_recovery(context, agent, recovery.cause);
-        context.emit(Event::AgentRecovered { agent: id, cause: recovery.cause });
+        context.emit(Event::AgentRecovered { agent: id });
     }
 
     /// Ends the tasks and the pending rotation of an agent that cannot attach.

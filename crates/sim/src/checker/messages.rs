@@ -34,11 +34,6 @@ struct Message<'a> {
     submitted_at: Instant,
     is_handled: bool,
     is_reported_unprocessed: bool,
-    /// A clone copied the message from the process that created it.
-    is_copied: bool,
-    /// That process had also never attached. It cannot tell the clone from its own restore, and
-    /// may send another first copy.
-    is_copied_unnoticed: bool,
 }
 
 impl<'a> Check<'a> for MessageCheck<'a> {
@@ -53,8 +48,6 @@ impl<'a> Check<'a> for MessageCheck<'a> {
                     submitted_at: record.time,
                     is_handled: false,
                     is_reported_unprocessed: false,
-                    is_copied: false,
-                    is_copied_unnoticed: false,
                 };
                 self.messages.insert(index, message);
             }
@@ -72,16 +65,6 @@ impl<'a> Check<'a> for MessageCheck<'a> {
             }
             Observation::MessageFinished { message, ref outcome } => {
                 self.check_outcome(model, message, outcome.failure, record.time)?;
-            }
-            Observation::Cloned { original, ref backup, .. } => {
-                let start_index = model.get_host(Host::Node(original)).start_index;
-                for message in self.messages.values_mut() {
-                    let is_copied = message.sender.node == original
-                        && (start_index..backup.history_length).contains(&message.creation_index);
-                    message.is_copied |= is_copied;
-                    message.is_copied_unnoticed |= is_copied
-                        && model.get_attach(original, message.sender.id).index < start_index;
-                }
             }
             Observation::ConsumerStopped { node }
             | Observation::Paused { host: Host::Node(node) } => {
@@ -110,12 +93,9 @@ impl<'a> MessageCheck<'a> {
         received: &ReceivedMessage,
     ) -> Result<(), String> {
         let message = &self.messages[&index];
+        ensure!(!message.is_handled, "{index:?} was processed twice");
         ensure!(
-            !message.is_handled || message.is_copied_unnoticed,
-            "{index:?} was processed twice"
-        );
-        ensure!(
-            !message.is_reported_unprocessed || message.is_copied,
+            !message.is_reported_unprocessed,
             "{index:?} was processed after it failed for good"
         );
         ensure!(received.payload == *message.request.payload(), "{index:?} has another payload");
@@ -159,11 +139,9 @@ impl<'a> MessageCheck<'a> {
             self.has_cause(model, message, reason, now + clock_error),
             "{index:?} failed as {reason} without such a cause"
         );
-        // For a message that it never transmitted, a process speaks only for itself.
         ensure!(
             may_have_been_processed
                 || !message.is_handled
-                || message.is_copied
                 || message.any_agent(|agent| model.is_unprotected(agent)),
             "{index:?} was processed, and failed as {reason} without may_have_been_processed"
         );

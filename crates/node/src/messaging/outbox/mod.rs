@@ -210,10 +210,13 @@ impl Outbox {
         message: &PendingMessage,
         reason: FailureReason,
     ) {
+        // A clone may have attached unnoticed. A message can expire behind a link that seems open.
+        let may_be_superseded = reason == FailureReason::Expired || !services.is_attached(key.0);
         // A backup can hold a message as never transmitted, and can lack the first call of a retry.
         let may_have_been_processed = message.recipient_sequence_number.is_some()
             || !self.is_private(key.0, message)
-            || message.is_retry;
+            || message.is_retry
+            || may_be_superseded;
         self.finish_message(
             services,
             key,

@@ -11,7 +11,7 @@ use zoweave_protocol::{AgentId, FailureReason, codec};
 use super::stream::StreamKey;
 use super::tables::{BODIES, OutboxKey, PENDING, PendingMessage, RECOVERIES};
 use super::{Outbox, get_task_failure};
-use crate::identity::{Agent, RecoveryCause};
+use crate::identity::Agent;
 use crate::messaging::services::Services;
 use crate::messaging::transport::{Transmission, Transmitter};
 use crate::pins::{Peer, Resolution, ResolveError};
@@ -22,18 +22,9 @@ const MAX_MESSAGES_PER_TURN: usize = 32;
 const MAX_MESSAGES_PER_FLUSH: usize = 4096;
 
 impl Outbox {
-    pub fn record_recovery(
-        &mut self,
-        services: &mut Services,
-        agent: AgentId,
-        cause: RecoveryCause,
-    ) {
-        // A process that was once current becomes stale only through another process.
-        if cause == RecoveryCause::Clone
-            || services.identity.get_agent(agent).is_some_and(Agent::was_attached)
-        {
-            self.record_possible_clone(agent);
-        }
+    pub fn record_recovery(&mut self, services: &mut Services, agent: AgentId) {
+        // A clone that has attached and stopped causes the same verdict as a restore.
+        self.record_possible_clone(agent);
         let now = services.now().wall;
         services.store_mut().put(&RECOVERIES, &agent, &now);
     }

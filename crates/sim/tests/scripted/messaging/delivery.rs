@@ -83,15 +83,6 @@ fn message_to_an_absent_recipient_fails_within_the_bound() {
 }
 
 #[test]
-fn expired_message_was_not_processed_if_it_was_never_transmitted() {
-    let (mut simulation, alice, bob) = start_pair();
-    simulation.stop_host(Host::Hub(0), StopKind::Graceful);
-    simulation.run_for(SETTLE_TIME);
-    let message = send_with_ttl(&mut simulation, &alice, &bob, TTL);
-    assert_failed(&mut simulation, message, FailureReason::Expired, false);
-}
-
-#[test]
 fn expired_message_was_not_processed_if_the_recipient_says_so() {
     let (mut simulation, alice, bob) = start_pair();
     simulation.set_consumer_mode(1, ConsumerMode::Idle);

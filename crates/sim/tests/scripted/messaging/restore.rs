@@ -276,6 +276,53 @@ fn task_request_that_a_clone_transmitted_may_have_been_processed() {
     assert_failed(&mut simulation, message, FailureReason::Restored, true);
 }
 
+#[test]
+fn message_that_a_clone_transmitted_before_the_senders_first_attach_is_fenced() {
+    let (mut simulation, alice, bob) = start_with_isolated_sender();
+    simulation.restart_host(ALICE_NODE, StopKind::Kill);
+    let message = simulation.send_message(&alice, &bob, "once");
+    run_clone_of_sender(&mut simulation);
+    simulation.restore_host(BOB_NODE, &Backup::default());
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.heal_partitions();
+
+    assert_failed(&mut simulation, message, FailureReason::OutcomeUnknown, true);
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+}
+
+#[test]
+fn message_that_expires_at_a_partitioned_sender_may_have_been_processed() {
+    for is_link_closed in [true, false] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.isolate_host(ALICE_NODE);
+        simulation.reset_links(Host::Hub(0), ALICE_NODE);
+        if is_link_closed {
+            simulation.reset_links(ALICE_NODE, Host::Hub(0));
+        }
+        let message = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(2));
+
+        run_clone_of_sender(&mut simulation);
+
+        assert_eq!(simulation.history().count_handler_runs(message), 1);
+        assert_failed(&mut simulation, message, FailureReason::Expired, true);
+    }
+}
+
+#[test]
+fn task_request_that_fails_in_needs_secret_may_have_been_processed() {
+    let (mut simulation, alice, bob) = start_with_isolated_sender();
+    simulation.keyring(0).take_secrets();
+    simulation.restart_host(ALICE_NODE, StopKind::Kill);
+    let (_, message) = simulation.open_task(&alice, &bob, "copied");
+    run_clone_of_sender(&mut simulation);
+
+    simulation.heal_partitions();
+
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+    assert_failed(&mut simulation, message, FailureReason::Restored, true);
+}
+
 fn start_with_isolated_sender() -> (Simulation, Agent, Agent) {
     let (mut simulation, alice, bob) = start_pair();
     simulation.isolate_host(ALICE_NODE);
