@@ -26,6 +26,8 @@ pub(super) struct PendingLogin {
     /// Whether the login's events merged, and end before its tip.
     pub is_paging: bool,
     pub probe: Option<Probe>,
+    /// The probe whose reply shows that the login's process is still running.
+    pub liveness_probe_number: Option<u64>,
     /// Whether a round has stored the tip since the login arrived.
     pub is_tip_witnessed: bool,
     binding: Digest,
@@ -56,6 +58,7 @@ impl Sessions {
                 next_event: None,
                 is_paging: false,
                 probe: None,
+                liveness_probe_number: None,
                 is_tip_witnessed: false,
                 binding: node.binding,
                 invitation: node.invitation,

@@ -153,6 +153,7 @@ impl Sessions {
         let has_left = entry.key_state.is_retired() || entry.key_state.home_hub != context.hub_id;
         let is_in_use = pending.login.intent != Intent::TakeOver
             && self.detect_clone(context, pending, entry, CloneKey::Current)?;
+        self.require_running_process(pending, self.get_last_attachment(entry))?;
         let verdict = match pending.login.intent {
             _ if is_in_use => Verdict::InUse,
             Intent::Inquire | Intent::TakeOver if has_left => {

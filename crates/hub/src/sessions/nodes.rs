@@ -15,6 +15,8 @@ use crate::witness::Witness;
 
 /// A node with one link per agent presents one invitation thousands of times.
 const VERIFIED_INVITATION_CAPACITY: usize = 4096;
+/// A process matters only while an older link is open, and an entry takes about 40 bytes.
+const JOINED_PROCESS_CAPACITY: usize = 65_536;
 
 /// Lets one pass over the waiting logins serve all links that close together.
 const DISCARD_DELAY: Duration = Duration::from_secs(1);
@@ -26,6 +28,8 @@ pub(super) struct Admission {
     /// The TLS exporter values of the links that have not joined.
     pub bindings: HashMap<LinkId, Digest>,
     verified_invitations: Cache<Invitation, ()>,
+    /// The link on which each node process joined last, even if it has closed.
+    pub latest_links: Cache<ProcessId, LinkId>,
 }
 
 pub(super) struct NodeLink {
@@ -47,6 +51,7 @@ impl Default for Admission {
         Self {
             bindings: HashMap::default(),
             verified_invitations: Cache::new(VERIFIED_INVITATION_CAPACITY),
+            latest_links: Cache::new(JOINED_PROCESS_CAPACITY),
         }
     }
 }
@@ -115,6 +120,7 @@ impl Sessions {
         }
         context.admit_node(link, node.invitation);
         self.nodes.insert(link, node);
+        self.admission.latest_links.insert(process_id, link);
         context.io.send_early(link, SessionFrame::Joined);
         for agent in self.waiting_mail.add_link(process_id, link) {
             self.outgoing.waiting_mail.push(link, agent);

@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::AlertKind;
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::CloneKey;
+use zoweave_protocol::{AgentId, AlertKind, Attachment};
 use zoweave_runtime::LinkId;
 
 use super::epochs::SessionState;
@@ -54,12 +54,10 @@ impl Sessions {
             self.unprobed_links.extend(links);
             Probe { attached_link: session.link, number: self.probe_count + 1 }
         });
-        if let Some(link) =
-            links.iter().find(|link| self.nodes[*link].answered_probe < probe.number)
-        {
-            self.nodes[link].probing_agents.insert(agent);
-            return None;
+        for link in links {
+            self.require_probe_reply(link, probe.number, agent)?;
         }
+        let session = &self.sessions[&agent];
         let clone = (agent, session.attachment.epoch, key);
         self.outgoing.clones.push(session.link, clone);
         if key == CloneKey::Revoked {
@@ -73,6 +71,37 @@ impl Sessions {
         );
         context.raise_alert(AlertKind::Clone, Some(agent), detail);
         Some(true)
+    }
+
+    /// Returns `None` while the login may be from a dead predecessor of the last attached process.
+    /// Its attach would put that process in `conflict`. A predecessor's link is the older one, so
+    /// an ordinary restart or restore needs no probe.
+    pub(super) fn require_running_process(
+        &mut self,
+        pending: &mut PendingLogin,
+        last: Option<Attachment>,
+    ) -> Option<()> {
+        let last_link = last
+            .filter(|last| last.process_id != pending.process_id)
+            .and_then(|last| self.admission.latest_links.get(&last.process_id));
+        if last_link.is_none_or(|link| *link < pending.link) {
+            return Some(());
+        }
+        let number = *pending.liveness_probe_number.get_or_insert_with(|| {
+            self.unprobed_links.insert(pending.link);
+            self.probe_count + 1
+        });
+        self.require_probe_reply(pending.link, number, pending.login.agent)
+    }
+
+    /// Returns `None` until `link` has answered probe `number`. The reply wakes the logins of `agent`.
+    fn require_probe_reply(&mut self, link: LinkId, number: u64, agent: AgentId) -> Option<()> {
+        let node = &mut self.nodes[&link];
+        if node.answered_probe < number {
+            node.probing_agents.insert(agent);
+            return None;
+        }
+        Some(())
     }
 
     pub(super) fn send_probes(&mut self, context: &mut Context) {

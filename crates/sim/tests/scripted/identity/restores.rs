@@ -1,6 +1,7 @@
 //! Nodes that come back with an old or empty disk.
 
 use zoweave_node::keyring::KeyringStorage;
+use zoweave_sim::Observation;
 
 use super::*;
 
@@ -143,4 +144,37 @@ fn secret_file_that_returns_after_the_start_brings_lost_agents_back() {
     simulation.keyring(0).append_secret(&secrets[0]).unwrap();
 
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).id, alice.id);
+}
+
+#[test]
+fn delayed_login_of_a_dead_process_causes_no_conflict() {
+    for is_successor_connected in [true, false] {
+        let (mut simulation, alice, bob) = start_with_agents();
+        let stale_backup = simulation.take_backup(NODE);
+        assert_messages_flow(&mut simulation, &alice, &bob);
+        simulation.stop_host(NODE, StopKind::Graceful);
+        let current_backup = simulation.take_backup(NODE);
+        simulation.restore_host(NODE, &stale_backup);
+        simulation.wait_until(|simulation| {
+            simulation.history().records().iter().any(|record| {
+                matches!(record.observation, Observation::LoginSent { sequence_number: 1, .. })
+            })
+        });
+        simulation.delay_frames(NODE, HUB, 4 * SECOND);
+        simulation.stop_host(NODE, StopKind::PowerLoss);
+        simulation.restore_host(NODE, &current_backup);
+        assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 0);
+
+        if !is_successor_connected {
+            simulation.pause_host(NODE);
+            simulation.reset_links(NODE, HUB);
+            simulation.run_for(3 * SECOND);
+            simulation.resume_host(NODE);
+        }
+        simulation.run_for(WAIT);
+
+        let info = simulation.get_agent_info(&alice);
+        assert_eq!((info.state, info.fence), (AgentState::Attached, 2));
+        assert_eq!(list_alert_kinds(&simulation, NODE), [AlertKind::Restored]);
+    }
 }
