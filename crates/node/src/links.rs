@@ -244,9 +244,7 @@ impl Links {
         let previous_process_id = std::mem::replace(&mut hub.process_id, hub_process_id);
         let is_hub_restarted = previous_process_id != hub_process_id;
         context.emit(Event::LinkUp { hub: hub.invitation.hub, is_hub_restarted });
-        if self.primary_link.is_none() {
-            self.select_primary_link(context);
-        }
+        self.select_primary_link(context);
         Some(slot)
     }
 
@@ -276,13 +274,12 @@ impl Links {
             return None;
         }
         context.emit(Event::LinkDown { link });
-        if self.primary_link == Some(link) {
-            self.select_primary_link(context);
-        }
+        self.select_primary_link(context);
         Some(slot)
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context) {
+        self.select_primary_link(context);
         let now = context.io.now.monotonic;
         while let Some(link) = self.join_timers.pop_due(now) {
             context.io.close(link);
@@ -315,9 +312,13 @@ impl Links {
     }
 
     /// Only a hub's slot 0 is eligible. Each change makes the node send its watch list again, which
-    /// must not repeat for each of a failing hub's links.
+    /// must not repeat for each of a failing hub's links. So an open primary link is replaced only
+    /// if its hub has none of the node's agents, and another connected hub has some.
     fn select_primary_link(&mut self, context: &mut Context) {
-        let link = self.hubs.keys().rev().find_map(|&hub| self.get_first_link(hub));
+        let link = (self.hubs.iter())
+            .filter_map(|(&id, hub)| Some((self.get_first_link(id)?, hub)))
+            .max_by_key(|&(link, hub)| (hub.has_agents_for(0), self.primary_link == Some(link)))
+            .map(|(link, _)| link);
         if std::mem::replace(&mut self.primary_link, link) != link {
             context.emit(Event::PrimaryLinkChanged { link });
         }

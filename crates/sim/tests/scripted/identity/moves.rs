@@ -332,3 +332,17 @@ fn recorded_move_that_no_hub_has_seen_is_asked_for_once() {
 
     assert!((10..30).contains(&request_count.get()), "{request_count:?}");
 }
+
+#[test]
+fn power_loss_of_the_former_hub_delays_no_lookup() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    move_agent(&mut simulation, &alice, 2);
+    simulation.stop_host(HUB, StopKind::PowerLoss);
+
+    let start = simulation.now();
+    let first_contact = simulation.send_message(&alice, &bob, "needs a lookup");
+    simulation.assert_delivered(first_contact);
+
+    let elapsed = simulation.now().duration_since(start);
+    assert!(elapsed < SECOND, "delivery took {elapsed:?} of virtual time");
+}
