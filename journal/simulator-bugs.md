@@ -1,7 +1,6 @@
 # What the simulator found
 
-About 170 scripted tests passed before the first long sweep. The sweeps then found 20 product bugs that we
-fixed, and two that remain. Many of them
+About 170 scripted tests passed before the first long sweep. The sweeps then found 22 product bugs, all now fixed. Many of them
 involve a move, a second restore or a change of the federation file, none of which the protocol's model covered.
 
 Each fix has a scripted test, and we saw each test fail without its fix. The exception is the last row, which only
@@ -52,26 +51,61 @@ about a copy of the process's store.
 
 | Option | Result |
 |---|---|
-| Every recovery sets the flag on all queued messages | Safe. But applications keep sending to a node that has just been restored, and each such message would fail at any recipient that has ever recovered. |
-| Set it only if the process had been attached, or found the mailbox in use | Chosen. Only another process can make such a process stale, so an ordinary restore loses nothing. An emergency rotation while detached pays the cost too. |
+| Every recovery sets the flag on all queued messages | Safe, and our second choice. Applications keep sending to a node that has just been restored, and at first each such message would have failed at any recipient that had ever recovered. |
+| Set it only if the process had been attached, or found the mailbox in use | Our first choice. Only another process can make such a process stale, so an ordinary restore loses nothing. An emergency rotation while detached pays the cost too. |
 | Record each store's ancestry in the replicated record | Exact, but needs an unbounded list or a new format. Not built. |
 
-One case remains, which 1 of 160,000 seeds hit: a node queues a message before its first attach, is cloned, the
-clone sends it and stops, and the recipient is restored. docs/guarantees.md lists it as a limit, and the checker exempts
-these messages. The same goes for a message that expires untransmitted before its node has learned of the clone.
+The first choice left one case, which 1 of 160,000 seeds hit: a node queues a message before its first attach, is cloned,
+the clone sends it and stops, and the recipient is restored. We exempted it in the checker, although it breaks P4. Once a
+message stored the recipient's pin from its creation, the safe option became affordable: it now costs an
+`outcome_unknown` only if the recipient has recovered since that pin, as when both nodes are restored together.
 
-## Two bugs that remain
+The checker also exempted a partitioned sender that reports a message as unprocessed while its clone sends it. Requiring
+an attached agent is not enough, since a link seems open for 20 s after the hub has closed it. So an expiry that the sender
+decides now always has `may_have_been_processed`. That loses precision when a message expires during an ordinary outage.
+A round trip to the hub after the expiry would restore it for attached senders; we have not built that.
+
+## A quorum under an obsolete version
 
 In 1 of 160,000 seeds, a wiped home hub started with version 1 of the federation file. At version 2 it caught up from a
-former cosigner that had missed versions 3 to 6, and became current. It then applied those versions without catching up
-again, because a current home hub has signed every fact, and lacked four witnessed events. The seed shows only a false
-`unconfirmed`, but the hub could also have signed an old tip. It should withhold notices while it fetches an announced
-version, without letting a dishonest peer prolong that. We have not built this; docs/guarantees.md gives the precaution.
+former cosigner that had missed versions 3 to 6. It then applied those without catching up again, because "a current
+home hub has signed every fact", and lacked four witnessed events. Two rules replace that assumption:
+
+| Rule | Cost |
+|---|---|
+| Catch-up does not end while another hub has announced a later version. | Announcements are unsigned, so a dishonest hub can add 10 s to each start and each change of the group. |
+| After a change of cosigners, the home hub needs `r` current cosigners again before a round or a login. | One pull. A round needs `t` current cosigners anyway, and `t` is at least the transitional `r`. |
+
+A hub that reaches only former cosigners with the same old file has no way to detect that. It remains a documented limit.
+
+## A login that outlives its process
 
 In 1 of 108,000 seeds, a process was killed while its recovery's login was delayed by 2 s. Its restored successor attached
-first, and then the dead process's login attached with a later key. The successor raised `clone` and entered `conflict`,
-as the rule for that case says. This is safe, but needs an operator. The hub would have to probe every newcomer whose key
-supersedes an attached process. We have not built that, and the checker still reports the case.
+first, and then the dead process's login attached with a later key. The successor raised `clone` and entered `conflict`.
+
+Probing every newcomer with a later key would add a round trip to each recovery. Probing only while the successor is
+attached misses a successor that has just lost its link. A node logs in only after `Joined`, so a predecessor's link is
+always the older one, and the hub probes just those logins.
+
+## The primary link after a move
+
+A node kept sending lookups to its former hub. After that hub's power loss, a first contact took 24 s of virtual time. The
+node now prefers a hub that has some of its agents, and the same contact takes under 1 s.
+
+## Review of the checker's exemptions
+
+| Exemption | Verdict |
+|---|---|
+| P1: an old tip after all signers were restored and a login used the old key, or for a dishonest hub after two cosigner restores | Justified by the limits. The first accepts any such login, and the limit only the first one. |
+| P2: only rotations that a node saw before the message existed count. | Too wide. It misses an old key that is accepted between the rotation and the claim. The history lacks claim times. |
+| P3, P4, alerts and progress: an agent whose group lost state, and whose node was restored or cloned | Justified, but too wide. It lasts for the rest of the run, even if the two faults are far apart, and covers payload and recipient checks. |
+| P4: order after an expiry, or after the sender's restore | Justified. Any clone of the sender also disables the check, which is too wide. |
+| P4: the outcome bound restarts after a start, a pause or a clock step. | Justified |
+| P4: `retired`, and a task message's other reasons, need no cause. | Not justified. The history lacks the causes. |
+| P5: two branches get notices after all signers were restored. | Justified |
+| Alerts: any clone explains `duplicity`. | Justified only for a clone that has the rotation secret. |
+| Alerts: a clock offset of over half of `max_clock_skew` explains `rollback`. | Justified, since two clocks can then differ by more than that setting. |
+| Progress: a frozen agent on a wiped node, or a retired agent whose group was restored | Justified by the limits |
 
 ## Failures that were no bugs
 
