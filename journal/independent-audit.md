@@ -17,7 +17,7 @@ task after a restore, or missed a fork. The faults lay in the promises around th
 | An agent moved to a hub, which was restored to before the move and cut off. Lookups failed with "the hub's answer does not verify" instead of `withheld`. | 104 | Fixed in `0d60107`. |
 | A clone with a revoked key and no secret raised `restored` but not `clone`. | 6 | Fixed. |
 | A send or task open with `retry` can fail for a day after the sender's own recovery. | 8 | Stated as a limit. |
-| A cut-off node reports a message as not processed while its clone delivers it. | Scripted | Stated as a limit. |
+| A cut-off node reports a message as not processed while its clone delivers it. | Scripted | First stated as a limit, then fixed. The check no longer exempts it. |
 | A message that only a clone or another backup holds arrives after later ones, even after `sender_restored`. | 4, 5, 6 | Stated as a limit. |
 
 The seeds belong to earlier versions of the scenario, and timing is not seeded, so they do not replay.

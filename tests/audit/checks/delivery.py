@@ -39,15 +39,13 @@ def check_delivered_outcomes(observations: Observations) -> Iterator[Case]:
 def check_unprocessed_outcomes(observations: Observations) -> Iterator[Case]:
     """No handler ever runs for a message that failed without `may_have_been_processed`."""
     handled = group_records(observations["handled"], "number")
-    sends = group_records(observations["send"], "number")
     unprocessed = [
         outcome
         for outcome in observations["outcome"]
         if outcome["state"] == "failed" and not outcome["failure"]["may_have_been_processed"]
     ]
     for number, outcomes in group_records(unprocessed, "number").items():
-        if not _is_outbox_cloned(observations, sends[number][0], outcomes[0]):
-            yield not handled[number], [*handled[number], outcomes[0]]
+        yield not handled[number], [*handled[number], outcomes[0]]
 
 
 def check_message_contents(observations: Observations) -> Iterator[Case]:
@@ -136,19 +134,6 @@ def check_message_survival(observations: Observations) -> Iterator[Case]:
                 seen = [each for each in outcomes[send["number"]] if each.ended_at < phase.ended_at]
                 expected = "rejected" if send["payload"]["json"]["reject"] else "delivered"
                 yield _get_result(seen[-1]) == expected, [send, seen[-1]]
-
-
-def _is_outbox_cloned(observations: Observations, send: Record, outcome: Record) -> bool:
-    """Return whether a copy that the sender is unaware of may have transmitted the message.
-
-    docs/guarantees.md states this limit.
-    """
-    return _get_result(outcome) not in ("conflict", "restored") and any(
-        clone["original"] == send.process
-        and send.started_at < clone.ended_at
-        and clone.started_at < outcome.ended_at
-        for clone in observations["clone"]
-    )
 
 
 def _get_result(outcome: Record) -> str:
