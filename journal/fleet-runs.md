@@ -43,3 +43,17 @@ after 32 minutes, and allocator fragmentation. We have not separated them.
   since each hub handles every rotation. The restored hub with 100,000 agents then attached about 800 a second, which
   looked like a quadratic step. In a third, its profile was flat: its thread got 2 s of CPU in 15 s. We stopped all three
   before their check.
+
+## The design target
+
+Because of those rehearsals we chose 500 machines with 3 cores over 1,000 with one, and had machine time for one run.
+We had feared the largest hub's restore and the burst. Both went well: 5,000,000 agents were created in 10 s, and
+deliveries followed the offered 100,000 a second.
+
+What failed was unplanned. Three machines lost their tunnels to dozens of others for minutes, and 1,207 messages between
+their hubs and others expired. Rotations still reached every measured node within 1.1 s, since the broadcast has many
+paths. An envelope has one. Relaying through a third hub would have saved these messages, but a hub takes an envelope
+only from its sender's home hub, which spares it a signature check per envelope. We did not build that. With the default
+`message_ttl` of a day instead of two minutes, they would have waited for the links.
+
+The same machines delayed the sharded check by over a minute, because every host fetches from every other.
