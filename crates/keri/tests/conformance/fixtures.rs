@@ -60,18 +60,10 @@ fn fixtures_agree_with_keripy() {
     check_manifest(&get_fixture_directory());
 }
 
-/// `KERI_VECTORS` names a directory with further logs and their manifest.
 #[test]
+#[ignore = "needs KERI_VECTORS, a directory with further logs and their manifest"]
 fn external_vectors_agree_with_keripy() {
-    let directory = match std::env::var_os("KERI_VECTORS") {
-        Some(directory) => Some(PathBuf::from(directory)),
-        None => Some(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/keri-vectors"))
-            .filter(|directory| directory.exists()),
-    };
-    let Some(directory) = directory else {
-        println!("skipped: KERI_VECTORS is not set");
-        return;
-    };
+    let directory = PathBuf::from(std::env::var_os("KERI_VECTORS").expect("KERI_VECTORS is set"));
     check_manifest(&directory);
     for entry in directory.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
         if entry.is_dir() {
