@@ -33,6 +33,20 @@ caches. We counted about 31 wake-ups of hubs and nodes per message, and set out 
 | [A larger cut-through window](forwarding.md) | Collapse at 24,000/s | p99 117 ms at 20,000/s; not run at 24,000/s | Yes |
 | Fat link-time optimization in one code unit | 2,949, 2,866 and 2,701 µs; build under 3 min | 2,736, 2,456 and 2,338 µs; 6 min 42 s | Only in packages |
 
+Two of these were tried again with about 600 nodes, in a 30 s version of `hub-restore.toml` with 48,000
+agents, since that traffic is what slows a restore. Each machine ran without, with, with and without.
+
+| Change | CPU seconds of all nodes | `recovery_ms.p99`, s |
+|---|---|---|
+| Syncs on the node's own thread, first machine | 122, 121, 116, 120 | 4.5, 6.8, 5.2, 4.3 |
+| The same, second machine | 112, 103, 104, 113 | 3.5, 2.5, 2.6, 3.9 |
+| Thin link-time optimization, third machine | 132, 129, 126, 128 | 8.1, 7.6, 8.7, 8.9 |
+| The same, fourth machine | 130, 130, 125, 132 | 6.1, 8.0, 5.2, 6.9 |
+| The same, fifth machine, first two runs | 140, 142 | 10.9, 12.3 |
+
+Neither was adopted. The table shows something else clearly: a quarter more CPU time for the same
+traffic triples the recovery time, because the restore gets only the cores that are left.
+
 ## Wrong guesses
 
 - **Wake-ups.** Syncing on the machine's thread removes 8 of the nodes' 23 wake-ups per message. We
