@@ -221,3 +221,17 @@ tests:
             exp_annotations:
               summary: failing cannot deliver alerts to its webhook
               description: Its log has the cause.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_hub_limit_refusals_total{limit="agents",instance="failing"}', values: "0 1x59" }
+      - { series: 'zoweave_hub_limit_refusals_total{limit="agents",instance="healthy"}', values: "1x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveLimitReached, eval_time: 32m }
+      - alertname: ZoweaveLimitReached
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning, limit: agents }
+            exp_annotations:
+              summary: failing enforces the limit agents
+              description: Its limit_reached alert names the invitation or the hub.

@@ -96,6 +96,13 @@ groups:
           summary: "{{ $labels.instance }} refuses envelopes"
           description: Check its quotas, its largest mailboxes and its disk.
 
+      - alert: ZoweaveLimitReached
+        expr: increase(zoweave_hub_limit_refusals_total[30m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} enforces the limit {{ $labels.limit }}"
+          description: Its limit_reached alert names the invitation or the hub.
+
       - alert: ZoweaveMessagesFailing
         expr: >-
           rate(zoweave_node_outcomes_total{state="failed"}[5m])

@@ -9,6 +9,7 @@ mod directory;
 mod event;
 mod federation;
 pub mod inspection;
+pub mod limits;
 mod links;
 mod lookup;
 mod machine;

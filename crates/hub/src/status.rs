@@ -1,6 +1,6 @@
 //! A hub's state, as its admin API reports it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use zoweave_runtime::monitoring::{DriverStatistics, LatencyHistogram};
 
 use crate::Context;
 use crate::broadcast::{Broadcast, BroadcastStatus};
+use crate::limits::{Limit, Refusals};
 use crate::relay::{BacklogUsage, Relay, RelayCounters};
 use crate::sessions::Sessions;
 use crate::witness::{GroupStatus, Witness, WitnessStatus};
@@ -40,6 +41,8 @@ pub struct HubStatus {
     pub broadcast: BroadcastStatus,
     pub relay: RelayCounters,
     pub backlog: BacklogUsage,
+    /// What each limit has refused since the process started.
+    pub refusal_counts: BTreeMap<Limit, u64>,
     pub alert_count: u64,
     pub alerts: AlertStatistics,
     pub is_disk_full: bool,
@@ -81,6 +84,7 @@ pub struct HubTiming {
 #[derive(Default)]
 pub(crate) struct Measurements {
     pub timing: HubTiming,
+    pub refusals: Refusals,
     peer_lags: HashMap<HubId, Duration>,
 }
 
@@ -126,6 +130,7 @@ impl HubStatus {
             broadcast: broadcast.get_status(),
             relay: relay.counters,
             backlog: BacklogUsage::read(&context.io.store),
+            refusal_counts: context.measurements.refusals.counts.clone(),
             alert_count: context.alerts.next_number(),
             alerts: context.alerts.collect_statistics(&context.io.store),
             is_disk_full: context.io.is_disk_full,

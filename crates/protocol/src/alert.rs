@@ -42,10 +42,12 @@ pub enum AlertKind {
     Unverifiable,
     /// One more cosigner failure would stop the hub's rounds.
     NoSpareCosigner,
+    /// An invitation or another hub is over one of a hub's limits.
+    LimitReached,
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Duplicity,
         Self::Clone,
         Self::Rollback,
@@ -53,6 +55,7 @@ impl AlertKind {
         Self::Unconfirmed,
         Self::Unverifiable,
         Self::NoSpareCosigner,
+        Self::LimitReached,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -64,6 +67,7 @@ impl AlertKind {
             Self::Unconfirmed => "unconfirmed",
             Self::Unverifiable => "unverifiable",
             Self::NoSpareCosigner => "no_spare_cosigner",
+            Self::LimitReached => "limit_reached",
         }
     }
 }

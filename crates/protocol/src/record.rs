@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EncryptedName, Epoch, OwnerTag, ProcessId, StateVersion};
+use crate::{EncryptedName, Epoch, InvitationId, OwnerTag, ProcessId, StateVersion};
 
 /// Bounds a record's size. It leaves room for the longest agent name, a nonce and a tag.
 pub const MAX_ENCRYPTED_NAME_BYTES: usize = 512;
@@ -28,6 +28,9 @@ pub struct Attachment {
     pub fence: u32,
     /// The last state version that the node reported. Absent until the detach.
     pub final_version: Option<StateVersion>,
+    /// The invitation of the first attach with this key. The broadcast charges the agent's
+    /// rotations to it.
+    pub invitation: InvitationId,
 }
 
 /// Lets the holder of a rotation secret list its agents and recover their names.
@@ -70,7 +73,8 @@ impl Attachment {
     /// The later epoch wins, and within an epoch the record with a final version. The remaining
     /// fields are equal within an epoch, and only make the order total.
     fn rank(self) -> impl Ord {
-        (self.epoch, self.final_version, self.sequence_number, self.fence, self.process_id)
+        let Self { epoch, process_id, sequence_number, fence, final_version, invitation } = self;
+        (epoch, final_version, sequence_number, fence, process_id, invitation)
     }
 }
 
@@ -93,6 +97,7 @@ mod tests {
             sequence_number: 0,
             fence: 0,
             final_version,
+            invitation: InvitationId::MIN,
         }
     }
 

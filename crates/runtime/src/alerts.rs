@@ -53,21 +53,21 @@ impl AlertLog {
         Self { next_number, raised: BTreeMap::new(), recent: Cache::new(RECENT_ALERT_CAPACITY) }
     }
 
-    /// Logs and stores an alert, unless it repeats a recent one.
+    /// Logs and stores an alert. Returns false instead if it repeats a recent one.
     pub fn raise<R>(
         &mut self,
         io: &mut Io<R>,
         kind: AlertKind,
         agent: Option<AgentId>,
         detail: String,
-    ) {
+    ) -> bool {
         let now = io.now.monotonic;
         if self
             .recent
             .get(&(kind, agent))
             .is_some_and(|&raised_at| now < raised_at + REPEAT_INTERVAL)
         {
-            return;
+            return false;
         }
         self.recent.insert((kind, agent), now);
         tracing::warn!(
@@ -84,6 +84,7 @@ impl AlertLog {
         }
         self.next_number += 1;
         io.store.put(&NEXT_ALERT_NUMBER, &(), &self.next_number);
+        true
     }
 
     /// The number that the next alert will have.

@@ -45,6 +45,16 @@ impl Rate {
     }
 }
 
+impl std::fmt::Display for Rate {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "{} per second after a burst of {}",
+            self.tokens_per_second, self.burst_tokens
+        )
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -70,7 +70,8 @@ export type AlertKind =
   | "restored"
   | "unconfirmed"
   | "unverifiable"
-  | "no_spare_cosigner";
+  | "no_spare_cosigner"
+  | "limit_reached";
 
 export interface Alert {
   number: number;

@@ -17,15 +17,16 @@ use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{Store, Table};
 
 use crate::Context;
+use crate::limits::Limit;
 
-/// Per origin and retention period: over a million rotations, or ten for each agent of the largest
-/// supported hub.
-pub(crate) const ROTATION_QUOTA_BYTES: u64 = 512 << 20;
+/// Per origin and retention period. An honest origin uses at most half, which is over a million
+/// rotations.
+pub(crate) const ROTATION_QUOTA_BYTES: u64 = 1 << 30;
 /// The quota for evidence, per origin and for ever, is the rotation quota divided by this. Its
 /// 64 MiB hold tens of thousands of forks, or four of the longest possible log.
-const EVIDENCE_QUOTA_DIVISOR: u64 = 8;
+const EVIDENCE_QUOTA_DIVISOR: u64 = 16;
 /// Charged per bulletin, for its rows and its entries in memory.
-const BULLETIN_OVERHEAD_BYTES: u64 = 512;
+pub(super) const BULLETIN_OVERHEAD_BYTES: u64 = 512;
 /// The retention is at least this long, so that a very short `notice_ttl` and a hub's wrong clock
 /// together cannot hide a rotation from its nodes.
 const MIN_RETENTION: Duration = Duration::from_mins(10);
@@ -151,7 +152,8 @@ impl Archive {
         }
     }
 
-    /// Whether `origin` has used half of its quota. The other half is its reserve for emergencies.
+    /// Whether `origin` has used half of its quota. The other half is a margin for rotations, since
+    /// hubs see bulletins at different times, and is kept for its own groups' evidence.
     pub fn is_using_reserve(&self, origin: HubId, quota: Quota) -> bool {
         self.get_used_bytes(origin, quota) > self.get_limit_bytes(quota) / 2
     }
@@ -185,7 +187,11 @@ impl Archive {
             self.delete_expired(context);
         }
         if self.get_used_bytes(origin, quota) + charged_bytes > self.get_limit_bytes(quota) {
-            tracing::debug!(%origin, ?quota, "dropping a bulletin over its origin's quota");
+            let (hub, limit_bytes) =
+                (context.federation.format_hub_name(bulletin.origin), self.get_limit_bytes(quota));
+            let detail =
+                format!("dropping {quota:?} bulletins of hub {hub} beyond {limit_bytes} bytes");
+            context.report_limit(Limit::BroadcastQuota, detail);
             return false;
         }
         let number = self.add_entry(id, origin, charged_bytes);

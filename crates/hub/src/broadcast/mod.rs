@@ -11,6 +11,7 @@ mod offers;
 mod overlay;
 mod publisher;
 mod reconciler;
+mod shares;
 mod watchers;
 
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub(crate) use self::archive::ROTATION_QUOTA_BYTES;
 use self::overlay::Overlay;
 use self::publisher::Publisher;
 use self::reconciler::Reconciler;
+use self::shares::Shares;
 use self::watchers::Watchers;
 use crate::links::LinkRole;
 use crate::witness::{LogSubmission, Witness};
@@ -40,6 +42,7 @@ pub struct Broadcast {
     overlay: Overlay,
     publisher: Publisher,
     reconciler: Reconciler,
+    shares: Shares,
     watchers: Watchers,
     /// New bulletins of this step, whose signatures are checked together.
     arrivals: Vec<Arrival>,
@@ -111,6 +114,7 @@ impl Broadcast {
             overlay: Overlay::default(),
             publisher: Publisher::start(context, witness),
             reconciler: Reconciler::default(),
+            shares: Shares::load(context),
             watchers: Watchers::default(),
             arrivals: Vec::new(),
             next_maintenance_at: context.io.now.monotonic + MAINTENANCE_INTERVAL,
@@ -201,10 +205,12 @@ impl Broadcast {
 
     pub(crate) fn flush(&mut self, context: &mut Context, witness: &mut Witness) {
         self.verify_arrivals(context, witness);
-        self.publish_due_bulletins(context);
+        self.publish_due_bulletins(context, witness);
         if self.next_maintenance_at <= context.io.now.monotonic {
             self.next_maintenance_at = context.io.now.monotonic + MAINTENANCE_INTERVAL;
             self.archive.delete_expired(context);
+            self.shares.save_charges(context);
+            self.shares.delete_expired(context);
             self.reconciler.request_comparison(context);
         }
         self.overlay.flush(context);

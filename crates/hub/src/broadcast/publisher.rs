@@ -8,12 +8,13 @@
 use std::time::Duration;
 
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId, MAX_BULLETIN_EVENT_COUNT};
-use zoweave_protocol::collections::{Cache, HashSet};
+use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, Evidence, HubId, Instant, KeyEvent, RotationReason};
 use zoweave_runtime::{Table, Timers};
 
-use super::archive::Quota;
+use super::archive::BULLETIN_OVERHEAD_BYTES;
+use super::shares::Account;
 use super::{Broadcast, Route};
 use crate::Context;
 use crate::witness::{LogSource, Witness};
@@ -27,10 +28,6 @@ const ROUTINE_INTERVAL: Duration = Duration::from_millis(100);
 const HOME_TIMEOUT: Duration = Duration::from_millis(500);
 /// How much longer each further cosigner waits.
 const COSIGNER_TIMEOUT: Duration = Duration::from_millis(200);
-/// From its quota's reserve a hub publishes one emergency rotation per agent in this time, so that
-/// a few agents cannot use it up. Further ones are delayed.
-const RESERVE_INTERVAL: Duration = Duration::from_mins(1);
-const RESERVE_CACHE_CAPACITY: usize = 65_536;
 
 const UNPUBLISHED: Table<(AgentId, u32), KeyEvent> = Table::new(52, "unpublished_rotations");
 
@@ -39,8 +36,6 @@ pub(super) struct Publisher {
     /// Due rotations that wait until the hub is synchronized.
     held_rotations: HashSet<(AgentId, u32)>,
     last_published_at: Option<Instant>,
-    /// When each agent may next use the reserve.
-    reserve_times: Cache<AgentId, Instant>,
     announcement: Announcement,
 }
 
@@ -57,7 +52,6 @@ impl Publisher {
             timers: Timers::new(),
             held_rotations: HashSet::default(),
             last_published_at: None,
-            reserve_times: Cache::new(RESERVE_CACHE_CAPACITY),
             announcement: Announcement::NotNeeded,
         };
         for (key, _) in context.io.store.scan(&UNPUBLISHED, .., usize::MAX) {
@@ -146,7 +140,7 @@ impl Broadcast {
         }
     }
 
-    pub(super) fn publish_due_bulletins(&mut self, context: &mut Context) {
+    pub(super) fn publish_due_bulletins(&mut self, context: &mut Context, witness: &Witness) {
         if self.publisher.announcement == Announcement::Due {
             self.publisher.announcement = Announcement::Sent;
             self.publish_content(context, BulletinContent::HubStart(context.process_id));
@@ -154,48 +148,41 @@ impl Broadcast {
         let mut events = Vec::new();
         if self.is_synchronized() && !self.publisher.held_rotations.is_empty() {
             for key in std::mem::take(&mut self.publisher.held_rotations) {
-                events.extend(self.take_due_rotation(context, key));
+                events.extend(self.take_due_rotation(context, witness, key));
             }
         }
         while let Some(key) = self.publisher.timers.pop_due(context.io.now.monotonic) {
-            events.extend(self.take_due_rotation(context, key));
+            events.extend(self.take_due_rotation(context, witness, key));
         }
-        events.sort_by_key(KeyEvent::sequence_number);
+        events.sort_by_key(|(_, event)| event.sequence_number());
         for chunk in events.chunks(MAX_BULLETIN_EVENT_COUNT) {
             self.publisher.last_published_at = Some(context.io.now.monotonic);
-            self.publish_content(context, BulletinContent::Rotations(chunk.to_vec()));
+            self.shares.charge_bytes(context, chunk[0].0, BULLETIN_OVERHEAD_BYTES);
+            let events = chunk.iter().map(|(_, event)| event.clone()).collect();
+            self.publish_content(context, BulletinContent::Rotations(events));
         }
     }
 
-    /// Returns the event if it is to be published now.
+    /// Returns the event, and the account that it is charged to, if it is to be published now. An
+    /// event beyond its account's share is left to the other members of the group.
     fn take_due_rotation(
         &mut self,
         context: &mut Context,
+        witness: &Witness,
         key: (AgentId, u32),
-    ) -> Option<KeyEvent> {
-        let ((agent, _), now) = (key, context.io.now.monotonic);
+    ) -> Option<(Account, KeyEvent)> {
         let event = context.io.store.get(&UNPUBLISHED, &key)?;
-        let mut is_needed = !self.archive.is_covered(context, &event);
+        let is_covered = self.archive.is_covered(context, &event);
         // After a restore, nodes repeat rotations that this hub's previous process has published.
-        if is_needed && !self.is_synchronized() && event.claims_reason(RotationReason::Routine) {
+        if !is_covered && !self.is_synchronized() && event.claims_reason(RotationReason::Routine) {
             self.publisher.held_rotations.insert(key);
             return None;
         }
-        if is_needed && self.archive.is_using_reserve(context.hub_id, Quota::Rotations) {
-            if !event.claims_reason(RotationReason::Emergency) {
-                tracing::warn!(%agent, "half of the broadcast quota is used; leaving a rotation to others");
-                is_needed = false;
-            } else if let Some(&time) =
-                self.publisher.reserve_times.get(&agent).filter(|&&time| now < time)
-            {
-                self.publisher.timers.set(key, time);
-                return None;
-            } else {
-                self.publisher.reserve_times.insert(agent, now + RESERVE_INTERVAL);
-            }
-        }
         context.io.store.delete(&UNPUBLISHED, &key);
-        is_needed.then_some(event)
+        if is_covered {
+            return None;
+        }
+        Some((self.shares.admit_event(context, witness, &event)?, event))
     }
 
     fn publish_content(&mut self, context: &mut Context, content: BulletinContent) {
@@ -203,8 +190,6 @@ impl Broadcast {
         let id = bulletin.compute_id(&content);
         let is_urgent = !matches!(&content, BulletinContent::Rotations(events)
             if events.iter().all(|event| event.claims_reason(RotationReason::Routine)));
-        if !self.store_bulletin(context, Route::Origin { is_urgent }, id, &bulletin, &content) {
-            tracing::warn!(?id, "this hub's broadcast quota is exhausted");
-        }
+        self.store_bulletin(context, Route::Origin { is_urgent }, id, &bulletin, &content);
     }
 }

@@ -24,8 +24,7 @@ const SHOW_RATE: Rate = Rate { tokens_per_second: 5_000, burst_tokens: 50_000 };
 const INVALID_EVENT_COST: u64 = 1_000;
 /// In events that extend one agent's log. Only the agent's controller can spend these.
 const EXTENSION_RATE: Rate = Rate { tokens_per_second: 10, burst_tokens: 1_000 };
-/// Shown events that the hub broadcasts because their group is unreachable. At this rate they take
-/// less than a sixth of the broadcast quota that is not reserved.
+/// Shown events that the hub broadcasts because their group is unreachable. Each is verified first.
 const FALLBACK_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 100 };
 const BYTES_PER_TOKEN: usize = 1024;
 /// Requests that are held or forwarded. A query takes about 300 bytes meanwhile.

@@ -3,6 +3,7 @@
 use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::monitoring::Metrics;
 
+use crate::limits::Limit;
 use crate::status::HubStatus;
 
 pub(super) fn build_metrics(config: &CommonConfig, status: &HubStatus) -> Metrics {
@@ -13,6 +14,9 @@ pub(super) fn build_metrics(config: &CommonConfig, status: &HubStatus) -> Metric
     metrics.add_gauge("hub_connected_peers", "Open links to other hubs", connected_count);
     metrics.add_gauge("hub_node_links", "Open links from nodes", status.node_link_count);
     metrics.add_gauge("hub_attached_agents", "Agents with a session", status.attached_agent_count);
+    let count_refusals = |limit| status.refusal_counts.get(&limit).copied().unwrap_or(0);
+    let counts = Limit::ALL.map(|limit| (limit.as_str(), count_refusals(limit)));
+    metrics.add_counters("hub_limit_refusals", "What each limit has refused", "limit", counts);
     add_witness_metrics(&mut metrics, status);
     add_relay_metrics(&mut metrics, status);
     metrics

@@ -112,8 +112,18 @@ impl Sessions {
             .map(|last| Epoch { counter: last.epoch.counter.saturating_add(1), ..last.epoch });
         let epoch = first_epoch.max(next_epoch.unwrap_or_default());
 
-        let mut attachment =
-            Attachment { epoch, process_id, sequence_number, fence, final_version: None };
+        // The thief of a signing key must not move the agent to an invitation that has used its
+        // share of the broadcast.
+        let invitation = (last.filter(|last| last.sequence_number == sequence_number))
+            .map_or(pending.invitation, |last| last.invitation);
+        let mut attachment = Attachment {
+            epoch,
+            process_id,
+            sequence_number,
+            fence,
+            final_version: None,
+            invitation,
+        };
         let mut last_version = version;
         if mutation::is_removed(Rule::RecordHoldsFence) {
             attachment.fence = 0;

@@ -30,8 +30,8 @@ pub(super) struct PendingLogin {
     pub liveness_probe_number: Option<u64>,
     /// Whether a round has stored the tip since the login arrived.
     pub is_tip_witnessed: bool,
+    pub invitation: InvitationId,
     binding: Digest,
-    invitation: InvitationId,
     _charge: Charge,
 }
 
@@ -130,7 +130,7 @@ impl Sessions {
     /// Applies the rate limits to the events that the hub does not have.
     fn admit_events(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         witness: &Witness,
         pending: &PendingLogin,
     ) -> Result<(), LoginRefusal> {
@@ -139,11 +139,7 @@ impl Sessions {
             if context.io.is_disk_full {
                 return Err(LoginRefusal::DiskFull);
             }
-            return self.limiter.admit_creation(
-                context.config.session_limits,
-                now,
-                pending.invitation,
-            );
+            return self.limiter.admit_creation(context, pending.invitation);
         };
         let stored = entry.key_state.tip.sequence_number;
         let event_count =
@@ -155,12 +151,7 @@ impl Sessions {
         {
             return Ok(());
         }
-        self.limiter.admit_rotations(
-            context.config.session_limits,
-            now,
-            pending.invitation,
-            event_count,
-        )
+        self.limiter.admit_rotations(context, pending.invitation, event_count)
     }
 
     fn add_waiting_login(&mut self, pending: PendingLogin) {

@@ -10,6 +10,9 @@ use zoweave_protocol::wire::session::LoginRefusal;
 use zoweave_protocol::{AgentId, Instant, InvitationId};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
+use crate::Context;
+use crate::limits::Limit;
+
 /// The most unanswered logins and events of one invitation, at about 500 bytes each. It is over
 /// twice what the 100,000 agents of the largest hub need when all rotate at once.
 pub(super) const MAX_PENDING_ENTRY_COUNT: usize = 500_000;
@@ -105,27 +108,32 @@ impl Limiter {
 
     pub fn admit_creation(
         &mut self,
-        limits: SessionLimits,
-        now: Instant,
+        context: &mut Context,
         invitation: InvitationId,
     ) -> Result<(), LoginRefusal> {
         let bucket = &mut self.accounts.entry(invitation).or_default().creation_bucket;
-        bucket
-            .try_take(limits.creation_rate(), now, 1)
-            .then_some(())
-            .ok_or(LoginRefusal::CreationRateLimit)
+        let rate = context.config.session_limits.creation_rate();
+        if bucket.try_take(rate, context.io.now.monotonic, 1) {
+            return Ok(());
+        }
+        context.report_limit(Limit::Agents, format_args!("invitation {invitation} exceeds {rate}"));
+        Err(LoginRefusal::CreationRateLimit)
     }
 
     pub fn admit_rotations(
         &mut self,
-        limits: SessionLimits,
-        now: Instant,
+        context: &mut Context,
         invitation: InvitationId,
         event_count: usize,
     ) -> Result<(), LoginRefusal> {
         let bucket = &mut self.accounts.entry(invitation).or_default().rotation_bucket;
-        let is_admitted = bucket.try_take(limits.rotation_rate(), now, event_count as u64);
-        is_admitted.then_some(()).ok_or(LoginRefusal::RotationRateLimit)
+        let rate = context.config.session_limits.rotation_rate();
+        if bucket.try_take(rate, context.io.now.monotonic, event_count as u64) {
+            return Ok(());
+        }
+        context
+            .report_limit(Limit::Rotations, format_args!("invitation {invitation} exceeds {rate}"));
+        Err(LoginRefusal::RotationRateLimit)
     }
 
     pub fn admit_emergency(&mut self, now: Instant, agent: AgentId) -> bool {

@@ -82,6 +82,7 @@ mod tests {
                 sequence_number: 5,
                 fence: 3,
                 final_version: final_version.map(build_version),
+                invitation: zoweave_protocol::InvitationId::MIN,
             };
             assert_eq!(check_freshness(presented, Some(last)), expected, "{name}");
             assert_eq!(check_freshness(presented, None), Current, "{name}, without a record");

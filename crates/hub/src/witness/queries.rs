@@ -4,7 +4,7 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
-use zoweave_protocol::{AgentId, HubId, Notice, OwnerTag, Tip};
+use zoweave_protocol::{AgentId, HubId, InvitationId, Notice, OwnerTag, Tip};
 
 use super::replica::Replica;
 use super::{AgentEntry, Witness, evidence};
@@ -81,6 +81,26 @@ impl Witness {
         let mut groups: Vec<_> = self.members().map(|member| member.get_status()).collect();
         groups[1..].sort_by_key(|group| group.home);
         groups
+    }
+
+    pub fn count_cosigned_groups(&self) -> usize {
+        self.cosigned.len()
+    }
+
+    /// Returns the home hub of a group that holds the agent of `event`, and the invitation in that
+    /// group's record. The group that the event names comes first, since a former one may be dishonest.
+    pub fn find_invitation(
+        &self,
+        context: &Context,
+        event: &KeyEvent,
+    ) -> Option<(HubId, Option<InvitationId>)> {
+        let home = event.previous_hub().unwrap_or(event.home_hub());
+        let named_member = self.members().find(|member| member.replica.group.home == home);
+        named_member.into_iter().chain(self.members()).find_map(|member| {
+            let attachment =
+                member.replica.borrow_entry(&context.io.store, event.agent())?.record.attachment;
+            Some((member.replica.group.home, attachment.map(|attachment| attachment.invitation)))
+        })
     }
 
     /// Returns the agent's entry in the hub's own group, or else in a group that it cosigns for.

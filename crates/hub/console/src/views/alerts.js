@@ -21,12 +21,13 @@ const ALERT_LABELS = {
   restored: { text: "Node restored", tone: "warning" },
   unconfirmed: { text: "Unconfirmed stop", tone: "warning" },
   no_spare_cosigner: { text: "No spare cosigner", tone: "warning" },
+  limit_reached: { text: "Limit reached", tone: "warning" },
 };
 
 /** @type {View} */
 export const alertsView = {
   title: "Alerts",
-  description: "Forks, clones, restores and quorum problems that this hub has seen.",
+  description: "Forks, clones, restores, floods and quorum problems that this hub has seen.",
   async render({ status, parameters }) {
     /** @type {Alert[]} */
     const alerts = await fetchJson(`alerts?limit=${ALERTS_PER_PAGE + 1}&${parameters}`);

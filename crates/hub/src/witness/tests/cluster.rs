@@ -8,7 +8,7 @@ use zoweave_protocol::key_log::{
 };
 use zoweave_protocol::{
     AgentId, AgentRecord, AlertKind, Attachment, Epoch, ExpectedNotice, Federation, HubDescriptor,
-    HubId, NoticeVerifier, ProcessId, SigningKey, Tip,
+    HubId, InvitationId, NoticeVerifier, ProcessId, SigningKey, Tip,
 };
 use zoweave_runtime::store::Snapshot;
 
@@ -151,6 +151,7 @@ impl Network {
                 sequence_number: tip.sequence_number,
                 fence: 0,
                 final_version: None,
+                invitation: InvitationId::MIN,
             };
             witness.record_login(context, agent, AgentRecord::from(attachment));
             attachment

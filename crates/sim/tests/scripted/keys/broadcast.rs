@@ -235,18 +235,10 @@ fn invalid_or_unauthorized_bulletins_close_the_link_and_change_nothing() {
     assert_eq!(simulation.history().list_alerts(), []);
 }
 
-fn set_rotation_quota(simulation: &mut Simulation, quota_bytes: u64) {
-    for hub in 0..HUB_COUNT {
-        simulation.hub_config_mut(hub).rotation_quota_bytes = quota_bytes;
-        simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
-        simulation.run_for(SECOND / 2);
-    }
-}
-
 #[test]
 fn flood_of_evidence_is_limited_to_its_origin() {
     let (mut simulation, ..) = start_federation();
-    set_rotation_quota(&mut simulation, 80_000);
+    set_rotation_quota(&mut simulation, 160_000);
     let home = simulation.hub_id(OTHER_HUB);
     let publish_fork = |simulation: &mut Simulation, origin, seed| {
         let secret = RotationSecret::from_bytes([seed; 32]);

@@ -1,6 +1,7 @@
 //! Key lookups, revocation, the broadcast and the directory.
 
 mod broadcast;
+mod broadcast_shares;
 mod directory;
 mod distant_hubs;
 mod duplicity;

@@ -18,7 +18,7 @@ use zoweave_protocol::{
     MessageId, Notice, RotationReason, RotationSecret, SigningKey, Statement, codec,
 };
 use zoweave_runtime::LinkId;
-use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation};
+use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation, StopKind};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const HUB_COUNT: usize = 12;
@@ -46,6 +46,14 @@ pub fn start_federation_with(options: Options) -> (Simulation, Agent, Agent) {
     let mut simulation = Simulation::start(Options { hub_count: HUB_COUNT, node_hubs, ..options });
     let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
     (simulation, alice, bob)
+}
+
+pub fn set_rotation_quota(simulation: &mut Simulation, quota_bytes: u64) {
+    for hub in 0..HUB_COUNT {
+        simulation.hub_config_mut(hub).rotation_quota_bytes = quota_bytes;
+        simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
+        simulation.run_for(SECOND / 2);
+    }
 }
 
 /// Makes each agent's node pin the other agent.

@@ -92,6 +92,7 @@ fn record_from_one_cosigner_cannot_disable_an_agent_or_its_restore_detection() {
             sequence_number,
             fence: sequence_number,
             final_version: Some(Default::default()),
+            invitation: simulation.node_config_mut(0).invitation.id,
         };
         let update = AgentUpdate::new(alice.id, simulation.get_agent_info(&alice).tip);
         let updates = vec![AgentUpdate { record: attachment.into(), ..update }];

@@ -1,0 +1,196 @@
+//! Divides what this hub may broadcast among groups and invitations, so that a flood of rotations
+//! displaces only its own.
+//!
+//! The hub publishes at most half of its quota, which is what its cosigners rely on. Each group has a
+//! fixed pool within that half, because a dishonest home hub can invent invitations. Within a pool,
+//! an account may publish while `used < 2 * free^2`, both as fractions of the pool. The first
+//! flooder gets a half, the next a fifth, and `n` of them leave about `1 / 2n`. With a linear limit
+//! they would leave `2^-n`. journal/limits.md has the alternatives.
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::{HubId, InvitationId, KeyEvent, RotationReason, Timestamp, codec};
+use zoweave_runtime::Table;
+
+use super::archive::get_time_range;
+use crate::Context;
+use crate::limits::Limit;
+use crate::witness::Witness;
+
+/// The hub's own group has the quota divided by this, and the other pools together as much again.
+const OWN_POOL_DIVISOR: u64 = 4;
+/// The usual number, so that a small federation can grow without shrinking the pools in use.
+const MIN_COSIGNED_GROUP_COUNT: usize = 5;
+/// Charges are saved once a minute, or once they exceed the quota divided by this. So an ordinary
+/// rotation writes no row, and a crash forgets little.
+const UNSAVED_DIVISOR: u64 = 1024;
+
+/// By the time of saving.
+const CHARGES: Table<Timestamp, Vec<(Account, u64)>> = Table::new(53, "broadcast_charges");
+
+#[derive(Default)]
+pub(super) struct Shares {
+    usage: Usage,
+    unsaved_charges: HashMap<Account, u64>,
+    unsaved_bytes: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Account {
+    /// The home hub of the pool's group. `None` for agents that no group of this hub holds.
+    pool: Option<HubId>,
+    /// `None` for agents that have never been attached.
+    invitation: Option<InvitationId>,
+    /// Emergency rotations have their own account, which routine ones cannot use up.
+    is_emergency: bool,
+}
+
+/// The bytes published within the retention.
+#[derive(Default)]
+struct Usage {
+    accounts: HashMap<Account, u64>,
+    pools: HashMap<Option<HubId>, u64>,
+}
+
+impl Shares {
+    pub fn load(context: &mut Context) -> Self {
+        let mut shares = Self::default();
+        let rows = context.io.store.scan(&CHARGES, .., usize::MAX);
+        for (account, byte_count) in rows.into_iter().flat_map(|(_, charges)| charges) {
+            shares.usage.add_bytes(account, byte_count);
+        }
+        shares.delete_expired(context);
+        shares
+    }
+
+    /// Charges `event` and returns its account, unless that has used its share.
+    pub fn admit_event(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        event: &KeyEvent,
+    ) -> Option<Account> {
+        let (pool, invitation) = witness.find_invitation(context, event).unzip();
+        let is_emergency = event.claims_reason(RotationReason::Emergency);
+        let account = Account { pool, invitation: invitation.flatten(), is_emergency };
+        if !self.usage.is_within_share(account, compute_pool_bytes(context, witness, pool)) {
+            context.report_limit(Limit::BroadcastShare, account.describe_refusal(context));
+            return None;
+        }
+        self.charge_bytes(context, account, codec::compute_encoded_size(event) as u64);
+        Some(account)
+    }
+
+    pub fn charge_bytes(&mut self, context: &mut Context, account: Account, byte_count: u64) {
+        self.usage.add_bytes(account, byte_count);
+        *self.unsaved_charges.entry(account).or_default() += byte_count;
+        self.unsaved_bytes += byte_count;
+        if self.unsaved_bytes > context.config.rotation_quota_bytes / UNSAVED_DIVISOR {
+            self.save_charges(context);
+        }
+    }
+
+    pub fn save_charges(&mut self, context: &mut Context) {
+        if std::mem::take(&mut self.unsaved_bytes) > 0 {
+            let (store, now) = (&mut context.io.store, context.io.now.wall);
+            let mut charges = store.get(&CHARGES, &now).unwrap_or_default();
+            charges.extend(self.unsaved_charges.drain(..));
+            store.put(&CHARGES, &now, &charges);
+        }
+    }
+
+    pub fn delete_expired(&mut self, context: &mut Context) {
+        let oldest_time = *get_time_range(context).start();
+        for (time, charges) in context.io.store.scan(&CHARGES, ..oldest_time, usize::MAX) {
+            for (account, byte_count) in charges {
+                self.usage.remove_bytes(account, byte_count);
+            }
+            context.io.store.delete(&CHARGES, &time);
+        }
+    }
+}
+
+impl Account {
+    fn describe_refusal(self, context: &Context) -> String {
+        let kind = if self.is_emergency { "emergency" } else { "ordinary" };
+        let hub = self.pool.map(|home| context.federation.format_hub_name(home));
+        let party = match (hub, self.invitation) {
+            (Some(hub), Some(invitation)) => format!("invitation {invitation} of hub {hub}"),
+            (Some(hub), None) => format!("never attached agents of hub {hub}"),
+            (None, _) => "agents of unreachable groups".to_owned(),
+        };
+        format!("not broadcasting further {kind} rotations for {party}")
+    }
+}
+
+impl Usage {
+    fn is_within_share(&self, account: Account, pool_bytes: u64) -> bool {
+        let used_bytes = self.accounts.get(&account).copied().unwrap_or(0);
+        let free_bytes =
+            pool_bytes.saturating_sub(self.pools.get(&account.pool).copied().unwrap_or(0));
+        u128::from(used_bytes) * u128::from(pool_bytes) < 2 * u128::from(free_bytes).pow(2)
+    }
+
+    fn add_bytes(&mut self, account: Account, byte_count: u64) {
+        *self.accounts.entry(account).or_default() += byte_count;
+        *self.pools.entry(account.pool).or_default() += byte_count;
+    }
+
+    fn remove_bytes(&mut self, account: Account, byte_count: u64) {
+        self.pools[&account.pool] -= byte_count;
+        self.accounts[&account] -= byte_count;
+        if self.accounts[&account] == 0 {
+            self.accounts.swap_remove(&account);
+        }
+    }
+}
+
+fn compute_pool_bytes(context: &Context, witness: &Witness, pool: Option<HubId>) -> u64 {
+    let own_pool_bytes = context.config.rotation_quota_bytes / OWN_POOL_DIVISOR;
+    if pool == Some(context.hub_id) {
+        return own_pool_bytes;
+    }
+    own_pool_bytes / (witness.count_cosigned_groups().max(MIN_COSIGNED_GROUP_COUNT) as u64 + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::bulletin::MAX_BULLETIN_EVENT_COUNT;
+    use zoweave_protocol::key_log::RotationKind;
+    use zoweave_protocol::{KeyState, RotationSecret, Statement};
+
+    use super::*;
+    use crate::broadcast::archive::{BULLETIN_OVERHEAD_BYTES, ROTATION_QUOTA_BYTES};
+
+    /// Lets `account_count` accounts of the hub's own group flood one after another, and returns
+    /// how many rotations each publishes.
+    fn count_flooded_rotations(account_count: u64) -> Vec<usize> {
+        let secret = RotationSecret::from_bytes([1; 32]);
+        let state = KeyState::from_verified_event(&secret.build_inception("agent", HubId::MIN));
+        let statement = Statement { fence: 0, reason: RotationReason::Routine };
+        let event = secret.build_rotation("agent", &state, RotationKind::Ordinary, statement);
+        let event_bytes = codec::compute_encoded_size(&event.unwrap()) as u64
+            + BULLETIN_OVERHEAD_BYTES / MAX_BULLETIN_EVENT_COUNT as u64;
+        let mut usage = Usage::default();
+        let flood_pool = |index: u64| {
+            let invitation = Some(InvitationId(index.to_be_bytes()));
+            let account = Account { pool: Some(HubId::MIN), invitation, is_emergency: false };
+            let mut rotation_count = 0;
+            while usage.is_within_share(account, ROTATION_QUOTA_BYTES / OWN_POOL_DIVISOR) {
+                usage.add_bytes(account, event_bytes);
+                rotation_count += 1;
+            }
+            rotation_count
+        };
+        (0..account_count).map(flood_pool).collect()
+    }
+
+    #[test]
+    fn default_quota_admits_mass_rotations_and_outlasts_a_thousand_flooders() {
+        let counts = count_flooded_rotations(1001);
+        for (flooder_count, min_count) in [(0, 300_000), (1, 100_000), (100, 30), (1000, 1)] {
+            let count = counts[flooder_count];
+            assert!(count >= min_count, "{count} rotations after {flooder_count} flooders");
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! A flood of valid rotations keeps only the flooder's own rotations out of the broadcast.
+
+use zoweave_client::types::{AgentState, RotateRequest};
+use zoweave_protocol::key_log::RotationKind;
+use zoweave_protocol::{AlertKind, Settings};
+use zoweave_sim::{Agent, Host, Simulation, StopKind};
+
+use super::support::*;
+
+/// Half of it holds about 35 bulletins of one rotation.
+const QUOTA_BYTES: u64 = 60_000;
+/// More than half of the quotas of all six hubs of a group hold.
+const FLOOD_ROTATION_COUNT: usize = 240;
+const COSIGNER_HUB: usize = 1;
+
+/// Returns a federation with a small quota, in which Bob's node has pinned Alice.
+fn start_with_small_quota() -> (Simulation, Agent, Agent) {
+    let (mut simulation, alice, bob) = start_federation();
+    set_rotation_quota(&mut simulation, QUOTA_BYTES);
+    exchange_message(&mut simulation, &alice, &bob);
+    (simulation, alice, bob)
+}
+
+/// Creates an agent on a new node, and so under a new invitation.
+fn invite_agent(simulation: &mut Simulation, hub: usize) -> Agent {
+    let node = simulation.add_node(hub);
+    simulation.start_host(Host::Node(node));
+    simulation.create_agent(node, "invited")
+}
+
+fn flood_rotations(
+    simulation: &mut Simulation,
+    agent: &Agent,
+    request: &RotateRequest,
+    count: usize,
+) {
+    for _ in 0..count {
+        simulation.rotate_agent(agent, request.clone());
+        simulation.run_for(SECOND / 8);
+    }
+    simulation.run_for(2 * SECOND);
+}
+
+fn exhaust_shares(simulation: &mut Simulation, agent: &Agent) {
+    for request in [RotateRequest::default(), RotateRequest::emergency(false)] {
+        flood_rotations(simulation, agent, &request, FLOOD_ROTATION_COUNT);
+    }
+}
+
+/// Rotates `agent`, and returns whether Bob's node learns of it within 2 s.
+fn is_rotation_pushed(simulation: &mut Simulation, agent: &Agent, request: RotateRequest) -> bool {
+    let sequence_number = simulation.get_agent_info(agent).tip.sequence_number + 1;
+    simulation.submit_rotation(agent, request);
+    simulation.run_for(2 * SECOND);
+    has_pin(simulation, 1, agent, sequence_number)
+}
+
+#[test]
+fn flooding_invitation_displaces_only_its_own_rotations_and_is_named_in_an_alert() {
+    let (mut simulation, alice, bob) = start_with_small_quota();
+    let [flooder, carol] = [ALICE_HUB, COSIGNER_HUB].map(|hub| invite_agent(&mut simulation, hub));
+    exchange_message(&mut simulation, &carol, &bob);
+
+    exhaust_shares(&mut simulation, &flooder);
+
+    for agent in [&alice, &carol] {
+        assert!(is_rotation_pushed(&mut simulation, agent, RotateRequest::default()));
+        assert!(is_rotation_pushed(&mut simulation, agent, RotateRequest::emergency(false)));
+    }
+    let invitation = simulation.node_config_mut(flooder.node).invitation.id.to_string();
+    let mut alerts = simulation.history().list_alerts();
+    alerts.retain(|(_, alert)| alert.kind == AlertKind::LimitReached);
+    assert_eq!(alerts.len(), 6, "one alert per member of the group: {alerts:?}");
+    assert!(alerts.iter().all(|(_, alert)| alert.detail.contains(&invitation)), "{alerts:?}");
+}
+
+#[test]
+fn cosigners_distinguish_invitations_without_the_home_hub() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    let flooder = invite_agent(&mut simulation, ALICE_HUB);
+    let mut event = copy_keys(&mut simulation, &flooder, ALICE_HUB).log.remove(0);
+    simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
+
+    for _ in 0..FLOOD_ROTATION_COUNT {
+        event = build_rotation(&simulation, &flooder, &event, RotationKind::Ordinary);
+        for cosigner in 1..=5 {
+            simulation.show_events(cosigner, vec![event.clone()]);
+        }
+    }
+    simulation.run_for(2 * SECOND);
+
+    for _ in 0..2 {
+        assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)));
+    }
+}
+
+#[test]
+fn hub_with_many_flooding_invitations_displaces_no_other_group() {
+    let (mut simulation, _, bob) = start_with_small_quota();
+    // Four of this hub's cosigners, and Alice's hub itself, publish for the flooders too.
+    let [carol, dave] = [COSIGNER_HUB, HUB_COUNT - 1].map(|hub| invite_agent(&mut simulation, hub));
+    for agent in [&carol, &dave] {
+        exchange_message(&mut simulation, agent, &bob);
+    }
+
+    for _ in 0..8 {
+        let flooder = invite_agent(&mut simulation, ALICE_HUB);
+        flood_rotations(
+            &mut simulation,
+            &flooder,
+            &RotateRequest::default(),
+            FLOOD_ROTATION_COUNT / 8,
+        );
+    }
+    simulation.stop_host(Host::Hub(HUB_COUNT - 1), StopKind::Kill);
+
+    assert!(is_rotation_pushed(&mut simulation, &carol, RotateRequest::default()));
+    for _ in 0..2 {
+        assert!(is_rotation_pushed(&mut simulation, &dave, RotateRequest::emergency(false)));
+    }
+}
+
+#[test]
+fn used_share_spares_emergencies_survives_a_crash_and_expires() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    flood_rotations(&mut simulation, &alice, &RotateRequest::default(), FLOOD_ROTATION_COUNT);
+    for hub in 0..=5 {
+        simulation.restart_host(Host::Hub(hub), StopKind::PowerLoss);
+        simulation.run_for(5 * SECOND);
+    }
+
+    assert!(!is_rotation_pushed(&mut simulation, &alice, RotateRequest::default()));
+    assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)));
+
+    let retention_ms = (2 * Settings::default().notice_ttl).as_millis() as i64;
+    simulation.hosts().for_each(|host| simulation.set_clock_offset(host, retention_ms));
+    simulation.run_for(61 * SECOND);
+    assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::default()));
+}
+
+#[test]
+fn thief_of_a_signing_key_cannot_charge_the_agent_to_a_used_share() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    let flooder = invite_agent(&mut simulation, ALICE_HUB);
+    exhaust_shares(&mut simulation, &flooder);
+    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    simulation.stop_host(Host::Node(0), StopKind::Graceful);
+    let backup = simulation.take_backup(Host::Node(0));
+    let thief = simulation.clone_node(0, &backup, false);
+    simulation.node_config_mut(thief).invitation =
+        simulation.node_config_mut(flooder.node).invitation.clone();
+    simulation.start_host(Host::Node(thief));
+    simulation.wait_for_state(&alice.on_node(thief), AgentState::Attached);
+    simulation.stop_host(Host::Node(thief), StopKind::Graceful);
+
+    let event = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
+    simulation.show_events(ALICE_HUB, vec![event]);
+
+    assert!(simulation.run_until(SECOND, |simulation| has_pin(simulation, 1, &alice, 1)));
+}
