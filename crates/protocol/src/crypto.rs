@@ -17,11 +17,13 @@ pub enum Domain {
     Bulletin,
     Card,
     Cosignature,
+    Counters,
     Envelope,
     Federation,
     Invitation,
     Login,
     Notice,
+    Records,
     Statement,
 }
 
@@ -31,11 +33,13 @@ impl Domain {
             Self::Bulletin => "bulletin",
             Self::Card => "card",
             Self::Cosignature => "cosignature",
+            Self::Counters => "counters",
             Self::Envelope => "envelope",
             Self::Federation => "federation",
             Self::Invitation => "invitation",
             Self::Login => "login",
             Self::Notice => "notice",
+            Self::Records => "records",
             Self::Statement => "statement",
         }
     }

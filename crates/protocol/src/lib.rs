@@ -25,6 +25,7 @@ pub mod outcome;
 pub mod parallel;
 pub mod payload;
 pub mod record;
+pub mod record_proof;
 pub mod sealing;
 pub mod settings;
 pub mod time;

@@ -1,4 +1,4 @@
-//! A binary Merkle tree, with which one signature covers a batch of notices or envelopes.
+//! A binary Merkle tree, with which one signature covers a batch of notices, records or envelopes.
 //!
 //! The bytes of a leaf must start with [`LEAF_PREFIX`], so that no leaf can pass for an inner node.
 

@@ -29,6 +29,7 @@ define_rules! {
     LoginAfterColdStart,
     ColdStartNumberNeverRepeats,
     LoginMarkerReplicatesWithLog,
+    MembersVerifyRecords,
     HubConfirmsClaim,
     FenceRejectsRedelivery,
     ClearCopyNeverFollowsAnother,

@@ -1,5 +1,6 @@
 //! This hub's membership in one group: what the home hub and a cosigner have in common.
 
+use zoweave_protocol::record_proof::{RecordProofs, build_record_proofs};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::{Group, HubId, Instant, key_log};
 
@@ -195,16 +196,19 @@ impl<R: Role + ?Sized> Member<R> {
     fn process_frame(&mut self, context: &mut Context, budget: &mut Budget, inbound: InboundFrame) {
         let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
         match &inbound.frame.body {
-            body if !is_within_limits(body, context.io.now.wall) => {
+            body if !is_within_limits(body) => {
                 context.reject_link(
                     inbound.link,
-                    "an entry count or a number in a group frame is over its limit",
+                    "a count or a size in a group frame is over its limit",
                 );
             }
             GroupBody::Request(GroupRequest::Propose(proposal)) => {
                 if peer == self.replica.group.home {
-                    self.replica.merge_counters(&mut context.io.store, proposal.counters);
-                    self.merge_updates(context, budget, peer, &proposal.updates, LogSource::Round);
+                    self.replica.merge_signed_counters(&mut context.io.store, &proposal.counters);
+                    // The link authenticates the home hub, so its signatures need no check.
+                    let updates = &proposal.updates;
+                    let proofs = build_record_proofs(updates, &proposal.record_signatures);
+                    self.merge_updates(context, budget, peer, updates, proofs, LogSource::Round);
                     self.role.handle_frame(context, &mut self.replica, inbound);
                 }
             }
@@ -224,21 +228,21 @@ impl<R: Role + ?Sized> Member<R> {
                 let mut batch = UpdateBatch::new(&context.io.store, &self.replica);
                 logs.iter().for_each(|&(agent, from)| batch.push_agent(agent, from));
                 budget.charge_rows(logs.len() + batch.count_events());
-                let reply = GroupReply::Logs(batch.into_updates());
+                let reply = GroupReply::Logs(batch.into_proved_updates());
                 inbound.requester().send_reply(context, reply);
             }
             GroupBody::Reply(GroupReply::Corrections(updates)) => {
-                self.merge_updates(context, budget, peer, updates, LogSource::Round);
+                self.merge_reply(context, budget, peer, updates, LogSource::Round);
             }
             GroupBody::Reply(GroupReply::Summary(summary)) => {
-                self.replica.merge_counters(&mut context.io.store, summary.counters);
+                self.replica.merge_signed_counters(&mut context.io.store, &summary.counters);
                 self.catch_up.handle_summary(context, &self.replica, peer, request_id, summary);
             }
             GroupBody::Reply(GroupReply::CaughtUp) => {
                 self.catch_up.restart_pull(context, &self.replica, peer);
             }
             GroupBody::Reply(GroupReply::Fetched { updates, next_agent }) => {
-                self.merge_updates(context, budget, peer, updates, LogSource::CatchUp);
+                self.merge_reply(context, budget, peer, updates, LogSource::CatchUp);
                 self.catch_up.handle_fetched(
                     context,
                     &mut self.replica,
@@ -255,7 +259,7 @@ impl<R: Role + ?Sized> Member<R> {
                 if let Some(download) = self.downloads.take_request(peer, request_id)
                     && has_content
                 {
-                    self.merge_updates(context, budget, peer, updates, download.source);
+                    self.merge_reply(context, budget, peer, updates, download.source);
                 }
             }
             GroupBody::Reply(
@@ -266,7 +270,7 @@ impl<R: Role + ?Sized> Member<R> {
         }
     }
 
-    fn merge_updates(
+    fn merge_reply(
         &mut self,
         context: &mut Context,
         budget: &mut Budget,
@@ -274,8 +278,21 @@ impl<R: Role + ?Sized> Member<R> {
         updates: &[AgentUpdate],
         source: LogSource,
     ) {
+        let proofs = self.replica.verify_record_proofs(updates);
+        self.merge_updates(context, budget, peer, updates, proofs, source);
+    }
+
+    fn merge_updates(
+        &mut self,
+        context: &mut Context,
+        budget: &mut Budget,
+        peer: HubId,
+        updates: &[AgentUpdate],
+        proofs: RecordProofs,
+        source: LogSource,
+    ) {
         budget.charge_updates(updates);
-        let missing_logs = self.replica.merge_updates(context, updates, source);
+        let missing_logs = self.replica.merge_updates(context, updates, proofs, source);
         let group = &self.replica.group;
         let is_requested = self.downloads.request_logs(context, group, peer, source, &missing_logs);
         if !is_requested && source == LogSource::CatchUp {

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::key_log::{Evidence, KeyEvent};
 use crate::notice::{EntrySet, RoundSignature};
-use crate::{AgentId, AgentRecord, HubId, Timestamp, Tip};
+use crate::record_proof::RecordProof;
+use crate::{AgentId, AgentRecord, Domain, HubId, Signature, SigningKey, Timestamp, Tip};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct GroupFrame {
@@ -45,7 +46,7 @@ pub enum GroupReply {
     /// A later reply replaces an earlier one.
     Cosigned {
         signature: RoundSignature,
-        counters: GroupCounters,
+        counters: Vec<SignedCounters>,
     },
     /// The proposal's `issued_at` differs from `cosigner_time` by over `max_clock_skew`.
     ClockMismatch {
@@ -66,17 +67,19 @@ pub enum GroupReply {
     Logs(Vec<AgentUpdate>),
 }
 
-/// An unsigned batch. The Merkle root of its agents and tips is what cosigners sign.
+/// A batch whose tips the home hub has not signed. Cosigners sign the Merkle root of those.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Proposal {
     pub issued_at: Timestamp,
-    pub counters: GroupCounters,
+    pub counters: Vec<SignedCounters>,
     /// At most [`MAX_ROUND_ENTRY_COUNT`](crate::notice::MAX_ROUND_ENTRY_COUNT).
     pub updates: Arc<[AgentUpdate]>,
+    /// Cosigners build the updates' record proofs from these, so the updates carry none.
+    pub record_signatures: Vec<Signature>,
 }
 
 /// The replicated state of the group as a whole. Each number merges by maximum.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct GroupCounters {
     /// Raised at each start of the home hub. It keeps epochs from repeating.
     pub start_number: u64,
@@ -84,6 +87,13 @@ pub struct GroupCounters {
     pub cold_start_number: u64,
     /// The latest group version under which `t` cosigners are known to have caught up.
     pub settled_version: u32,
+}
+
+/// Counters with the home hub's signature.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedCounters {
+    pub counters: GroupCounters,
+    signature: Signature,
 }
 
 /// One member's replicated state for one agent.
@@ -98,6 +108,8 @@ pub struct AgentUpdate {
     pub record: AgentRecord,
     /// The `cold_start_number` under which the agent last logged in.
     pub login_marker: u64,
+    /// Outside a proposal, `record` and `login_marker` count only if this is valid.
+    pub record_proof: Option<Arc<RecordProof>>,
     pub evidence: Option<Evidence>,
 }
 
@@ -118,7 +130,8 @@ pub struct Bucket(pub u16);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub state: MemberState,
-    pub counters: GroupCounters,
+    /// Empty if the sender's root equals the requester's.
+    pub counters: Vec<SignedCounters>,
     /// The sender's non-empty buckets, or none if its root equals the requester's.
     pub buckets: Vec<BucketSummary>,
 }
@@ -159,11 +172,40 @@ pub struct AgentSummary {
     pub fingerprint: Fingerprint,
 }
 
+impl Proposal {
+    /// Returns a proposal that replicates only key logs.
+    pub fn new(issued_at: Timestamp, updates: Arc<[AgentUpdate]>) -> Self {
+        Self { issued_at, counters: Vec::new(), updates, record_signatures: Vec::new() }
+    }
+}
+
+impl SignedCounters {
+    /// A member has one for its highest `start_number`, and one for its highest `cold_start_number`.
+    pub const MAX_COUNT: usize = 2;
+
+    pub fn sign(counters: GroupCounters, home_key: &SigningKey) -> Self {
+        Self { counters, signature: home_key.sign(Domain::Counters, &counters) }
+    }
+
+    #[must_use]
+    pub fn verify(&self, home: HubId) -> bool {
+        home.public_key().verify(Domain::Counters, &self.counters, &self.signature)
+    }
+}
+
 impl AgentUpdate {
     /// Returns an update that only names a tip.
     pub fn new(agent: AgentId, tip: Tip) -> Self {
         let record = AgentRecord::default();
-        Self { agent, tip, events: Vec::new(), record, login_marker: 0, evidence: None }
+        Self {
+            agent,
+            tip,
+            events: Vec::new(),
+            record,
+            login_marker: 0,
+            record_proof: None,
+            evidence: None,
+        }
     }
 }
 

@@ -8,9 +8,7 @@ use std::collections::BTreeSet;
 use rand::RngExt;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::GroupFrame;
-use zoweave_protocol::wire::group::{
-    AgentUpdate, GroupBody, GroupCounters, GroupReply, GroupRequest, Proposal,
-};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest, Proposal};
 use zoweave_protocol::{Frame, KeyEvent, KeyState, RotationReason, RotationSecret, Statement};
 use zoweave_runtime::LinkId;
 
@@ -94,9 +92,8 @@ impl Round {
         let last = &log[log.len() - 1];
         let update =
             AgentUpdate { events: log.to_vec(), ..AgentUpdate::new(last.agent(), last.tip()) };
-        let (issued_at, counters) = (simulation.wall_time(), GroupCounters::default());
         Self {
-            proposal: Proposal { issued_at, counters, updates: [update].into() },
+            proposal: Proposal::new(simulation.wall_time(), [update].into()),
             start_index: simulation.history().records().len(),
             requests: Vec::new(),
             signers: BTreeSet::new(),

@@ -1,4 +1,4 @@
-//! What a dishonest relay can do, alone or with stolen keys.
+//! What a dishonest relay or cosigner can do, alone or with stolen keys.
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -6,12 +6,13 @@ use zoweave_node::keyring::KeyringStorage;
 use zoweave_protocol::content::MessageContent;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply};
 use zoweave_protocol::wire::lookup::Submission;
 use zoweave_protocol::wire::relay::Transfer;
-use zoweave_protocol::wire::{BroadcastFrame, LookupFrame, RelayFrame};
+use zoweave_protocol::wire::{BroadcastFrame, GroupFrame, LookupFrame, RelayFrame};
 use zoweave_protocol::{
     AgentId, Credentials, EnvelopeHeader, EnvelopeKind, Frame, KeyEvent, KeyState, MessageId,
-    Notice, RotationReason, RotationSecret, Statement, codec,
+    Notice, OwnerTag, RotationReason, RotationSecret, StateVersion, Statement, codec,
 };
 
 use super::Driver;
@@ -134,6 +135,27 @@ impl Driver {
         self.schedule_repair(1, Repair::ClearFrameFilter);
     }
 
+    /// For the rest of the run, one hub changes the records that it reports as a cosigner.
+    pub(super) fn tamper_with_records(&mut self) {
+        let hub = self.rng.random_range(..self.simulation.hub_count());
+        let (hub_id, mut rng) = (self.simulation.hub_id(hub), ChaCha8Rng::from_rng(&mut self.rng));
+        self.simulation.set_frame_filter(move |sender, _, frame| {
+            if let Frame::Group(GroupFrame { home, body: GroupBody::Reply(reply), .. }) = frame
+                && sender == Host::Hub(hub)
+                && *home != hub_id
+                && let GroupReply::Corrections(updates)
+                | GroupReply::Fetched { updates, .. }
+                | GroupReply::Logs(updates) = reply
+            {
+                // The originals stay: a cosigner that withholds one counts as having lost it.
+                let forgeries = updates.iter().map(|update| forge_record(&mut rng, update));
+                updates.extend(forgeries.collect::<Vec<_>>());
+            }
+            FrameAction::Deliver
+        });
+        self.repairs.push((u32::MAX, Repair::ClearFrameFilter));
+    }
+
     /// Stops the broadcast for the rest of the run. It spreads most events before a round does, and
     /// P1 must hold without it.
     pub(super) fn suppress_bulletins(&mut self) {
@@ -164,4 +186,17 @@ impl Driver {
         let notices: Vec<Notice> = notices.collect();
         (!notices.is_empty()).then(|| self.choose_item(&notices))
     }
+}
+
+/// Returns an update whose record outranks that of `original`, with the original's proof.
+fn forge_record(rng: &mut ChaCha8Rng, original: &AgentUpdate) -> AgentUpdate {
+    let mut update = original.clone();
+    if let Some(attachment) = &mut update.record.attachment {
+        attachment.epoch.start_number += rng.random_range(1..100_000);
+        attachment.final_version = rng.random::<bool>().then(StateVersion::default);
+    }
+    if let Some(registration) = &mut update.record.registration {
+        registration.owner_tag = OwnerTag(rng.random());
+    }
+    update
 }

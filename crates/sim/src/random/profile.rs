@@ -79,6 +79,7 @@ define_actions! {
     fork_log                  [  5,   2,  10,   0,   0,   5],
     forge_envelope            [  5,  10,  30,   0,   0,  15],
     tamper_with_envelopes     [  0,   5,  15,   0,   0,   0],
+    tamper_with_records       [ 10,  12,  15,   0,   0,  10],
     suppress_bulletins        [ 55,   0,   0,  55,   0,   0],
     propose_dishonestly       [  0,   0,   0, 100,   0,   0],
 }

@@ -110,8 +110,11 @@ impl CatchUp {
             self.subscribers.insert(requester.link, requester);
         }
         let is_equal = root.is_some() && root == replica.compute_root();
-        let buckets = if is_equal { Vec::new() } else { replica.list_buckets() };
-        let summary = Summary { state: self.state(), counters: replica.counters(), buckets };
+        let (counters, buckets) = match is_equal {
+            true => Default::default(),
+            false => (replica.signed_counters().to_vec(), replica.list_buckets()),
+        };
+        let summary = Summary { state: self.state(), counters, buckets };
         requester.send_reply(context, GroupReply::Summary(summary));
     }
 
@@ -276,7 +279,7 @@ pub(super) fn serve_fetch(
         }
     }
     budget.charge_rows(batch.count_events());
-    GroupReply::Fetched { updates: batch.into_updates(), next_agent }
+    GroupReply::Fetched { updates: batch.into_proved_updates(), next_agent }
 }
 
 fn draw_reconciliation_time(context: &mut Context) -> Instant {

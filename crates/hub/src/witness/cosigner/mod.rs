@@ -265,8 +265,8 @@ impl PendingRound {
         let all = EntrySet::with_first(self.check.entries.len());
         let excluded = all.difference(self.confirmed).union(all.difference(self.check.latest));
         let signature = self.header.sign_as_cosigner(&context.config.key, excluded);
-        requester
-            .send_reply(context, GroupReply::Cosigned { signature, counters: replica.counters() });
+        let counters = replica.signed_counters().to_vec();
+        requester.send_reply(context, GroupReply::Cosigned { signature, counters });
         true
     }
 

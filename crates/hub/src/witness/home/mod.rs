@@ -187,7 +187,7 @@ impl Role for Home {
         let (peer, round_id) = (inbound.peer, inbound.frame.request_id);
         match inbound.frame.body {
             GroupBody::Reply(GroupReply::Cosigned { signature, counters }) => {
-                replica.merge_counters(&mut context.io.store, counters);
+                replica.merge_signed_counters(&mut context.io.store, &counters);
                 if let Some(started_at) = self.rounds.get_start_time(round_id) {
                     context.record_peer_lag(peer, started_at);
                 }

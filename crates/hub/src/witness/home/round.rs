@@ -6,6 +6,7 @@ use std::sync::Arc;
 use zoweave_protocol::notice::{
     Cosignature, EntrySet, MerkleTree, RoundCertificate, RoundHeader, RoundSignature,
 };
+use zoweave_protocol::record_proof::sign_records;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupRequest, Proposal};
 use zoweave_protocol::{Group, HubId, Instant, Notice};
 
@@ -41,7 +42,12 @@ impl Round {
                 issued_at,
                 root: tree.root(),
             },
-            proposal: Proposal { issued_at, counters: replica.counters(), updates: updates.into() },
+            proposal: Proposal {
+                issued_at,
+                counters: replica.signed_counters().to_vec(),
+                record_signatures: sign_records(&updates, &context.config.key),
+                updates: updates.into(),
+            },
             tree,
             cosignatures: BTreeMap::new(),
         }

@@ -10,6 +10,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use serde::Serialize;
+use zoweave_protocol::record_proof::RecordVerifier;
 use zoweave_protocol::wire::group::{AgentSummary, Bucket, BucketSummary, Fingerprint};
 use zoweave_protocol::{AgentId, Digest, Instant, codec};
 use zoweave_runtime::{Store, Table};
@@ -49,9 +50,12 @@ impl Replica {
         self.buckets.summaries.values().copied().collect()
     }
 
-    /// Returns the fingerprint of all entries, or `None` while a bucket is dirty.
+    /// Returns the fingerprint of all entries and signed counters, or `None` while a bucket is dirty.
     pub fn compute_root(&self) -> Option<Fingerprint> {
-        self.buckets.dirty.is_empty().then(|| compute_fingerprint(&self.list_buckets()))
+        self.buckets
+            .dirty
+            .is_empty()
+            .then(|| compute_fingerprint(&(self.list_buckets(), self.signed_counters())))
     }
 
     /// Whether this replica's bucket is known to have the same entries as a peer's.
@@ -105,6 +109,7 @@ impl Replica {
         {
             self.buckets.rehash_at = None;
             self.cache = EntryCache::default();
+            self.record_verifier = RecordVerifier::new(self.group.home);
         }
         if !self.buckets.dirty.is_empty() || !self.cache.is_empty() {
             self.buckets.rehash_at.get_or_insert(now + REHASH_DELAY);

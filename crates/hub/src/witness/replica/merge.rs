@@ -4,11 +4,12 @@
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::key_log::{self, Evidence, KeyEvent, Merge, MergeOutcome};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters};
+use zoweave_protocol::record_proof::RecordProofs;
+use zoweave_protocol::wire::group::AgentUpdate;
 use zoweave_protocol::{AgentId, AgentRecord, Tip};
 use zoweave_runtime::Store;
 
-use super::{AgentEntry, LogChange, MOVED_AGENTS, REGISTRATIONS, Replica, UpdateBatch};
+use super::{AgentEntry, LogChange, MOVED_AGENTS, Replica, UpdateBatch};
 use crate::witness::{LogSource, evidence};
 use crate::{Context, Event};
 
@@ -34,12 +35,13 @@ impl Replica {
         outcomes
     }
 
-    /// Merges a member's updates. Returns the logs that need more events from that member, each
-    /// with the first sequence number to ask for.
+    /// Merges a member's updates, and of their records those with an element in `proofs`. Returns the
+    /// logs that need more events from that member, each with the first sequence number to ask for.
     pub fn merge_updates(
         &mut self,
         context: &mut Context,
         updates: &[AgentUpdate],
+        mut proofs: RecordProofs,
         source: LogSource,
     ) -> Vec<(AgentId, u32)> {
         for evidence in updates.iter().filter_map(|update| update.evidence.as_ref()) {
@@ -60,27 +62,15 @@ impl Replica {
                 entry.as_ref().is_some_and(|entry| replica.contains_tip(store, entry, update.tip));
             if let Some(entry) = entry
                 && (has_tip || mutation::is_removed(Rule::LoginMarkerReplicatesWithLog))
+                && let Some(proof) = proofs.get_mut(index).and_then(Option::take)
             {
-                replica.apply_record(store, entry, &update.record, update.login_marker);
+                replica.apply_received_record(store, entry, update, proof);
             }
             if !has_tip && let Some(from) = find_first_missing(update, log_length, &outcome) {
                 missing_logs.push((update.agent, from));
             }
         });
         missing_logs
-    }
-
-    pub fn merge_record(
-        &mut self,
-        store: &mut Store,
-        stored: AgentEntry,
-        record: &AgentRecord,
-        login_marker: u64,
-    ) {
-        self.cache.put_entry(&stored);
-        let mut entry = stored.clone();
-        self.apply_record(store, &mut entry, record, login_marker);
-        self.put_entry(store, Some(&stored), &entry);
     }
 
     /// If this replica holds `agent`, merges the log that another group of this hub holds for it.
@@ -95,11 +85,11 @@ impl Replica {
         while let Some(from) = missing {
             let mut batch = UpdateBatch::new(&context.io.store, other);
             batch.push_agent(agent, from);
-            let mut updates = batch.into_updates();
-            // A login marker refers to the other group's cold starts.
-            updates.iter_mut().for_each(|update| update.login_marker = 0);
-            missing = self.merge_updates(context, &updates, source).pop().map(|(_, from)| from);
+            let updates = batch.into_updates();
+            let missing_logs = self.merge_updates(context, &updates, RecordProofs::new(), source);
+            missing = missing_logs.last().map(|&(_, from)| from);
         }
+        self.copy_later_attachment(&mut context.io.store, other, agent);
     }
 
     /// Freezes the entry of `agent`, if there is one. The caller stores the evidence.
@@ -200,6 +190,7 @@ impl Replica {
                     record,
                     is_duplicitous: false,
                     login_marker: 0,
+                    record_proof: None,
                     receipt_count: 0,
                 });
             }
@@ -223,35 +214,6 @@ impl Replica {
             evidence::store_evidence(context, evidence.clone());
         }
         outcome
-    }
-
-    /// Updates `entry` for the caller to store.
-    fn apply_record(
-        &mut self,
-        store: &mut Store,
-        entry: &mut AgentEntry,
-        record: &AgentRecord,
-        login_marker: u64,
-    ) {
-        if entry.is_duplicitous {
-            return;
-        }
-        let agent = entry.key_state.agent;
-        let get_index_key =
-            |record: &AgentRecord| Some((record.registration.as_ref()?.owner_tag, agent));
-        let old_key = get_index_key(&entry.record);
-        entry.record.merge(record);
-        let new_key = get_index_key(&entry.record);
-        if self.is_own_group && new_key != old_key {
-            old_key.inspect(|key| store.delete(&REGISTRATIONS, key));
-            new_key.inspect(|key| store.put(&REGISTRATIONS, key, &()));
-        }
-        if login_marker > entry.login_marker {
-            entry.login_marker = login_marker;
-            // A marker proves that a cold start with its number took place.
-            let counters = GroupCounters { cold_start_number: login_marker, ..self.counters() };
-            self.merge_counters(store, counters);
-        }
     }
 
     fn record_log_change(&mut self, agent: AgentId, first_sequence_number: u32, source: LogSource) {

@@ -6,18 +6,22 @@
 
 mod buckets;
 mod cache;
+mod counters;
 mod merge;
+mod records;
 mod updates;
 
 use std::borrow::Cow;
 use std::ops::Bound;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::key_log::{KeyEvent, KeyState};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::group::GroupCounters;
-use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, OwnerTag, Tip, parallel};
+use zoweave_protocol::record_proof::{RecordProof, RecordVerifier};
+use zoweave_protocol::wire::group::{GroupCounters, SignedCounters};
+use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, OwnerTag, SigningKey, Tip, parallel};
 use zoweave_runtime::{Store, Table};
 
 use self::buckets::BucketIndex;
@@ -50,6 +54,8 @@ pub struct AgentEntry {
     pub is_duplicitous: bool,
     /// The `cold_start_number` under which the agent last logged in.
     pub(super) login_marker: u64,
+    /// Covers `record` and `login_marker`. The home hub stores none, since it can sign again.
+    record_proof: Option<Arc<RecordProof>>,
     /// How many leading events this hub has given its KERI receipt. It is not replicated.
     receipt_count: u32,
 }
@@ -58,7 +64,10 @@ pub(super) struct Replica {
     pub group: Group,
     row: GroupRow,
     initial_counters: GroupCounters,
-    is_own_group: bool,
+    signed_counters: Vec<SignedCounters>,
+    /// Present in the hub's own group.
+    home_key: Option<SigningKey>,
+    record_verifier: RecordVerifier,
     buckets: BucketIndex,
     cache: EntryCache,
     log_changes: LogChanges,
@@ -96,20 +105,20 @@ impl Replica {
             store.put(&GROUPS, &group.home, &row);
             row
         });
-        Self {
+        let mut replica = Self {
             initial_counters: row.counters,
-            is_own_group: group.home == context.hub_id,
+            signed_counters: Vec::new(),
+            home_key: (group.home == context.hub_id).then(|| context.config.key.clone()),
+            record_verifier: RecordVerifier::new(group.home),
             buckets: BucketIndex::load(store, row.number),
             cache: EntryCache::default(),
             log_changes: LogChanges::default(),
             recovered_event_count: 0,
             group,
             row,
-        }
-    }
-
-    pub fn counters(&self) -> GroupCounters {
-        self.row.counters
+        };
+        replica.load_signed_counters(store);
+        replica
     }
 
     /// The counters that the store held when this process started.
@@ -130,21 +139,6 @@ impl Replica {
 
     pub fn recovered_event_count(&self) -> u64 {
         self.recovered_event_count
-    }
-
-    pub fn merge_counters(&mut self, store: &mut Store, other: GroupCounters) {
-        let counters = GroupCounters {
-            start_number: self.counters().start_number.max(other.start_number),
-            cold_start_number: self.counters().cold_start_number.max(other.cold_start_number),
-            settled_version: self
-                .counters()
-                .settled_version
-                .max(other.settled_version.min(self.group.version)),
-        };
-        if counters != self.counters() {
-            self.row.counters = counters;
-            store.put(&GROUPS, &self.group.home, &self.row);
-        }
     }
 
     /// Whether `login_marker` comes from a login after the latest cold start.

@@ -2,6 +2,7 @@
 
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::record_proof::{build_record_proofs, sign_records};
 use zoweave_protocol::wire::group::AgentUpdate;
 use zoweave_protocol::{AgentId, codec};
 use zoweave_runtime::Store;
@@ -51,10 +52,23 @@ impl<'a> UpdateBatch<'a> {
         self.updates
     }
 
+    /// As [`Self::into_updates`], for a reply. The home hub stores no proofs, so it makes them now.
+    pub fn into_proved_updates(mut self) -> Vec<AgentUpdate> {
+        if let Some(home_key) = &self.replica.home_key {
+            let proofs = build_record_proofs(&self.updates, &sign_records(&self.updates, home_key));
+            for (update, proof) in self.updates.iter_mut().zip(proofs) {
+                update.record_proof = proof;
+            }
+        }
+        self.updates
+    }
+
     fn push_update(&mut self, entry: AgentEntry, from: u32) {
-        let AgentEntry { key_state, record, login_marker, is_duplicitous, .. } = entry;
+        let AgentEntry { key_state, record, login_marker, record_proof, is_duplicitous, .. } =
+            entry;
         let (agent, tip) = (key_state.agent, key_state.tip);
-        let mut update = AgentUpdate { record, login_marker, ..AgentUpdate::new(agent, tip) };
+        let mut update =
+            AgentUpdate { record, login_marker, record_proof, ..AgentUpdate::new(agent, tip) };
         if is_duplicitous && self.is_full() {
             // No log contains this tip, so the receiver asks again and then gets the evidence.
             update.tip.sequence_number = u32::MAX;

@@ -178,7 +178,8 @@ fn transferred_bytes_follow_the_difference() {
     });
     assert!(none < 16 << 10, "{none} bytes without a difference");
     assert!(few < 100 << 10, "{few} bytes for 10 logs");
-    assert!(all < few + 600 * 700, "{all} bytes for 600 logs: some came from several peers");
+    // An update takes up to 700 bytes, and its record proof 230.
+    assert!(all < few + 600 * 930, "{all} bytes for 600 logs: some came from several peers");
     assert!(agents.iter().all(|agent| network.get_stored_tip(0, agent.id) == Some(agent.tip())));
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use futures_util::future::join_all;
 use zoweave_protocol::notice::{MerkleTree, RoundHeader, RoundSignature};
 use zoweave_protocol::wire::group::{
-    AgentUpdate, GroupBody, GroupCounters, GroupFrame, GroupReply, GroupRequest, Proposal,
+    AgentUpdate, GroupBody, GroupFrame, GroupReply, GroupRequest, Proposal,
 };
 use zoweave_protocol::{Frame, HubId};
 use zoweave_runtime::network::ClientLink;
@@ -46,7 +46,7 @@ pub(super) async fn propose_stale_tips(context: &Context, identities: &[Arc<Stol
     let (federation_version, issued_at) = (federation.version(), SystemTime::now().into());
     let header =
         RoundHeader { home, federation_version, issued_at, root: MerkleTree::new(entries).root() };
-    let proposal = Proposal { issued_at, counters: GroupCounters::default(), updates };
+    let proposal = Proposal::new(issued_at, updates);
     let body = GroupRequest::Propose(proposal).into();
     let frame = GroupFrame { home, federation_version, request_id: rand::random(), body };
 

@@ -5,6 +5,7 @@ mod broadcast_shares;
 mod directory;
 mod distant_hubs;
 mod duplicity;
+mod forged_records;
 mod lookup;
 mod revocation;
 mod support;

@@ -10,11 +10,10 @@ use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
 use zoweave_protocol::payload::MAX_CONTENT_TYPE_LENGTH;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::broadcast::Publication;
-use zoweave_protocol::wire::group::{AgentUpdate, GroupReply};
 use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_protocol::wire::session::Verdict;
 use zoweave_protocol::wire::*;
-use zoweave_protocol::{Attachment, Digest, Epoch, ProcessId, SigningKey, codec};
+use zoweave_protocol::{Digest, ProcessId, SigningKey, codec};
 use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use super::support::*;
@@ -79,50 +78,6 @@ fn replayed_receipt_does_not_finish_a_later_message_with_the_same_key() {
 
     let info: MessageInfo = simulation.call_node(0, OutboxCommand::Get(outcome.key()));
     assert!(!info.outcome.is_final(), "{info:?}");
-}
-
-#[test]
-fn record_from_one_cosigner_cannot_disable_an_agent_or_its_restore_detection() {
-    let last_epoch = Epoch { move_count: 0, start_number: u64::MAX, counter: u64::MAX };
-    for sequence_number in [0, u32::MAX] {
-        let (mut simulation, alice, bob) = start_federation();
-        let attachment = Attachment {
-            epoch: last_epoch,
-            process_id: ProcessId::MIN,
-            sequence_number,
-            fence: sequence_number,
-            final_version: Some(Default::default()),
-            invitation: simulation.node_config_mut(0).invitation.id,
-        };
-        let update = AgentUpdate::new(alice.id, simulation.get_agent_info(&alice).tip);
-        let updates = vec![AgentUpdate { record: attachment.into(), ..update }];
-        let injection_count = std::rc::Rc::new(std::cell::Cell::new(0));
-        let count = injection_count.clone();
-        let home = simulation.hub_id(ALICE_HUB);
-        simulation.set_frame_filter(move |sender, receiver, frame| {
-            if let Frame::Group(frame) = frame
-                && let group::GroupBody::Reply(reply) = &mut frame.body
-                && (sender, receiver, frame.home) == (Host::Hub(1), Host::Hub(ALICE_HUB), home)
-            {
-                *reply = GroupReply::Corrections(updates.clone());
-                count.update(|count| count + 1);
-            }
-            if let Frame::Session(SessionFrame::LoginReplies(replies)) = frame {
-                assert!(!matches!(replies[0].verdict,
-                    Verdict::Attached { epoch, .. } if epoch == last_epoch));
-            }
-            FrameAction::Deliver
-        });
-        simulation.create_agent(0, "starts-a-round");
-        simulation.run_for(SECOND);
-        assert!(injection_count.get() > 0);
-
-        simulation.restart_host(Host::Node(0), StopKind::Graceful);
-        simulation.run_for(SECOND);
-
-        assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 0);
-        exchange_message(&mut simulation, &alice, &bob);
-    }
 }
 
 #[test]

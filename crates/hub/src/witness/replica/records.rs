@@ -1,0 +1,107 @@
+//! Merges agents' records and login markers. Only the home hub writes them, and it signs them.
+
+use std::sync::Arc;
+
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::record_proof::{RecordProof, RecordProofs};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters};
+use zoweave_protocol::{AgentId, AgentRecord};
+use zoweave_runtime::Store;
+
+use super::{AgentEntry, REGISTRATIONS, Replica};
+
+impl Replica {
+    pub fn verify_record_proofs(&mut self, updates: &[AgentUpdate]) -> RecordProofs {
+        match mutation::is_removed(Rule::MembersVerifyRecords) {
+            true => updates.iter().map(|update| update.record_proof.clone()).collect(),
+            false => self.record_verifier.verify_proofs(updates),
+        }
+    }
+
+    /// Writes to an entry of the hub's own group.
+    pub fn merge_record(
+        &mut self,
+        store: &mut Store,
+        stored: AgentEntry,
+        record: &AgentRecord,
+        login_marker: u64,
+    ) {
+        self.cache.put_entry(&stored);
+        let mut entry = stored.clone();
+        self.apply_own_record(store, &mut entry, record, login_marker);
+        self.put_entry(store, Some(&stored), &entry);
+    }
+
+    /// If `agent` has moved from this hub to the home hub of `other`, takes over its attachment
+    /// there. A node that is restored to the middle of the move is then known to be stale.
+    pub(super) fn copy_later_attachment(
+        &mut self,
+        store: &mut Store,
+        other: &Self,
+        agent: AgentId,
+    ) {
+        if self.home_key.is_some()
+            && let Some(entry) = self.get_entry(store, agent)
+            && entry.key_state.home_hub == other.group.home
+            && let Some(attachment) =
+                other.get_entry(store, agent).and_then(|entry| entry.record.attachment)
+            // These bounds keep the other hub's record from having an effect after a move back.
+            && attachment.epoch.move_count == entry.key_state.move_count
+            && attachment.sequence_number <= entry.key_state.tip.sequence_number
+        {
+            self.merge_record(store, entry, &attachment.into(), 0);
+        }
+    }
+
+    /// Merges the authentic record of `update` into `entry`, for the caller to store.
+    ///
+    /// A cosigner could not prove a combination of two records, so it keeps the later one as a whole.
+    /// That loses nothing witnessed: a registration and a marker are written only with a new epoch.
+    pub(super) fn apply_received_record(
+        &mut self,
+        store: &mut Store,
+        entry: &mut AgentEntry,
+        update: &AgentUpdate,
+        proof: Arc<RecordProof>,
+    ) {
+        if self.home_key.is_some() {
+            self.apply_own_record(store, entry, &update.record, update.login_marker);
+        } else if !entry.is_duplicitous
+            && (update.record.rank(), update.login_marker)
+                > (entry.record.rank(), entry.login_marker)
+        {
+            entry.record.clone_from(&update.record);
+            entry.login_marker = update.login_marker;
+            entry.record_proof = Some(proof);
+        }
+    }
+
+    /// Updates an entry of the hub's own group, for the caller to store.
+    fn apply_own_record(
+        &mut self,
+        store: &mut Store,
+        entry: &mut AgentEntry,
+        record: &AgentRecord,
+        login_marker: u64,
+    ) {
+        if entry.is_duplicitous {
+            return;
+        }
+        let agent = entry.key_state.agent;
+        let get_index_key =
+            |record: &AgentRecord| Some((record.registration.as_ref()?.owner_tag, agent));
+        let old_key = get_index_key(&entry.record);
+        entry.record.merge(record);
+        let new_key = get_index_key(&entry.record);
+        if new_key != old_key {
+            old_key.inspect(|key| store.delete(&REGISTRATIONS, key));
+            new_key.inspect(|key| store.put(&REGISTRATIONS, key, &()));
+        }
+        if login_marker > entry.login_marker {
+            entry.login_marker = login_marker;
+            // A marker proves that a cold start with its number took place.
+            let counters = GroupCounters { cold_start_number: login_marker, ..self.counters() };
+            self.merge_counters(store, counters);
+        }
+    }
+}

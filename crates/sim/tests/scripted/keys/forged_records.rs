@@ -1,0 +1,122 @@
+//! A cosigner that reports records and counters which the home hub never wrote.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use zoweave_client::types::AgentState;
+use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::wire::GroupFrame;
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
+use zoweave_protocol::wire::lookup::AnswerStatus;
+use zoweave_protocol::{Frame, OwnerTag, StateVersion};
+use zoweave_sim::{Agent, Backup, FrameAction, Host, Simulation, StopKind};
+
+use super::support::*;
+
+const HOME: Host = Host::Hub(ALICE_HUB);
+const NODE: Host = Host::Node(0);
+const DISHONEST_HUB: Host = Host::Hub(1);
+/// Above every number that follows the clock.
+const HIGH_NUMBER: u64 = 1 << 50;
+
+/// Stops Alice's node, and has hub 1 send all other members her update, as `forge` has changed it.
+/// The home hub then loses its disk, so it depends on what the honest cosigners have kept.
+fn spread_forgery(simulation: &mut Simulation, alice: &Agent, forge: fn(&mut AgentUpdate)) {
+    simulation.stop_host(NODE, StopKind::Graceful);
+    let mut update = read_update(simulation, alice);
+    forge(&mut update);
+    let receivers = Rc::new(RefCell::new(BTreeSet::new()));
+    let (home, filter_receivers) = (simulation.hub_id(ALICE_HUB), receivers.clone());
+    simulation.set_frame_filter(move |sender, receiver, frame| {
+        if let Frame::Group(GroupFrame { home: group, body: GroupBody::Reply(reply), .. }) = frame
+            && (sender, *group) == (DISHONEST_HUB, home)
+        {
+            *reply = GroupReply::Corrections(vec![update.clone()]);
+            filter_receivers.borrow_mut().insert(receiver);
+        }
+        FrameAction::Deliver
+    });
+    for hub in [2, 3, 4, 5, ALICE_HUB] {
+        simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
+        simulation.run_for(SECOND);
+    }
+    assert_eq!(receivers.borrow().len(), 5);
+    simulation.restore_host(HOME, &Backup::default());
+    simulation.run_for(SECOND);
+}
+
+/// Returns the agent's update as hub 1 stores it, with its proof.
+fn read_update(simulation: &mut Simulation, agent: &Agent) -> AgentUpdate {
+    let (link, home) = (connect_as_hub(simulation, 2, 1), simulation.hub_id(ALICE_HUB));
+    let body = GroupRequest::ReadLogs(vec![(agent.id, 0)]).into();
+    simulation.send_frame(link, GroupFrame { home, federation_version: 1, request_id: 0, body });
+    simulation.run_for(SECOND);
+    let update = simulation.take_frames(link).into_iter().find_map(|frame| match frame {
+        Frame::Group(GroupFrame {
+            body: GroupBody::Reply(GroupReply::Logs(mut updates)), ..
+        }) => updates.pop(),
+        _ => None,
+    });
+    update.expect("hub 1 has the agent's log")
+}
+
+fn forge_attachment(update: &mut AgentUpdate, final_version: Option<StateVersion>) {
+    let attachment = update.record.attachment.as_mut().unwrap();
+    (attachment.epoch.start_number, attachment.final_version) = (HIGH_NUMBER, final_version);
+}
+
+#[test]
+fn cosigner_cannot_hide_a_restore() {
+    assert_rule_is_needed(Rule::MembersVerifyRecords, || {
+        let (mut simulation, alice, bob) = start_federation();
+        simulation.run_for(SECOND);
+        let backup = simulation.take_backup(NODE);
+        exchange_message(&mut simulation, &bob, &alice);
+        spread_forgery(&mut simulation, &alice, |update| {
+            forge_attachment(update, Some(StateVersion::default()));
+        });
+        simulation.restore_host(NODE, &backup);
+        simulation.wait_for_state(&alice, AgentState::Attached).fence == 1
+    });
+}
+
+#[test]
+fn cosigner_cannot_force_a_recovery() {
+    let (mut simulation, alice, _) = start_federation();
+    spread_forgery(&mut simulation, &alice, |update| {
+        forge_attachment(update, None);
+    });
+    simulation.start_host(NODE);
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 0);
+}
+
+#[test]
+fn cosigner_cannot_hide_an_agent_from_a_node_without_its_disk() {
+    let (mut simulation, alice, _) = start_federation();
+    spread_forgery(&mut simulation, &alice, |update| {
+        update.record.registration.as_mut().unwrap().owner_tag = OwnerTag::MAX;
+    });
+    simulation.restore_host(NODE, &Backup::default());
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).id, alice.id);
+}
+
+#[test]
+fn cosigner_cannot_make_the_home_hub_withhold_notices() {
+    let (mut simulation, alice, _) = start_federation();
+    simulation.stop_host(NODE, StopKind::Graceful);
+    simulation.set_frame_filter(|sender, _, frame| {
+        if let Frame::Group(GroupFrame { body: GroupBody::Reply(reply), .. }) = frame
+            && let (DISHONEST_HUB, GroupReply::Summary(summary)) = (sender, reply)
+        {
+            for signed in &mut summary.counters {
+                signed.counters.cold_start_number = HIGH_NUMBER;
+            }
+        }
+        FrameAction::Deliver
+    });
+    simulation.restore_host(HOME, &Backup::default());
+    simulation.run_for(SECOND);
+    let status = simulation.query_hub(ALICE_HUB, alice.id).status;
+    assert!(matches!(status, AnswerStatus::Noticed(_)), "{status:?}");
+}
