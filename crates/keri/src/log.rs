@@ -6,6 +6,9 @@
 
 use std::collections::HashSet;
 
+use rayon::prelude::*;
+
+use crate::signed_event::SignatureCheck;
 use crate::{Digest, EventKind, KeyState, ParseError, SignedEvent, ValidationError};
 use crate::{WitnessPolicy, parse_stream};
 
@@ -45,11 +48,31 @@ pub enum LogError {
 }
 
 /// Verifies the events of a CESR `stream` in order, up to the first error or conflict.
+///
+/// A signature's key depends on the events before it. So a first pass assumes that every signature
+/// is valid, and all cores then verify them. If one is invalid, a second pass verifies each in turn.
 pub fn verify_log(stream: &[u8], witness_policy: WitnessPolicy) -> LogReport {
+    let events: Vec<_> = parse_stream(stream).collect();
+    let mut deferred_checks = Vec::new();
+    let report = validate_events(&events, witness_policy, |check| {
+        deferred_checks.push(check);
+        true
+    });
+    if deferred_checks.par_iter().all(SignatureCheck::verify) {
+        return report;
+    }
+    validate_events(&events, witness_policy, |check| check.verify())
+}
+
+fn validate_events<'a>(
+    events: &'a [Result<SignedEvent, ParseError>],
+    witness_policy: WitnessPolicy,
+    mut is_valid: impl FnMut(SignatureCheck<'a>) -> bool,
+) -> LogReport {
     let mut log = Log::default();
-    let failure = parse_stream(stream).enumerate().find_map(|(index, parsed)| match parsed {
-        Err(cause) => Some(Verdict::Invalid(LogError::Parse { index, cause })),
-        Ok(signed_event) => match log.add_event(&signed_event, witness_policy) {
+    let failure = events.iter().enumerate().find_map(|(index, parsed)| match parsed {
+        Err(cause) => Some(Verdict::Invalid(LogError::Parse { index, cause: cause.clone() })),
+        Ok(signed_event) => match log.add_event(signed_event, witness_policy, &mut is_valid) {
             Ok(conflict) => conflict.map(Verdict::Duplicitous),
             Err(cause) => {
                 let sequence_number = signed_event.event().sequence_number;
@@ -72,10 +95,11 @@ struct Log {
 }
 
 impl Log {
-    fn add_event(
+    fn add_event<'a>(
         &mut self,
-        signed_event: &SignedEvent,
+        signed_event: &'a SignedEvent,
         witness_policy: WitnessPolicy,
+        is_valid: impl FnMut(SignatureCheck<'a>) -> bool,
     ) -> Result<Option<Conflict>, ValidationError> {
         let event = signed_event.event();
         if self.known_saids.contains(&event.said) {
@@ -86,7 +110,7 @@ impl Log {
         }
         let sequence_number = event.sequence_number;
         let index = sequence_number.min(self.states.len() as u64) as usize;
-        let state = signed_event.validate(self.states[..index].last(), witness_policy)?;
+        let state = signed_event.validate_with(self.states[..index].last(), witness_policy, is_valid)?;
         if let (Some(first_seen), Some(tip)) = (self.states.get(index), self.states.last()) {
             let supersedes = matches!(event.kind, EventKind::Rotation { .. })
                 && sequence_number > tip.establishment_sequence_number;

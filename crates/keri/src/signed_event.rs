@@ -32,6 +32,13 @@ pub enum WitnessPolicy {
     Ignore,
 }
 
+/// The inputs of one Ed25519 verification.
+pub(crate) struct SignatureCheck<'a> {
+    key: Key,
+    body: &'a str,
+    signature: &'a Signature,
+}
+
 impl IndexedSignature {
     /// A signature whose key has the same `index` in the current keys and the prior next digests.
     pub fn new(index: usize, signature: Signature) -> Self {
@@ -61,12 +68,28 @@ impl SignedEvent {
         prior: Option<&KeyState>,
         witness_policy: WitnessPolicy,
     ) -> Result<KeyState, ValidationError> {
+        self.validate_with(prior, witness_policy, |check| check.verify())
+    }
+
+    /// As [`Self::validate`], but `is_valid` decides whether each signature verifies.
+    pub(crate) fn validate_with<'a>(
+        &'a self,
+        prior: Option<&KeyState>,
+        witness_policy: WitnessPolicy,
+        mut is_valid: impl FnMut(SignatureCheck<'a>) -> bool,
+    ) -> Result<KeyState, ValidationError> {
+        let mut verify_signers = |keys: &[Key], signatures: &'a [IndexedSignature]| {
+            Vec::from_iter(signatures.iter().filter_map(|IndexedSignature { signer, signature }| {
+                let key = *keys.get(signer.index)?;
+                is_valid(SignatureCheck { key, body: &self.body, signature }).then_some(*signer)
+            }))
+        };
         self.event.verify_said(&self.body)?;
         let state = KeyState::from_event(prior, &self.event, |keys| {
-            self.verify_signers(keys, &self.controller_signatures)
+            verify_signers(keys, &self.controller_signatures)
         })?;
         if witness_policy == WitnessPolicy::RequireThreshold {
-            let signers = self.verify_signers(&state.witnesses, &self.witness_signatures);
+            let signers = verify_signers(&state.witnesses, &self.witness_signatures);
             let witness_count = count_distinct(signers.iter().map(|signer| signer.index));
             let threshold = state.establishment.witness_threshold;
             if (witness_count as u64) < threshold {
@@ -75,13 +98,11 @@ impl SignedEvent {
         }
         Ok(state)
     }
+}
 
-    fn verify_signers(&self, keys: &[Key], signatures: &[IndexedSignature]) -> Vec<Signer> {
-        let is_valid = |IndexedSignature { signer, signature }: &&IndexedSignature| {
-            keys.get(signer.index)
-                .is_some_and(|key| key.verify_signature(self.body.as_bytes(), signature))
-        };
-        signatures.iter().filter(is_valid).map(|signature| signature.signer).collect()
+impl SignatureCheck<'_> {
+    pub(crate) fn verify(&self) -> bool {
+        self.key.verify_signature(self.body.as_bytes(), self.signature)
     }
 }
 
