@@ -110,7 +110,8 @@ impl Log {
         }
         let sequence_number = event.sequence_number;
         let index = sequence_number.min(self.states.len() as u64) as usize;
-        let state = signed_event.validate_with(self.states[..index].last(), witness_policy, is_valid)?;
+        let state =
+            signed_event.validate_with(self.states[..index].last(), witness_policy, is_valid)?;
         if let (Some(first_seen), Some(tip)) = (self.states.get(index), self.states.last()) {
             let supersedes = matches!(event.kind, EventKind::Rotation { .. })
                 && sequence_number > tip.establishment_sequence_number;

@@ -79,10 +79,12 @@ impl SignedEvent {
         mut is_valid: impl FnMut(SignatureCheck<'a>) -> bool,
     ) -> Result<KeyState, ValidationError> {
         let mut verify_signers = |keys: &[Key], signatures: &'a [IndexedSignature]| {
-            Vec::from_iter(signatures.iter().filter_map(|IndexedSignature { signer, signature }| {
-                let key = *keys.get(signer.index)?;
-                is_valid(SignatureCheck { key, body: &self.body, signature }).then_some(*signer)
-            }))
+            Vec::from_iter(signatures.iter().filter_map(
+                |IndexedSignature { signer, signature }| {
+                    let key = *keys.get(signer.index)?;
+                    is_valid(SignatureCheck { key, body: &self.body, signature }).then_some(*signer)
+                },
+            ))
         };
         self.event.verify_said(&self.body)?;
         let state = KeyState::from_event(prior, &self.event, |keys| {

@@ -263,9 +263,15 @@ impl Archive {
         events
     }
 
-    /// Whether several bulletins have an event with the agent and sequence number of `event`.
+    /// Whether the events with the agent and sequence number of `event` have several digests, or
+    /// one origin has published several. A cosigner's copy of the home hub's event is no contest.
     pub fn is_contested(&self, event: &KeyEvent) -> bool {
+        let digest = get_digest_prefix(event.tip().digest);
         self.list_versions(event).nth(1).is_some()
+            && self.list_versions(event).any(|key| {
+                self.rotation_index[&key] != digest
+                    || self.count_versions(event, self.entries[&key.2].origin) > 1
+            })
     }
 
     /// Whether every hub can be expected to serve `event` for as long as a notice for the key before

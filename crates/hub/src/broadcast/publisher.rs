@@ -2,7 +2,7 @@
 //!
 //! The home hub publishes a rotation as soon as it has verified it. Each cosigner waits for its
 //! turn and publishes the rotation only if no bulletin covers it by then. So one copy travels in
-//! the usual case, and a dead or dishonest home hub delays a revocation by about a second at most.
+//! the usual case, and a dead or dishonest home hub delays a revocation by under two seconds.
 //! The obligation is stored in the commit that stores the event, and so survives a crash.
 
 use std::time::Duration;
@@ -26,6 +26,9 @@ const URGENT_INTERVAL: Duration = Duration::from_millis(10);
 const ROUTINE_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the first cosigner waits for a connected home hub's bulletin.
 const HOME_TIMEOUT: Duration = Duration::from_millis(500);
+/// A home hub needs longer for a burst, and every hub would pay for the cosigners' copies of it.
+const HOME_TIMEOUT_PER_ROTATION: Duration = Duration::from_millis(8);
+const MAX_HOME_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How much longer each further cosigner waits.
 const COSIGNER_TIMEOUT: Duration = Duration::from_millis(200);
 
@@ -33,6 +36,8 @@ const UNPUBLISHED: Table<(AgentId, u32), KeyEvent> = Table::new(52, "unpublished
 
 pub(super) struct Publisher {
     timers: Timers<(AgentId, u32)>,
+    /// The rotations of this step, whose timers depend on their number.
+    new_rotations: Vec<KeyEvent>,
     /// Due rotations that wait until the hub is synchronized.
     held_rotations: HashSet<(AgentId, u32)>,
     last_published_at: Option<Instant>,
@@ -50,6 +55,7 @@ impl Publisher {
     pub fn start(context: &Context, witness: &Witness) -> Self {
         let mut publisher = Self {
             timers: Timers::new(),
+            new_rotations: Vec::new(),
             held_rotations: HashSet::default(),
             last_published_at: None,
             announcement: Announcement::NotNeeded,
@@ -71,10 +77,25 @@ impl Publisher {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.timers.next()
+        if self.new_rotations.is_empty() { self.timers.next() } else { Some(Instant::default()) }
     }
 
-    fn compute_due_time(&self, context: &Context, event: &KeyEvent) -> Instant {
+    fn start_timers(&mut self, context: &Context) {
+        let rotation_count = (self.timers.len() + self.new_rotations.len()) as u32;
+        let home_timeout =
+            (HOME_TIMEOUT + HOME_TIMEOUT_PER_ROTATION * rotation_count).min(MAX_HOME_TIMEOUT);
+        for event in std::mem::take(&mut self.new_rotations) {
+            let due_at = self.compute_due_time(context, &event, home_timeout);
+            self.timers.set_if_earlier((event.agent(), event.sequence_number()), due_at);
+        }
+    }
+
+    fn compute_due_time(
+        &self,
+        context: &Context,
+        event: &KeyEvent,
+        home_timeout: Duration,
+    ) -> Instant {
         let now = context.io.now.monotonic;
         let home = event.previous_hub().unwrap_or(event.home_hub());
         if home == context.hub_id {
@@ -86,7 +107,7 @@ impl Publisher {
             context.federation.get_group(home).into_iter().flat_map(|group| &group.cosigners);
         let rank = cosigners.take_while(|&&hub| hub != context.hub_id).count();
         let is_home_connected = context.links.get_outbound_link(home).is_some();
-        now + HOME_TIMEOUT * u32::from(is_home_connected) + COSIGNER_TIMEOUT * rank as u32
+        now + home_timeout * u32::from(is_home_connected) + COSIGNER_TIMEOUT * rank as u32
     }
 }
 
@@ -96,8 +117,7 @@ impl Broadcast {
         let (key, event) = ((event.agent(), event.sequence_number()), event.without_receipt());
         if event.sequence_number() > 0 && !self.archive.is_covered(context, &event) {
             context.io.store.put(&UNPUBLISHED, &key, &event);
-            let due_at = self.publisher.compute_due_time(context, &event);
-            self.publisher.timers.set_if_earlier(key, due_at);
+            self.publisher.new_rotations.push(event);
         }
     }
 
@@ -145,6 +165,7 @@ impl Broadcast {
             self.publisher.announcement = Announcement::Sent;
             self.publish_content(context, BulletinContent::HubStart(context.process_id));
         }
+        self.publisher.start_timers(context);
         let mut events = Vec::new();
         if self.is_synchronized() && !self.publisher.held_rotations.is_empty() {
             for key in std::mem::take(&mut self.publisher.held_rotations) {
