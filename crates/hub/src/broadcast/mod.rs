@@ -219,7 +219,11 @@ impl Broadcast {
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let timeouts = [self.publisher.next_timeout(), self.reconciler.next_timeout()];
+        let timeouts = [
+            self.publisher.next_timeout(),
+            self.reconciler.next_timeout(),
+            self.watchers.next_timeout(),
+        ];
         timeouts.into_iter().flatten().chain([self.next_maintenance_at]).min()
     }
 

@@ -4,12 +4,13 @@
 //! envelope or answer that is sent later can arrive first.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use zoweave_protocol::bulletin::BulletinId;
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::WatchEntry;
-use zoweave_protocol::{AgentId, Evidence, KeyEvent, Tip, codec};
+use zoweave_protocol::{AgentId, Evidence, Instant, KeyEvent, Tip, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
@@ -24,6 +25,10 @@ const MAX_WATCH_COUNT: usize = 1 << 23;
 const MAX_WATCH_COUNT_PER_LINK: usize = 1 << 20;
 /// A `LaterEvents` frame ends at the first agent boundary after this many events.
 const TARGET_PUSH_EVENT_COUNT: usize = 512;
+/// A push costs its node a wake-up and a sync. Rotations that arrive in bulk are therefore pushed
+/// this long, for each but the first, after the previous push. Envelopes do not depend on that push.
+const PUSH_SPACING_PER_EVENT: Duration = Duration::from_millis(2);
+const MAX_PUSH_SPACING: Duration = Duration::from_millis(300);
 const SENT_EVIDENCE_CAPACITY: usize = 4096;
 /// In bytes per link. It admits a thousand typical forks at once.
 const EVIDENCE_RATE: Rate = Rate { tokens_per_second: 16 << 10, burst_tokens: 2 << 20 };
@@ -34,6 +39,11 @@ pub(super) struct Watchers {
     links: HashMap<LinkId, Watcher>,
     links_watching_all: HashSet<LinkId>,
     queued_events: HashMap<LinkId, Vec<KeyEvent>>,
+    /// The rotations that have arrived since the last flush, watched or not.
+    new_event_count: u32,
+    has_new_pushes: bool,
+    last_push_at: Instant,
+    next_push_at: Option<Instant>,
     /// The latest tag of each link that is not confirmed yet.
     unconfirmed_tags: HashMap<LinkId, u64>,
     sent_evidence: Cache<(LinkId, AgentId), ()>,
@@ -75,6 +85,7 @@ impl Broadcast {
             let events = self.archive.get_later_events(&context.io.store, agent, tip);
             if !events.is_empty() {
                 self.watchers.queued_events.entry(link).or_default().extend(events);
+                self.watchers.has_new_pushes = true;
             }
         }
         self.watchers.unconfirmed_tags.extend(tag.map(|tag| (link, tag)));
@@ -126,9 +137,11 @@ impl Watchers {
     }
 
     pub fn queue_events(&mut self, events: &[KeyEvent]) {
+        self.new_event_count += events.len() as u32;
         for event in events {
             for link in self.list_links(event.agent()) {
                 self.queued_events.entry(link).or_default().push(event.clone());
+                self.has_new_pushes = true;
             }
         }
     }
@@ -151,25 +164,33 @@ impl Watchers {
 
     /// Confirmations follow the events, and wait until the hub `is_synchronized`.
     pub fn flush(&mut self, context: &mut Context, is_synchronized: bool) {
-        for (link, mut events) in self.queued_events.drain(..) {
-            events.sort_by_key(|event| (event.agent(), event.sequence_number()));
-            let mut agents =
-                events.chunk_by(|left, right| left.agent() == right.agent()).peekable();
-            let mut batch = Vec::new();
-            while let Some(agent_events) = agents.next() {
-                batch.extend_from_slice(agent_events);
-                if batch.len() >= TARGET_PUSH_EVENT_COUNT || agents.peek().is_none() {
-                    context
-                        .io
-                        .send_early(link, BroadcastFrame::LaterEvents(std::mem::take(&mut batch)));
-                }
+        let now = context.io.now.monotonic;
+        let spacing =
+            PUSH_SPACING_PER_EVENT * std::mem::take(&mut self.new_event_count).saturating_sub(1);
+        if std::mem::take(&mut self.has_new_pushes) {
+            let due_at = self.last_push_at + spacing.min(MAX_PUSH_SPACING);
+            self.next_push_at = Some(self.next_push_at.map_or(due_at, |time| time.min(due_at)));
+        }
+        if self.next_push_at.take_if(|time| *time <= now).is_some() {
+            self.last_push_at = now;
+            for (link, events) in self.queued_events.drain(..) {
+                send_events(context, link, events);
             }
         }
         if is_synchronized {
             for (link, tag) in self.unconfirmed_tags.drain(..) {
+                send_events(
+                    context,
+                    link,
+                    self.queued_events.swap_remove(&link).unwrap_or_default(),
+                );
                 context.io.send_early(link, BroadcastFrame::Watched { tag });
             }
         }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.next_push_at
     }
 
     fn add_watch(&mut self, link: LinkId, agent: AgentId) {
@@ -199,6 +220,18 @@ impl Watchers {
     }
 }
 
+fn send_events(context: &mut Context, link: LinkId, mut events: Vec<KeyEvent>) {
+    events.sort_by_key(|event| (event.agent(), event.sequence_number()));
+    let mut agents = events.chunk_by(|left, right| left.agent() == right.agent()).peekable();
+    let mut batch = Vec::new();
+    while let Some(agent_events) = agents.next() {
+        batch.extend_from_slice(agent_events);
+        if batch.len() >= TARGET_PUSH_EVENT_COUNT || agents.peek().is_none() {
+            context.io.send_early(link, BroadcastFrame::LaterEvents(std::mem::take(&mut batch)));
+        }
+    }
+}
+
 impl Default for Watchers {
     fn default() -> Self {
         Self {
@@ -206,6 +239,10 @@ impl Default for Watchers {
             links: HashMap::default(),
             links_watching_all: HashSet::default(),
             queued_events: HashMap::default(),
+            new_event_count: 0,
+            has_new_pushes: false,
+            last_push_at: Instant::default(),
+            next_push_at: None,
             unconfirmed_tags: HashMap::default(),
             sent_evidence: Cache::new(SENT_EVIDENCE_CAPACITY),
         }
