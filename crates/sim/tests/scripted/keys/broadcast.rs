@@ -13,7 +13,7 @@ use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 use super::support::*;
 
-fn get_status(simulation: &mut Simulation, hub: usize) -> BroadcastStatus {
+pub(super) fn get_status(simulation: &mut Simulation, hub: usize) -> BroadcastStatus {
     let Reply::Status(status) = simulation.call_hub(hub, Command::GetStatus) else {
         panic!("hub {hub} returned no status");
     };

@@ -2,6 +2,7 @@
 
 mod broadcast;
 mod broadcast_shares;
+mod bursts;
 mod directory;
 mod distant_hubs;
 mod duplicity;

@@ -1,0 +1,68 @@
+//! Many emergency rotations at once cost each hub one copy, and each node few pushes.
+
+use zoweave_client::types::RotateRequest;
+use zoweave_protocol::Frame;
+use zoweave_protocol::wire::BroadcastFrame;
+use zoweave_sim::{Agent, FrameAction, Host, Simulation};
+
+use super::broadcast::get_status;
+use super::support::*;
+
+const AGENT_COUNT: usize = 128;
+
+/// Returns agents of node 0 that node 1 pins.
+fn start_with_pinned_agents() -> (Simulation, Vec<Agent>) {
+    let (mut simulation, ..) = start_federation();
+    let mut agents = Vec::new();
+    for index in 0..AGENT_COUNT {
+        agents.push(simulation.create_agent(0, &format!("agent{index}")));
+        simulation.resolve_agent(1, &agents[index]);
+    }
+    (simulation, agents)
+}
+
+fn submit_rotations(simulation: &mut Simulation, agents: &[Agent]) {
+    for agent in agents {
+        simulation.submit_rotation(agent, RotateRequest::emergency(false));
+    }
+}
+
+#[test]
+fn burst_is_published_once_by_a_slow_home_hub_or_by_a_cosigner() {
+    for action in [FrameAction::Hold, FrameAction::Drop] {
+        let (mut simulation, agents) = start_with_pinned_agents();
+        filter_frames(&mut simulation, action, |sender, _, frame| {
+            sender == Host::Hub(ALICE_HUB) && matches!(frame, Frame::Broadcast(_))
+        });
+
+        submit_rotations(&mut simulation, &agents);
+        simulation.run_for(SECOND);
+        if matches!(action, FrameAction::Hold) {
+            simulation.clear_frame_filter();
+        }
+        simulation.run_for(SECOND);
+
+        assert!(agents.iter().all(|agent| has_pin(&simulation, 1, agent, 1)));
+        simulation.run_for(5 * SECOND);
+        assert_eq!(get_status(&mut simulation, OTHER_HUB).new_event_count, AGENT_COUNT as u64);
+    }
+}
+
+#[test]
+fn consecutive_bulletins_share_pushes() {
+    const BULLETIN_COUNT: usize = 4;
+    let (mut simulation, agents) = start_with_pinned_agents();
+    let push_count = sum_frames(&mut simulation, |_, frame| {
+        matches!(frame, Frame::Broadcast(BroadcastFrame::LaterEvents(_))).into()
+    });
+
+    for batch in agents.chunks(AGENT_COUNT / BULLETIN_COUNT) {
+        submit_rotations(&mut simulation, batch);
+        simulation.run_for(SECOND / 70);
+    }
+    simulation.run_for(SECOND / 10);
+
+    assert!(agents.iter().all(|agent| has_pin(&simulation, 1, agent, 1)));
+    assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, BULLETIN_COUNT);
+    assert_eq!(push_count.get(), 2);
+}
