@@ -75,7 +75,7 @@ enum Benchmark {
     KeyEvents,
     /// Two hubs at 833 messages a second, against NATS
     Latency,
-    /// The highest sustainable rate through two hubs, against NATS
+    /// The highest sustainable rate through two hubs, against NATS, and twice that rate
     Throughput,
     /// One hub, driven with envelopes that were sealed in advance
     Relay,

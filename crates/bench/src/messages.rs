@@ -9,6 +9,7 @@ use crate::lab::{read_percentile, run_scenario};
 use crate::nats;
 use crate::results::Results;
 use crate::roofline::Primitives;
+use crate::workloads::traffic::compare_with_twice_the_rate;
 
 const TWO_HUBS: &str = include_str!("../../../scenarios/two-hubs.toml");
 /// These three repeat `two-hubs.toml`, for the NATS side.
@@ -98,7 +99,13 @@ pub async fn measure_throughput(binary: &Path, results: &mut Results) -> Result<
         "Two hubs at the highest rate: CPU µs per message, both nodes",
         trial.node_cpu_us_per_message,
     );
-    Ok(())
+    compare_with_twice_the_rate(
+        binary,
+        &TWO_HUBS.parse()?,
+        (trial.rate, "the highest rate"),
+        results,
+    )
+    .await
 }
 
 async fn run_trial(binary: &Path, rate: f64) -> Result<Trial> {

@@ -150,7 +150,11 @@ async fn receive_envelopes(mut link: ClientLink, envelopes: Arc<[Envelope]>) -> 
         link.send(RelayFrame::Acknowledge(
             transfers
                 .iter()
-                .map(|transfer| TransferAck { tag: transfer.tag, result: Ok(()) })
+                .map(|transfer| TransferAck {
+                    tag: transfer.tag,
+                    result: Ok(()),
+                    is_congested: false,
+                })
                 .collect(),
         ));
     }

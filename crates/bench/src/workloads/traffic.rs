@@ -86,38 +86,53 @@ pub async fn measure_patterns(binary: &Path, results: &mut Results) -> Result<()
 
 /// Doubles the rate until the senders are pushed back, and takes that run's goodput as the capacity.
 pub async fn measure_overload(binary: &Path, results: &mut Results) -> Result<()> {
-    let run_at_rate = async |rate: f64| {
-        let mut scenario = load_scenario!("overload")?;
-        scenario["traffic"][0]["rate"] = rate.into();
-        let report = run_to_completion(binary, &scenario).await?;
-        anyhow::Ok((report.traffic["messages"].delivered_per_second, report))
-    };
+    let scenario = load_scenario!("overload")?;
     let (mut rate, mut capacity) = (8000.0, f64::INFINITY);
     while capacity > 0.9 * rate {
         rate *= 2.0;
-        (capacity, _) = run_at_rate(rate).await?;
+        capacity =
+            run_at_rate(binary, &scenario, rate).await?.traffic["messages"].delivered_per_second;
     }
+    compare_with_twice_the_rate(binary, &scenario, (capacity, "the capacity"), results).await
+}
+
+/// Runs the traffic `messages` of `scenario` at the named rate and at twice that rate.
+pub async fn compare_with_twice_the_rate(
+    binary: &Path,
+    scenario: &Table,
+    (rate, rate_name): (f64, &str),
+    results: &mut Results,
+) -> Result<()> {
     let collect_figures = async |rate| {
-        let (goodput, report) = run_at_rate(rate).await?;
+        let report = run_at_rate(binary, scenario, rate).await?;
+        let traffic = &report.traffic["messages"];
         let read_mib = |kind| report.resources[kind].peak_memory_bytes as f64 / f64::from(1 << 20);
         anyhow::Ok([
-            ("messages delivered per second", goodput),
-            ("peak MiB of both nodes", read_mib("node")),
+            ("messages delivered per second", traffic.delivered_per_second),
+            ("`backpressure_refusals`", traffic.backpressure_refusals as f64),
+            ("`accepted_latency_ms.p99`", read_percentile(traffic.accepted_latency_ms.p99)),
+            ("peak MiB of all nodes", read_mib("node")),
             ("peak MiB of both hubs", read_mib("hub")),
         ])
     };
-    let references = collect_figures(capacity).await?;
+    let references = collect_figures(rate).await?;
     for ((name, value), (_, reference)) in
-        collect_figures(2.0 * capacity).await?.iter().zip(references)
+        collect_figures(2.0 * rate).await?.into_iter().zip(references)
     {
         results.add_comparison(
-            &format!("Twice the capacity: {name}"),
-            *value,
-            "at capacity",
+            &format!("Twice {rate_name}: {name}"),
+            value,
+            "at that rate",
             reference,
         );
     }
     Ok(())
+}
+
+async fn run_at_rate(binary: &Path, scenario: &Table, rate: f64) -> Result<Report> {
+    let mut scenario = scenario.clone();
+    scenario["traffic"][0]["rate"] = rate.into();
+    run_to_completion(binary, &scenario).await
 }
 
 /// Returns the p99 of the traffic named `control`, or else of the only one.

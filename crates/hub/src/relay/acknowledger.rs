@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zoweave_protocol::Instant;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::relay::{Refusal, RelayFrame, TransferAck};
+use zoweave_protocol::wire::relay::{RelayFrame, TransferAck};
 use zoweave_runtime::{Io, LinkId};
 
 use super::transmitter::TransferId;
@@ -32,16 +32,14 @@ struct DeferredAcks {
 
 impl Acknowledger {
     /// Answers `source` once this step's writes are durable.
-    pub fn acknowledge_after_sync(&mut self, source: TransferId) {
-        self.durable
-            .entry(source.link)
-            .or_default()
-            .push(TransferAck { tag: source.tag, result: Ok(()) });
+    pub fn acknowledge_after_sync(&mut self, source: TransferId, is_congested: bool) {
+        let ack = TransferAck { tag: source.tag, result: Ok(()), is_congested };
+        self.durable.entry(source.link).or_default().push(ack);
     }
 
-    /// Answers `source` at the end of this step.
-    pub fn acknowledge_early(&mut self, source: TransferId, result: Result<(), Refusal>) {
-        self.early.entry(source.link).or_default().push(TransferAck { tag: source.tag, result });
+    /// Sends `ack` at the end of this step.
+    pub fn acknowledge_early(&mut self, link: LinkId, ack: TransferAck) {
+        self.early.entry(link).or_default().push(ack);
     }
 
     /// Answers `source` together with the link's next transfer. A success only frees a node's
@@ -53,7 +51,7 @@ impl Acknowledger {
         envelope_bytes: usize,
     ) {
         let deferred = self.deferred.entry(source.link).or_default();
-        deferred.acks.push(TransferAck { tag: source.tag, result: Ok(()) });
+        deferred.acks.push(TransferAck { tag: source.tag, result: Ok(()), is_congested: false });
         deferred.envelope_bytes += envelope_bytes;
         self.deferred_until.get_or_insert(now + MAX_DELAY);
         if deferred.envelope_bytes >= MAX_DEFERRED_BYTES {

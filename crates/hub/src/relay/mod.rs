@@ -116,7 +116,7 @@ impl Relay {
                     {
                         received_at = received_at
                             .or(in_flight.cut_through.as_ref().map(|entry| entry.received_at));
-                        self.handle_ack(context, routes, in_flight, ack.result);
+                        self.handle_ack(context, routes, link, in_flight, ack);
                     }
                 }
                 if let (LinkRole::OutboundHub(peer), Some(received_at)) = (role, received_at) {

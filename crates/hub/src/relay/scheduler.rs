@@ -123,6 +123,11 @@ impl Scheduler {
         }
     }
 
+    /// Returns whether a stored envelope waits for room in the window of `link`.
+    pub fn has_ready_queue(&self, link: LinkId) -> bool {
+        self.ready.get(&link).is_some_and(|queues| !queues.is_empty())
+    }
+
     pub fn list_ready_links(&self) -> Vec<LinkId> {
         self.ready.keys().copied().collect()
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zoweave_protocol::Envelope;
-use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer};
+use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer, TransferAck};
 use zoweave_runtime::LinkId;
 
 use super::admission::check_envelope;
@@ -24,11 +24,19 @@ const NOT_ATTACHED_RETRY_DELAY: Duration = Duration::from_millis(100);
 enum Progress {
     Received {
         redelivered: bool,
+        /// The next hop is connected and answers, but has not taken the earlier envelopes.
+        is_congested: bool,
     },
     /// Transmitted, and still awaiting the answer.
     InTransit,
     /// Transmitted, and to be transmitted again.
     Returned,
+}
+
+impl Progress {
+    fn is_congested(self) -> bool {
+        matches!(self, Self::Received { is_congested: true, .. } | Self::InTransit)
+    }
 }
 
 impl Relay {
@@ -53,12 +61,11 @@ impl Relay {
         if let Destination::Peer(hub) = queue.destination {
             self.restarts.record_sender(hub, link);
         }
-        match routes.find_link(context, queue.destination) {
-            Some(next_link)
-                if self.transmitter.can_cut_through(context.links, next_link)
-                    && self.transmitter.check_responsiveness(next_link, now)
-                    && !self.scheduler.has_untransmitted(queue) =>
-            {
+        let next_link = routes.find_link(context, queue.destination);
+        let is_responsive =
+            next_link.is_some_and(|link| self.transmitter.check_responsiveness(link, now));
+        match next_link {
+            Some(next_link) if is_responsive && self.can_cut_through(context, queue, next_link) => {
                 self.prepare_delivery(context, routes, next_link, &envelope);
                 let cut_through =
                     CutThrough { source, envelope: envelope.clone(), received_at: now };
@@ -78,17 +85,26 @@ impl Relay {
                 source,
                 (queue, position),
                 &envelope,
-                Progress::Received { redelivered },
+                Progress::Received { redelivered, is_congested: is_responsive },
             ),
         }
+    }
+
+    /// An envelope must not overtake its own queue, nor keep other queues from their turns.
+    fn can_cut_through(&self, context: &Context, queue: QueueId, link: LinkId) -> bool {
+        self.transmitter.can_cut_through(context.links, link)
+            && !self.scheduler.has_untransmitted(queue)
+            && (!self.scheduler.has_ready_queue(link)
+                || self.transmitter.has_capacity(context.links, link))
     }
 
     pub(super) fn handle_ack(
         &mut self,
         context: &mut Context,
         routes: &Routes,
+        link: LinkId,
         in_flight: InFlight,
-        result: Result<(), Refusal>,
+        TransferAck { result, is_congested, .. }: TransferAck,
     ) {
         let retry_delay = match result {
             Err(Refusal::InboxFull | Refusal::DiskFull) => Some(INBOX_FULL_RETRY_DELAY),
@@ -105,11 +121,15 @@ impl Relay {
             let latency = context.io.now.monotonic.duration_since(cut_through.received_at);
             context.measurements.timing.relay_latency.record_duration(latency);
             let CutThrough { source, envelope, .. } = *cut_through;
-            if result.is_ok() && context.links.get_role(source.link) == Some(LinkRole::Node) {
+            let is_congested =
+                is_congested || self.transmitter.is_congested(context.links, link, latency);
+            let is_from_node = context.links.get_role(source.link) == Some(LinkRole::Node);
+            if result.is_ok() && !is_congested && is_from_node {
                 let now = context.io.now.monotonic;
                 return self.acknowledger.defer_acknowledgement(now, source, envelope.size_bytes());
             }
-            return self.acknowledger.acknowledge_early(source, result);
+            let ack = TransferAck { tag: source.tag, result, is_congested };
+            return self.acknowledger.acknowledge_early(source.link, ack);
         }
         if let Some(EnvelopeSummary { key, .. }) =
             self.delete_envelope(context, in_flight.queue, in_flight.position)
@@ -172,7 +192,7 @@ impl Relay {
             return self.refuse_transfer(source, Refusal::DiskFull);
         }
         let store = &mut context.io.store;
-        let is_clear = progress == Progress::Received { redelivered: false };
+        let is_clear = matches!(progress, Progress::Received { redelivered: false, .. });
         let invitation = context.links.get_invitation(source.link);
         let mut summary =
             EnvelopeSummary::new(envelope, invitation, is_clear.then_some(context.process_id));
@@ -183,7 +203,7 @@ impl Relay {
             .flatten();
         match copy {
             Some((later_position, _)) if later_position > position => {
-                return self.acknowledger.acknowledge_after_sync(source);
+                return self.acknowledger.acknowledge_after_sync(source, progress.is_congested());
             }
             // A copy that was transmitted may be acknowledged at any moment, so its position
             // cannot be reused.
@@ -213,11 +233,12 @@ impl Relay {
             self.scheduler.schedule_from(queue, position);
         }
         self.counters.stored_count += 1;
-        self.acknowledger.acknowledge_after_sync(source);
+        self.acknowledger.acknowledge_after_sync(source, progress.is_congested());
     }
 
     fn refuse_transfer(&mut self, source: TransferId, refusal: Refusal) {
         self.counters.refused_count += 1;
-        self.acknowledger.acknowledge_early(source, Err(refusal));
+        let ack = TransferAck { tag: source.tag, result: Err(refusal), is_congested: false };
+        self.acknowledger.acknowledge_early(source.link, ack);
     }
 }

@@ -19,12 +19,32 @@ const CUT_THROUGH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a link may answer nothing before it gets no further envelope. It is above the next
 /// hop's own cut-through timeout plus a round trip.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// An envelope that was answered sooner met no congestion, however busy its link is.
+const MIN_CONGESTED_LATENCY: Duration = Duration::from_millis(100);
 /// A node is near its hub, and what is in flight to it cannot be overtaken by other senders' mail.
-const NODE_WINDOW_BYTES: usize = 4 << 20;
-/// Half of the previous hop's window, so that a paused receiver does not stall that hop.
-const MAX_CUT_THROUGH_BYTES_PER_LINK: usize = WINDOW_BYTES / 2;
+const NODE_LIMITS: LinkLimits = LinkLimits {
+    congestion_bytes: 2 << 20,
+    backlog_bytes: 4 << 20,
+    cut_through_bytes: WINDOW_BYTES / 4,
+};
+const HUB_LIMITS: LinkLimits = LinkLimits {
+    congestion_bytes: WINDOW_BYTES / 4,
+    backlog_bytes: WINDOW_BYTES,
+    cut_through_bytes: WINDOW_BYTES / 2,
+};
 /// Bounds the memory of all envelopes that are in transit and not stored.
 const MAX_CUT_THROUGH_BYTES: usize = 64 << 20;
+
+/// Thresholds for the unanswered bytes of one link.
+struct LinkLimits {
+    /// From here on, senders are asked to slow down, so that the hub need not store envelopes.
+    congestion_bytes: usize,
+    /// From here on, stored envelopes wait.
+    backlog_bytes: usize,
+    /// From here on, new envelopes are stored. It is half of the previous hop's limit, so that a
+    /// paused receiver does not stall that hop.
+    cut_through_bytes: usize,
+}
 
 /// Identifies one transfer on one link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,14 +94,18 @@ impl Transmitter {
     }
 
     pub fn has_capacity(&self, links: &Links, link: LinkId) -> bool {
-        let is_node = links.get_role(link) == Some(LinkRole::Node);
-        self.get_in_flight_bytes(link) < if is_node { NODE_WINDOW_BYTES } else { WINDOW_BYTES }
+        self.get_in_flight_bytes(link) < get_limits(links, link).backlog_bytes
     }
 
     pub fn can_cut_through(&self, links: &Links, link: LinkId) -> bool {
-        self.has_capacity(links, link)
-            && self.cut_through_bytes < MAX_CUT_THROUGH_BYTES
-            && self.get_in_flight_bytes(link) < MAX_CUT_THROUGH_BYTES_PER_LINK
+        self.cut_through_bytes < MAX_CUT_THROUGH_BYTES
+            && self.get_in_flight_bytes(link) < get_limits(links, link).cut_through_bytes
+    }
+
+    /// Returns whether an envelope that `link` has just answered, after `latency`, met congestion.
+    pub fn is_congested(&self, links: &Links, link: LinkId, latency: Duration) -> bool {
+        latency >= MIN_CONGESTED_LATENCY
+            && self.get_in_flight_bytes(link) >= get_limits(links, link).congestion_bytes
     }
 
     /// Returns false, and sends one empty transfer as a probe, if the link has gone silent.
@@ -199,4 +223,8 @@ impl Transmitter {
     pub fn next_timeout(&self) -> Option<Instant> {
         self.cut_through_deadlines.front().map(|(deadline, _)| *deadline)
     }
+}
+
+fn get_limits(links: &Links, link: LinkId) -> LinkLimits {
+    if links.get_role(link) == Some(LinkRole::Node) { NODE_LIMITS } else { HUB_LIMITS }
 }

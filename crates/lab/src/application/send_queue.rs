@@ -1,8 +1,9 @@
 //! Batches a node's sends, and repeats those that met backpressure or a stopping node.
 //!
-//! A message goes out at once while a call slot is free, so batches grow only under load. An agent
-//! that meets backpressure gets a backlog of its own, which delays no other agent. The backlog is
-//! released in a window that halves on each refusal, so an overload causes few wasted calls.
+//! A message goes out at once while a call slot is free, so batches grow only under load. A recipient
+//! that causes backpressure gets a backlog of its own, which delays no other recipient. The backlog is
+//! released in a window that shrinks by what was refused, and with a growing delay while the node
+//! accepts nothing, so an overload causes few wasted calls.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -19,19 +20,29 @@ const MAX_CONCURRENT_CALLS: usize = 4;
 const MAX_BATCH_MESSAGE_COUNT: usize = 1024;
 /// The most payload bytes in a batch of several messages.
 const TARGET_BATCH_BYTES: usize = 2 << 20;
+/// The longest delay between two releases, in multiples of [`RETRY_DELAY`]. The clients wait as long.
+const MAX_DELAY_TICKS: u32 = 10;
 
 #[derive(Default)]
 struct SendQueue {
     ready: VecDeque<Outgoing>,
-    /// By sender.
+    /// By recipient.
     backlogs: HashMap<u32, Backlog>,
+    /// The messages in all started and in all finished calls.
+    submitted_count: usize,
+    answered_count: usize,
+    /// The `submitted_count` that includes the last release.
+    released_until: usize,
 }
 
+#[derive(Default)]
 struct Backlog {
     messages: VecDeque<Outgoing>,
-    /// How many messages the next release takes.
+    /// How many messages the last release took, and how many have come back since.
     window: usize,
-    was_refused: bool,
+    returned_count: usize,
+    delay_ticks: u32,
+    remaining_ticks: u32,
 }
 
 impl Application {
@@ -58,7 +69,7 @@ impl Application {
         mut receiver: mpsc::UnboundedReceiver<Outgoing>,
     ) {
         let mut queue = SendQueue::default();
-        let mut calls = JoinSet::new();
+        let mut calls = JoinSet::<(usize, _)>::new();
         let mut retry_timer = tokio::time::interval(RETRY_DELAY);
         retry_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut arrivals = Vec::new();
@@ -68,7 +79,10 @@ impl Application {
                 _ = receiver.recv_many(&mut arrivals, MAX_BATCH_MESSAGE_COUNT) => {
                     arrivals.drain(..).for_each(|message| queue.add_message(message));
                 }
-                Some(Ok(unanswered)) = calls.join_next() => queue.return_messages(unanswered),
+                Some(Ok((message_count, unanswered))) = calls.join_next() => {
+                    queue.answered_count += message_count;
+                    queue.return_messages(unanswered);
+                }
                 _ = retry_timer.tick(), if !queue.backlogs.is_empty() => {
                     if self.process.get_state().is_ready {
                         queue.release_backlogs();
@@ -76,11 +90,12 @@ impl Application {
                 }
             }
             while calls.len() < MAX_CONCURRENT_CALLS && !queue.ready.is_empty() {
-                calls.spawn(self.clone().submit_batch(queue.take_batch()));
+                let (application, batch) = (self.clone(), queue.take_batch());
+                calls.spawn(async { (batch.len(), application.submit_batch(batch).await) });
             }
         }
         let backlogs = queue.backlogs.into_values().flat_map(|backlog| backlog.messages);
-        let unanswered = (calls.join_all().await.into_iter().flatten())
+        let unanswered = (calls.join_all().await.into_iter().flat_map(|(_, messages)| messages))
             .chain(queue.ready)
             .chain(backlogs)
             .chain(std::iter::from_fn(|| receiver.try_recv().ok()));
@@ -90,7 +105,7 @@ impl Application {
 
 impl SendQueue {
     fn add_message(&mut self, message: Outgoing) {
-        match self.backlogs.get_mut(&message.sender) {
+        match self.backlogs.get_mut(&message.recipient) {
             Some(backlog) => backlog.messages.push_back(message),
             None => self.ready.push_back(message),
         }
@@ -98,29 +113,24 @@ impl SendQueue {
 
     fn return_messages(&mut self, messages: Vec<Outgoing>) {
         for message in messages.into_iter().rev() {
-            let create_backlog =
-                || Backlog { messages: VecDeque::new(), window: 64, was_refused: true };
-            let backlog = self.backlogs.entry(message.sender).or_insert_with(create_backlog);
-            backlog.was_refused = true;
+            let backlog = self.backlogs.entry(message.recipient).or_default();
+            backlog.returned_count += 1;
             backlog.messages.push_front(message);
         }
     }
 
     fn release_backlogs(&mut self) {
-        if self.ready.len() >= MAX_BATCH_MESSAGE_COUNT {
+        // The windows adapt to the answers to the previous release.
+        if self.answered_count < self.released_until {
             return;
         }
         self.backlogs.retain(|_, backlog| {
-            let window = if std::mem::take(&mut backlog.was_refused) {
-                backlog.window / 2
-            } else {
-                backlog.window * 2
-            };
-            backlog.window = window.clamp(1, MAX_CONCURRENT_CALLS * MAX_BATCH_MESSAGE_COUNT);
-            let released_count = backlog.window.min(backlog.messages.len());
-            self.ready.extend(backlog.messages.drain(..released_count));
-            !backlog.messages.is_empty()
+            // An emptied backlog keeps its window and delay until the next release.
+            let is_needed = !backlog.messages.is_empty();
+            self.ready.extend(backlog.release_messages());
+            is_needed
         });
+        self.released_until = self.submitted_count + self.ready.len();
     }
 
     fn take_batch(&mut self) -> Vec<Outgoing> {
@@ -130,6 +140,25 @@ impl SendQueue {
             total_bytes <= TARGET_BATCH_BYTES
         });
         let count = fitting.count().max(1);
+        self.submitted_count += count;
         self.ready.drain(..count).collect()
+    }
+}
+
+impl Backlog {
+    fn release_messages(&mut self) -> impl Iterator<Item = Outgoing> {
+        self.remaining_ticks = self.remaining_ticks.saturating_sub(1);
+        if self.remaining_ticks > 0 {
+            return self.messages.drain(..0);
+        }
+        let window = match std::mem::take(&mut self.returned_count) {
+            0 => self.window + self.window.div_ceil(2),
+            returned_count => self.window.saturating_sub(returned_count),
+        };
+        let delay_ticks = if window == 0 { 2 * self.delay_ticks } else { 1 };
+        self.delay_ticks = delay_ticks.clamp(1, MAX_DELAY_TICKS);
+        self.remaining_ticks = self.delay_ticks;
+        self.window = window.clamp(1, MAX_CONCURRENT_CALLS * MAX_BATCH_MESSAGE_COUNT);
+        self.messages.drain(..self.window.min(self.messages.len()))
     }
 }

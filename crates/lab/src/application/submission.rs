@@ -5,8 +5,8 @@ use std::sync::Arc;
 use tokio::sync::mpsc;
 use zoweave_client::Error;
 use zoweave_client::types::{
-    BatchResults, ForAgent, OpenTaskRequest, Outcome, SendRequest, TaskChange, TaskUpdate,
-    UpdateTaskRequest,
+    BatchResults, ErrorCode, ForAgent, OpenTaskRequest, Outcome, SendRequest, TaskChange,
+    TaskUpdate, UpdateTaskRequest,
 };
 use zoweave_protocol::{MessageId, Payload, TaskId, TaskState};
 
@@ -19,13 +19,14 @@ pub struct Outgoing {
     number: MessageNumber,
     id: MessageId,
     scheduled: Time,
-    pub(super) sender: u32,
-    recipient: u32,
+    sender: u32,
+    pub(super) recipient: u32,
     pub(super) size_bytes: usize,
     pub(super) operation: Operation,
     /// The start of the first call that the node may have applied.
     pub called: Option<Time>,
     checksum: u32,
+    backpressure_refusals: u32,
 }
 
 pub enum Operation {
@@ -64,6 +65,7 @@ impl Outgoing {
             operation,
             called: None,
             checksum: 0,
+            backpressure_refusals: 0,
         }
     }
 }
@@ -104,6 +106,9 @@ impl Application {
             let error = item_error.as_ref().or(call_error.as_ref());
             if error.is_none_or(Error::may_have_been_applied) {
                 message.called.get_or_insert(called);
+            }
+            if error.and_then(Error::code) == Some(ErrorCode::Backpressure) {
+                message.backpressure_refusals += 1;
             }
             accepted.extend(reply);
             match error.map_or(Some(Answer::Accepted), |error| classify_error(&message, error)) {
@@ -230,6 +235,7 @@ impl Application {
                 called,
                 checksum,
                 answer,
+                backpressure_refusals: message.backpressure_refusals,
             };
             records.push(submission.into());
         }

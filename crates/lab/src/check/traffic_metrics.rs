@@ -20,6 +20,7 @@ impl Checker<'_> {
             let Submission { scheduled, called, ref answer, .. } = **submission;
             let totals = self.summary.traffic.entry(traffic_index).or_default();
             totals.scheduled += 1;
+            totals.backpressure_refusals += u64::from(submission.backpressure_refusals);
             if *answer == Answer::Refused {
                 totals.refused += 1;
                 continue;
@@ -37,6 +38,7 @@ impl Checker<'_> {
                 .handler_latency
                 .add_value(records.handlers.first().map(|handler| handler.time - scheduled));
             totals.latency.add_value(latency);
+            totals.accepted_latency.add_value(result.as_ref().ok().map(|time| time - called));
             let timeline =
                 totals.latency_timeline.entry(scheduled / interval * interval).or_default();
             timeline.add_rounded_value(latency, TIMELINE_SIGNIFICANT_DIGITS);

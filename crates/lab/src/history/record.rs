@@ -192,6 +192,9 @@ pub struct Submission {
     /// The CRC-32 of the payload.
     pub checksum: u32,
     pub answer: Answer,
+    /// How many earlier calls the node refused with `backpressure`.
+    #[serde(default)]
+    pub backpressure_refusals: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

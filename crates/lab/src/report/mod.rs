@@ -53,6 +53,7 @@ pub struct Report {
 pub struct TrafficReport {
     pub scheduled: u64,
     pub refused: u64,
+    pub backpressure_refusals: u64,
     pub delivered: u64,
     pub failed: BTreeMap<String, u64>,
     pub delivered_fraction: f64,
@@ -60,6 +61,7 @@ pub struct TrafficReport {
     pub latency_ms: Percentiles,
     pub handler_latency_ms: Percentiles,
     pub submit_delay_ms: Percentiles,
+    pub accepted_latency_ms: Percentiles,
     pub tasks: TaskReport,
 }
 
@@ -134,6 +136,7 @@ impl TrafficReport {
         Self {
             scheduled,
             refused,
+            backpressure_refusals: totals.backpressure_refusals,
             delivered,
             failed: totals.failed.clone(),
             delivered_fraction: match scheduled - refused {
@@ -144,6 +147,7 @@ impl TrafficReport {
             latency_ms: totals.latency.compute_percentiles(),
             handler_latency_ms: totals.handler_latency.compute_percentiles(),
             submit_delay_ms: totals.submit_delay.compute_percentiles(),
+            accepted_latency_ms: totals.accepted_latency.compute_percentiles(),
             tasks: TaskReport {
                 completed: totals.completed_tasks,
                 failed: totals.failed_tasks.clone(),

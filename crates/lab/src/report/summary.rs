@@ -71,12 +71,14 @@ pub struct Summary {
 pub struct TrafficSummary {
     pub scheduled: u64,
     pub refused: u64,
+    pub backpressure_refusals: u64,
     pub delivered: u64,
     pub failed: BTreeMap<String, u64>,
     pub last_delivery: Latest,
     pub latency: Histogram,
     pub handler_latency: Histogram,
     pub submit_delay: Histogram,
+    pub accepted_latency: Histogram,
     pub completed_tasks: u64,
     pub failed_tasks: BTreeMap<String, u64>,
     /// By the start of the interval in which the message was scheduled.
@@ -204,7 +206,7 @@ impl Merge for TrafficSummary {
     fn merge_from(&mut self, other: Self) {
         merge_fields!(self, other: scheduled, refused, delivered, failed, last_delivery, latency,
             handler_latency, submit_delay, completed_tasks, failed_tasks, latency_timeline,
-            delivery_timeline);
+            delivery_timeline, backpressure_refusals, accepted_latency);
     }
 }
 

@@ -32,6 +32,7 @@ impl Report {
             "traffic",
             "scheduled",
             "refused",
+            "backpressure",
             "delivered",
             "per second",
             "failed"
@@ -50,6 +51,7 @@ impl Report {
                 name,
                 traffic.scheduled,
                 traffic.refused,
+                traffic.backpressure_refusals,
                 traffic.delivered,
                 format!("{:.1}", traffic.delivered_per_second),
                 format_counts(&traffic.failed),
@@ -64,6 +66,9 @@ impl Report {
             add_duration(&format!("{name}: submit delay"), traffic.submit_delay_ms);
             add_duration(&format!("{name}: handler latency"), traffic.handler_latency_ms);
             add_duration(&format!("{name}: latency"), traffic.latency_ms);
+            if traffic.backpressure_refusals > 0 {
+                add_duration(&format!("{name}: accepted latency"), traffic.accepted_latency_ms);
+            }
         }
         add_duration("recovery", self.recovery_ms);
         add_duration("notice recovery", self.notice_recovery_ms);

@@ -130,8 +130,8 @@ impl Messaging {
         QueueSizes {
             outbox_message_count: outbox.usage().message_count,
             outbox_bytes: outbox.usage().byte_count,
-            inbox_message_count: inbox.iter_usage().map(|usage| usage.message_count).sum(),
-            inbox_bytes: inbox.iter_usage().map(|usage| usage.byte_count).sum(),
+            inbox_message_count: inbox.total_usage().message_count,
+            inbox_bytes: inbox.total_usage().byte_count,
         }
     }
 
@@ -163,16 +163,14 @@ impl Pipeline {
             }
             RelayFrame::Acknowledge(acknowledgements) => {
                 for acknowledgement in acknowledgements {
-                    if let Some(key) = self.transmitter.finish_transfer(link, acknowledgement.tag)
-                        && let Err(refusal) = acknowledgement.result
-                    {
-                        self.outbox.handle_refusal(services, key, refusal);
+                    if let Some(key) = self.transmitter.finish_transfer(link, acknowledgement.tag) {
+                        self.outbox.handle_answer(services, key, acknowledgement);
                     }
                 }
             }
             RelayFrame::HubRestarted { hub } => self.outbox.handle_hub_restart(hub),
             RelayFrame::Bounced { key, refusal } if key.kind == EnvelopeKind::Message => {
-                self.outbox.handle_refusal(services, (key.sender, key.message_id), refusal);
+                self.outbox.handle_refusal(services, key, refusal);
             }
             // A bounced receipt is sent again when the message's sender resends.
             RelayFrame::Bounced { .. } | RelayFrame::ResumeDelivery { .. } => {}

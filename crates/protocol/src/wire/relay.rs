@@ -53,6 +53,8 @@ pub struct TransferAck {
     pub tag: u64,
     /// `Ok` once the receiver has stored the envelope durably, or has finished with it.
     pub result: Result<(), Refusal>,
+    /// Envelopes for this recipient arrive faster than a connected hop or consumer takes them.
+    pub is_congested: bool,
 }
 
 /// Why a hop did not take an envelope. A refusal is not authenticated end to end, so it is never a

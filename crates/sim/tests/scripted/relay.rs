@@ -7,7 +7,7 @@ use std::time::Duration;
 use zoweave_hub::relay::Quotas;
 use zoweave_hub::status::HubStatus;
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
-use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer};
+use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer, TransferAck};
 use zoweave_protocol::{
     AgentId, Digest, Envelope, EnvelopeHeader, EnvelopeKind, Frame, HubId, MessageId, Timestamp,
     Tip,
@@ -80,8 +80,12 @@ impl Fixture {
     fn send_envelope(&mut self, envelope: &Envelope, redelivered: bool) -> Result<(), Refusal> {
         let transfer = Transfer { tag: 0, redelivered, envelope: envelope.clone() };
         self.simulation.send_frame(self.link, RelayFrame::Transfer(vec![transfer]));
+        self.wait_for_ack().result
+    }
+
+    fn wait_for_ack(&mut self) -> TransferAck {
         self.simulation.wait_for_frame(self.link, |frame| match frame {
-            Frame::Relay(RelayFrame::Acknowledge(acks)) => Some(acks[0].result),
+            Frame::Relay(RelayFrame::Acknowledge(acks)) => Some(acks[0]),
             _ => None,
         })
     }
@@ -147,6 +151,28 @@ fn envelope_for_a_responsive_node_is_not_stored() {
     fixture.send_envelope(&envelope, false).unwrap();
     assert_eq!(fixture.drain_mailbox(), [(envelope, false)]);
     assert_eq!(fixture.get_status().relay.stored_count, 0);
+}
+
+#[test]
+fn congestion_is_reported_for_a_slow_node_but_not_for_a_fast_or_absent_one() {
+    for (is_attached, delay_ms, expected) in
+        [(true, 0, false), (true, 150, true), (false, 150, false)]
+    {
+        let start_fixture =
+            if is_attached { Fixture::start } else { Fixture::start_with_offline_recipient };
+        let mut fixture = start_fixture(Quotas::default());
+        let build_transfer = |number: u16| {
+            let envelope =
+                Envelope { sealed: vec![0; 32 << 10].into(), ..fixture.build_envelope(1, number) };
+            Transfer { tag: number.into(), redelivered: false, envelope }
+        };
+        let frame = RelayFrame::Transfer((0..100).map(build_transfer).collect());
+        let delay = Duration::from_millis(delay_ms);
+        fixture.simulation.timing_mut().bulk_delay = delay..=delay;
+        fixture.simulation.send_frame(fixture.link, frame);
+        let first_ack = fixture.wait_for_ack();
+        assert_eq!((first_ack.result, first_ack.is_congested), (Ok(()), expected));
+    }
 }
 
 #[test]

@@ -61,6 +61,7 @@ fn build_submission(seconds: Time, message: u64) -> Submission {
         scheduled: seconds * SECOND,
         called: seconds * SECOND,
         checksum: 7,
+        backpressure_refusals: 0,
         answer: Answer::Accepted,
     }
 }

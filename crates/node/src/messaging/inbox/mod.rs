@@ -43,6 +43,7 @@ const EXPIRED_CLAIM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) struct Inbox {
     /// The unfinished messages of each agent that has any.
     usage: HashMap<AgentId, Usage>,
+    total_usage: Usage,
     /// The sender and id of each ready message, by agent, queue and position.
     ready: BTreeMap<(AgentId, Option<Name>, u64), (AgentId, MessageId)>,
     /// Each unknown predecessor's key, with a message that waits for it.
@@ -68,6 +69,7 @@ impl Inbox {
         let last_body = store.scan_reverse(&BODIES, .., 1).pop();
         let mut inbox = Self {
             usage: HashMap::default(),
+            total_usage: Usage::default(),
             ready: BTreeMap::new(),
             unknown_predecessors: BTreeSet::new(),
             paused_agents: HashSet::default(),
@@ -143,8 +145,8 @@ impl Inbox {
         self.advance_settlements(services, agent);
     }
 
-    pub fn iter_usage(&self) -> impl Iterator<Item = &Usage> {
-        self.usage.values()
+    pub fn total_usage(&self) -> Usage {
+        self.total_usage
     }
 
     pub fn schedule_all_consumers(&mut self) {
@@ -226,10 +228,12 @@ impl Inbox {
     }
 
     fn add_usage(&mut self, key: InboxKey, message: &InboxMessage) {
+        self.total_usage.add_message(message.copy.size_bytes);
         self.usage.entry(key.agent).or_default().add_message(message.copy.size_bytes);
     }
 
     fn remove_usage(&mut self, key: InboxKey, message: &InboxMessage) {
+        self.total_usage.remove_message(message.copy.size_bytes);
         if let Entry::Occupied(mut usage) = self.usage.entry(key.agent) {
             usage.get_mut().remove_message(message.copy.size_bytes);
             if usage.get().message_count == 0 {

@@ -3,6 +3,7 @@
 //! Hubs may lose any copy, so only the recipient's receipt or the message's expiry finishes it.
 //! The recipient discards duplicates, so a resend is always safe.
 
+mod congestion;
 mod outcomes;
 mod resend;
 mod stream;
@@ -17,6 +18,7 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
 use zoweave_runtime::{RequestId, Store, Timers};
 
+use self::congestion::CongestionControl;
 use self::outcomes::OutcomeWaiters;
 use self::stream::{StreamKey, Streams};
 pub(super) use self::submit::{Submission, create_message_id};
@@ -37,6 +39,7 @@ const MIN_OUTCOME_RETENTION: Duration = Duration::from_mins(10);
 pub(super) struct Outbox {
     streams: Streams,
     usage: Usage,
+    congestion: CongestionControl,
     /// Messages at lower positions were created by an earlier process.
     first_own_position: u64,
     /// Replaces it for an agent whose messages a clone of this process may have transmitted.
@@ -81,6 +84,7 @@ impl Outbox {
         let mut outbox = Self {
             streams,
             usage,
+            congestion: CongestionControl::default(),
             first_own_position: next_position,
             first_private_positions: HashMap::default(),
             next_position,
@@ -242,13 +246,15 @@ impl Outbox {
             self.delay_timers.cancel(&stream_key);
         }
         self.usage.remove_message(message.size_bytes);
+        let now = services.now();
+        self.congestion.finish_message(now.monotonic, message.recipient, message.size_bytes);
 
         let task_key = message.compute_task_key(key);
         let finished = FinishedMessage {
             result,
             recipient: message.recipient,
             expires_at: message.expires_at,
-            finished_at: services.now().wall,
+            finished_at: now.wall,
             fingerprint: message.fingerprint,
             task: task_key.map(|(_, task)| task),
         };

@@ -8,9 +8,9 @@
 use std::time::Duration;
 
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION};
-use zoweave_protocol::wire::relay::Refusal;
+use zoweave_protocol::wire::relay::{Refusal, TransferAck};
 use zoweave_protocol::{
-    AgentId, EnvelopeHeader, Failure, FailureReason, HubId, Instant, MessageId,
+    AgentId, EnvelopeHeader, EnvelopeKey, Failure, FailureReason, HubId, Instant, MessageId,
 };
 
 use super::Outbox;
@@ -136,9 +136,19 @@ impl Outbox {
         }
     }
 
-    pub fn handle_refusal(&mut self, services: &Services, key: OutboxKey, refusal: Refusal) {
-        let Some(message) = services.store().get(&PENDING, &key) else { return };
-        let (agent, id) = key;
+    /// Handles the home hub's answer to a copy of the message `key`.
+    pub fn handle_answer(&mut self, services: &Services, key: EnvelopeKey, answer: TransferAck) {
+        if let Err(refusal) = answer.result {
+            return self.handle_refusal(services, key, refusal);
+        }
+        let (now, recipient) = (services.now().monotonic, key.recipient);
+        let count_pending = || self.streams.count_messages_to_recipient(recipient);
+        self.congestion.handle_answer(now, recipient, answer.is_congested, count_pending);
+    }
+
+    pub fn handle_refusal(&mut self, services: &Services, key: EnvelopeKey, refusal: Refusal) {
+        let (agent, id) = (key.sender, key.message_id);
+        let Some(message) = services.store().get(&PENDING, &(agent, id)) else { return };
         let stream_key = message.build_stream_key(agent);
         if let Some(stream) = self.streams.get_mut(&stream_key) {
             stream.diagnosis = Some(Diagnosis::Refused(refusal));

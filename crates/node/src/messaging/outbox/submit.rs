@@ -161,6 +161,7 @@ impl Outbox {
         };
         self.next_position += 1;
         self.usage.add_message(message.size_bytes);
+        self.congestion.add_message(recipient);
         let store = services.store_mut();
         store.put(&BODIES, &message.position, &submission.body);
         self.expiry.insert(store, expires_at + EXPIRY_GRACE_PERIOD, (agent, id));
@@ -174,9 +175,9 @@ impl Outbox {
     fn check_capacity(&self, services: &Services, key: &StreamKey) -> Result<(), String> {
         let stream = self.streams.get(key);
         let usage = stream.map(|stream| stream.usage).unwrap_or_default();
-        let is_congested = self
-            .congested_since
-            .is_some_and(|since| services.now().monotonic >= since + MAX_CONGESTION_TIME);
+        let (now, recipient) = (services.now().monotonic, key.recipient);
+        let is_congested =
+            self.congested_since.is_some_and(|since| now >= since + MAX_CONGESTION_TIME);
         let is_backlogged = self.streams.scheduled_count() >= MAX_CONGESTED_STREAM_COUNT
             || (stream.is_some_and(|stream| stream.has_work())
                 && usage.has_reached(MAX_CONGESTED_STREAM_USAGE));
@@ -186,13 +187,17 @@ impl Outbox {
         } else if self.usage.has_reached(MAX_NODE_USAGE) {
             Err(format!("the outbox is at its limit with {}", self.usage))
         } else if usage.has_reached(MAX_STREAM_USAGE) {
-            Err(format!("{usage} are pending for recipient {}, which is the limit", key.recipient))
+            Err(format!("{usage} are pending for recipient {recipient}, which is the limit"))
         } else if stream.is_none() && self.streams.len() >= MAX_STREAM_COUNT {
             Err(format!(
                 "{MAX_STREAM_COUNT} pairs of agents have pending messages, which is the limit"
             ))
         } else if is_congested && is_backlogged {
             Err("messages are sent faster than the home hub takes them".into())
+        } else if let Some(count) = self.congestion.find_full_window(now, recipient) {
+            Err(format!(
+                "messages are sent faster than recipient {recipient} takes them; {count} are pending"
+            ))
         } else {
             Ok(())
         }

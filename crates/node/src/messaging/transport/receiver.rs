@@ -123,7 +123,9 @@ impl Receiver {
             if let Err(reason) = result {
                 reject_envelope(services, outbox, header, Rejection::Unreadable, reason);
             }
-            self.answer_arrival(&arrival, Ok(()));
+            let is_congested = header.kind == EnvelopeKind::Message
+                && inbox.is_congested(services, header.recipient);
+            self.answer_arrival(&arrival, Ok(())).is_congested = is_congested;
         }
         for (link, answers) in self.answers.drain(..) {
             services.context.io.send(link, RelayFrame::Acknowledge(answers));
@@ -169,10 +171,14 @@ impl Receiver {
         None
     }
 
-    fn answer_arrival(&mut self, arrival: &Arrival, result: Result<(), Refusal>) {
+    fn answer_arrival(
+        &mut self,
+        arrival: &Arrival,
+        result: Result<(), Refusal>,
+    ) -> &mut TransferAck {
         self.unanswered_bytes -= arrival.transfer.envelope.size_bytes();
-        let answer = TransferAck { tag: arrival.transfer.tag, result };
-        self.answers.entry(arrival.link).or_default().push(answer);
+        let answer = TransferAck { tag: arrival.transfer.tag, result, is_congested: false };
+        self.answers.entry(arrival.link).or_default().push_mut(answer)
     }
 }
 

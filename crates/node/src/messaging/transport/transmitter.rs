@@ -6,13 +6,14 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::{Transfer, WINDOW_BYTES};
-use zoweave_protocol::{AgentId, Credentials, EnvelopeHeader, EnvelopeKind, MessageId, Timestamp};
+use zoweave_protocol::{
+    AgentId, Credentials, EnvelopeHeader, EnvelopeKey, EnvelopeKind, MessageId, Timestamp,
+};
 use zoweave_runtime::LinkId;
 
 use super::credentials::CredentialCache;
 use super::{Receipt, ReceiptQueue};
 use crate::Context;
-use crate::messaging::outbox::OutboxKey;
 use crate::messaging::services::Services;
 use crate::pins::Peer;
 
@@ -40,7 +41,7 @@ pub struct Transmission {
 }
 
 struct UnansweredTransfer {
-    key: OutboxKey,
+    key: EnvelopeKey,
     receipt: Option<Box<Receipt>>,
     size_bytes: usize,
 }
@@ -127,7 +128,7 @@ impl Transmitter {
         for ((tag, transmission), result) in
             std::mem::take(&mut self.queued).into_iter().zip(results)
         {
-            let Transmission { link, agent, recipient, message_id, redelivered, .. } = transmission;
+            let Transmission { link, recipient, redelivered, .. } = transmission;
             // A recipient that published an unusable key gets nothing, and its messages expire.
             let Ok(envelope) =
                 result.inspect_err(|error| tracing::debug!(%recipient, %error, "cannot seal"))
@@ -135,7 +136,7 @@ impl Transmitter {
                 continue;
             };
             let (size_bytes, receipt) = (envelope.size_bytes(), transmission.receipt.map(Box::new));
-            let unanswered = UnansweredTransfer { key: (agent, message_id), receipt, size_bytes };
+            let unanswered = UnansweredTransfer { key: envelope.header.key(), receipt, size_bytes };
             self.unanswered_bytes += size_bytes;
             self.unanswered.insert((link, tag), unanswered);
             self.sealed.entry(link).or_default().push(Transfer { tag, redelivered, envelope });
@@ -151,7 +152,7 @@ impl Transmitter {
     }
 
     /// Frees an answered transfer's share of the window. Returns its key if it was a message.
-    pub fn finish_transfer(&mut self, link: LinkId, tag: u64) -> Option<OutboxKey> {
+    pub fn finish_transfer(&mut self, link: LinkId, tag: u64) -> Option<EnvelopeKey> {
         let transfer = self.unanswered.remove(&(link, tag))?;
         self.unanswered_bytes -= transfer.size_bytes;
         transfer.receipt.is_none().then_some(transfer.key)

@@ -1,0 +1,135 @@
+//! Slows the application down for the recipients whose path is congested.
+//!
+//! A hop reports congestion in its answer to a transfer. The recipient then gets a window of pending
+//! messages, which shrinks with each such answer and grows with each other one. The excess stays
+//! with the application, where it costs no write. Transmission is not limited, so a window can delay
+//! neither an accepted message nor another recipient.
+
+use std::time::Duration;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::{AgentId, Instant};
+
+use crate::messaging::usage::Usage;
+
+/// What one answer adds or removes. A window thus changes by at most a quarter per round trip.
+const WINDOW_STEP: f64 = 0.25;
+/// A window ends this long after the last report of congestion, so it cannot outlive its recipient.
+const WINDOW_LIFETIME: Duration = Duration::from_secs(1);
+/// Windows apply only while their recipients together finish this much per [`PROGRESS_INTERVAL`].
+/// Slower traffic is cheap to queue, and a refused application would wait for long.
+const MIN_PROGRESS: Usage = Usage { message_count: 512, byte_count: 16 << 20 };
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct CongestionControl {
+    windows: HashMap<AgentId, Window>,
+    next_sweep_at: Instant,
+    /// What the recipients with a window have finished in the current interval.
+    progress: Usage,
+    interval_ends_at: Instant,
+    enforced_until: Instant,
+}
+
+struct Window {
+    pending_count: u64,
+    max_pending_count: f64,
+    expires_at: Instant,
+}
+
+impl CongestionControl {
+    /// Returns how many messages are pending for `recipient`, if it may get no further one now.
+    pub fn find_full_window(&self, now: Instant, recipient: AgentId) -> Option<u64> {
+        let window = self.windows.get(&recipient)?;
+        let is_full = window.pending_count as f64 >= window.max_pending_count;
+        (is_full && now < self.enforced_until.min(window.expires_at))
+            .then_some(window.pending_count)
+    }
+
+    /// Handles a successful answer to a message for `recipient`.
+    pub fn handle_answer(
+        &mut self,
+        now: Instant,
+        recipient: AgentId,
+        is_congested: bool,
+        count_pending: impl FnOnce() -> u64,
+    ) {
+        if self.next_sweep_at <= now {
+            self.next_sweep_at = now + WINDOW_LIFETIME;
+            self.windows.retain(|_, window| now < window.expires_at);
+        }
+        if is_congested {
+            let window = self.windows.entry(recipient).or_insert_with(|| Window {
+                pending_count: count_pending(),
+                max_pending_count: f64::INFINITY,
+                expires_at: now,
+            });
+            let used_count = window.max_pending_count.min(window.pending_count as f64);
+            window.max_pending_count = (used_count - WINDOW_STEP).max(1.0);
+            window.expires_at = now + WINDOW_LIFETIME;
+        } else if let Some(window) = self.windows.get_mut(&recipient) {
+            window.max_pending_count += WINDOW_STEP;
+        }
+    }
+
+    pub fn add_message(&mut self, recipient: AgentId) {
+        if let Some(window) = self.windows.get_mut(&recipient) {
+            window.pending_count += 1;
+        }
+    }
+
+    pub fn finish_message(&mut self, now: Instant, recipient: AgentId, size_bytes: u32) {
+        let Some(window) = self.windows.get_mut(&recipient) else { return };
+        window.pending_count -= 1;
+        if self.interval_ends_at <= now {
+            (self.progress, self.interval_ends_at) = (Usage::default(), now + PROGRESS_INTERVAL);
+        }
+        self.progress.add_message(size_bytes);
+        if self.progress.has_reached(MIN_PROGRESS) {
+            self.enforced_until = now + WINDOW_LIFETIME;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RECIPIENT: AgentId = AgentId::MIN;
+
+    /// Keeps 100 messages pending for a congested recipient, which finishes one per `interval`.
+    fn run_congested_recipient(interval: Duration) -> (CongestionControl, Instant) {
+        let (mut control, mut now) = (CongestionControl::default(), Instant::default());
+        for _ in 0..MIN_PROGRESS.message_count {
+            now = now + interval;
+            control.handle_answer(now, RECIPIENT, true, || 100);
+            control.finish_message(now, RECIPIENT, 1);
+            control.add_message(RECIPIENT);
+        }
+        (control, now)
+    }
+
+    #[test]
+    fn window_limits_only_its_recipient_and_expires() {
+        let (control, now) = run_congested_recipient(Duration::from_micros(100));
+        assert_eq!(control.find_full_window(now, RECIPIENT), Some(100));
+        assert_eq!(control.find_full_window(now, AgentId::MAX), None);
+        assert_eq!(control.find_full_window(now + WINDOW_LIFETIME, RECIPIENT), None);
+    }
+
+    #[test]
+    fn slow_recipient_is_not_limited() {
+        let (control, now) = run_congested_recipient(Duration::from_millis(2));
+        assert_eq!(control.find_full_window(now, RECIPIENT), None);
+    }
+
+    #[test]
+    fn window_grows_from_one_message_with_uncongested_answers() {
+        let (mut control, now) = run_congested_recipient(Duration::from_micros(100));
+        let answer_count = (1..).find(|_| {
+            control.handle_answer(now, RECIPIENT, false, || 100);
+            control.find_full_window(now, RECIPIENT).is_none()
+        });
+        assert_eq!(answer_count, Some(4 * 99 + 1));
+    }
+}
