@@ -57,7 +57,7 @@ impl Inbox {
         } else {
             find_failure_reason(services, key, &accepted)
         };
-        if reason.is_none() && self.is_at_limit(key.agent) {
+        if reason.is_none() && self.exceeds_limit(services, &accepted) {
             let sender_sequence_number = accepted.header.sender_tip.sequence_number;
             return Some(Disposition::Rejected {
                 sender_sequence_number,

@@ -1,21 +1,36 @@
-//! Leaves a slow consumer's backlog in its mailbox at the hub.
+//! Leaves a slow consumer's backlog in its mailbox at the hub, and keeps one sender or hub from
+//! taking the space of all others.
 //!
-//! There it costs the node's other agents nothing, and a restore of the node cannot lose it.
+//! At the hub, a backlog costs the node's other agents nothing, and a restore of the node cannot
+//! lose it.
 
 use std::time::Duration;
 
-use zoweave_protocol::AgentId;
 use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::Refusal;
+use zoweave_protocol::{AgentId, EnvelopeHeader};
 
 use super::Inbox;
+use super::accounts::Account;
 use crate::messaging::services::Services;
+use crate::messaging::transport::AcceptedMessage;
 use crate::messaging::usage::Usage;
 
 /// The counterpart of `inbox_capacity` for large payloads.
 const CAPACITY_BYTES: u64 = 256 << 20;
+/// Thresholds in percent of the capacity. From this total on, the node reports congestion.
+const CONGESTION_PERCENT: u64 = 25;
+const RESUME_PERCENT: u64 = 50;
+/// A full inbox still takes the messages of senders below the first size, up to the second.
+const LIGHT_SENDER_PERCENT: u64 = 2;
+const RESERVE_PERCENT: u64 = 200;
 /// Bounds the disk space of an agent that cannot pause, because a consumer has nothing to claim.
-const MAX_USAGE: Usage = Usage { message_count: 2 << 20, byte_count: 8 << 30 };
+const LIMIT_PERCENT: u64 = 6400;
+/// The shares of that limit, and of the free disk space, in quarters.
+const SENDER_QUARTERS: u64 = 2;
+const SENDER_HUB_QUARTERS: u64 = 3;
+/// About what a message's notice and rows take on the disk.
+const MESSAGE_OVERHEAD_BYTES: u64 = 1024;
 /// A consumer whose next message has waited for less keeps up, however full the other inboxes are.
 const MIN_CONGESTED_DELAY: Duration = Duration::from_millis(100);
 
@@ -28,27 +43,51 @@ impl Inbox {
                 next.copy.accepted_at + MIN_CONGESTED_DELAY <= services.now().wall
             })
         };
-        self.total_usage.has_reached(scale_capacity(services, 25))
+        self.total_usage().has_reached(scale_capacity(services, CONGESTION_PERCENT))
             && self.consumers.iter_subscribed_queues(agent).any(is_behind)
     }
 
     /// Refuses an agent's messages while its inbox is full.
-    pub fn check_capacity(&mut self, services: &Services, agent: AgentId) -> Result<(), Refusal> {
-        if self.paused_agents.contains(&agent) || self.is_full(services, agent, 100) {
+    pub fn check_capacity(
+        &mut self,
+        services: &Services,
+        header: &EnvelopeHeader,
+    ) -> Result<(), Refusal> {
+        let agent = header.recipient;
+        let is_full = self.paused_agents.contains(&agent) || self.is_full(services, agent, 100);
+        if is_full && !self.fits_in_reserve(services, header) {
             self.paused_agents.insert(agent);
             return Err(Refusal::InboxFull);
         }
         Ok(())
     }
 
-    pub(super) fn is_at_limit(&self, agent: AgentId) -> bool {
-        self.usage.get(&agent).is_some_and(|usage| usage.has_reached(MAX_USAGE))
+    /// The first message of a stream is exempt while its consumer has nothing else to claim. It takes
+    /// no lasting space, and may be the predecessor for which the stored messages wait.
+    pub(super) fn exceeds_limit(&self, services: &Services, message: &AcceptedMessage) -> bool {
+        let (agent, queue) = (message.header.recipient, &message.content.queue);
+        let has_used_share = |usage: Usage, quarters| {
+            let disk_bytes = usage.byte_count + usage.message_count * MESSAGE_OVERHEAD_BYTES;
+            usage.has_reached(scale_capacity(services, LIMIT_PERCENT / 4 * quarters))
+                || disk_bytes > services.context.io.usable_disk_bytes / 4 * quarters
+        };
+        let shares = [
+            (self.accounts.get_usage(Account::Sender(message.header.sender)), SENDER_QUARTERS),
+            (self.accounts.get_usage(Account::SenderHub(message.sender.home)), SENDER_HUB_QUARTERS),
+            (self.usage.get(&agent).copied().unwrap_or_default(), 4),
+        ];
+        let is_awaited = || {
+            message.content.predecessor.is_none()
+                && self.consumers.iter_subscribed_queues(agent).any(|other| other == queue)
+                && self.get_first_ready(agent, queue).is_none()
+        };
+        shares.into_iter().any(|(usage, quarters)| has_used_share(usage, quarters)) && !is_awaited()
     }
 
     pub(super) fn resume_paused_agents(&mut self, services: &mut Services) {
         let mut paused_agents = std::mem::take(&mut self.paused_agents);
         paused_agents.retain(|&agent| {
-            let is_full = self.is_full(services, agent, 50);
+            let is_full = self.is_full(services, agent, RESUME_PERCENT);
             if !is_full && let Some(attached) = services.identity.get_attached(agent) {
                 services
                     .context
@@ -58,6 +97,12 @@ impl Inbox {
             is_full
         });
         self.paused_agents = paused_agents;
+    }
+
+    fn fits_in_reserve(&self, services: &Services, header: &EnvelopeHeader) -> bool {
+        let usage = self.accounts.get_usage(Account::Sender(header.sender));
+        !usage.has_reached(scale_capacity(services, LIGHT_SENDER_PERCENT))
+            && !self.is_full(services, header.recipient, RESERVE_PERCENT)
     }
 
     /// An inbox is not full while a consumer's queue has no ready message: what that consumer
@@ -73,7 +118,7 @@ impl Inbox {
 
 fn scale_capacity(services: &Services, percent: u64) -> Usage {
     Usage {
-        message_count: services.context.config.inbox_capacity * percent / 100,
+        message_count: (services.context.config.inbox_capacity * percent).div_ceil(100),
         byte_count: CAPACITY_BYTES * percent / 100,
     }
 }

@@ -4,6 +4,7 @@
 //! rows, and [`Inbox::set_state`] keeps the two equal. Only the first unclaimed message of each
 //! sender is ready, so memory does not grow with a backlog.
 
+mod accounts;
 mod arrival;
 mod backpressure;
 mod claims;
@@ -17,13 +18,14 @@ mod tables;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zoweave_protocol::collections::{Entry, HashMap, HashSet};
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::content::{Disposition, TaskPart};
 use zoweave_protocol::{
     AgentId, Failure, FailureReason, Instant, MessageId, Name, StateVersion, Timestamp,
 };
 use zoweave_runtime::{RequestId, Store};
 
+use self::accounts::{Account, Accounts, release_usage};
 use self::consumers::Consumers;
 use self::settle::Settlements;
 use self::tables::{
@@ -43,7 +45,7 @@ const EXPIRED_CLAIM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) struct Inbox {
     /// The unfinished messages of each agent that has any.
     usage: HashMap<AgentId, Usage>,
-    total_usage: Usage,
+    accounts: Accounts,
     /// The sender and id of each ready message, by agent, queue and position.
     ready: BTreeMap<(AgentId, Option<Name>, u64), (AgentId, MessageId)>,
     /// Each unknown predecessor's key, with a message that waits for it.
@@ -69,7 +71,7 @@ impl Inbox {
         let last_body = store.scan_reverse(&BODIES, .., 1).pop();
         let mut inbox = Self {
             usage: HashMap::default(),
-            total_usage: Usage::default(),
+            accounts: Accounts::default(),
             ready: BTreeMap::new(),
             unknown_predecessors: BTreeSet::new(),
             paused_agents: HashSet::default(),
@@ -146,7 +148,7 @@ impl Inbox {
     }
 
     pub fn total_usage(&self) -> Usage {
-        self.total_usage
+        self.accounts.get_usage(Account::Total)
     }
 
     pub fn schedule_all_consumers(&mut self) {
@@ -228,18 +230,13 @@ impl Inbox {
     }
 
     fn add_usage(&mut self, key: InboxKey, message: &InboxMessage) {
-        self.total_usage.add_message(message.copy.size_bytes);
+        self.accounts.charge_message(key, &message.copy);
         self.usage.entry(key.agent).or_default().add_message(message.copy.size_bytes);
     }
 
     fn remove_usage(&mut self, key: InboxKey, message: &InboxMessage) {
-        self.total_usage.remove_message(message.copy.size_bytes);
-        if let Entry::Occupied(mut usage) = self.usage.entry(key.agent) {
-            usage.get_mut().remove_message(message.copy.size_bytes);
-            if usage.get().message_count == 0 {
-                usage.swap_remove();
-            }
-        }
+        self.accounts.release_message(key, &message.copy);
+        release_usage(self.usage.entry(key.agent), message.copy.size_bytes);
     }
 
     /// Finishes a message and deletes its body.

@@ -11,18 +11,21 @@ use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rej
 use zoweave_protocol::sealing::{OpenRequest, Opener};
 use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::{Refusal, Transfer, TransferAck, WINDOW_BYTES};
-use zoweave_protocol::{AgentId, DecryptionKey, EnvelopeHeader, EnvelopeKind, codec};
+use zoweave_protocol::{AgentId, DecryptionKey, EnvelopeHeader, EnvelopeKind, Tip, codec};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
 use super::{Receipt, Transmitter};
-use crate::Context;
 use crate::messaging::inbox::Inbox;
 use crate::messaging::outbox::Outbox;
 use crate::messaging::services::Services;
 use crate::pins::{SenderCheck, VerifiedSender};
+use crate::{Context, contacts};
 
 /// The full windows of several links. A link whose transfers exceed it is closed.
 const MAX_UNANSWERED_BYTES: usize = 8 * WINDOW_BYTES;
+/// The key events and deduplication records that blocked senders may make the node store.
+const BLOCKED_ROW_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 4096 };
 
 /// A copy of a message that passed every key, notice and signature check.
 pub struct AcceptedMessage {
@@ -51,6 +54,7 @@ pub struct Receiver {
     deferred: HashMap<AgentId, Vec<Arrival>>,
     unanswered_bytes: usize,
     answers: HashMap<LinkId, Vec<TransferAck>>,
+    blocked_row_budget: TokenBucket,
 }
 
 impl Receiver {
@@ -148,8 +152,11 @@ impl Receiver {
         }
         let check = if self.deferred.contains_key(&header.sender) {
             SenderCheck::Pending
-        } else {
+        } else if self.admit_sender(services, header) {
             services.pins.check_sender(services.context, envelope)
+        } else {
+            self.answer_arrival(&arrival, Ok(()));
+            return None;
         };
         let (rejection, reason) = match check {
             SenderCheck::Pending => {
@@ -169,6 +176,26 @@ impl Receiver {
         reject_envelope(services, outbox, header, rejection, reason);
         self.answer_arrival(&arrival, Ok(()));
         None
+    }
+
+    /// Telling a sender that it is blocked takes a pin of its log and a record of its message. Beyond
+    /// a budget for those, its envelope is discarded before any check, as if it had been lost.
+    fn admit_sender(&mut self, services: &mut Services, header: &EnvelopeHeader) -> bool {
+        let recipient = services.identity.get_agent(header.recipient);
+        if recipient
+            .is_none_or(|agent| contacts::is_allowed(services.context, agent.name(), header.sender))
+        {
+            return true;
+        }
+        let get_length = |tip: Tip| u64::from(tip.sequence_number) + 1;
+        let pin = services.pins.get_peer(services.context, header.sender);
+        let pinned_length = pin.map_or(0, |peer| get_length(peer.tip));
+        let new_event_count = get_length(header.sender_tip).saturating_sub(pinned_length);
+        let row_count = new_event_count + u64::from(header.kind == EnvelopeKind::Message);
+        let now = services.now().monotonic;
+        row_count == 0
+            || (row_count <= BLOCKED_ROW_RATE.burst_tokens
+                && self.blocked_row_budget.try_take(BLOCKED_ROW_RATE, now, row_count))
     }
 
     fn answer_arrival(
@@ -193,7 +220,7 @@ fn check_recipient(
         return Err(Refusal::RecipientNotAttached);
     }
     match header.kind {
-        EnvelopeKind::Message => inbox.check_capacity(services, header.recipient),
+        EnvelopeKind::Message => inbox.check_capacity(services, header),
         EnvelopeKind::Receipt => Ok(()),
     }
 }

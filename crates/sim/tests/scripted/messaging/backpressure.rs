@@ -1,10 +1,36 @@
 //! A node that cannot take more leaves the work with its hub or its application.
 
-use zoweave_client::types::{ErrorCode, PollRequest, PollResponse};
+use zoweave_client::types::{PollRequest, PollResponse};
 use zoweave_protocol::wire::relay::Refusal;
-use zoweave_sim::ConsumerMode;
+use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
+
+#[test]
+fn overloaded_recipient_causes_backpressure_only_for_itself_and_only_while_it_runs() {
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(2000);
+    let carol = simulation.create_agent(1, "carol");
+    // The consumer then handles about 1,500 messages a second.
+    simulation.timing_mut().handler_duration =
+        Duration::from_millis(30)..=Duration::from_millis(40);
+    let [for_bob, for_carol] = [bob, carol].map(|agent| SendRequest::new(agent.address, "load"));
+    let mut accepted_count = 0;
+    for _ in 0..150 {
+        accepted_count += send_burst(&mut simulation, &alice, &for_bob, 50);
+        simulation.run_for(Duration::from_millis(10));
+    }
+    let handled_count = list_handled_payloads(&simulation, 1).len();
+    assert!(
+        handled_count > 2000 && accepted_count < handled_count + 1500,
+        "{handled_count} of {accepted_count}"
+    );
+
+    assert!(send_burst(&mut simulation, &alice, &for_bob, 200) < 200);
+    assert_eq!(send_burst(&mut simulation, &alice, &for_carol, 200), 200);
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    simulation.run_for(Duration::from_millis(1100));
+    assert_eq!(send_burst(&mut simulation, &alice, &for_bob, 200), 200);
+}
 
 #[test]
 fn full_disk_refuses_sends_until_space_is_freed() {
@@ -34,10 +60,7 @@ fn full_disk_leaves_messages_in_the_mailbox_until_space_is_freed() {
 
 /// Returns a simulation in which bob's inbox has refused some of the numbered messages.
 fn start_with_full_inbox() -> (Simulation, Agent, Agent, Vec<MessageIndex>) {
-    let mut simulation = Simulation::new(Options::default());
-    simulation.node_config_mut(1).inbox_capacity = 8;
-    simulation.start_stopped_hosts();
-    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(8);
     simulation.set_consumer_mode(1, ConsumerMode::Idle);
     let has_refused = Rc::new(Cell::new(false));
     let filter_flag = has_refused.clone();
@@ -91,4 +114,15 @@ fn full_inbox_delays_neither_another_agent_nor_another_queue() {
         let response: PollResponse = simulation.call_node(1, InboxCommand::Poll(poll));
         assert_eq!(response.messages[0].payload.as_text(), Some("urgent"));
     }
+}
+
+#[test]
+fn sender_that_fills_an_inbox_does_not_delay_another_sender() {
+    let (mut simulation, _, bob, _) = start_with_full_inbox();
+    let carol = simulation.create_agent(2, "carol");
+    let message = simulation.send_message(&carol, &bob, "urgent");
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.assert_delivered(message);
+    assert!(list_handled_payloads(&simulation, 1)[..3].contains(&"urgent"));
 }

@@ -3,6 +3,7 @@
 mod backpressure;
 mod consumers;
 mod delivery;
+mod inbox_limits;
 mod order;
 mod resend;
 mod restore;
@@ -13,7 +14,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use zoweave_client::types::{
-    ApiError, BatchResults, DeadLetter, ForAgent, ListQuery, MessageInfo, Outcome, Page,
+    ApiError, BatchResults, DeadLetter, ErrorCode, ForAgent, ListQuery, MessageInfo, Outcome, Page,
     SendRequest,
 };
 use zoweave_node::command::{InboxCommand, OutboxCommand};
@@ -37,6 +38,14 @@ fn start_pair_with(options: Options) -> (Simulation, Agent, Agent) {
     let mut simulation = Simulation::start(options);
     let alice = simulation.create_agent(0, "alice");
     let bob = simulation.create_agent(1, "bob");
+    (simulation, alice, bob)
+}
+
+fn start_pair_with_inbox_capacity(inbox_capacity: u64) -> (Simulation, Agent, Agent) {
+    let mut simulation = Simulation::new(Options::default());
+    simulation.node_config_mut(1).inbox_capacity = inbox_capacity;
+    simulation.start_stopped_hosts();
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
     (simulation, alice, bob)
 }
 
@@ -71,6 +80,20 @@ fn call_send(
 ) -> Result<Outcome, ApiError> {
     let command = OutboxCommand::Send(vec![ForAgent { agent: sender.name.clone(), request }]);
     simulation.call_node::<BatchResults<Outcome>>(sender.node, command).remove(0)
+}
+
+/// Submits `count` copies of `request` in one call, and returns how many met no backpressure.
+fn send_burst(
+    simulation: &mut Simulation,
+    sender: &Agent,
+    request: &SendRequest,
+    count: usize,
+) -> usize {
+    let items = vec![ForAgent { agent: sender.name.clone(), request: request.clone() }; count];
+    let results: BatchResults<Outcome> =
+        simulation.call_node(sender.node, OutboxCommand::Send(items));
+    let errors = results.into_iter().filter_map(Result::err);
+    count - errors.inspect(|error| assert_eq!(error.code, ErrorCode::Backpressure)).count()
 }
 
 fn get_message_info(simulation: &mut Simulation, sender: &Agent, outcome: &Outcome) -> MessageInfo {

@@ -1,0 +1,69 @@
+//! No sender or hub can make a node store so much that others are shut out.
+
+use zoweave_client::types::{Access, AccessRule, Address};
+use zoweave_node::command::{ContactsCommand, MonitoringCommand};
+use zoweave_node::statistics::NodeStatistics;
+
+use super::*;
+
+/// Sends `count` messages to a queue without a consumer. Returns how many the node then holds in all.
+fn flood_inbox(
+    simulation: &mut Simulation,
+    sender: &Agent,
+    recipient: &Agent,
+    count: usize,
+) -> u64 {
+    let queue = Some("unused".parse().unwrap());
+    let request = SendRequest { queue, ..SendRequest::new(recipient.address.clone(), "flood") };
+    assert_eq!(send_burst(simulation, sender, &request, count), count);
+    simulation.run_for(SETTLE_TIME);
+    let statistics: Box<NodeStatistics> =
+        simulation.call_node(recipient.node, MonitoringCommand::GetStatistics);
+    statistics.queues.inbox_message_count
+}
+
+#[test]
+fn one_sender_and_one_hub_get_only_their_shares_of_all_inboxes() {
+    // An agent's limit is then 64 messages.
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(1);
+    let other_recipient = simulation.create_agent(1, "dave");
+    let (same_hub, other_hub) =
+        (simulation.create_agent(0, "eve"), simulation.create_agent(2, "carol"));
+
+    assert_eq!(flood_inbox(&mut simulation, &alice, &bob, 70), 32);
+    assert_eq!(flood_inbox(&mut simulation, &alice, &other_recipient, 5), 32);
+    assert_eq!(flood_inbox(&mut simulation, &same_hub, &bob, 70), 48);
+    assert_eq!(flood_inbox(&mut simulation, &other_hub, &bob, 70), 64);
+
+    // Even a sender at its limit reaches a waiting consumer.
+    let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+}
+
+#[test]
+fn blocked_sender_beyond_the_budget_is_not_pinned_and_learns_the_outcome_later() {
+    let (mut simulation, alice, bob) = start_pair();
+    let carol = simulation.create_agent(2, "carol");
+    let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule));
+    let request = SendRequest { ttl_ms: Some(1000), ..SendRequest::new(bob.address.clone(), "") };
+    for message_count in [4096, 100] {
+        send_burst(&mut simulation, &alice, &request, message_count);
+        simulation.run_for(Duration::from_millis(100));
+    }
+
+    let message = simulation.send_message(&carol, &bob, "blocked");
+    simulation.run_for(Duration::from_millis(200));
+    // Only a pinned agent can be addressed with a hub that does not exist.
+    let is_pinned = [alice.id, carol.id].map(|id| {
+        let request = SendRequest::new(Address::new(id, "former-hub"), "");
+        call_send(&mut simulation, &bob, request).is_ok()
+    });
+    assert_eq!(is_pinned, [true, false]);
+
+    // The receipts of a blocked recipient need no budget.
+    let outgoing = simulation.send_message(&bob, &alice, "outgoing");
+    simulation.run_for(Duration::from_millis(200));
+    assert!(simulation.get_result(outgoing).is_some());
+    assert_failed(&mut simulation, message, FailureReason::Blocked, false);
+}
