@@ -124,7 +124,9 @@ fn classify_frame(frame: &Frame) -> Option<Activity> {
         Frame::Session(SessionFrame::Login(_)) => Activity::Login,
         Frame::Session(SessionFrame::LoginReplies(_)) => Activity::Verdict,
         Frame::Session(SessionFrame::ReportVersions { .. }) => Activity::VersionReport,
-        Frame::Relay(RelayFrame::Transfer(_)) => Activity::Transfer,
+        Frame::Relay(RelayFrame::Transfer(_) | RelayFrame::BackgroundTransfer(_)) => {
+            Activity::Transfer
+        }
         Frame::Broadcast(_) => Activity::Broadcast,
         Frame::Group(frame) => match frame.body {
             GroupBody::Request(GroupRequest::Propose(_)) => Activity::Proposal,

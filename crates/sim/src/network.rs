@@ -18,6 +18,8 @@ use crate::Host;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SILENT_INTERVALS: u32 = 4;
 const TCP_PROBE_DELAY: Duration = Duration::from_mins(1);
+/// Background frames are delayed this many times as long as bulk frames, which thus overtake them.
+const BACKGROUND_DELAY_FACTOR: u32 = 8;
 
 /// What a frame filter does with a frame that is about to arrive.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -106,12 +108,12 @@ impl EndId {
 }
 
 impl Packet {
-    /// A close follows the frames of both lanes.
+    /// A close follows the frames of all lanes.
     fn lane(&self) -> Lane {
         match self {
             Self::Open { .. } => Lane::Control,
             Self::Frame(frame) => frame.lane(),
-            Self::Close => Lane::Bulk,
+            Self::Close => Lane::Background,
         }
     }
 }
@@ -190,7 +192,11 @@ impl Network {
         bulk_delay: Duration,
     ) {
         let Some(&end) = self.open_ends.get(&(host, link)) else { return };
-        let arrival = if frame.lane() == Lane::Bulk { arrival + bulk_delay } else { arrival };
+        let arrival = match frame.lane() {
+            Lane::Control => arrival,
+            Lane::Bulk => arrival + bulk_delay,
+            Lane::Background => arrival + BACKGROUND_DELAY_FACTOR * bulk_delay,
+        };
         self.enqueue_packet(end.peer(), Packet::Frame(frame), arrival);
     }
 
@@ -317,11 +323,11 @@ impl Network {
         if self.blocked_paths.contains(&(sender, end.host)) && !end.is_reset {
             return None;
         }
-        let (mut index, mut is_bulk_held) = (0, false);
+        let (mut index, mut held_lane) = (0, None);
         while let Some((_, packet)) = end.inbound.get_mut(index).filter(|(time, _)| *time <= now) {
             let lane = packet.lane();
             let action = match (packet, &mut self.filter) {
-                _ if is_bulk_held && lane == Lane::Bulk => FrameAction::Hold,
+                _ if held_lane.is_some_and(|held_lane| held_lane <= lane) => FrameAction::Hold,
                 (Packet::Frame(frame), Some(filter)) => filter(sender, end.host, frame),
                 _ => FrameAction::Deliver,
             };
@@ -332,7 +338,7 @@ impl Network {
                 }
                 FrameAction::Drop => drop(end.inbound.remove(index)),
                 FrameAction::Hold if lane == Lane::Control => return None,
-                FrameAction::Hold => (index, is_bulk_held) = (index + 1, true),
+                FrameAction::Hold => (index, held_lane) = (index + 1, Some(lane)),
             }
         }
         None
@@ -372,8 +378,8 @@ impl Network {
 
     fn enqueue_packet(&mut self, id: EndId, packet: Packet, arrival: Instant) {
         let Some(End { inbound, .. }) = self.ends.get_mut(&id) else { return };
-        let predecessor = (inbound.iter().rev())
-            .find(|(_, earlier)| packet.lane() == Lane::Bulk || earlier.lane() == Lane::Control);
+        let predecessor =
+            (inbound.iter().rev()).find(|(_, earlier)| earlier.lane() <= packet.lane());
         let arrival = predecessor.map_or(arrival, |(earlier, _)| arrival.max(*earlier));
         inbound.insert(inbound.partition_point(|(time, _)| *time <= arrival), (arrival, packet));
         self.arrivals.push(Reverse((arrival, id)));

@@ -96,7 +96,10 @@ impl Relay {
     ) {
         let Some(role) = context.links.get_role(link) else { return };
         match (frame, role) {
-            (RelayFrame::Transfer(transfers), LinkRole::Node | LinkRole::InboundHub(_)) => {
+            (
+                RelayFrame::Transfer(transfers) | RelayFrame::BackgroundTransfer(transfers),
+                LinkRole::Node | LinkRole::InboundHub(_),
+            ) => {
                 let is_superseded = matches!(role, LinkRole::InboundHub(peer) if self.link_order.record_read(peer, link))
                     && !mutation::is_removed(Rule::ClearCopyNeverFollowsAnother);
                 if transfers.is_empty() {
@@ -108,7 +111,7 @@ impl Relay {
                 }
             }
             (RelayFrame::Acknowledge(acks), LinkRole::Node | LinkRole::OutboundHub(_)) => {
-                self.transmitter.record_answer(link);
+                self.transmitter.record_answers(link, &acks);
                 let mut received_at = None;
                 for ack in acks {
                     if let Some(in_flight) =

@@ -65,7 +65,9 @@ impl Relay {
         let is_responsive =
             next_link.is_some_and(|link| self.transmitter.check_responsiveness(link, now));
         match next_link {
-            Some(next_link) if is_responsive && self.can_cut_through(context, queue, next_link) => {
+            Some(next_link)
+                if is_responsive && self.can_cut_through(context, queue, next_link, &envelope) =>
+            {
                 self.prepare_delivery(context, routes, next_link, &envelope);
                 let cut_through =
                     CutThrough { source, envelope: envelope.clone(), received_at: now };
@@ -90,12 +92,16 @@ impl Relay {
         }
     }
 
-    /// An envelope must not overtake its own queue, nor keep other queues from their turns.
-    fn can_cut_through(&self, context: &Context, queue: QueueId, link: LinkId) -> bool {
-        self.transmitter.can_cut_through(context.links, link)
+    fn can_cut_through(
+        &self,
+        context: &Context,
+        queue: QueueId,
+        link: LinkId,
+        envelope: &Envelope,
+    ) -> bool {
+        let has_backlog = self.scheduler.has_ready_queue(link);
+        self.transmitter.can_cut_through(context.links, link, envelope, has_backlog)
             && !self.scheduler.has_untransmitted(queue)
-            && (!self.scheduler.has_ready_queue(link)
-                || self.transmitter.has_capacity(context.links, link))
     }
 
     pub(super) fn handle_ack(

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::relay::{RelayFrame, Transfer, WINDOW_BYTES};
+use zoweave_protocol::wire::lane::{Lane, LaneSelector, PerLane};
+use zoweave_protocol::wire::relay::{RelayFrame, Transfer, TransferAck, WINDOW_BYTES};
 use zoweave_protocol::{Envelope, Instant};
 use zoweave_runtime::{Io, LinkId};
 
@@ -32,14 +33,14 @@ const HUB_LIMITS: LinkLimits = LinkLimits {
     backlog_bytes: WINDOW_BYTES,
     cut_through_bytes: WINDOW_BYTES / 2,
 };
-/// Bounds the memory of all envelopes that are in transit and not stored.
+/// Bounds the memory of each lane's envelopes that are in transit and not stored.
 const MAX_CUT_THROUGH_BYTES: usize = 64 << 20;
 
-/// Thresholds for the unanswered bytes of one link.
+/// Thresholds for the unanswered bytes of one link's bulk lane.
 struct LinkLimits {
     /// From here on, senders are asked to slow down, so that the hub need not store envelopes.
     congestion_bytes: usize,
-    /// From here on, stored envelopes wait.
+    /// From here on, counting both lanes, stored envelopes wait.
     backlog_bytes: usize,
     /// From here on, new envelopes are stored. It is half of the previous hop's limit, so that a
     /// paused receiver does not stall that hop.
@@ -57,6 +58,7 @@ pub(super) struct TransferId {
 pub(super) struct InFlight {
     pub queue: QueueId,
     pub position: Position,
+    lane: Lane,
     size_bytes: usize,
     /// Present while the envelope is not in the backlog.
     pub cut_through: Option<Box<CutThrough>>,
@@ -72,7 +74,8 @@ pub(super) struct CutThrough {
 #[derive(Default)]
 struct Window {
     in_flight: BTreeMap<u64, InFlight>,
-    in_flight_bytes: usize,
+    in_flight_bytes: PerLane<usize>,
+    lanes: LaneSelector,
     /// The time of the first transmission after the link's latest `Acknowledge` frame.
     silent_since: Option<Instant>,
     is_probed: bool,
@@ -82,30 +85,48 @@ struct Window {
 pub(super) struct Transmitter {
     next_tag: u64,
     windows: HashMap<LinkId, Window>,
-    cut_through_bytes: usize,
+    cut_through_bytes: PerLane<usize>,
     cut_through_deadlines: VecDeque<(Instant, TransferId)>,
-    transfers: HashMap<LinkId, Vec<Transfer>>,
+    transfers: HashMap<LinkId, PerLane<Vec<Transfer>>>,
     probed_links: Vec<LinkId>,
 }
 
 impl Transmitter {
-    fn get_in_flight_bytes(&self, link: LinkId) -> usize {
-        self.windows.get(&link).map_or(0, |window| window.in_flight_bytes)
+    fn get_in_flight_bytes(&self, link: LinkId) -> PerLane<usize> {
+        self.windows.get(&link).map(|window| window.in_flight_bytes).unwrap_or_default()
     }
 
     pub fn has_capacity(&self, links: &Links, link: LinkId) -> bool {
-        self.get_in_flight_bytes(link) < get_limits(links, link).backlog_bytes
+        self.get_in_flight_bytes(link).0.iter().sum::<usize>()
+            < get_limits(links, link).backlog_bytes
     }
 
-    pub fn can_cut_through(&self, links: &Links, link: LinkId) -> bool {
-        self.cut_through_bytes < MAX_CUT_THROUGH_BYTES
-            && self.get_in_flight_bytes(link) < get_limits(links, link).cut_through_bytes
+    /// While the link `has_backlog`, new envelopes must not keep the stored ones from their turns.
+    pub fn can_cut_through(
+        &self,
+        links: &Links,
+        link: LinkId,
+        envelope: &Envelope,
+        has_backlog: bool,
+    ) -> bool {
+        let unused_window = Window::default();
+        let window = self.windows.get(&link).unwrap_or(&unused_window);
+        let lane = window.lanes.select_lane(envelope.header.key(), envelope.size_bytes());
+        let max_bytes = match lane {
+            Lane::Background if has_backlog => 0,
+            Lane::Background => WINDOW_BYTES,
+            _ if has_backlog => get_limits(links, link).cut_through_bytes / 2,
+            _ => get_limits(links, link).cut_through_bytes,
+        };
+        window.in_flight_bytes[lane] < max_bytes
+            && self.cut_through_bytes[lane] < MAX_CUT_THROUGH_BYTES
     }
 
     /// Returns whether an envelope that `link` has just answered, after `latency`, met congestion.
     pub fn is_congested(&self, links: &Links, link: LinkId, latency: Duration) -> bool {
         latency >= MIN_CONGESTED_LATENCY
-            && self.get_in_flight_bytes(link) >= get_limits(links, link).congestion_bytes
+            && self.get_in_flight_bytes(link)[Lane::Bulk]
+                >= get_limits(links, link).congestion_bytes
     }
 
     /// Returns false, and sends one empty transfer as a probe, if the link has gone silent.
@@ -121,9 +142,10 @@ impl Transmitter {
         !is_silent
     }
 
-    pub fn record_answer(&mut self, link: LinkId) {
+    pub fn record_answers(&mut self, link: LinkId, acks: &[TransferAck]) {
         if let Some(window) = self.windows.get_mut(&link) {
             (window.silent_since, window.is_probed) = (None, false);
+            acks.iter().for_each(|ack| window.lanes.record_answer(ack.tag));
         }
     }
 
@@ -138,26 +160,28 @@ impl Transmitter {
     ) {
         let (tag, size_bytes) = (self.next_tag, envelope.size_bytes());
         self.next_tag += 1;
+        let (window, key) = (self.windows.entry(link).or_default(), envelope.header.key());
+        let lane = window.lanes.select_lane(key, size_bytes);
+        window.lanes.record_transfer(tag, key, lane);
         if let Some(CutThrough { received_at, .. }) = cut_through {
-            self.cut_through_bytes += size_bytes;
+            self.cut_through_bytes[lane] += size_bytes;
             self.cut_through_deadlines
                 .push_back((received_at + CUT_THROUGH_TIMEOUT, TransferId { link, tag }));
         }
-        let window = self.windows.entry(link).or_default();
-        window.in_flight_bytes += size_bytes;
+        window.in_flight_bytes[lane] += size_bytes;
         window.in_flight.insert(
             tag,
-            InFlight { queue, position, size_bytes, cut_through: cut_through.map(Box::new) },
+            InFlight { queue, position, lane, size_bytes, cut_through: cut_through.map(Box::new) },
         );
-        self.transfers.entry(link).or_default().push(Transfer { tag, redelivered, envelope });
+        self.transfers.entry(link).or_default()[lane].push(Transfer { tag, redelivered, envelope });
     }
 
     pub fn remove_transfer(&mut self, id: TransferId) -> Option<InFlight> {
         let window = self.windows.get_mut(&id.link)?;
         let in_flight = window.in_flight.remove(&id.tag)?;
-        window.in_flight_bytes -= in_flight.size_bytes;
+        window.in_flight_bytes[in_flight.lane] -= in_flight.size_bytes;
         if in_flight.cut_through.is_some() {
-            self.cut_through_bytes -= in_flight.size_bytes;
+            self.cut_through_bytes[in_flight.lane] -= in_flight.size_bytes;
         }
         Some(in_flight)
     }
@@ -194,7 +218,7 @@ impl Transmitter {
             if let Some(in_flight) = in_flight
                 && let Some(cut_through) = in_flight.cut_through.take()
             {
-                self.cut_through_bytes -= in_flight.size_bytes;
+                self.cut_through_bytes[in_flight.lane] -= in_flight.size_bytes;
                 return Some((in_flight.queue, in_flight.position, *cut_through));
             }
         }

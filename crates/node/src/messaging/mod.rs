@@ -19,7 +19,7 @@ mod transport;
 mod usage;
 
 use zoweave_client::types::AgentState;
-use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::wire::{Lane, RelayFrame};
 use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
@@ -143,9 +143,10 @@ impl Messaging {
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         let Pipeline { outbox, inbox, task_commands, transmitter, .. } = &self.pipeline;
-        let has_work = outbox.has_scheduled_streams() || self.receipts.has_scheduled_receipts();
+        let has_work = outbox.can_transmit(transmitter)
+            || (self.receipts.has_scheduled_receipts() && transmitter.has_capacity(Lane::Bulk));
         let timeouts = [
-            (has_work && transmitter.has_capacity()).then(Instant::default),
+            has_work.then(Instant::default),
             outbox.next_timeout(),
             inbox.next_timeout(),
             self.tasks.next_timeout(),
@@ -158,7 +159,7 @@ impl Messaging {
 impl Pipeline {
     fn handle_frame(&mut self, services: &mut Services, link: LinkId, frame: RelayFrame) {
         match frame {
-            RelayFrame::Transfer(transfers) => {
+            RelayFrame::Transfer(transfers) | RelayFrame::BackgroundTransfer(transfers) => {
                 self.receiver.queue_transfers(services.context, link, transfers);
             }
             RelayFrame::Acknowledge(acknowledgements) => {

@@ -7,6 +7,7 @@ pub mod broadcast;
 pub mod directory;
 pub mod federation;
 pub mod group;
+pub mod lane;
 pub mod lookup;
 pub mod relay;
 pub mod session;
@@ -17,6 +18,7 @@ pub use self::broadcast::BroadcastFrame;
 pub use self::directory::DirectoryFrame;
 pub use self::federation::FederationFrame;
 pub use self::group::GroupFrame;
+pub use self::lane::Lane;
 pub use self::lookup::LookupFrame;
 pub use self::relay::RelayFrame;
 pub use self::session::SessionFrame;
@@ -51,17 +53,11 @@ define_frame! {
     Directory(DirectoryFrame),
 }
 
-/// Each lane of a link is FIFO. A control frame may overtake a bulk frame, never the reverse.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Lane {
-    Control,
-    Bulk,
-}
-
 impl Frame {
     pub fn lane(&self) -> Lane {
         match self {
             Self::Relay(RelayFrame::Transfer(_)) | Self::Directory(_) => Lane::Bulk,
+            Self::Relay(RelayFrame::BackgroundTransfer(_)) => Lane::Background,
             _ => Lane::Control,
         }
     }

@@ -1,10 +1,11 @@
 //! Envelope transfer. The same frames serve each hop: node to hub, hub to hub, and hub to node.
 //!
 //! The receiver answers every [`Transfer`] with one [`TransferAck`], in any order. The sender keeps
-//! at most [`WINDOW_BYTES`] unanswered per link, plus one transfer.
+//! at most [`WINDOW_BYTES`] unanswered per link and lane, plus one transfer.
 
 use serde::{Deserialize, Serialize};
 
+use super::lane::PerLane;
 use super::split_by_size;
 use crate::{AgentId, Envelope, EnvelopeKey, HubId};
 
@@ -30,12 +31,16 @@ pub enum RelayFrame {
     ResumeDelivery {
         recipient: AgentId,
     },
+    /// The same as `Transfer`, on the background lane.
+    BackgroundTransfer(Vec<Transfer>),
 }
 
 impl RelayFrame {
-    /// Returns `transfers` in order, in frames of about the target batch size.
-    pub fn batch_transfers(transfers: Vec<Transfer>) -> impl Iterator<Item = Self> {
-        split_by_size(transfers, |transfer| transfer.envelope.size_bytes()).map(Self::Transfer)
+    /// Returns the bulk and then the background transfers, in frames of about the target batch size.
+    pub fn batch_transfers(transfers: PerLane<Vec<Transfer>>) -> impl Iterator<Item = Self> {
+        let [_, bulk, background] = (transfers.0)
+            .map(|transfers| split_by_size(transfers, |transfer| transfer.envelope.size_bytes()));
+        bulk.map(Self::Transfer).chain(background.map(Self::BackgroundTransfer))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Splits frames into chunks, so that a control frame can pass between two chunks of a bulk frame.
+//! Splits frames into chunks, so that a frame can pass between two chunks of a frame in a later lane.
 //!
 //! A chunk is a flags byte, a 16-bit big-endian length, and that many bytes of one lane's current
 //! frame. An empty chunk that does not end a frame changes nothing, and serves as the keepalive.
@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use zoweave_protocol::wire::Lane;
+use zoweave_protocol::wire::lane::{Lane, PerLane};
 
 use super::error::ConnectionError;
 
@@ -15,44 +15,59 @@ pub const KEEPALIVE_CHUNK: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 const HEADER_BYTES: usize = 3;
 /// A full chunk fills one TLS record.
 const MAX_CHUNK_BYTES: usize = (16 << 10) - HEADER_BYTES;
-const BULK_FLAG: u8 = 1;
-const FINAL_FLAG: u8 = 2;
+/// The lower two bits hold the index of the lane.
+const FINAL_FLAG: u8 = 4;
 
 /// Encoded frames that wait for the socket.
 #[derive(Default)]
 pub struct SendQueue {
-    /// Indexed by the value of the bulk flag.
-    lanes: [VecDeque<Bytes>; 2],
+    /// What remains of each frame, with its number in the order of all pushes.
+    lanes: PerLane<VecDeque<(u64, Bytes)>>,
+    frame_count: u64,
     byte_count: usize,
+    is_background_turn: bool,
 }
 
 impl SendQueue {
     pub fn push(&mut self, lane: Lane, encoded_frame: Bytes) {
         self.byte_count += encoded_frame.len();
-        self.lanes[usize::from(lane == Lane::Bulk)].push_back(encoded_frame);
+        self.frame_count += 1;
+        self.lanes[lane].push_back((self.frame_count, encoded_frame));
     }
 
     pub fn byte_count(&self) -> usize {
         self.byte_count
     }
 
-    /// Removes chunks, control first, until they reach `target_bytes` or the queue is empty.
+    /// Removes chunks until they reach `target_bytes` or the queue is empty.
     pub fn take_chunks(&mut self, target_bytes: usize) -> Vec<u8> {
         let mut buffer = Vec::new();
-        for (lane_flag, frames) in (0..).zip(&mut self.lanes) {
-            while buffer.len() < target_bytes
-                && let Some(frame) = frames.front_mut()
-            {
-                let chunk = frame.split_to(frame.len().min(MAX_CHUNK_BYTES));
-                let is_final = frames.pop_front_if(|frame| frame.is_empty()).is_some();
-                buffer.reserve(HEADER_BYTES + chunk.len());
-                buffer.push(if is_final { lane_flag | FINAL_FLAG } else { lane_flag });
-                buffer.extend_from_slice(&(chunk.len() as u16).to_be_bytes());
-                buffer.extend_from_slice(&chunk);
-                self.byte_count -= chunk.len();
-            }
+        while buffer.len() < target_bytes
+            && let lane = self.select_lane()
+            && let Some((_, frame)) = self.lanes[lane].front_mut()
+        {
+            let chunk = frame.split_to(frame.len().min(MAX_CHUNK_BYTES));
+            let is_final = self.lanes[lane].pop_front_if(|(_, frame)| frame.is_empty()).is_some();
+            buffer.reserve(HEADER_BYTES + chunk.len());
+            buffer.push(if is_final { lane as u8 | FINAL_FLAG } else { lane as u8 });
+            buffer.extend_from_slice(&(chunk.len() as u16).to_be_bytes());
+            buffer.extend_from_slice(&chunk);
+            self.byte_count -= chunk.len();
+            self.is_background_turn = lane != Lane::Background;
         }
         buffer
+    }
+
+    /// Control frames go first. A background frame alternates with the bulk frames that follow it.
+    fn select_lane(&self) -> Lane {
+        match self.lanes.0.each_ref().map(|frames| frames.front().map(|(number, _)| number)) {
+            [Some(_), ..] => Lane::Control,
+            [_, Some(bulk), Some(background)] if background < bulk && self.is_background_turn => {
+                Lane::Background
+            }
+            [_, Some(_), _] => Lane::Bulk,
+            _ => Lane::Background,
+        }
     }
 }
 
@@ -63,7 +78,7 @@ pub struct Reassembler {
     header_length: usize,
     /// How much of the current chunk's body has arrived.
     body_length: usize,
-    partial_frames: [Vec<u8>; 2],
+    partial_frames: [Vec<u8>; 3],
     /// Set by each keepalive, and cleared by whoever answers it.
     pub has_keepalive: bool,
 }
@@ -79,13 +94,12 @@ impl Reassembler {
             }
             self.has_keepalive |= self.header == KEEPALIVE_CHUNK;
             let [flags, length @ ..] = self.header;
-            if flags & !(BULK_FLAG | FINAL_FLAG) != 0 {
+            let Some(frame) = self.partial_frames.get_mut(usize::from(flags & !FINAL_FLAG)) else {
                 return Err(ConnectionError::UnknownChunkFlags { flags });
-            }
+            };
             let missing_length = usize::from(u16::from_be_bytes(length)) - self.body_length;
             let (body, remainder) = input.split_at(missing_length.min(input.len()));
             *input = remainder;
-            let frame = &mut self.partial_frames[usize::from(flags & BULK_FLAG)];
             frame.extend_from_slice(body);
             if body.len() < missing_length {
                 self.body_length += body.len();
@@ -102,9 +116,9 @@ impl Reassembler {
         self.partial_frames.iter().map(Vec::capacity).sum()
     }
 
-    /// Returns the size of the larger incomplete frame.
+    /// Returns the size of the largest incomplete frame.
     pub fn partial_frame_bytes(&self) -> usize {
-        self.partial_frames[0].len().max(self.partial_frames[1].len())
+        self.partial_frames.iter().map(Vec::len).max().unwrap_or(0)
     }
 }
 
@@ -122,6 +136,17 @@ mod tests {
             }
         }
         Ok(frames)
+    }
+
+    #[test]
+    fn background_frame_shares_the_link_with_later_bulk_frames_only() {
+        let frames = [(Lane::Bulk, 3), (Lane::Background, 2), (Lane::Bulk, 1), (Lane::Bulk, 4)];
+        let mut queue = SendQueue::default();
+        for (index, (lane, chunk_count)) in (0..).zip(frames) {
+            queue.push(lane, vec![index; chunk_count * MAX_CHUNK_BYTES].into());
+        }
+        let frames = reassemble_frames(&queue.take_chunks(usize::MAX), usize::MAX).unwrap();
+        assert_eq!(Vec::from_iter(frames.iter().map(|frame| frame[0])), [0, 2, 1, 3]);
     }
 
     proptest! {
@@ -146,7 +171,7 @@ mod tests {
 
         #[test]
         fn result_for_arbitrary_bytes_is_independent_of_read_size(
-            stream in prop::collection::vec(prop_oneof![Just(0u8), 0..5u8], 0..64),
+            stream in prop::collection::vec(prop_oneof![Just(0u8), 0..8u8], 0..64),
             read_size in 1..8usize,
         ) {
             let expected = reassemble_frames(&stream, usize::MAX).ok();

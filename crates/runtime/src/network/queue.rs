@@ -71,12 +71,12 @@ impl LinkState {
         if !self.is_authenticated {
             self.unauthenticated_bytes += cost;
             self.is_throttled |=
-                lane == Lane::Bulk || self.unauthenticated_bytes > MAX_UNTHROTTLED_BYTES;
+                lane != Lane::Control || self.unauthenticated_bytes > MAX_UNTHROTTLED_BYTES;
         }
         match lane {
             _ if self.is_throttled => Priority::Throttled,
             Lane::Control => Priority::Control,
-            Lane::Bulk => Priority::Bulk,
+            Lane::Bulk | Lane::Background => Priority::Bulk,
         }
     }
 

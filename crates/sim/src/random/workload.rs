@@ -7,6 +7,7 @@ use zoweave_client::types::{
     MoveAgentsRequest, MoveRequest, OpenTaskRequest, RotateRequest, SendRequest, UpdateTaskRequest,
 };
 use zoweave_node::command::{IdentityCommand, PinsCommand};
+use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
 use zoweave_protocol::{Name, TaskId, TaskState};
 
 use super::Driver;
@@ -147,7 +148,10 @@ impl Driver {
         self.rng.random_ratio(1, 6).then(|| 1 << self.rng.random_range(2..16))
     }
 
+    /// Every seventh payload is large enough for the background lane.
     fn format_payload(&self) -> String {
-        format!("payload {}", self.messages.len())
+        let number = self.messages.len();
+        let padding_length = if number % 7 == 3 { MIN_BACKGROUND_BYTES } else { 0 };
+        format!("payload {number}{}", " ".repeat(padding_length))
     }
 }

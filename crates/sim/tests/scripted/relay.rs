@@ -47,7 +47,9 @@ impl Fixture {
     fn record_deliveries(&mut self, action: FrameAction) {
         let deliveries = self.deliveries.clone();
         self.simulation.set_frame_filter(move |_, receiver, frame| match frame {
-            Frame::Relay(RelayFrame::Transfer(transfers)) if receiver == NODE => {
+            Frame::Relay(
+                RelayFrame::Transfer(transfers) | RelayFrame::BackgroundTransfer(transfers),
+            ) if receiver == NODE => {
                 deliveries.borrow_mut().extend(transfers.clone());
                 action
             }

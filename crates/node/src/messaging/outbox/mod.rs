@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use zoweave_client::types::{EventData, Outcome};
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
 use zoweave_runtime::{RequestId, Store, Timers};
 
@@ -55,8 +56,8 @@ pub(super) struct Outbox {
     next_timer_resend_at: Instant,
     /// The hubs whose restart was reported in this step.
     restarted_hubs: HashSet<HubId>,
-    /// Since when every flush has left a stream waiting for the transmitter.
-    congested_since: Option<Instant>,
+    /// Since when every flush has left a stream waiting for the lane's window.
+    congested_since: PerLane<Option<Instant>>,
 }
 
 impl Outbox {
@@ -94,7 +95,7 @@ impl Outbox {
             delay_timers: Timers::new(),
             next_timer_resend_at: Instant::default(),
             restarted_hubs: HashSet::default(),
-            congested_since: None,
+            congested_since: PerLane::default(),
         };
         outbox.schedule_all();
         outbox
@@ -135,8 +136,9 @@ impl Outbox {
         self.usage
     }
 
-    pub fn has_scheduled_streams(&self) -> bool {
-        self.streams.scheduled_count() > 0
+    pub fn can_transmit(&self, transmitter: &Transmitter) -> bool {
+        (Lane::TRANSFER_LANES.into_iter())
+            .any(|lane| self.streams.count_scheduled(lane) > 0 && transmitter.has_capacity(lane))
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zoweave_protocol::content::Rejection;
+use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::Refusal;
 use zoweave_protocol::{AgentId, HubId, Instant, MessageId, Name, Timestamp};
 use zoweave_runtime::Store;
@@ -45,7 +46,7 @@ pub(super) struct Stream {
     passed_position: u64,
     /// Messages before the cursor to transmit again.
     single_resends: VecDeque<MessageId>,
-    is_scheduled: bool,
+    pub scheduled_lane: Option<Lane>,
     /// The stream transmits nothing until its delay timer fires.
     pub is_delayed: bool,
     /// The recipient's hub at the last transmission, or else the hint in its address.
@@ -127,22 +128,27 @@ impl Stream {
         store.delete(&PENDING, &key);
     }
 
-    /// Returns the next message to transmit, and moves past it.
-    pub fn pop_next(
+    /// Returns the next message to transmit.
+    pub fn peek_next(
         &mut self,
         store: &Store,
         agent: AgentId,
     ) -> Option<(MessageId, PendingMessage)> {
-        while let Some(id) = self.single_resends.pop_front() {
+        while let Some(&id) = self.single_resends.front() {
             if let Some(message) = store.get(&PENDING, &(agent, id)) {
                 return Some((id, message));
             }
+            self.single_resends.pop_front();
         }
-        let id = self.cursor.take()?;
-        let message = store.get(&PENDING, &(agent, id))?;
-        self.cursor = self.get_next(id, &message);
-        self.passed_position = message.position;
-        Some((id, message))
+        let id = self.cursor?;
+        Some((id, store.get(&PENDING, &(agent, id))?))
+    }
+
+    /// Moves past the message that [`Stream::peek_next`] has just returned.
+    pub fn pass_message(&mut self, id: MessageId, message: &PendingMessage) {
+        if self.single_resends.pop_front().is_none() {
+            (self.cursor, self.passed_position) = (self.get_next(id, message), message.position);
+        }
     }
 
     /// Resends every message.
@@ -188,7 +194,8 @@ pub(super) struct Streams {
     by_key: BTreeMap<StreamKey, Box<Stream>>,
     /// Each key as its recipient, agent and queue.
     by_recipient: BTreeSet<(AgentId, AgentId, Option<Name>)>,
-    scheduled: VecDeque<StreamKey>,
+    /// By the lane for whose window the stream waits.
+    scheduled: PerLane<VecDeque<StreamKey>>,
 }
 
 impl Streams {
@@ -196,8 +203,8 @@ impl Streams {
         self.by_key.len()
     }
 
-    pub fn scheduled_count(&self) -> usize {
-        self.scheduled.len()
+    pub fn count_scheduled(&self, lane: Lane) -> usize {
+        self.scheduled[lane].len()
     }
 
     pub fn get(&self, key: &StreamKey) -> Option<&Stream> {
@@ -222,19 +229,24 @@ impl Streams {
 
     /// Gives the stream a turn to transmit, if it has anything to transmit.
     pub fn schedule(&mut self, key: &StreamKey) {
+        self.schedule_on_lane(key, Lane::Bulk);
+    }
+
+    pub fn schedule_on_lane(&mut self, key: &StreamKey, lane: Lane) {
         if let Some(stream) = self.by_key.get_mut(key)
             && stream.has_work()
             && !stream.is_delayed
-            && !std::mem::replace(&mut stream.is_scheduled, true)
+            && stream.scheduled_lane.is_none()
         {
-            self.scheduled.push_back(key.clone());
+            stream.scheduled_lane = Some(lane);
+            self.scheduled[lane].push_back(key.clone());
         }
     }
 
-    pub fn pop_scheduled(&mut self) -> Option<StreamKey> {
-        let key = self.scheduled.pop_front()?;
+    pub fn pop_scheduled(&mut self, lane: Lane) -> Option<StreamKey> {
+        let key = self.scheduled[lane].pop_front()?;
         if let Some(stream) = self.by_key.get_mut(&key) {
-            stream.is_scheduled = false;
+            stream.scheduled_lane = None;
         }
         Some(key)
     }
@@ -312,7 +324,8 @@ mod tests {
 
                 stream.rewind();
                 let mut actual = Vec::new();
-                while let Some((id, message)) = stream.pop_next(store, AGENT) {
+                while let Some((id, message)) = stream.peek_next(store, AGENT) {
+                    stream.pass_message(id, &message);
                     prop_assert_eq!(stream.get_previous(id, &message), actual.last().copied());
                     actual.push(id);
                 }

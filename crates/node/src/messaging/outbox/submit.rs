@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use zoweave_client::types::{ApiError, BatchResults, ErrorCode, ForAgent, Outcome, SendRequest};
 use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
 
 use super::stream::StreamKey;
@@ -176,11 +177,12 @@ impl Outbox {
         let stream = self.streams.get(key);
         let usage = stream.map(|stream| stream.usage).unwrap_or_default();
         let (now, recipient) = (services.now().monotonic, key.recipient);
+        let awaited_lane = stream.and_then(|stream| stream.scheduled_lane);
+        let lane = awaited_lane.unwrap_or(Lane::Bulk);
         let is_congested =
-            self.congested_since.is_some_and(|since| now >= since + MAX_CONGESTION_TIME);
-        let is_backlogged = self.streams.scheduled_count() >= MAX_CONGESTED_STREAM_COUNT
-            || (stream.is_some_and(|stream| stream.has_work())
-                && usage.has_reached(MAX_CONGESTED_STREAM_USAGE));
+            self.congested_since[lane].is_some_and(|since| now >= since + MAX_CONGESTION_TIME);
+        let is_backlogged = self.streams.count_scheduled(lane) >= MAX_CONGESTED_STREAM_COUNT
+            || (awaited_lane.is_some() && usage.has_reached(MAX_CONGESTED_STREAM_USAGE));
 
         if services.context.io.is_disk_full {
             Err("the node's disk is full".into())

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::{MessageBody, TaskPart};
-use zoweave_protocol::{AgentId, Failure, HubId, MessageId, Name, TaskId, Timestamp};
+use zoweave_protocol::{
+    AgentId, EnvelopeKey, EnvelopeKind, Failure, HubId, MessageId, Name, TaskId, Timestamp,
+};
 use zoweave_runtime::Table;
 
 use super::stream::StreamKey;
@@ -57,6 +59,10 @@ pub(super) struct FinishedMessage {
 impl PendingMessage {
     pub fn build_stream_key(&self, agent: AgentId) -> StreamKey {
         StreamKey { agent, recipient: self.recipient, queue: self.queue.clone() }
+    }
+
+    pub fn build_envelope_key(&self, (sender, message_id): OutboxKey) -> EnvelopeKey {
+        EnvelopeKey { sender, recipient: self.recipient, message_id, kind: EnvelopeKind::Message }
     }
 
     pub fn compute_task_key(&self, (agent, id): OutboxKey) -> Option<TaskKey> {

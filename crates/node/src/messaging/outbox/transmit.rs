@@ -6,6 +6,7 @@
 
 use zoweave_protocol::content::{MessageContent, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{AgentId, FailureReason, codec};
 
 use super::stream::StreamKey;
@@ -54,15 +55,17 @@ impl Outbox {
         services: &mut Services,
         transmitter: &mut Transmitter,
     ) {
-        let mut message_count = 0;
-        while message_count < MAX_MESSAGES_PER_FLUSH
-            && transmitter.has_capacity()
-            && let Some(key) = self.streams.pop_scheduled()
-        {
-            message_count += self.run_turn(services, transmitter, &key);
+        for lane in Lane::TRANSFER_LANES {
+            let mut message_count = 0;
+            while message_count < MAX_MESSAGES_PER_FLUSH
+                && transmitter.has_capacity(lane)
+                && let Some(key) = self.streams.pop_scheduled(lane)
+            {
+                message_count += self.run_turn(services, transmitter, &key, lane);
+            }
+            let since = self.congested_since[lane].unwrap_or(services.now().monotonic);
+            self.congested_since[lane] = (self.streams.count_scheduled(lane) > 0).then_some(since);
         }
-        let since = self.congested_since.unwrap_or(services.now().monotonic);
-        self.congested_since = self.has_scheduled_streams().then_some(since);
     }
 
     /// Returns how many messages the stream transmitted or failed. A stream that must wait for an
@@ -72,6 +75,7 @@ impl Outbox {
         services: &mut Services,
         transmitter: &mut Transmitter,
         stream_key: &StreamKey,
+        lane: Lane,
     ) -> usize {
         let StreamKey { agent, recipient, .. } = *stream_key;
         let stream = self.streams.get(stream_key);
@@ -88,22 +92,30 @@ impl Outbox {
             Resolution::Failed(ResolveError::Unknown) => Err(FailureReason::UnknownRecipient),
         };
         let mut message_count = 0;
-        while message_count < MAX_MESSAGES_PER_TURN && transmitter.has_capacity() {
-            let stream = self.streams.get_mut(stream_key);
-            let next = stream.and_then(|stream| stream.pop_next(services.store(), agent));
-            let Some((id, message)) = next else { return message_count };
-            message_count += 1;
+        while message_count < MAX_MESSAGES_PER_TURN && transmitter.has_capacity(lane) {
+            let Some(stream) = self.streams.get_mut(stream_key) else { return message_count };
+            let Some((id, message)) = stream.peek_next(services.store(), agent) else {
+                return message_count;
+            };
             let key = (agent, id);
+            let next_lane = transmitter
+                .select_lane(message.build_envelope_key(key), message.size_bytes as usize);
+            if next_lane != lane {
+                self.streams.schedule_on_lane(stream_key, next_lane);
+                return message_count;
+            }
+            stream.pass_message(id, &message);
+            message_count += 1;
             match get_task_failure(services, key, &message).map_or(peer, Err) {
                 Err(reason) => self.fail_message(services, key, &message, reason),
                 // Hubs would refuse it. A receipt can still arrive within the grace period.
                 Ok(_) if message.expires_at <= services.now().wall => {
                     self.get_unexpired(services, key);
                 }
-                Ok(peer) => self.transmit_message(services, transmitter, key, message, peer),
+                Ok(peer) => self.transmit_message(services, transmitter, key, message, peer, lane),
             }
         }
-        self.streams.schedule(stream_key);
+        self.streams.schedule_on_lane(stream_key, lane);
         message_count
     }
 
@@ -114,6 +126,7 @@ impl Outbox {
         key: OutboxKey,
         mut message: PendingMessage,
         peer: Peer,
+        lane: Lane,
     ) {
         let (agent, id) = key;
         // A recovery ends all tasks, so no restore has erased a call that updated an open task.
@@ -150,6 +163,7 @@ impl Outbox {
             .recipient_sequence_number
             .filter(|_| !mutation::is_removed(Rule::RecipientSequenceNumberIsFixed))
             .unwrap_or(peer_number);
+        let envelope_key = message.build_envelope_key(key);
         let content = MessageContent {
             sender_fence,
             recipient_sequence_number,
@@ -160,10 +174,9 @@ impl Outbox {
         };
         let transmission = Transmission {
             link,
-            agent,
-            recipient: message.recipient,
+            lane,
+            key: envelope_key,
             peer,
-            message_id: id,
             expires_at: message.expires_at,
             redelivered: !is_first_copy,
             content: codec::encode(&content),

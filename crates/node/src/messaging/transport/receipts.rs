@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
-use zoweave_protocol::{AgentId, MessageId, Timestamp, codec};
+use zoweave_protocol::wire::Lane;
+use zoweave_protocol::{AgentId, EnvelopeKey, EnvelopeKind, MessageId, Timestamp, codec};
 
 use super::{Transmission, Transmitter};
 use crate::messaging::services::Services;
@@ -77,7 +78,7 @@ impl ReceiptQueue {
 }
 
 pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter) {
-    while transmitter.has_capacity()
+    while transmitter.has_capacity(Lane::Bulk)
         && let Some(receipt) = services.receipts.scheduled.pop_front()
     {
         let Receipt { agent, peer: recipient, message_id, .. } = receipt;
@@ -97,10 +98,9 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
         let Some(peer) = services.pins.get_peer(services.context, recipient) else { continue };
         let transmission = Transmission {
             link: attached.link,
-            agent,
-            recipient,
+            lane: Lane::Bulk,
+            key: EnvelopeKey { sender: agent, recipient, message_id, kind: EnvelopeKind::Receipt },
             peer,
-            message_id,
             expires_at,
             // Receipts are idempotent, so no rule depends on their flag.
             redelivered: true,

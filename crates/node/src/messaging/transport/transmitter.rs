@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::wire::lane::{Lane, LaneSelector, PerLane};
 use zoweave_protocol::wire::relay::{Transfer, WINDOW_BYTES};
-use zoweave_protocol::{
-    AgentId, Credentials, EnvelopeHeader, EnvelopeKey, EnvelopeKind, MessageId, Timestamp,
-};
+use zoweave_protocol::{Credentials, EnvelopeHeader, EnvelopeKey, Timestamp};
 use zoweave_runtime::LinkId;
 
 use super::credentials::CredentialCache;
@@ -19,6 +18,8 @@ use crate::pins::Peer;
 
 /// Keeps a step short, so that a large resend does not delay polls and key traffic.
 const MAX_BATCH_SIZE: usize = 1024;
+/// Sealing this much takes about as long as a full batch of small envelopes.
+const MAX_BACKGROUND_BATCH_BYTES: usize = 4 << 20;
 /// An upper bound of what sealing adds to the content. The window counts it until then.
 const MAX_OVERHEAD_BYTES: usize = Credentials::MAX_BYTES + 1024;
 
@@ -27,12 +28,11 @@ pub type TransferId = (LinkId, u64);
 
 /// One copy of a message or receipt, before sealing.
 pub struct Transmission {
-    /// The link on which `agent` is attached.
+    /// The link on which the sender is attached.
     pub link: LinkId,
-    pub agent: AgentId,
-    pub recipient: AgentId,
+    pub lane: Lane,
+    pub key: EnvelopeKey,
     pub peer: Peer,
-    pub message_id: MessageId,
     pub expires_at: Timestamp,
     pub redelivered: bool,
     pub content: Vec<u8>,
@@ -43,26 +43,35 @@ pub struct Transmission {
 struct UnansweredTransfer {
     key: EnvelopeKey,
     receipt: Option<Box<Receipt>>,
+    lane: Lane,
     size_bytes: usize,
 }
 
-/// All links share one window, so memory does not grow with the link count.
+/// All links share one window per lane, so memory does not grow with the link count.
 #[derive(Default)]
 pub struct Transmitter {
     sealer: Sealer,
     credentials: CredentialCache,
     last_tag: u64,
+    lanes: LaneSelector,
     queued: Vec<(u64, Transmission)>,
-    queued_bytes: usize,
-    sealed: HashMap<LinkId, Vec<Transfer>>,
+    queued_bytes: PerLane<usize>,
+    sealed: HashMap<LinkId, PerLane<Vec<Transfer>>>,
     unanswered: BTreeMap<TransferId, UnansweredTransfer>,
-    unanswered_bytes: usize,
+    unanswered_bytes: PerLane<usize>,
 }
 
 impl Transmitter {
-    pub fn has_capacity(&self) -> bool {
-        self.queued.len() < MAX_BATCH_SIZE
-            && self.unanswered_bytes + self.queued_bytes < WINDOW_BYTES
+    pub fn has_capacity(&self, lane: Lane) -> bool {
+        let has_room_in_batch = match lane {
+            Lane::Background => self.queued_bytes[lane] < MAX_BACKGROUND_BATCH_BYTES,
+            _ => self.queued.len() < MAX_BATCH_SIZE,
+        };
+        has_room_in_batch && self.unanswered_bytes[lane] + self.queued_bytes[lane] < WINDOW_BYTES
+    }
+
+    pub fn select_lane(&self, key: EnvelopeKey, payload_bytes: usize) -> Lane {
+        self.lanes.select_lane(key, payload_bytes)
     }
 
     pub fn is_unanswered(&self, transfer: TransferId) -> bool {
@@ -86,12 +95,13 @@ impl Transmitter {
         services: &mut Services,
         transmission: Transmission,
     ) -> TransferId {
-        services.identity.advance_version(services.context, transmission.agent);
+        let Transmission { link, lane, key, .. } = transmission;
+        services.identity.advance_version(services.context, key.sender);
         self.last_tag += 1;
-        let transfer = (transmission.link, self.last_tag);
-        self.queued_bytes += transmission.content.len() + MAX_OVERHEAD_BYTES;
+        self.lanes.record_transfer(self.last_tag, key, lane);
+        self.queued_bytes[lane] += transmission.content.len() + MAX_OVERHEAD_BYTES;
         self.queued.push((self.last_tag, transmission));
-        transfer
+        (link, self.last_tag)
     }
 
     pub fn seal_queued(&mut self, services: &mut Services) {
@@ -100,17 +110,18 @@ impl Transmitter {
         }
         let (io, identity) = (&mut *services.context.io, &*services.identity);
         let requests = self.queued.iter_mut().map(|(_, transmission)| {
-            let Transmission { agent, recipient, ref peer, .. } = *transmission;
+            let EnvelopeKey { sender: agent, recipient, message_id, kind } = transmission.key;
+            let peer = &transmission.peer;
             let attached = identity.get_attached(agent).expect("no agent detaches within a flush");
             let header = EnvelopeHeader {
-                kind: transmission.receipt.map_or(EnvelopeKind::Message, |_| EnvelopeKind::Receipt),
+                kind,
                 sender: agent,
                 sender_hub: attached.hub,
                 sender_tip: attached.tip,
                 recipient,
                 recipient_hub: peer.home,
                 encryption_sequence_number: peer.tip.sequence_number,
-                message_id: transmission.message_id,
+                message_id,
                 expires_at: transmission.expires_at,
             };
             let credentials =
@@ -124,22 +135,27 @@ impl Transmitter {
             }
         });
         let results = self.sealer.seal_batch(io.now.monotonic, &mut io.rng, requests.collect());
-        self.queued_bytes = 0;
+        self.queued_bytes = PerLane::default();
         for ((tag, transmission), result) in
             std::mem::take(&mut self.queued).into_iter().zip(results)
         {
-            let Transmission { link, recipient, redelivered, .. } = transmission;
+            let Transmission { link, lane, key, redelivered, .. } = transmission;
             // A recipient that published an unusable key gets nothing, and its messages expire.
             let Ok(envelope) =
-                result.inspect_err(|error| tracing::debug!(%recipient, %error, "cannot seal"))
+                result.inspect_err(|error| tracing::debug!(%key.recipient, %error, "cannot seal"))
             else {
+                self.lanes.record_answer(tag);
                 continue;
             };
             let (size_bytes, receipt) = (envelope.size_bytes(), transmission.receipt.map(Box::new));
-            let unanswered = UnansweredTransfer { key: envelope.header.key(), receipt, size_bytes };
-            self.unanswered_bytes += size_bytes;
+            let unanswered = UnansweredTransfer { key, receipt, lane, size_bytes };
+            self.unanswered_bytes[lane] += size_bytes;
             self.unanswered.insert((link, tag), unanswered);
-            self.sealed.entry(link).or_default().push(Transfer { tag, redelivered, envelope });
+            self.sealed.entry(link).or_default()[lane].push(Transfer {
+                tag,
+                redelivered,
+                envelope,
+            });
         }
     }
 
@@ -154,14 +170,18 @@ impl Transmitter {
     /// Frees an answered transfer's share of the window. Returns its key if it was a message.
     pub fn finish_transfer(&mut self, link: LinkId, tag: u64) -> Option<EnvelopeKey> {
         let transfer = self.unanswered.remove(&(link, tag))?;
-        self.unanswered_bytes -= transfer.size_bytes;
+        self.lanes.record_answer(tag);
+        self.unanswered_bytes[transfer.lane] -= transfer.size_bytes;
         transfer.receipt.is_none().then_some(transfer.key)
     }
 
     /// Queues a closed link's unanswered receipts again. The next attach resends its messages.
     pub fn discard_link(&mut self, receipts: &mut ReceiptQueue, link: LinkId) {
-        for (_, transfer) in self.unanswered.extract_if((link, 0)..=(link, u64::MAX), |_, _| true) {
-            self.unanswered_bytes -= transfer.size_bytes;
+        for ((_, tag), transfer) in
+            self.unanswered.extract_if((link, 0)..=(link, u64::MAX), |_, _| true)
+        {
+            self.lanes.record_answer(tag);
+            self.unanswered_bytes[transfer.lane] -= transfer.size_bytes;
             if let Some(receipt) = transfer.receipt {
                 receipts.push(*receipt);
             }

@@ -132,3 +132,34 @@ fn fenced_retry_does_not_let_its_successor_overtake_earlier_messages() {
     simulation.assert_delivered(last);
     assert_eq!(list_handled_payloads(&simulation, bob.node), ["0", "1", "last"]);
 }
+
+#[test]
+fn large_message_delays_only_its_own_pair_of_agents_on_each_link() {
+    for host in [Host::Hub(0), BOB_HUB, BOB_NODE] {
+        let (mut simulation, alice, bob) = start_pair();
+        let carol = simulation.create_agent(1, "carol");
+        let bulk_message_count = Rc::new(Cell::new(0));
+        let count = bulk_message_count.clone();
+        simulation.set_frame_filter(move |_, receiver, frame| match frame {
+            Frame::Relay(RelayFrame::BackgroundTransfer(_)) if receiver == host => {
+                FrameAction::Hold
+            }
+            Frame::Relay(RelayFrame::Transfer(transfers)) if receiver == BOB_NODE => {
+                count.set(count.get() + transfers.len());
+                FrameAction::Deliver
+            }
+            _ => FrameAction::Deliver,
+        });
+        // The large messages fill the window of their lane.
+        let delayed = [16 << 20, 1, 16 << 20, 1]
+            .map(|length| simulation.send_message(&alice, &bob, vec![0; length]));
+        simulation.run_for(Duration::from_millis(100));
+        simulation.send_message(&alice, &carol, "small");
+        simulation.run_for(Duration::from_millis(100));
+        assert_eq!(list_handled_payloads(&simulation, 1), ["small"]);
+        assert_eq!(bulk_message_count.get(), 1);
+
+        simulation.clear_frame_filter();
+        delayed.into_iter().for_each(|message| simulation.assert_delivered(message));
+    }
+}
