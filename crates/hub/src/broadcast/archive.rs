@@ -22,9 +22,9 @@ use crate::limits::Limit;
 /// Per origin and retention period. An honest origin uses at most half, which is over a million
 /// rotations.
 pub(crate) const ROTATION_QUOTA_BYTES: u64 = 1 << 30;
-/// The quota for evidence, per origin and for ever, is the rotation quota divided by this. Its
-/// 64 MiB hold tens of thousands of forks, or four of the longest possible log.
-const EVIDENCE_QUOTA_DIVISOR: u64 = 16;
+/// The quota for evidence, per origin and for ever, is the rotation quota divided by this. One
+/// invitation's share then holds tens of thousands of forks, or two of the longest possible log.
+const EVIDENCE_QUOTA_DIVISOR: u64 = 4;
 /// Charged per bulletin, for its rows and its entries in memory.
 pub(super) const BULLETIN_OVERHEAD_BYTES: u64 = 512;
 /// The retention is at least this long, so that a very short `notice_ttl` and a hub's wrong clock
@@ -152,10 +152,10 @@ impl Archive {
         }
     }
 
-    /// Whether `origin` has used half of its quota. The other half is a margin for rotations, since
-    /// hubs see bulletins at different times, and is kept for its own groups' evidence.
-    pub fn is_using_reserve(&self, origin: HubId, quota: Quota) -> bool {
-        self.get_used_bytes(origin, quota) > self.get_limit_bytes(quota) / 2
+    /// Whether `origin` has used half of its quota. The other half is a margin, since hubs see
+    /// bulletins at different times.
+    fn is_using_reserve(&self, origin: HubId, quota: Quota) -> bool {
+        self.get_used_bytes(origin, quota) > quota.compute_bytes(self.rotation_quota_bytes) / 2
     }
 
     /// Returns false if the bulletin is known, expired, far in the future or over its origin's limit.
@@ -186,9 +186,13 @@ impl Archive {
         if self.is_using_reserve(origin, quota) {
             self.delete_expired(context);
         }
-        if self.get_used_bytes(origin, quota) + charged_bytes > self.get_limit_bytes(quota) {
-            let (hub, limit_bytes) =
-                (context.federation.format_hub_name(bulletin.origin), self.get_limit_bytes(quota));
+        if self.get_used_bytes(origin, quota) + charged_bytes
+            > quota.compute_bytes(self.rotation_quota_bytes)
+        {
+            let (hub, limit_bytes) = (
+                context.federation.format_hub_name(bulletin.origin),
+                quota.compute_bytes(self.rotation_quota_bytes),
+            );
             let detail =
                 format!("dropping {quota:?} bulletins of hub {hub} beyond {limit_bytes} bytes");
             context.report_limit(Limit::BroadcastQuota, detail);
@@ -310,13 +314,6 @@ impl Archive {
         number
     }
 
-    fn get_limit_bytes(&self, quota: Quota) -> u64 {
-        match quota {
-            Quota::Rotations => self.rotation_quota_bytes,
-            Quota::Evidence => self.rotation_quota_bytes / EVIDENCE_QUOTA_DIVISOR,
-        }
-    }
-
     fn get_used_bytes(&self, origin: HubId, quota: Quota) -> u64 {
         self.used_bytes.get(&(origin, quota)).copied().unwrap_or(0)
     }
@@ -351,6 +348,15 @@ impl Archive {
         (self.decoded_events.get(&number)?.iter())
             .find(|event| event.agent() == agent && event.sequence_number() == sequence_number)
             .cloned()
+    }
+}
+
+impl Quota {
+    pub fn compute_bytes(self, rotation_quota_bytes: u64) -> u64 {
+        match self {
+            Self::Rotations => rotation_quota_bytes,
+            Self::Evidence => rotation_quota_bytes / EVIDENCE_QUOTA_DIVISOR,
+        }
     }
 }
 

@@ -197,7 +197,7 @@ impl Broadcast {
             }
             Event::DuplicityFound { evidence } => {
                 self.watchers.push_evidence(context, evidence);
-                self.publish_evidence(context, evidence);
+                self.publish_evidence(context, witness, evidence, None);
             }
             _ => {}
         }

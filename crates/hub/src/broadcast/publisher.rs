@@ -10,7 +10,7 @@ use std::time::Duration;
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId, MAX_BULLETIN_EVENT_COUNT};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
-use zoweave_protocol::{AgentId, Evidence, HubId, Instant, KeyEvent, RotationReason};
+use zoweave_protocol::{AgentId, Evidence, HubId, Instant, InvitationId, KeyEvent, RotationReason};
 use zoweave_runtime::{Table, Timers};
 
 use super::archive::BULLETIN_OVERHEAD_BYTES;
@@ -154,10 +154,23 @@ impl Broadcast {
         }
     }
 
-    pub(super) fn publish_evidence(&mut self, context: &mut Context, evidence: &Evidence) {
-        if !self.archive.contains(BulletinId::for_evidence(evidence.agent())) {
+    /// Returns false if the evidence is beyond its account's share. `reporter` is the invitation
+    /// of the node that sent it.
+    pub(super) fn publish_evidence(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        evidence: &Evidence,
+        reporter: Option<InvitationId>,
+    ) -> bool {
+        if self.archive.contains(BulletinId::for_evidence(evidence.agent())) {
+            return true;
+        }
+        let is_admitted = self.shares.admit_evidence(context, witness, evidence, reporter);
+        if is_admitted {
             self.publish_content(context, BulletinContent::Evidence(evidence.clone()));
         }
+        is_admitted
     }
 
     pub(super) fn publish_due_bulletins(&mut self, context: &mut Context, witness: &Witness) {

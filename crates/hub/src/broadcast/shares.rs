@@ -1,5 +1,5 @@
 //! Divides what this hub may broadcast among groups and invitations, so that a flood of rotations
-//! displaces only its own.
+//! or forks displaces only its own.
 //!
 //! The hub publishes at most half of its quota, which is what its cosigners rely on. Each group has a
 //! fixed pool within that half, because a dishonest home hub can invent invitations. Within a pool,
@@ -8,11 +8,14 @@
 //! they would leave `2^-n`. journal/limits.md has the alternatives.
 
 use serde::{Deserialize, Serialize};
+use zoweave_protocol::bulletin::BulletinId;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{HubId, InvitationId, KeyEvent, RotationReason, Timestamp, codec};
-use zoweave_runtime::Table;
+use zoweave_protocol::{
+    AgentId, Evidence, HubId, InvitationId, KeyEvent, RotationReason, Timestamp, codec,
+};
+use zoweave_runtime::{Store, Table};
 
-use super::archive::get_time_range;
+use super::archive::{BULLETIN_OVERHEAD_BYTES, Quota, get_time_range};
 use crate::Context;
 use crate::limits::Limit;
 use crate::witness::Witness;
@@ -25,7 +28,7 @@ const MIN_COSIGNED_GROUP_COUNT: usize = 5;
 /// rotation writes no row, and a crash forgets little.
 const UNSAVED_DIVISOR: u64 = 1024;
 
-/// By the time of saving.
+/// By the time of saving. Those for evidence never expire, and share the row of the latest time.
 const CHARGES: Table<Timestamp, Vec<(Account, u64)>> = Table::new(53, "broadcast_charges");
 
 #[derive(Default)]
@@ -41,15 +44,23 @@ pub(super) struct Account {
     pool: Option<HubId>,
     /// `None` for agents that have never been attached.
     invitation: Option<InvitationId>,
-    /// Emergency rotations have their own account, which routine ones cannot use up.
-    is_emergency: bool,
+    content: Content,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+enum Content {
+    OrdinaryRotations,
+    /// They have their own account, which routine rotations cannot use up.
+    EmergencyRotations,
+    /// It has its own quota, and so its own pools.
+    Evidence,
 }
 
 /// The bytes published within the retention.
 #[derive(Default)]
 struct Usage {
     accounts: HashMap<Account, u64>,
-    pools: HashMap<Option<HubId>, u64>,
+    pools: HashMap<(Option<HubId>, Quota), u64>,
 }
 
 impl Shares {
@@ -70,15 +81,48 @@ impl Shares {
         witness: &Witness,
         event: &KeyEvent,
     ) -> Option<Account> {
-        let (pool, invitation) = witness.find_invitation(context, event).unzip();
-        let is_emergency = event.claims_reason(RotationReason::Emergency);
-        let account = Account { pool, invitation: invitation.flatten(), is_emergency };
-        if !self.usage.is_within_share(account, compute_pool_bytes(context, witness, pool)) {
-            context.report_limit(Limit::BroadcastShare, account.describe_refusal(context));
-            return None;
+        let content = match event.claims_reason(RotationReason::Emergency) {
+            true => Content::EmergencyRotations,
+            false => Content::OrdinaryRotations,
+        };
+        let home = event.previous_hub().unwrap_or(event.home_hub());
+        let account = Account::for_agent(context, witness, event.agent(), home, content);
+        self.check_share(context, witness, account).then(|| {
+            self.charge_bytes(context, account, codec::compute_encoded_size(event) as u64);
+            account
+        })
+    }
+
+    /// Charges `evidence`, or returns false if its account has used its share. Anyone can fork an
+    /// identity that no hub hosts, so `reporter` pays for an agent outside this hub's groups.
+    pub fn admit_evidence(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        evidence: &Evidence,
+        reporter: Option<InvitationId>,
+    ) -> bool {
+        let mut account = Account::for_agent(
+            context,
+            witness,
+            evidence.agent(),
+            context.hub_id,
+            Content::Evidence,
+        );
+        if account.pool.is_none() {
+            account.invitation = reporter;
         }
-        self.charge_bytes(context, account, codec::compute_encoded_size(event) as u64);
-        Some(account)
+        let is_admitted = self.check_share(context, witness, account);
+        if is_admitted {
+            let byte_count = codec::compute_encoded_size(evidence) as u64 + BULLETIN_OVERHEAD_BYTES;
+            self.usage.add_bytes(account, byte_count);
+            store_charges(
+                &mut context.io.store,
+                BulletinId::EVIDENCE_TIME,
+                [(account, byte_count)],
+            );
+        }
+        is_admitted
     }
 
     pub fn charge_bytes(&mut self, context: &mut Context, account: Account, byte_count: u64) {
@@ -92,10 +136,11 @@ impl Shares {
 
     pub fn save_charges(&mut self, context: &mut Context) {
         if std::mem::take(&mut self.unsaved_bytes) > 0 {
-            let (store, now) = (&mut context.io.store, context.io.now.wall);
-            let mut charges = store.get(&CHARGES, &now).unwrap_or_default();
-            charges.extend(self.unsaved_charges.drain(..));
-            store.put(&CHARGES, &now, &charges);
+            store_charges(
+                &mut context.io.store,
+                context.io.now.wall,
+                self.unsaved_charges.drain(..),
+            );
         }
     }
 
@@ -108,18 +153,47 @@ impl Shares {
             context.io.store.delete(&CHARGES, &time);
         }
     }
+
+    fn check_share(&self, context: &mut Context, witness: &Witness, account: Account) -> bool {
+        let pool_bytes = compute_pool_bytes(context, witness, account);
+        let is_within_share = self.usage.is_within_share(account, pool_bytes);
+        if !is_within_share {
+            context.report_limit(Limit::BroadcastShare, account.describe_refusal(context));
+        }
+        is_within_share
+    }
 }
 
 impl Account {
+    fn for_agent(
+        context: &Context,
+        witness: &Witness,
+        agent: AgentId,
+        home: HubId,
+        content: Content,
+    ) -> Self {
+        let (pool, invitation) = witness.find_invitation(context, agent, home).unzip();
+        Self { pool, invitation: invitation.flatten(), content }
+    }
+
+    fn pool_key(self) -> (Option<HubId>, Quota) {
+        let is_evidence = self.content == Content::Evidence;
+        (self.pool, if is_evidence { Quota::Evidence } else { Quota::Rotations })
+    }
+
     fn describe_refusal(self, context: &Context) -> String {
-        let kind = if self.is_emergency { "emergency" } else { "ordinary" };
-        let hub = self.pool.map(|home| context.federation.format_hub_name(home));
-        let party = match (hub, self.invitation) {
-            (Some(hub), Some(invitation)) => format!("invitation {invitation} of hub {hub}"),
-            (Some(hub), None) => format!("never attached agents of hub {hub}"),
-            (None, _) => "agents of unreachable groups".to_owned(),
+        let content = match self.content {
+            Content::OrdinaryRotations => "ordinary rotations",
+            Content::EmergencyRotations => "emergency rotations",
+            Content::Evidence => "evidence",
         };
-        format!("not broadcasting further {kind} rotations for {party}")
+        let hub = context.federation.format_hub_name(self.pool.unwrap_or(context.hub_id));
+        let party = match (self.invitation, self.pool) {
+            (Some(invitation), _) => format!("invitation {invitation} of hub {hub}"),
+            (None, Some(_)) => format!("never attached agents of hub {hub}"),
+            (None, None) => "agents outside this hub's groups".to_owned(),
+        };
+        format!("not broadcasting further {content} for {party}")
     }
 }
 
@@ -127,17 +201,17 @@ impl Usage {
     fn is_within_share(&self, account: Account, pool_bytes: u64) -> bool {
         let used_bytes = self.accounts.get(&account).copied().unwrap_or(0);
         let free_bytes =
-            pool_bytes.saturating_sub(self.pools.get(&account.pool).copied().unwrap_or(0));
+            pool_bytes.saturating_sub(self.pools.get(&account.pool_key()).copied().unwrap_or(0));
         u128::from(used_bytes) * u128::from(pool_bytes) < 2 * u128::from(free_bytes).pow(2)
     }
 
     fn add_bytes(&mut self, account: Account, byte_count: u64) {
         *self.accounts.entry(account).or_default() += byte_count;
-        *self.pools.entry(account.pool).or_default() += byte_count;
+        *self.pools.entry(account.pool_key()).or_default() += byte_count;
     }
 
     fn remove_bytes(&mut self, account: Account, byte_count: u64) {
-        self.pools[&account.pool] -= byte_count;
+        self.pools[&account.pool_key()] -= byte_count;
         self.accounts[&account] -= byte_count;
         if self.accounts[&account] == 0 {
             self.accounts.swap_remove(&account);
@@ -145,8 +219,23 @@ impl Usage {
     }
 }
 
-fn compute_pool_bytes(context: &Context, witness: &Witness, pool: Option<HubId>) -> u64 {
-    let own_pool_bytes = context.config.rotation_quota_bytes / OWN_POOL_DIVISOR;
+/// Adds `charges` to the row of `time`.
+fn store_charges(
+    store: &mut Store,
+    time: Timestamp,
+    charges: impl IntoIterator<Item = (Account, u64)>,
+) {
+    let mut totals = HashMap::<Account, u64>::default();
+    for (account, byte_count) in store.get(&CHARGES, &time).into_iter().flatten().chain(charges) {
+        *totals.entry(account).or_default() += byte_count;
+    }
+    store.put(&CHARGES, &time, &totals.into_iter().collect());
+}
+
+fn compute_pool_bytes(context: &Context, witness: &Witness, account: Account) -> u64 {
+    let (pool, quota) = account.pool_key();
+    let own_pool_bytes =
+        quota.compute_bytes(context.config.rotation_quota_bytes) / OWN_POOL_DIVISOR;
     if pool == Some(context.hub_id) {
         return own_pool_bytes;
     }
@@ -174,7 +263,8 @@ mod tests {
         let mut usage = Usage::default();
         let flood_pool = |index: u64| {
             let invitation = Some(InvitationId(index.to_be_bytes()));
-            let account = Account { pool: Some(HubId::MIN), invitation, is_emergency: false };
+            let account =
+                Account { pool: Some(HubId::MIN), invitation, content: Content::OrdinaryRotations };
             let mut rotation_count = 0;
             while usage.is_within_share(account, ROTATION_QUOTA_BYTES / OWN_POOL_DIVISOR) {
                 usage.add_bytes(account, event_bytes);

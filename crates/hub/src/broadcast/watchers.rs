@@ -15,7 +15,7 @@ use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
 use super::Broadcast;
-use super::archive::{Quota, get_agent_prefix};
+use super::archive::get_agent_prefix;
 use crate::Context;
 use crate::witness::Witness;
 
@@ -106,14 +106,15 @@ impl Broadcast {
             return;
         }
         if !witness.has_evidence(context, agent) {
-            // Anyone can fork identities that no hub hosts, so the reserve is for this hub's groups.
-            if self.archive.is_using_reserve(context.hub_id, Quota::Evidence)
+            if let Err(error) = evidence.verify() {
+                return context.reject_link(link, error.to_string());
+            }
+            let reporter = context.links.get_invitation(link);
+            // This hub's groups must freeze their agent, even if the evidence is not broadcast.
+            if !self.publish_evidence(context, witness, &evidence, reporter)
                 && witness.get_agent(context, agent).is_none()
             {
                 return;
-            }
-            if let Err(error) = evidence.verify() {
-                return context.reject_link(link, error.to_string());
             }
             witness.store_evidence(context, evidence.clone());
         }

@@ -87,18 +87,18 @@ impl Witness {
         self.cosigned.len()
     }
 
-    /// Returns the home hub of a group that holds the agent of `event`, and the invitation in that
-    /// group's record. The group that the event names comes first, since a former one may be dishonest.
+    /// Returns the home hub of a group that holds `agent`, and the invitation in that group's record.
+    /// The group of `home` comes first, since a former one may be dishonest.
     pub fn find_invitation(
         &self,
         context: &Context,
-        event: &KeyEvent,
+        agent: AgentId,
+        home: HubId,
     ) -> Option<(HubId, Option<InvitationId>)> {
-        let home = event.previous_hub().unwrap_or(event.home_hub());
         let named_member = self.members().find(|member| member.replica.group.home == home);
         named_member.into_iter().chain(self.members()).find_map(|member| {
             let attachment =
-                member.replica.borrow_entry(&context.io.store, event.agent())?.record.attachment;
+                member.replica.borrow_entry(&context.io.store, agent)?.record.attachment;
             Some((member.replica.group.home, attachment.map(|attachment| attachment.invitation)))
         })
     }

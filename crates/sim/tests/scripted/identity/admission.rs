@@ -3,22 +3,11 @@
 use std::num::NonZeroU64;
 
 use zoweave_node::keyring::KeyringStorage;
+use zoweave_protocol::Digest;
 use zoweave_protocol::wire::session::{Intent, KeyProof, Login, LoginRefusal, Verdict};
-use zoweave_protocol::{Digest, Invitation};
-use zoweave_runtime::LinkId;
 
 use super::*;
-
-/// Returns the link to hub 0, or the hub's reason for closing it.
-fn join_hub(simulation: &mut Simulation, invitation: Invitation) -> Result<LinkId, String> {
-    let link = simulation.connect(0, None);
-    simulation.send_frame(link, SessionFrame::Join { invitation, process_id: ProcessId::MIN });
-    simulation.wait_for_frame(link, |frame| match frame {
-        Frame::Session(SessionFrame::Joined) => Some(Ok(link)),
-        Frame::Error(error) => Some(Err(error.message.clone())),
-        _ => None,
-    })
-}
+use crate::keys::support::join_hub;
 
 #[test]
 fn hub_serves_only_links_with_its_own_invitation() {

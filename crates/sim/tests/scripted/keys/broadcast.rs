@@ -6,9 +6,7 @@ use zoweave_hub::{Command, Reply};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
-use zoweave_protocol::{
-    Evidence, Frame, KeyState, RotationReason, RotationSecret, Settings, SigningKey, Statement,
-};
+use zoweave_protocol::{Evidence, Frame, Settings, SigningKey};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 use super::support::*;
@@ -238,16 +236,10 @@ fn invalid_or_unauthorized_bulletins_close_the_link_and_change_nothing() {
 #[test]
 fn flood_of_evidence_is_limited_to_its_origin() {
     let (mut simulation, ..) = start_federation();
-    set_rotation_quota(&mut simulation, 160_000);
+    set_rotation_quota(&mut simulation, 40_000);
     let home = simulation.hub_id(OTHER_HUB);
     let publish_fork = |simulation: &mut Simulation, origin, seed| {
-        let secret = RotationSecret::from_bytes([seed; 32]);
-        let inception = secret.build_inception("forked", home);
-        let state = KeyState::from_verified_event(&inception);
-        let statement = Statement { fence: 0, reason: RotationReason::Routine };
-        let events = [RotationKind::Ordinary, RotationKind::Retire]
-            .map(|kind| secret.build_rotation("forked", &state, kind, statement).unwrap());
-        let evidence = Evidence::new(&[inception], events.each_ref());
+        let evidence = build_foreign_evidence(home, seed);
         publish_bulletin(simulation, origin, BOB_HUB, BulletinContent::Evidence(evidence));
         simulation.run_for(SECOND / 10);
         get_status(simulation, BOB_HUB).stored_bulletin_count

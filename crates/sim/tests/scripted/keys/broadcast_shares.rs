@@ -1,8 +1,10 @@
-//! A flood of valid rotations keeps only the flooder's own rotations out of the broadcast.
+//! A flood of valid rotations or forks keeps only the flooder's own out of the broadcast.
 
 use zoweave_client::types::{AgentState, RotateRequest};
+use zoweave_hub::{Command, Reply};
 use zoweave_protocol::key_log::RotationKind;
-use zoweave_protocol::{AlertKind, Settings};
+use zoweave_protocol::wire::BroadcastFrame;
+use zoweave_protocol::{AgentId, AlertKind, Settings};
 use zoweave_sim::{Agent, Host, Simulation, StopKind};
 
 use super::support::*;
@@ -55,6 +57,11 @@ fn is_rotation_pushed(simulation: &mut Simulation, agent: &Agent, request: Rotat
     has_pin(simulation, 1, agent, sequence_number)
 }
 
+/// Whether evidence against `agent` has reached a hub that has no node and is not in its group.
+fn has_evidence(simulation: &mut Simulation, agent: AgentId) -> bool {
+    matches!(simulation.call_hub(OTHER_HUB, Command::GetEvidence(agent)), Reply::Evidence(Some(_)))
+}
+
 #[test]
 fn flooding_invitation_displaces_only_its_own_rotations_and_is_named_in_an_alert() {
     let (mut simulation, alice, bob) = start_with_small_quota();
@@ -97,7 +104,7 @@ fn cosigners_distinguish_invitations_without_the_home_hub() {
 #[test]
 fn hub_with_many_flooding_invitations_displaces_no_other_group() {
     let (mut simulation, _, bob) = start_with_small_quota();
-    // Four of this hub's cosigners, and Alice's hub itself, publish for the flooders too.
+    // All cosigners of Dave's hub publish for the flooders too.
     let [carol, dave] = [COSIGNER_HUB, HUB_COUNT - 1].map(|hub| invite_agent(&mut simulation, hub));
     for agent in [&carol, &dave] {
         exchange_message(&mut simulation, agent, &bob);
@@ -114,7 +121,9 @@ fn hub_with_many_flooding_invitations_displaces_no_other_group() {
     }
     simulation.stop_host(Host::Hub(HUB_COUNT - 1), StopKind::Kill);
 
-    assert!(is_rotation_pushed(&mut simulation, &carol, RotateRequest::default()));
+    // No cosigner publishes this early for a connected home hub.
+    simulation.submit_rotation(&carol, RotateRequest::default());
+    assert!(simulation.run_until(SECOND / 3, |simulation| has_pin(simulation, 1, &carol, 1)));
     for _ in 0..2 {
         assert!(is_rotation_pushed(&mut simulation, &dave, RotateRequest::emergency(false)));
     }
@@ -157,4 +166,43 @@ fn thief_of_a_signing_key_cannot_charge_the_agent_to_a_used_share() {
     simulation.show_events(ALICE_HUB, vec![event]);
 
     assert!(simulation.run_until(SECOND, |simulation| has_pin(simulation, 1, &alice, 1)));
+}
+
+#[test]
+fn invitation_that_reports_a_flood_of_forks_displaces_no_other_report() {
+    let (mut simulation, ..) = start_federation();
+    // The pool for agents outside the hub's groups then holds six forks.
+    set_rotation_quota(&mut simulation, 16 * QUOTA_BYTES);
+    let home = simulation.hub_id(OTHER_HUB);
+    for seeds in [0..60, 60..61] {
+        let invitation = simulation.create_invitation(ALICE_HUB);
+        let link = join_hub(&mut simulation, invitation).unwrap();
+        for seed in seeds {
+            simulation
+                .send_frame(link, BroadcastFrame::Evidence(build_foreign_evidence(home, seed)));
+        }
+        simulation.run_for(SECOND);
+    }
+
+    let agents = [0, 59, 60].map(|seed| build_foreign_evidence(home, seed).agent());
+    assert_eq!(agents.map(|agent| has_evidence(&mut simulation, agent)), [true, false, true]);
+}
+
+#[test]
+fn invitation_that_forks_its_agents_displaces_no_other_evidence() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    let node = invite_agent(&mut simulation, ALICE_HUB).node;
+    let mut agents =
+        Vec::from_iter((0..20).map(|index| simulation.create_agent(node, &format!("fork{index}"))));
+    agents.push(alice);
+
+    for agent in &agents {
+        let inception = copy_keys(&mut simulation, agent, ALICE_HUB).log.remove(0);
+        rotate_for_emergency(&mut simulation, agent);
+        simulation.show_events(ALICE_HUB, vec![build_fork(&simulation, agent, &inception)]);
+        simulation.run_for(SECOND);
+    }
+
+    assert!(!has_evidence(&mut simulation, agents[19].id));
+    assert!(has_evidence(&mut simulation, agents[20].id));
 }

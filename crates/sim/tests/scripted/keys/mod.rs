@@ -9,5 +9,5 @@ mod duplicity;
 mod forged_records;
 mod lookup;
 mod revocation;
-mod support;
+pub mod support;
 mod untrusted_input;

@@ -12,10 +12,11 @@ use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_protocol::wire::relay::Transfer;
-use zoweave_protocol::wire::{BroadcastFrame, RelayFrame};
+use zoweave_protocol::wire::{BroadcastFrame, RelayFrame, SessionFrame};
 use zoweave_protocol::{
-    Credentials, Digest, Envelope, EnvelopeHeader, EnvelopeKind, Frame, KeyEvent, KeyState,
-    MessageId, Notice, RotationReason, RotationSecret, SigningKey, Statement, codec,
+    Credentials, Digest, Envelope, EnvelopeHeader, EnvelopeKind, Evidence, Frame, HubId,
+    Invitation, KeyEvent, KeyState, MessageId, Notice, ProcessId, RotationReason, RotationSecret,
+    SigningKey, Statement, codec,
 };
 use zoweave_runtime::LinkId;
 use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation, StopKind};
@@ -93,6 +94,17 @@ pub fn build_rotation(
 pub fn build_fork(simulation: &Simulation, agent: &Agent, prior: &KeyEvent) -> KeyEvent {
     let other_secret = RotationSecret::from_bytes([7; 32]);
     build_rotation(simulation, agent, prior, RotationKind::ReplaceSecret(&other_secret))
+}
+
+/// Forks an identity that names `home`, but that no hub holds. `seed` selects the identity.
+pub fn build_foreign_evidence(home: HubId, seed: u8) -> Evidence {
+    let secret = RotationSecret::from_bytes([seed; 32]);
+    let inception = secret.build_inception("forked", home);
+    let state = KeyState::from_verified_event(&inception);
+    let statement = Statement { fence: 0, reason: RotationReason::Routine };
+    let events = [RotationKind::Ordinary, RotationKind::Retire]
+        .map(|kind| secret.build_rotation("forked", &state, kind, statement).unwrap());
+    Evidence::new(&[inception], events.each_ref())
 }
 
 /// Returns an event with the agent and the tip of `event`, and another signing key.
@@ -192,6 +204,17 @@ pub fn assert_rejected(verdict: Result<(), String>, expected_text: &str) {
 
 pub fn connect_as_hub(simulation: &mut Simulation, own_hub: usize, hub: usize) -> LinkId {
     simulation.connect(hub, Some(simulation.hub_id(own_hub).public_key()))
+}
+
+/// Acts as a node of Alice's hub. Returns the link, or the hub's reason for closing it.
+pub fn join_hub(simulation: &mut Simulation, invitation: Invitation) -> Result<LinkId, String> {
+    let link = simulation.connect(ALICE_HUB, None);
+    simulation.send_frame(link, SessionFrame::Join { invitation, process_id: ProcessId::MIN });
+    simulation.wait_for_frame(link, |frame| match frame {
+        Frame::Session(SessionFrame::Joined) => Some(Ok(link)),
+        Frame::Error(error) => Some(Err(error.message.clone())),
+        _ => None,
+    })
 }
 
 /// Acts as `origin`, and gives one bulletin to `hub` alone.
