@@ -37,13 +37,14 @@ class Model:
 
 
 @asynccontextmanager
-async def run_model(node: Node) -> AsyncIterator[Model]:
+async def run_model(node: Node, *options: str) -> AsyncIterator[Model]:
     """Runs the server with a token that covers only its agent."""
     address = node.create_agent("alice")
     token_option = f"--create=mcp-{time.monotonic_ns()}"
     token = run_zoweave("node", "token", node.directory, token_option, "--agent=alice")
     environment = {"ZOWEAVE_URL": node.url, "ZOWEAVE_TOKEN": token}
-    server = StdioServerParameters(command=str(EXECUTABLE), args=["mcp", "alice"], env=environment)
+    arguments = ["mcp", "alice", *options]
+    server = StdioServerParameters(command=str(EXECUTABLE), args=arguments, env=environment)
     async with Client(server) as client:
         yield Model(client, address)
 
@@ -81,6 +82,14 @@ async def test_tools_reach_no_key_and_no_other_agent(model: Model) -> None:
     for name, arguments, expected_text in invalid_calls:
         result = await model.client.call_tool(name, arguments)
         assert result.is_error and expected_text in str(result.content)
+
+
+async def test_call_beyond_the_rate_limit_is_refused(alice_node: Node) -> None:
+    async with run_model(alice_node, "--calls-per-minute=1") as model:
+        await model.call_tool("get_own_identity")
+        result = await model.client.call_tool("send_message", {"to": "alice", "text": ""})
+    assert result.is_error and "1 tool calls per minute" in str(result.content)
+    assert result.structured_content["may_have_been_applied"] is False
 
 
 async def test_model_finds_verifies_and_calls_a_peer(
