@@ -192,7 +192,7 @@ impl Context<'_> {
         if let Some(role @ LinkRole::Stranger) = self.links.roles.get_mut(&link) {
             *role = LinkRole::Node;
             self.links.invitations.insert(link, invitation);
-            self.io.mark_authenticated(link);
+            self.io.mark_authenticated(link, Some(invitation));
         }
     }
 
@@ -214,7 +214,7 @@ impl Context<'_> {
         let inbound_role = peer_hub.map_or(LinkRole::Stranger, LinkRole::InboundHub);
         let role = *self.links.roles.entry(link).or_insert(inbound_role);
         if role != LinkRole::Stranger {
-            self.io.mark_authenticated(link);
+            self.io.mark_authenticated(link, None);
         }
         // A busy hub has links to most others, and their keepalives would cost more than its traffic.
         let is_passive = match role {

@@ -23,7 +23,7 @@ use self::handle::Requests;
 pub use self::handle::{Handle, RequestError};
 use crate::config::CommonConfig;
 use crate::machine::{Input, Machine, Output, Runner, Step};
-use crate::network::{LinkListener, Network};
+use crate::network::{LinkListener, MAX_INVITATION_BUFFER_BYTES, Network};
 use crate::process::generate_seed;
 use crate::store::disk::{self, Writer, WriterStatus};
 use crate::store::{CommitNumber, Store, StoreError};
@@ -216,6 +216,7 @@ impl<M: Machine> Driver<M> {
             // is to replace one that was stolen from this process's memory.
             self.runner.io_mut().rng = rand::SeedableRng::from_seed(generate_seed());
             self.check_disk_space();
+            self.network.limit_invitation_buffers(MAX_INVITATION_BUFFER_BYTES);
         }
         let started_at = std::time::Instant::now();
         let step = self.runner.step(now, std::mem::take(&mut self.inputs));
@@ -290,7 +291,9 @@ impl<M: Machine> Driver<M> {
                     self.network.dial(link, address, server_key)
                 }
                 Output::Send { link, frame } => self.network.send(link, &frame),
-                Output::MarkAuthenticated { link } => self.network.mark_authenticated(link),
+                Output::MarkAuthenticated { link, invitation } => {
+                    self.network.mark_authenticated(link, invitation)
+                }
                 Output::SetLiveness { link, liveness } => self.network.set_liveness(link, liveness),
                 Output::Close { link } => self.network.close(link),
                 Output::Reply { request, reply } => self.requests.send_reply(request, reply),

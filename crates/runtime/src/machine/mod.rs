@@ -5,7 +5,7 @@ mod runner;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
-use zoweave_protocol::{Digest, Frame, Instant, Now, PublicKey};
+use zoweave_protocol::{Digest, Frame, Instant, InvitationId, Now, PublicKey};
 
 pub use self::runner::{Runner, Step};
 use crate::monitoring::DriverStatistics;
@@ -86,7 +86,7 @@ pub enum Input<C> {
 pub enum Output<R> {
     Dial { link: LinkId, address: String, server_key: PublicKey },
     Send { link: LinkId, frame: Frame },
-    MarkAuthenticated { link: LinkId },
+    MarkAuthenticated { link: LinkId, invitation: Option<InvitationId> },
     SetLiveness { link: LinkId, liveness: Liveness },
     Close { link: LinkId },
     Reply { request: RequestId, reply: R },
@@ -144,9 +144,10 @@ impl<R> Io<R> {
     }
 
     /// Raises the inbound frame size limit of an accepted link, which starts small so that
-    /// strangers cannot consume memory. Dialed links start with the full limit.
-    pub fn mark_authenticated(&mut self, link: LinkId) {
-        self.early_outputs.push(Output::MarkAuthenticated { link });
+    /// strangers cannot consume memory. Dialed links start with the full limit. The links of one
+    /// `invitation` share a buffer limit.
+    pub fn mark_authenticated(&mut self, link: LinkId, invitation: Option<InvitationId>) {
+        self.early_outputs.push(Output::MarkAuthenticated { link, invitation });
     }
 
     pub fn set_liveness(&mut self, link: LinkId, liveness: Liveness) {

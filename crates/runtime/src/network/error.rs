@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zoweave_protocol::InvitationId;
 use zoweave_protocol::codec::DecodeError;
 
 use super::tls::WIRE_PROTOCOLS;
@@ -38,4 +39,8 @@ pub enum ConnectionError {
     TooManyUnauthenticatedLinks { limit: usize },
     #[error("unauthenticated links buffer over {limit} bytes, and this one was among the largest")]
     UnauthenticatedBuffersFull { limit: usize },
+    #[error(
+        "invitation {invitation} buffers over {limit} bytes, and this link was among its largest"
+    )]
+    InvitationBuffersFull { invitation: InvitationId, limit: usize },
 }

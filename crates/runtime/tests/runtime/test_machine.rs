@@ -33,7 +33,7 @@ impl Machine for TestMachine {
             Input::Frame { link, frame } => {
                 io.send(*link, frame.clone());
                 if *frame == build_frame(LOGIN) {
-                    io.mark_authenticated(*link);
+                    io.mark_authenticated(*link, None);
                 } else if *frame == build_frame(LOGOUT) {
                     io.close(*link);
                 }
