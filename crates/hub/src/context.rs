@@ -11,6 +11,7 @@ use zoweave_runtime::federation::load_latest_federation;
 use zoweave_runtime::machine::{Io, LinkId};
 
 use crate::broadcast::ROTATION_QUOTA_BYTES;
+use crate::limits::LimitState;
 use crate::links::Links;
 use crate::relay::Quotas;
 use crate::sessions::SessionLimits;
@@ -59,6 +60,7 @@ pub struct Context<'a> {
     pub federation: &'a mut Federation,
     pub links: &'a mut Links,
     pub(crate) alerts: &'a mut AlertLog,
+    pub(crate) limits: &'a mut LimitState,
     pub(crate) measurements: &'a mut Measurements,
     pub(crate) events: &'a mut VecDeque<Event>,
 }
@@ -71,6 +73,7 @@ pub(crate) struct SharedState {
     federation: Federation,
     pub(crate) links: Links,
     alerts: AlertLog,
+    limits: LimitState,
     measurements: Measurements,
     events: VecDeque<Event>,
 }
@@ -83,6 +86,7 @@ impl SharedState {
             federation: load_latest_federation(&mut io.store, &config.federation),
             links: Links::default(),
             alerts: AlertLog::load(&io.store),
+            limits: LimitState::default(),
             measurements: Measurements::default(),
             events: VecDeque::new(),
             config,
@@ -90,8 +94,17 @@ impl SharedState {
     }
 
     pub(crate) fn create_context<'a>(&'a mut self, io: &'a mut Io<Reply>) -> Context<'a> {
-        let Self { config, hub_id, process_id, federation, links, alerts, measurements, events } =
-            self;
+        let Self {
+            config,
+            hub_id,
+            process_id,
+            federation,
+            links,
+            alerts,
+            limits,
+            measurements,
+            events,
+        } = self;
         Context {
             io,
             config,
@@ -100,6 +113,7 @@ impl SharedState {
             federation,
             links,
             alerts,
+            limits,
             measurements,
             events,
         }

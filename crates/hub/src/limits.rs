@@ -1,11 +1,14 @@
-//! Tells the operator when a limit refuses something: a counter per limit, and an alert.
+//! The read budget that an invitation's requests share, and the counter and alert of every limit.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::{AlertKind, Instant};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::{AlertKind, Instant, InvitationId};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
 use crate::Context;
 
@@ -20,6 +23,10 @@ pub enum Limit {
     Agents,
     /// An invitation's rate of rotations.
     Rotations,
+    /// An invitation's open links.
+    Links,
+    /// An invitation's rate of reads for watch lists, agent listings and searches.
+    Reads,
     /// An invitation's share of what this hub broadcasts.
     BroadcastShare,
     /// The stored bulletins of one origin.
@@ -27,19 +34,29 @@ pub enum Limit {
 }
 
 #[derive(Default)]
-pub(crate) struct Refusals {
-    pub counts: BTreeMap<Limit, u64>,
+pub(crate) struct LimitState {
+    pub refusal_counts: BTreeMap<Limit, u64>,
     next_alert_times: BTreeMap<Limit, Instant>,
+    /// Only the hub's operator can add a key, by issuing an invitation.
+    read_buckets: HashMap<InvitationId, TokenBucket>,
 }
 
 impl Limit {
-    pub const ALL: [Self; 4] =
-        [Self::Agents, Self::Rotations, Self::BroadcastShare, Self::BroadcastQuota];
+    pub const ALL: [Self; 6] = [
+        Self::Agents,
+        Self::Rotations,
+        Self::Links,
+        Self::Reads,
+        Self::BroadcastShare,
+        Self::BroadcastQuota,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Agents => "agents",
             Self::Rotations => "rotations",
+            Self::Links => "links",
+            Self::Reads => "reads",
             Self::BroadcastShare => "broadcast_share",
             Self::BroadcastQuota => "broadcast_quota",
         }
@@ -47,16 +64,58 @@ impl Limit {
 }
 
 impl Context<'_> {
+    /// Charges work that was done for a node's `link`; a read is about 1 µs. If that uses up the
+    /// invitation's budget, it closes the link and returns false.
+    pub(crate) fn charge_reads(&mut self, link: LinkId, read_count: usize) -> bool {
+        let Some(invitation) = self.links.get_invitation(link) else { return true };
+        let rate = self.config.session_limits.read_rate();
+        let bucket = self.limits.read_buckets.entry(invitation).or_default();
+        let is_admitted = bucket.try_take(rate, self.io.now.monotonic, read_count as u64);
+        if !is_admitted {
+            self.reject_for_reads(link, invitation);
+        }
+        is_admitted
+    }
+
+    /// Closes a new `link` and returns false, unless `invitation` has half of its read budget. A
+    /// node sends its whole watch list on a new link, and might never finish with less.
+    pub(crate) fn require_read_budget(&mut self, link: LinkId, invitation: InvitationId) -> bool {
+        let rate = self.config.session_limits.read_rate();
+        let half_rate = Rate { burst_tokens: rate.burst_tokens / 2, ..rate };
+        let bucket = self.limits.read_buckets.get(&invitation);
+        let has_budget =
+            bucket.is_none_or(|bucket| bucket.has_tokens(half_rate, self.io.now.monotonic));
+        if !has_budget {
+            self.reject_for_reads(link, invitation);
+        }
+        has_budget
+    }
+
+    /// Reports `limit`, and closes `link` with the same `detail`.
+    pub(crate) fn reject_for_limit(&mut self, link: LinkId, limit: Limit, detail: String) {
+        self.report_limit(limit, &detail);
+        self.reject_link(link, detail);
+    }
+
     /// Counts one refusal. `detail` names the party that is over `limit`.
     pub(crate) fn report_limit(&mut self, limit: Limit, detail: impl Display) {
-        let (now, refusals) = (self.io.now.monotonic, &mut self.measurements.refusals);
-        *refusals.counts.entry(limit).or_default() += 1;
-        let next_alert_at = refusals.next_alert_times.entry(limit).or_default();
+        let now = self.io.now.monotonic;
+        *self.limits.refusal_counts.entry(limit).or_default() += 1;
+        let next_alert_at = self.limits.next_alert_times.entry(limit).or_default();
         if *next_alert_at <= now {
             let detail = format!("{}: {detail}", limit.as_str());
             if self.alerts.raise(self.io, AlertKind::LimitReached, None, detail) {
                 *next_alert_at = now + ALERT_INTERVAL;
             }
         }
+    }
+
+    fn reject_for_reads(&mut self, link: LinkId, invitation: InvitationId) {
+        let rate = self.config.session_limits.read_rate();
+        let detail = format!(
+            "the watch lists, listings and searches of invitation {invitation} exceed the hub's \
+             read limit of {rate}"
+        );
+        self.reject_for_limit(link, Limit::Reads, detail);
     }
 }

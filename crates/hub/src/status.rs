@@ -11,7 +11,7 @@ use zoweave_runtime::monitoring::{DriverStatistics, LatencyHistogram};
 
 use crate::Context;
 use crate::broadcast::{Broadcast, BroadcastStatus};
-use crate::limits::{Limit, Refusals};
+use crate::limits::Limit;
 use crate::relay::{BacklogUsage, Relay, RelayCounters};
 use crate::sessions::Sessions;
 use crate::witness::{GroupStatus, Witness, WitnessStatus};
@@ -84,7 +84,6 @@ pub struct HubTiming {
 #[derive(Default)]
 pub(crate) struct Measurements {
     pub timing: HubTiming,
-    pub refusals: Refusals,
     peer_lags: HashMap<HubId, Duration>,
 }
 
@@ -130,7 +129,7 @@ impl HubStatus {
             broadcast: broadcast.get_status(),
             relay: relay.counters,
             backlog: BacklogUsage::read(&context.io.store),
-            refusal_counts: context.measurements.refusals.counts.clone(),
+            refusal_counts: context.limits.refusal_counts.clone(),
             alert_count: context.alerts.next_number(),
             alerts: context.alerts.collect_statistics(&context.io.store),
             is_disk_full: context.io.is_disk_full,

@@ -10,7 +10,7 @@ use zoweave_protocol::bulletin::BulletinId;
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::WatchEntry;
-use zoweave_protocol::{AgentId, Evidence, Instant, KeyEvent, Tip, codec};
+use zoweave_protocol::{AgentId, Evidence, Instant, InvitationId, KeyEvent, Tip, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
@@ -19,9 +19,10 @@ use super::archive::get_agent_prefix;
 use crate::Context;
 use crate::witness::Witness;
 
-/// A watch takes about 40 bytes. Beyond either limit a link is sent every rotation instead, which
+/// A watch takes about 40 bytes. Beyond any limit a link is sent every rotation instead, which
 /// takes no memory and misses nothing.
 const MAX_WATCH_COUNT: usize = 1 << 23;
+const MAX_WATCH_COUNT_PER_INVITATION: usize = 1 << 22;
 const MAX_WATCH_COUNT_PER_LINK: usize = 1 << 20;
 /// A `LaterEvents` frame ends at the first agent boundary after this many events.
 const TARGET_PUSH_EVENT_COUNT: usize = 512;
@@ -30,13 +31,17 @@ const TARGET_PUSH_EVENT_COUNT: usize = 512;
 const PUSH_SPACING_PER_EVENT: Duration = Duration::from_millis(2);
 const MAX_PUSH_SPACING: Duration = Duration::from_millis(300);
 const SENT_EVIDENCE_CAPACITY: usize = 4096;
-/// In bytes per link. It admits a thousand typical forks at once.
+/// A watch entry costs one read, and each later event this many for decoding its bulletin.
+const READS_PER_LATER_EVENT: usize = 8;
+const EVIDENCE_BYTES_PER_READ: usize = 256;
+/// In bytes of new evidence per invitation. It admits a thousand typical forks at once.
 const EVIDENCE_RATE: Rate = Rate { tokens_per_second: 16 << 10, burst_tokens: 2 << 20 };
 
 pub(super) struct Watchers {
     /// Pairs of an agent's prefix and a link.
     watches: BTreeSet<(u64, LinkId)>,
     links: HashMap<LinkId, Watcher>,
+    accounts: HashMap<InvitationId, Account>,
     links_watching_all: HashSet<LinkId>,
     queued_events: HashMap<LinkId, Vec<KeyEvent>>,
     /// The rotations that have arrived since the last flush, watched or not.
@@ -49,9 +54,14 @@ pub(super) struct Watchers {
     sent_evidence: Cache<(LinkId, AgentId), ()>,
 }
 
-#[derive(Default)]
 struct Watcher {
+    invitation: InvitationId,
     agent_prefixes: Vec<u64>,
+}
+
+#[derive(Default)]
+struct Account {
+    watch_count: usize,
     evidence_bucket: TokenBucket,
 }
 
@@ -79,10 +89,16 @@ impl Broadcast {
         entries: &[WatchEntry],
         tag: Option<u64>,
     ) {
+        let Some(invitation) = context.links.get_invitation(link) else { return };
         for &WatchEntry { agent, tip } in entries {
-            self.watchers.add_watch(link, agent);
-            self.push_stored_evidence(context, link, agent);
+            self.watchers.add_watch(link, invitation, agent);
+            let evidence_bytes = self.push_stored_evidence(context, link, agent);
             let events = self.archive.get_later_events(&context.io.store, agent, tip);
+            let read_count =
+                1 + READS_PER_LATER_EVENT * events.len() + evidence_bytes / EVIDENCE_BYTES_PER_READ;
+            if !context.charge_reads(link, read_count) {
+                return;
+            }
             if !events.is_empty() {
                 self.watchers.queued_events.entry(link).or_default().extend(events);
                 self.watchers.has_new_pushes = true;
@@ -101,17 +117,20 @@ impl Broadcast {
         evidence: Evidence,
     ) {
         let (agent, byte_count) = (evidence.agent(), codec::compute_encoded_size(&evidence));
-        let bucket = &mut self.watchers.links.entry(link).or_default().evidence_bucket;
-        if !bucket.try_take(EVIDENCE_RATE, context.io.now.monotonic, byte_count as u64) {
+        let Some(invitation) = context.links.get_invitation(link) else { return };
+        if !context.charge_reads(link, byte_count / EVIDENCE_BYTES_PER_READ) {
             return;
         }
         if !witness.has_evidence(context, agent) {
+            let bucket = &mut self.watchers.accounts.entry(invitation).or_default().evidence_bucket;
+            if !bucket.try_take(EVIDENCE_RATE, context.io.now.monotonic, byte_count as u64) {
+                return;
+            }
             if let Err(error) = evidence.verify() {
                 return context.reject_link(link, error.to_string());
             }
-            let reporter = context.links.get_invitation(link);
             // This hub's groups must freeze their agent, even if the evidence is not broadcast.
-            if !self.publish_evidence(context, witness, &evidence, reporter)
+            if !self.publish_evidence(context, witness, &evidence, Some(invitation))
                 && witness.get_agent(context, agent).is_none()
             {
                 return;
@@ -122,13 +141,21 @@ impl Broadcast {
         context.io.send(link, BroadcastFrame::Evidence(evidence));
     }
 
-    fn push_stored_evidence(&mut self, context: &mut Context, link: LinkId, agent: AgentId) {
+    /// Returns the size of the evidence that it sent.
+    fn push_stored_evidence(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        agent: AgentId,
+    ) -> usize {
         if self.archive.contains(BulletinId::for_evidence(agent))
             && self.watchers.sent_evidence.get(&(link, agent)).is_none()
             && let Some(evidence) = self.archive.get_evidence(&context.io.store, agent)
         {
             self.watchers.send_evidence(context, link, &evidence);
+            return codec::compute_encoded_size(&evidence);
         }
+        0
     }
 }
 
@@ -156,9 +183,9 @@ impl Watchers {
     pub fn remove_link(&mut self, link: LinkId) {
         self.links_watching_all.swap_remove(&link);
         self.unconfirmed_tags.swap_remove(&link);
-        for prefix in
-            self.links.swap_remove(&link).into_iter().flat_map(|watcher| watcher.agent_prefixes)
-        {
+        let Some(watcher) = self.links.swap_remove(&link) else { return };
+        self.accounts[&watcher.invitation].watch_count -= watcher.agent_prefixes.len();
+        for prefix in watcher.agent_prefixes {
             self.watches.remove(&(prefix, link));
         }
     }
@@ -194,12 +221,18 @@ impl Watchers {
         self.next_push_at
     }
 
-    fn add_watch(&mut self, link: LinkId, agent: AgentId) {
-        let prefixes = &mut self.links.entry(link).or_default().agent_prefixes;
-        if self.watches.len() >= MAX_WATCH_COUNT || prefixes.len() >= MAX_WATCH_COUNT_PER_LINK {
+    fn add_watch(&mut self, link: LinkId, invitation: InvitationId, agent: AgentId) {
+        let watcher = Watcher { invitation, agent_prefixes: Vec::new() };
+        let prefixes = &mut self.links.entry(link).or_insert(watcher).agent_prefixes;
+        let watch_count = &mut self.accounts.entry(invitation).or_default().watch_count;
+        if self.watches.len() >= MAX_WATCH_COUNT
+            || *watch_count >= MAX_WATCH_COUNT_PER_INVITATION
+            || prefixes.len() >= MAX_WATCH_COUNT_PER_LINK
+        {
             self.links_watching_all.insert(link);
         } else if self.watches.insert((get_agent_prefix(agent), link)) {
             prefixes.push(get_agent_prefix(agent));
+            *watch_count += 1;
         }
     }
 
@@ -238,6 +271,7 @@ impl Default for Watchers {
         Self {
             watches: BTreeSet::new(),
             links: HashMap::default(),
+            accounts: HashMap::default(),
             links_watching_all: HashSet::default(),
             queued_events: HashMap::default(),
             new_event_count: 0,

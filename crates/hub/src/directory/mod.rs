@@ -24,6 +24,8 @@ use crate::witness::Witness;
 /// admits a few searches of 1,000 hubs.
 const SEARCH_RATE: Rate = Rate { tokens_per_second: 4_000, burst_tokens: 40_000 };
 const SEARCH_COST: u64 = 10;
+/// A node's searches also count towards its invitation's reads, whichever link they use.
+const READS_PER_TOKEN: usize = 4;
 /// The searching node has its own timeout, so an unanswered search is simply evicted.
 const FORWARD_CAPACITY: usize = 16_384;
 const BUCKET_CAPACITY: usize = 16_384;
@@ -77,6 +79,10 @@ impl Directory {
                     let size_kibibytes = codec::compute_encoded_size(&page) as u64 / 1024;
                     bucket.take_tokens(SEARCH_RATE, now, read_count + size_kibibytes);
                     context.io.send_early(link, DirectoryFrame::Found { tag, page: Some(page) });
+                    context.charge_reads(
+                        link,
+                        READS_PER_TOKEN * (SEARCH_COST + read_count + size_kibibytes) as usize,
+                    );
                 } else if is_admitted && role == LinkRole::Node {
                     let tag = self.record_forward(hub, link, tag);
                     context

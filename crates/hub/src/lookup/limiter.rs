@@ -1,12 +1,12 @@
 //! Bounds the CPU, bandwidth and memory that each link can spend on lookups.
 //!
-//! A token is about 10 µs of work: one query, or 1 KiB of a reply. Strangers also share one budget,
-//! so they cannot crowd out nodes and hubs by opening more links. Shown events have a budget of
-//! their own per link, so no one else's traffic can block an emergency rotation.
+//! A token is about 10 µs of work: one query, or 1 KiB of a reply. All strangers share a second
+//! budget, and so do the links of each invitation, so more links gain nothing. Shown events have a
+//! budget of their own per link, so no one else's traffic can block an emergency rotation.
 
 use serde::Serialize;
 use zoweave_protocol::collections::{Cache, HashMap};
-use zoweave_protocol::{AgentId, codec};
+use zoweave_protocol::{AgentId, InvitationId, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
@@ -17,6 +17,7 @@ const STRANGER_RATE: Rate = Rate { tokens_per_second: 10_000, burst_tokens: 30_0
 const ALL_STRANGERS_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 75_000 };
 /// A node with 10,000 agents resolves a new peer for each at once.
 const NODE_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 100_000 };
+const INVITATION_RATE: Rate = Rate { tokens_per_second: 50_000, burst_tokens: 1_000_000 };
 const HUB_RATE: Rate = Rate { tokens_per_second: 100_000, burst_tokens: 400_000 };
 /// In events. A node with 10,000 agents shows an emergency rotation of each at once.
 const SHOW_RATE: Rate = Rate { tokens_per_second: 5_000, burst_tokens: 50_000 };
@@ -36,7 +37,8 @@ const AGENT_BUCKET_CAPACITY: usize = 16_384;
 
 pub(crate) struct Limiter {
     links: HashMap<LinkId, LinkBudget>,
-    all_strangers: TokenBucket,
+    /// By invitation. All strangers share the key `None`.
+    shared_buckets: HashMap<Option<InvitationId>, TokenBucket>,
     extensions: Cache<AgentId, TokenBucket>,
     fallbacks: TokenBucket,
     open_count: usize,
@@ -144,8 +146,13 @@ impl Limiter {
             LinkRole::InboundHub(_) | LinkRole::OutboundHub(_) => HUB_RATE,
         });
         let own = rate.map(|rate| (&mut self.links.entry(link).or_default().requests, rate));
-        let shared = (&mut self.all_strangers, ALL_STRANGERS_RATE);
-        own.into_iter().chain((role == Some(LinkRole::Stranger)).then_some(shared))
+        let shared_rate = match role {
+            Some(LinkRole::Stranger) => Some(ALL_STRANGERS_RATE),
+            Some(LinkRole::Node) => Some(INVITATION_RATE),
+            _ => None,
+        };
+        let shared_entry = self.shared_buckets.entry(context.links.get_invitation(link));
+        own.into_iter().chain(shared_rate.map(|rate| (shared_entry.or_default(), rate)))
     }
 }
 
@@ -153,7 +160,7 @@ impl Default for Limiter {
     fn default() -> Self {
         Self {
             links: HashMap::default(),
-            all_strangers: TokenBucket::default(),
+            shared_buckets: HashMap::default(),
             extensions: Cache::new(AGENT_BUCKET_CAPACITY),
             fallbacks: TokenBucket::default(),
             open_count: 0,

@@ -1,6 +1,6 @@
 //! Bounds what the holder of one invitation can make the hub store and queue.
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -24,7 +24,7 @@ const EMERGENCY_COST: u64 = 60;
 /// An agent that drops out of the cache gets a full allowance again.
 const EMERGENCY_BUCKET_CAPACITY: usize = 65_536;
 
-/// Rate limits per invitation.
+/// Limits per invitation.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct SessionLimits {
@@ -33,9 +33,16 @@ pub struct SessionLimits {
     pub agent_burst: u64,
     pub rotations_per_second: NonZeroU64,
     pub rotation_burst: u64,
+    /// Reads for watch lists, agent listings and searches, at about 1 µs each.
+    pub reads_per_second: NonZeroU64,
+    pub read_burst: u64,
+    /// Open links.
+    pub links: NonZeroUsize,
 }
 
 /// The bursts create a hub's 100,000 agents, and rotate them, more than twice without a delay.
+/// Half of the read burst covers the watch lists of 8 million pins, and the rate is a tenth of a
+/// core. 8,000 links can be replaced three times before the first of them time out.
 impl Default for SessionLimits {
     fn default() -> Self {
         Self {
@@ -43,11 +50,25 @@ impl Default for SessionLimits {
             agent_burst: 250_000,
             rotations_per_second: const { NonZeroU64::new(100).unwrap() },
             rotation_burst: 1_000_000,
+            reads_per_second: const { NonZeroU64::new(100_000).unwrap() },
+            read_burst: 20_000_000,
+            links: const { NonZeroUsize::new(32_768).unwrap() },
         }
     }
 }
 
 impl SessionLimits {
+    /// Leaves an eighth of the process's descriptors to the store and to the other links.
+    #[must_use]
+    pub fn limit_to_descriptors(self, descriptor_limit: u64) -> Self {
+        let max_links = usize::try_from(descriptor_limit / 8 * 7).ok().and_then(NonZeroUsize::new);
+        Self { links: max_links.map_or(self.links, |max_links| max_links.min(self.links)), ..self }
+    }
+
+    pub(crate) fn read_rate(self) -> Rate {
+        Rate { tokens_per_second: self.reads_per_second.get(), burst_tokens: self.read_burst }
+    }
+
     fn creation_rate(self) -> Rate {
         Rate { tokens_per_second: self.agents_per_second.get(), burst_tokens: self.agent_burst }
     }
@@ -71,12 +92,20 @@ struct Account {
     creation_bucket: TokenBucket,
     rotation_bucket: TokenBucket,
     pending_entry_count: Arc<AtomicUsize>,
+    link_count: Arc<AtomicUsize>,
 }
 
-/// Counts towards an invitation's pending entries until it is dropped.
+/// Counts towards an invitation's pending entries or links until it is dropped.
 pub(super) struct Charge {
     entry_count: usize,
     total: Arc<AtomicUsize>,
+}
+
+impl Charge {
+    fn try_new(total: &Arc<AtomicUsize>, entry_count: usize, limit: usize) -> Option<Self> {
+        let is_within_limit = total.fetch_add(entry_count, Relaxed) + entry_count <= limit;
+        is_within_limit.then_some(Self { entry_count, total: total.clone() })
+    }
 }
 
 impl Drop for Charge {
@@ -100,10 +129,17 @@ impl Limiter {
         invitation: InvitationId,
         entry_count: usize,
     ) -> Option<Charge> {
-        let total = self.accounts.entry(invitation).or_default().pending_entry_count.clone();
-        let is_within_limit =
-            total.fetch_add(entry_count, Relaxed) + entry_count <= MAX_PENDING_ENTRY_COUNT;
-        is_within_limit.then_some(Charge { entry_count, total })
+        let total = &self.accounts.entry(invitation).or_default().pending_entry_count;
+        Charge::try_new(total, entry_count, MAX_PENDING_ENTRY_COUNT)
+    }
+
+    pub fn admit_link(
+        &mut self,
+        limits: SessionLimits,
+        invitation: InvitationId,
+    ) -> Option<Charge> {
+        let total = &self.accounts.entry(invitation).or_default().link_count;
+        Charge::try_new(total, 1, limits.links.get())
     }
 
     pub fn admit_creation(

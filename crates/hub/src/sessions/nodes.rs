@@ -10,6 +10,7 @@ use zoweave_runtime::{LinkId, Table};
 use super::limits::{Charge, MAX_PENDING_ENTRY_COUNT};
 use super::{Sessions, Timer};
 use crate::Context;
+use crate::limits::Limit;
 use crate::links::LinkRole;
 use crate::witness::Witness;
 
@@ -44,6 +45,7 @@ pub(super) struct NodeLink {
     pub probing_agents: HashSet<AgentId>,
     /// After [`SessionFrame::Leave`], the number of agents whose detach round is incomplete.
     leaving_agent_count: Option<usize>,
+    _charge: Charge,
 }
 
 impl Default for Admission {
@@ -105,19 +107,28 @@ impl Sessions {
         if self.is_stopping {
             return context.close_link(link);
         }
+        let (id, limits) = (invitation.id, context.config.session_limits);
+        if let Err(message) = self.admission.check_invitation(context, invitation) {
+            return context.reject_link(link, message);
+        }
+        let Some(charge) = self.limiter.admit_link(limits, id) else {
+            let detail = format!("invitation {id} is at the hub's limit of {} links", limits.links);
+            return context.reject_for_limit(link, Limit::Links, detail);
+        };
+        if !context.require_read_budget(link, id) {
+            return;
+        }
         let node = NodeLink {
             binding,
-            invitation: invitation.id,
+            invitation: id,
             process_id,
             agents: HashSet::default(),
             sent_probe: 0,
             answered_probe: 0,
             probing_agents: HashSet::default(),
             leaving_agent_count: None,
+            _charge: charge,
         };
-        if let Err(message) = self.admission.check_invitation(context, invitation) {
-            return context.reject_link(link, message);
-        }
         context.admit_node(link, node.invitation);
         self.nodes.insert(link, node);
         self.admission.latest_links.insert(process_id, link);

@@ -10,6 +10,9 @@ use super::limits::Charge;
 use crate::Context;
 use crate::witness::Witness;
 
+/// The index row, the entry, the inception, and their encoding.
+const READS_PER_LISTED_AGENT: usize = 4;
+
 pub(super) struct ListRequest {
     pub link: LinkId,
     pub owner_tag: OwnerTag,
@@ -26,19 +29,24 @@ impl Sessions {
             return;
         };
         let ListRequest { link, owner_tag, after, known_agents, .. } = request;
+        if !self.accepts_logins(link) {
+            return;
+        }
         let list_agents = |limit| witness.list_registered_agents(context, owner_tag, after, limit);
-        let is_known =
-            after.is_none() && known_agents == list_agents(usize::MAX).into_iter().collect();
+        let all_agents = if after.is_none() { list_agents(usize::MAX) } else { Vec::new() };
+        let is_known = after.is_none() && known_agents == all_agents.iter().copied().collect();
         let page = if is_known { Vec::new() } else { list_agents(MAX_BATCH_LENGTH) };
         let next = page.get(MAX_BATCH_LENGTH - 1).copied();
+        let read_count = 1 + all_agents.len() + READS_PER_LISTED_AGENT * page.len();
         let describe_agent = |agent| {
             let registration = witness.get_hosted_agent(context, agent)?.record.registration?;
             Some(RegisteredAgent {
-                inception: witness.read_log(context, agent, 0).into_iter().next()?,
+                inception: witness.get_hosted_inception(context, agent)?,
                 registration,
             })
         };
         let agents = page.into_iter().filter_map(describe_agent).collect();
         context.io.send_early(link, SessionFrame::Registrations { owner_tag, agents, next });
+        context.charge_reads(link, read_count);
     }
 }

@@ -113,6 +113,10 @@ impl Witness {
         self.own.replica.get_entry(&context.io.store, agent)
     }
 
+    pub fn get_hosted_inception(&self, context: &Context, agent: AgentId) -> Option<KeyEvent> {
+        self.own.replica.get_event(&context.io.store, agent, 0)
+    }
+
     /// Lists the own group's entries in ascending order, for the agents above `after`.
     pub fn list_hosted_agents(
         &self,

@@ -233,7 +233,12 @@ impl Replica {
         std::mem::take(&mut self.log_changes)
     }
 
-    fn get_event(&self, store: &Store, agent: AgentId, sequence_number: u32) -> Option<KeyEvent> {
+    pub fn get_event(
+        &self,
+        store: &Store,
+        agent: AgentId,
+        sequence_number: u32,
+    ) -> Option<KeyEvent> {
         store.get(&EVENTS, &(self.row.number, agent, sequence_number))
     }
 

@@ -7,6 +7,7 @@ mod directory;
 mod distant_hubs;
 mod duplicity;
 mod forged_records;
+mod invitation_limits;
 mod lookup;
 mod revocation;
 pub mod support;

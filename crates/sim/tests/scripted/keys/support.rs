@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use zoweave_client::types::{EventData, RotateRequest};
+use zoweave_hub::limits::Limit;
+use zoweave_hub::{Command, Reply};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::content::MessageContent;
 use zoweave_protocol::key_log::RotationKind;
@@ -55,6 +57,13 @@ pub fn set_rotation_quota(simulation: &mut Simulation, quota_bytes: u64) {
         simulation.restart_host(Host::Hub(hub), StopKind::Graceful);
         simulation.run_for(SECOND / 2);
     }
+}
+
+pub fn count_refusals(simulation: &mut Simulation, hub: usize, limit: Limit) -> u64 {
+    let Reply::Status(status) = simulation.call_hub(hub, Command::GetStatus) else {
+        panic!("hub {hub} returned no status");
+    };
+    status.refusal_counts.get(&limit).copied().unwrap_or(0)
 }
 
 /// Makes each agent's node pin the other agent.
