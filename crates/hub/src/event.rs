@@ -29,6 +29,8 @@ pub enum Event {
     PeerAppliedFederation { hub: HubId },
 
     // From the witness.
+    /// The recovering hub has caught up on `agent` and has its start number, so it may attach it.
+    AgentCurrent { agent: AgentId },
     /// The hub has caught up and replicated its start number, so it may attach agents.
     WitnessCurrent,
     /// The current hub has caught up again after a change of its cosigners, so it may attach agents.

@@ -24,6 +24,7 @@ define_rules! {
     HomeHubRechecksTip,
     HomeHubCatchesUp,
     CosignerCatchesUp,
+    AgentReadNeedsQuorum,
     ReadQuorumExcludesRecoveringMembers,
     CosignerConfirmsReplication,
     LoginAfterColdStart,

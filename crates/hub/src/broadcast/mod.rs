@@ -188,6 +188,9 @@ impl Broadcast {
                 self.reconciler.reset_neighbor(*hub);
             }
             Event::LinkClosed { link } => self.watchers.remove_link(*link),
+            Event::AgentCurrent { .. } => {
+                self.reconciler.start_synchronization_timeout(context.io.now.monotonic)
+            }
             Event::WitnessCurrent => {
                 self.reconciler.start_synchronization_timeout(context.io.now.monotonic);
                 self.publisher.request_announcement(witness);
@@ -336,15 +339,10 @@ impl Broadcast {
             return;
         }
         events.sort_by_key(KeyEvent::sequence_number);
-        let build_submission = |event: &KeyEvent| LogSubmission {
-            agent: event.agent(),
-            events: vec![event.clone()],
-            may_create: false,
-        };
-        witness.merge_logs_after_catch_up(context, events.iter().map(build_submission).collect());
+        witness.merge_events_after_catch_up(context, &events);
         // A possible fork does not wait for the catch-up.
         events.retain(|event| self.archive.is_contested(event));
-        witness.merge_logs(context, events.iter().map(build_submission).collect());
+        witness.merge_logs(context, events.iter().cloned().map(LogSubmission::from).collect());
         for event in &events {
             self.schedule_contested_rotation(context, witness, event);
         }

@@ -77,7 +77,9 @@ impl Lookup {
     pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match event {
             Event::WitnessCurrent | Event::WitnessResumed => self.held_queries.mark_all_changed(),
-            Event::AgentWitnessed { agent, .. } | Event::LogExtended { agent, .. } => {
+            Event::AgentCurrent { agent }
+            | Event::AgentWitnessed { agent, .. }
+            | Event::LogExtended { agent, .. } => {
                 self.held_queries.mark_changed(*agent);
             }
             Event::DuplicityFound { evidence } => self.held_queries.mark_changed(evidence.agent()),

@@ -168,6 +168,7 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
     let notice_wait = (mode == QueryMode::AwaitNotice).then_some(MAX_NOTICE_WAIT);
     let is_behind =
         |own_tip: Tip| known_tip.is_some_and(|tip| tip.sequence_number > own_tip.sequence_number);
+    let is_agent_current = home == context.hub_id && witness.poll_agent_current(agent);
     let (status, timeout) = match (witness.get_agent_status(context, agent), mode) {
         (AgentStatus::Duplicitous, _) => {
             let evidence = witness.get_evidence(context, agent);
@@ -192,7 +193,11 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
                 (true, _) => (AnswerStatus::Withheld, None),
             }
         }
-        (AgentStatus::Withheld, _) => (AnswerStatus::Withheld, notice_wait),
+        (AgentStatus::Withheld, _) => {
+            // Such a hub has reached its cosigners, and needs one read and one round for the agent.
+            let is_catching_up = witness.start_number().is_some() && !is_agent_current;
+            (AnswerStatus::Withheld, notice_wait.or(is_catching_up.then_some(ROUND_TIMEOUT)))
+        }
         (AgentStatus::Unverifiable, _) => (AnswerStatus::Unverifiable, notice_wait),
         (AgentStatus::Active, _) => {
             let notice = witness.get_notice(context, agent);

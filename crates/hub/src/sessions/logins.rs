@@ -70,6 +70,7 @@ impl Sessions {
         pending: &mut PendingLogin,
     ) -> Option<()> {
         let Login { agent, tip, .. } = pending.login;
+        let is_current = witness.poll_agent_current(agent);
         let entry = witness.get_hosted_agent(context, agent);
         let may_be_duplicitous = entry.as_ref().is_none_or(|entry| entry.is_duplicitous);
         let evidence = may_be_duplicitous.then(|| witness.get_evidence(context, agent)).flatten();
@@ -89,7 +90,7 @@ impl Sessions {
             }
             (_, entry) => {
                 // The catch-up will probably bring the events, from fewer peers than the nodes are.
-                witness.start_number()?;
+                is_current.then_some(())?;
                 let log_length = entry.map_or(0, |entry| entry.key_state.tip.sequence_number + 1);
                 // A log that is not longer conflicts with the hub's, anywhere from the inception on.
                 let first_unknown = if tip.sequence_number >= log_length { log_length } else { 0 };
@@ -138,7 +139,7 @@ impl Sessions {
             self.send_verdict(pending, Verdict::Refused(LoginRefusal::InvalidProof));
             return Some(());
         }
-        witness.start_number()?;
+        witness.poll_agent_current(agent).then_some(())?;
         if self.is_outdated_login(pending) {
             self.send_verdict(pending, Verdict::Retry);
             return Some(());

@@ -165,7 +165,12 @@ impl Sessions {
     ) {
         match event {
             Event::LinkClosed { link } => self.handle_link_closed(context, *link),
+            Event::AgentCurrent { agent } => {
+                self.wake_logins(*agent);
+                self.repeat_announcement(context, witness, *agent);
+            }
             Event::WitnessCurrent | Event::WitnessResumed => {
+                self.waiting_mail.provisional_processes = HashMap::default();
                 self.due_agents.extend(self.waiting_logins.keys())
             }
             // The witness renews any notice that the new version invalidates.
@@ -237,7 +242,7 @@ impl Sessions {
     fn has_batch_work(&self, witness: &Witness) -> bool {
         !self.unverified_logins.is_empty()
             || !self.due_agents.is_empty()
-            || (!self.list_requests.is_empty() && witness.start_number().is_some())
+            || (!self.list_requests.is_empty() && witness.is_current_for_all())
     }
 
     /// Stores every final version at once. Even if the cosigners stop before the rounds complete,

@@ -24,7 +24,7 @@ pub(super) struct ListRequest {
 impl Sessions {
     /// Answers the oldest request. A recovering hub's list could be incomplete, so it answers none.
     pub(super) fn answer_list_request(&mut self, context: &mut Context, witness: &Witness) {
-        let Some(request) = self.list_requests.pop_front_if(|_| witness.start_number().is_some())
+        let Some(request) = self.list_requests.pop_front_if(|_| witness.is_current_for_all())
         else {
             return;
         };

@@ -15,7 +15,7 @@ use crate::Context;
 
 /// The most logs in one request.
 pub(super) const MAX_LOG_COUNT: usize = MAX_ROUND_ENTRY_COUNT;
-/// Bounds the outstanding requests to one peer for one source: two for each open round.
+/// Bounds the outstanding requests to one peer for one purpose: two for each open round.
 const MAX_REQUEST_COUNT: usize = 256;
 
 #[derive(Default)]
@@ -27,8 +27,26 @@ pub(super) struct Downloads {
 
 pub(super) struct Download {
     pub peer: HubId,
-    pub source: LogSource,
+    pub purpose: Purpose,
+    pub agents: Vec<AgentId>,
     deadline: Instant,
+}
+
+/// What a member merges updates for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    Round,
+    Pull,
+    AgentRead,
+}
+
+impl From<Purpose> for LogSource {
+    fn from(purpose: Purpose) -> Self {
+        match purpose {
+            Purpose::Round => Self::Round,
+            Purpose::Pull | Purpose::AgentRead => Self::CatchUp,
+        }
+    }
 }
 
 impl Downloads {
@@ -39,17 +57,19 @@ impl Downloads {
         context: &mut Context,
         group: &Group,
         peer: HubId,
-        source: LogSource,
+        purpose: Purpose,
         logs: &[(AgentId, u32)],
     ) -> bool {
         logs.chunks(MAX_LOG_COUNT).all(|logs| {
             self.last_request_id += 1;
             let request = GroupRequest::ReadLogs(logs.to_vec());
-            let is_sent = self.count_requests(peer, source) < MAX_REQUEST_COUNT
+            let is_sent = self.count_requests(peer, purpose) < MAX_REQUEST_COUNT
                 && send_request(context, group, peer, self.last_request_id, request);
             if is_sent {
                 let deadline = context.io.now.monotonic + REQUEST_TIMEOUT;
-                self.requests.insert(self.last_request_id, Download { peer, source, deadline });
+                let agents = logs.iter().map(|&(agent, _)| agent).collect();
+                self.requests
+                    .insert(self.last_request_id, Download { peer, purpose, agents, deadline });
             }
             is_sent
         })
@@ -61,9 +81,9 @@ impl Downloads {
         self.requests.remove(&request_id)
     }
 
-    pub fn count_requests(&self, peer: HubId, source: LogSource) -> usize {
+    pub fn count_requests(&self, peer: HubId, purpose: Purpose) -> usize {
         let downloads = self.requests.values();
-        downloads.filter(|download| download.peer == peer && download.source == source).count()
+        downloads.filter(|download| download.peer == peer && download.purpose == purpose).count()
     }
 
     pub fn cancel_requests(&mut self, peer: HubId) {

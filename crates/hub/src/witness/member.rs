@@ -2,21 +2,24 @@
 
 use zoweave_protocol::record_proof::{RecordProofs, build_record_proofs};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
-use zoweave_protocol::{Group, HubId, Instant, key_log};
+use zoweave_protocol::{AgentId, Group, HubId, Instant, key_log};
 
+use super::GroupStatus;
 use super::budget::Budget;
 use super::catch_up::{self, CatchUp, Quorum};
-use super::downloads::Downloads;
+use super::downloads::{Download, Downloads, Purpose};
 use super::frames::{FrameQueue, InboundFrame};
 use super::replica::{LogChanges, Replica, UpdateBatch};
 use super::validation::is_within_limits;
-use super::{GroupStatus, LogSource};
 use crate::Context;
 
 /// A member's part in rounds.
 pub(super) trait Role {
     /// The member has caught up, after its start or after a change of the group. It may sign.
     fn handle_caught_up(&mut self, context: &mut Context, replica: &mut Replica, quorum: Quorum);
+
+    /// The recovering member has merged the group's counters from a read quorum. The call repeats.
+    fn handle_counters_merged(&mut self, _: &mut Context, _: &mut Replica) {}
 
     /// Handles a frame of a round. The updates in it are merged already.
     fn handle_frame(&mut self, context: &mut Context, replica: &mut Replica, inbound: InboundFrame);
@@ -82,6 +85,18 @@ impl<R: Role + ?Sized> Member<R> {
         }
     }
 
+    /// Has a recovering home hub catch up on `agent` ahead of the others.
+    pub fn prioritize_agent(&mut self, agent: AgentId) {
+        if !self.is_current() && self.catch_up.agent_reads.add_agent(agent) {
+            self.request_flush();
+        }
+    }
+
+    /// Returns the prioritized agents that are now merged from a read quorum.
+    pub fn take_caught_up_agents(&mut self) -> Vec<AgentId> {
+        self.catch_up.agent_reads.take_completed()
+    }
+
     /// Applies a new federation version, in which the group may be the same.
     pub fn update_group(&mut self, context: &mut Context, group: Group) {
         if group != self.replica.group {
@@ -120,6 +135,7 @@ impl<R: Role + ?Sized> Member<R> {
     pub fn handle_disconnect(&mut self, peer: HubId) {
         if self.replica.group.contains(peer) {
             self.catch_up.cancel_pull(peer);
+            self.catch_up.agent_reads.remove_cosigner(peer);
             self.downloads.cancel_requests(peer);
             self.request_flush();
         }
@@ -159,7 +175,7 @@ impl<R: Role + ?Sized> Member<R> {
         }
         let Self { replica, frames, catch_up, downloads, role, .. } = self;
         while let Some(download) = downloads.pop_expired(now) {
-            if download.source == LogSource::CatchUp {
+            if download.purpose == Purpose::Pull {
                 catch_up.restart_pull(context, replica, download.peer);
             }
         }
@@ -170,6 +186,8 @@ impl<R: Role + ?Sized> Member<R> {
         let may_finish = fetch_deadline.is_none();
         if let Some(quorum) = catch_up.flush(context, replica, downloads, budget, may_finish) {
             role.handle_caught_up(context, replica, quorum);
+        } else if may_finish && catch_up.agent_reads.has_quorum(replica) {
+            role.handle_counters_merged(context, replica);
         }
         role.flush(context, replica, budget);
         replica.rehash_if_due(context, budget);
@@ -208,7 +226,7 @@ impl<R: Role + ?Sized> Member<R> {
                     // The link authenticates the home hub, so its signatures need no check.
                     let updates = &proposal.updates;
                     let proofs = build_record_proofs(updates, &proposal.record_signatures);
-                    self.merge_updates(context, budget, peer, updates, proofs, LogSource::Round);
+                    self.merge_updates(context, budget, peer, updates, proofs, Purpose::Round);
                     self.role.handle_frame(context, &mut self.replica, inbound);
                 }
             }
@@ -232,7 +250,7 @@ impl<R: Role + ?Sized> Member<R> {
                 inbound.requester().send_reply(context, reply);
             }
             GroupBody::Reply(GroupReply::Corrections(updates)) => {
-                self.merge_reply(context, budget, peer, updates, LogSource::Round);
+                self.merge_reply(context, budget, peer, updates, Purpose::Round);
             }
             GroupBody::Reply(GroupReply::Summary(summary)) => {
                 self.replica.merge_signed_counters(&mut context.io.store, &summary.counters);
@@ -242,7 +260,7 @@ impl<R: Role + ?Sized> Member<R> {
                 self.catch_up.restart_pull(context, &self.replica, peer);
             }
             GroupBody::Reply(GroupReply::Fetched { updates, next_agent }) => {
-                self.merge_reply(context, budget, peer, updates, LogSource::CatchUp);
+                self.merge_reply(context, budget, peer, updates, Purpose::Pull);
                 self.catch_up.handle_fetched(
                     context,
                     &mut self.replica,
@@ -252,14 +270,8 @@ impl<R: Role + ?Sized> Member<R> {
                 );
             }
             GroupBody::Reply(GroupReply::Logs(updates)) => {
-                // Asking again after a reply without content would never end.
-                let has_content = updates
-                    .iter()
-                    .any(|update| !update.events.is_empty() || update.evidence.is_some());
-                if let Some(download) = self.downloads.take_request(peer, request_id)
-                    && has_content
-                {
-                    self.merge_reply(context, budget, peer, updates, download.source);
+                if let Some(download) = self.downloads.take_request(peer, request_id) {
+                    self.merge_download(context, budget, download, updates);
                 }
             }
             GroupBody::Reply(
@@ -270,16 +282,39 @@ impl<R: Role + ?Sized> Member<R> {
         }
     }
 
+    fn merge_download(
+        &mut self,
+        context: &mut Context,
+        budget: &mut Budget,
+        Download { peer, purpose, agents, .. }: Download,
+        updates: &[AgentUpdate],
+    ) {
+        budget.charge_updates(updates);
+        let proofs = self.replica.verify_record_proofs(updates);
+        let missing_logs = self.replica.merge_updates(context, updates, proofs, purpose.into());
+        // Asking again after a reply without content would never end.
+        if updates.iter().any(|update| !update.events.is_empty() || update.evidence.is_some()) {
+            self.request_missing_logs(context, peer, purpose, &missing_logs);
+        }
+        if purpose == Purpose::AgentRead {
+            for agent in agents {
+                if missing_logs.iter().all(|(missing, _)| *missing != agent) {
+                    self.catch_up.agent_reads.record_merge(&self.replica, peer, agent);
+                }
+            }
+        }
+    }
+
     fn merge_reply(
         &mut self,
         context: &mut Context,
         budget: &mut Budget,
         peer: HubId,
         updates: &[AgentUpdate],
-        source: LogSource,
+        purpose: Purpose,
     ) {
         let proofs = self.replica.verify_record_proofs(updates);
-        self.merge_updates(context, budget, peer, updates, proofs, source);
+        self.merge_updates(context, budget, peer, updates, proofs, purpose);
     }
 
     fn merge_updates(
@@ -289,13 +324,23 @@ impl<R: Role + ?Sized> Member<R> {
         peer: HubId,
         updates: &[AgentUpdate],
         proofs: RecordProofs,
-        source: LogSource,
+        purpose: Purpose,
     ) {
         budget.charge_updates(updates);
-        let missing_logs = self.replica.merge_updates(context, updates, proofs, source);
-        let group = &self.replica.group;
-        let is_requested = self.downloads.request_logs(context, group, peer, source, &missing_logs);
-        if !is_requested && source == LogSource::CatchUp {
+        let missing_logs = self.replica.merge_updates(context, updates, proofs, purpose.into());
+        self.request_missing_logs(context, peer, purpose, &missing_logs);
+    }
+
+    fn request_missing_logs(
+        &mut self,
+        context: &mut Context,
+        peer: HubId,
+        purpose: Purpose,
+        logs: &[(AgentId, u32)],
+    ) {
+        let is_requested =
+            self.downloads.request_logs(context, &self.replica.group, peer, purpose, logs);
+        if !is_requested && purpose == Purpose::Pull {
             // Without those events the pull must not count as complete.
             self.catch_up.restart_pull(context, &self.replica, peer);
         }

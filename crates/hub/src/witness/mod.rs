@@ -6,8 +6,8 @@
 //!
 //! 1. The home hub signs a notice last, after `t` cosigners have stored the tip and signed
 //!    ([`home`], [`cosigner`]). Any two sets of `t` cosigners intersect.
-//! 2. After every start, a member signs nothing until it has merged the state of enough other
-//!    members to include a signer of every earlier notice ([`catch_up`]).
+//! 2. After every start, a member signs nothing for an agent until it has merged its state from
+//!    enough other members to include a signer of every earlier notice ([`catch_up`]).
 //!
 //! The replicated state only grows ([`replica`]), so it can be merged from anyone in any order.
 //! docs/protocol/groups.md specifies the rules.
@@ -16,6 +16,7 @@ mod announcements;
 mod budget;
 mod catch_up;
 mod cosigner;
+mod deferred_events;
 mod downloads;
 mod evidence;
 mod frames;
@@ -37,6 +38,7 @@ use zoweave_runtime::LinkId;
 use self::announcements::Announcements;
 use self::budget::Budget;
 use self::cosigner::Cosigner;
+use self::deferred_events::DeferredEvents;
 use self::frames::InboundFrame;
 use self::home::Home;
 use self::member::{Member, Role};
@@ -50,14 +52,10 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// that stop together complete each other's detach rounds.
 const STOP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
-/// One rotation of each agent of the largest hub, in about 60 MiB. Beyond it nothing is deferred.
-const MAX_DEFERRED_LOG_COUNT: usize = 131_072;
-
 pub struct Witness {
     own: Member<Home>,
     cosigned: Vec<Member<Cosigner>>,
-    /// Logs to merge once the hub has caught up in its own group.
-    deferred_logs: Vec<LogSubmission>,
+    deferred_events: DeferredEvents,
     announcements: Announcements,
     budget: Budget,
     stop: Option<GracefulStop>,
@@ -95,7 +93,7 @@ impl Witness {
         let mut witness = Self {
             own,
             cosigned: Vec::new(),
-            deferred_logs: Vec::new(),
+            deferred_events: DeferredEvents::default(),
             announcements: Announcements::default(),
             budget,
             stop: None,
@@ -134,16 +132,25 @@ impl Witness {
     }
 
     /// As [`Self::merge_logs`], for events that the group probably has. A recovering hub merges them
-    /// after its catch-up and before its first notice, so that they need no second verification and
-    /// no round.
-    pub fn merge_logs_after_catch_up(&mut self, context: &mut Context, logs: Vec<LogSubmission>) {
-        if self.status() == WitnessStatus::Current
-            || self.deferred_logs.len() >= MAX_DEFERRED_LOG_COUNT
-        {
-            self.merge_logs(context, logs);
-        } else {
-            self.deferred_logs.extend(logs);
-        }
+    /// after it has caught up on their agent and before that agent's first notice, so that they need
+    /// no second verification and no round.
+    pub fn merge_events_after_catch_up(&mut self, context: &mut Context, events: &[KeyEvent]) {
+        let is_current = self.status() == WitnessStatus::Current;
+        let events = events.iter().filter(|event| {
+            is_current
+                || self.own.role.is_current_for(event.agent())
+                || !self.deferred_events.try_insert(event)
+        });
+        let logs = events.cloned().map(LogSubmission::from).collect();
+        self.merge_logs(context, logs);
+    }
+
+    /// Returns whether the hub may attach `agent` and sign for it. If not, it catches up on `agent`
+    /// ahead of the others. [`Event::AgentCurrent`], [`Event::WitnessCurrent`] or
+    /// [`Event::WitnessResumed`] announces the change.
+    pub fn poll_agent_current(&mut self, agent: AgentId) -> bool {
+        self.own.prioritize_agent(agent);
+        self.own.role.is_current_for(agent)
     }
 
     /// As [`Self::propose_record`], and notes that the agent has proved its current key. That ends
@@ -214,8 +221,8 @@ impl Witness {
                 self.announcements.record_version(context, version)
             }
             Event::WitnessCurrent => {
-                let logs = std::mem::take(&mut self.deferred_logs);
-                self.merge_logs(context, logs);
+                let events = self.deferred_events.take_all();
+                self.merge_deferred_events(context, events);
             }
             Event::PeerConnected { hub } | Event::PeerAppliedFederation { hub } => {
                 self.members_mut().for_each(|member| member.handle_connect(context, hub));
@@ -250,6 +257,9 @@ impl Witness {
         self.propagate_log_changes(context);
         let fetch_deadline = self.announcements.get_deadline(context);
         self.own.flush(context, &mut self.budget, fetch_deadline);
+        if fetch_deadline.is_none() && self.start_number().is_some() {
+            self.serve_caught_up_agents(context);
+        }
         for member in &mut self.cosigned {
             member.flush(context, &mut self.budget, fetch_deadline);
         }
@@ -286,6 +296,30 @@ impl Witness {
             member.update_group(context, group.clone());
             self.cosigned.push(member);
         }
+    }
+
+    fn serve_caught_up_agents(&mut self, context: &mut Context) {
+        let agents = self.own.take_caught_up_agents();
+        if agents.is_empty() {
+            return;
+        }
+        let events = self.deferred_events.take_for_agents(&agents);
+        self.merge_deferred_events(context, events);
+        agents.into_iter().for_each(|agent| self.own.role.mark_agent_current(context, agent));
+        self.own.request_flush();
+    }
+
+    /// Skips an event that is its log's tip, unless its statement would raise the fence.
+    fn merge_deferred_events(&mut self, context: &mut Context, mut events: Vec<KeyEvent>) {
+        events.retain(|event| {
+            let entry = self.own.replica.borrow_entry(&context.io.store, event.agent());
+            let fence = event.unverified_statement().map_or(0, |statement| statement.fence);
+            entry.is_none_or(|entry| {
+                entry.key_state.tip != event.tip() || entry.key_state.fence < fence
+            })
+        });
+        events.sort_by_key(KeyEvent::sequence_number);
+        self.merge_logs(context, events.into_iter().map(LogSubmission::from).collect());
     }
 
     fn propose_entry(
@@ -333,6 +367,12 @@ impl Witness {
     fn members_mut(&mut self) -> impl Iterator<Item = &mut Member<dyn Role>> {
         std::iter::once(&mut self.own as _)
             .chain(self.cosigned.iter_mut().map(|member| member as _))
+    }
+}
+
+impl From<KeyEvent> for LogSubmission {
+    fn from(event: KeyEvent) -> Self {
+        Self { agent: event.agent(), events: vec![event], may_create: false }
     }
 }
 

@@ -60,10 +60,14 @@ impl Witness {
         self.own.role.status()
     }
 
-    /// The number for this process's epochs. It is absent until the hub is current, and while it
-    /// catches up after a change of its cosigners.
+    /// The number for this process's epochs. It is absent until a round has replicated it.
     pub fn start_number(&self) -> Option<u64> {
         self.own.role.start_number()
+    }
+
+    /// Whether the hub is current, and is not catching up after a change of its cosigners.
+    pub fn is_current_for_all(&self) -> bool {
+        self.own.role.is_active()
     }
 
     /// Whether this hub belongs to the group of `home` and has caught up there.
@@ -148,7 +152,7 @@ impl Witness {
             AgentStatus::Retired
         } else if entry.key_state.home_hub != context.hub_id {
             AgentStatus::HomedElsewhere(entry.key_state.home_hub)
-        } else if is_current
+        } else if (is_current || self.own.role.is_current_for(agent))
             && replica.group.home == context.hub_id
             && replica.is_valid_login_marker(entry.login_marker)
         {

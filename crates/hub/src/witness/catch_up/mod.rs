@@ -3,12 +3,14 @@
 //! A member pulls from each peer: it compares bucket fingerprints, fetches the entries that differ,
 //! and so ends up with everything that the peer held when it answered. [`quorum`] says which
 //! completed pulls make the member current. A pull runs on one link, so it never spans a restart of
-//! the peer, and its only cursor is an agent identifier, which a restore cannot reuse.
+//! the peer, and its only cursor is an agent identifier, which a restore cannot reuse. Meanwhile the
+//! home hub reads the agents that someone waits for ([`agent_reads`]).
 //!
 //! After a change of the group every member catches up again, and only the cosigners keep signing
 //! meanwhile. Once `t` cosigners have caught up, the change is settled: `t` members of the new group
 //! hold every earlier fact.
 
+mod agent_reads;
 mod pull;
 mod quorum;
 
@@ -22,13 +24,13 @@ use zoweave_protocol::wire::group::{
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::{LinkId, Store};
 
+use self::agent_reads::AgentReads;
 pub(super) use self::pull::AGENTS_PER_FETCH;
 use self::pull::{Claims, Pull};
 pub(super) use self::quorum::Quorum;
 use self::quorum::{MergedMembers, find_quorum};
-use super::LogSource;
 use super::budget::Budget;
-use super::downloads::Downloads;
+use super::downloads::{Downloads, Purpose};
 use super::frames::Requester;
 use super::replica::{Replica, UpdateBatch};
 use crate::Context;
@@ -43,6 +45,8 @@ pub(super) struct CatchUp {
     pulls: BTreeMap<HubId, Pull>,
     pull_count: u32,
     claims: Claims,
+    /// Empty unless this member is a recovering home hub.
+    pub agent_reads: AgentReads,
     /// The links that were told that this member has not caught up. A peer can have several, and
     /// the request on the one that it has abandoned can arrive last.
     subscribers: BTreeMap<LinkId, Requester>,
@@ -57,6 +61,7 @@ impl CatchUp {
             pulls: BTreeMap::new(),
             pull_count: 0,
             claims: Claims::new(),
+            agent_reads: AgentReads::default(),
             subscribers: BTreeMap::new(),
             reconcile_at: draw_reconciliation_time(context),
         }
@@ -71,6 +76,7 @@ impl CatchUp {
         self.merged = [(self.member, self.state().min(MemberState::Transitioning))].into();
         self.pulls.clear();
         self.claims.clear();
+        self.agent_reads = AgentReads::default();
         self.subscribers.clear();
     }
 
@@ -135,8 +141,12 @@ impl CatchUp {
         let differing_buckets = (summary.buckets.iter())
             .filter(|bucket| !is_caught_up || bucket.fingerprint.is_some())
             .filter(|bucket| !replica.matches_bucket(bucket));
-        if let Some(pull) = self.pulls.get_mut(&peer) {
-            pull.handle_summary(context, request_id, summary.state, differing_buckets);
+        if let Some(pull) = self.pulls.get_mut(&peer)
+            && pull.handle_summary(context, request_id, summary.state, differing_buckets)
+            && summary.state.is_current()
+            && (self.member, self.state()) == (replica.group.home, MemberState::Recovering)
+        {
+            self.agent_reads.add_cosigner(peer);
         }
     }
 
@@ -164,21 +174,22 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        downloads: &Downloads,
+        downloads: &mut Downloads,
         budget: &mut Budget,
         may_finish: bool,
     ) -> Option<Quorum> {
         self.handle_timeouts(context, replica);
+        self.agent_reads.send_requests(context, replica, downloads);
         // Taking turns spreads the fetches over the peers.
         let mut has_sent = true;
         while std::mem::take(&mut has_sent) {
             for (&peer, pull) in &mut self.pulls {
-                has_sent |= pull.has_window(downloads.count_requests(peer, LogSource::CatchUp))
+                has_sent |= pull.has_window(downloads.count_requests(peer, Purpose::Pull))
                     && pull.send_next_fetch(context, replica, &mut self.claims, budget);
             }
         }
         self.pulls.retain(|&peer, pull| {
-            let has_downloads = downloads.count_requests(peer, LogSource::CatchUp) > 0;
+            let has_downloads = downloads.count_requests(peer, Purpose::Pull) > 0;
             let Some(state) = pull.get_result().filter(|_| !has_downloads) else { return true };
             let merged_state = self.merged.entry(peer).or_insert(state);
             *merged_state = state.max(*merged_state);
@@ -198,12 +209,9 @@ impl CatchUp {
         if self.state() == MemberState::CaughtUp {
             return None;
         }
-        let read_quorum = match replica.is_settled() {
-            true => replica.group.read_quorum(),
-            false => replica.group.transitional_read_quorum(),
-        };
-        let quorum = find_quorum(&replica.group, read_quorum, self.member, &self.merged)?;
+        let quorum = find_quorum(&replica.group, replica.read_quorum(), self.member, &self.merged)?;
         self.merged.insert(self.member, MemberState::CaughtUp);
+        self.agent_reads = AgentReads::default();
         for subscriber in std::mem::take(&mut self.subscribers).into_values() {
             subscriber.send_reply(context, GroupReply::CaughtUp);
         }

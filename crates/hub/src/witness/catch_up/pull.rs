@@ -80,15 +80,16 @@ impl Pull {
         self.fetches.len() + download_count < REQUEST_WINDOW
     }
 
+    /// Returns whether the summary answers this pull's request.
     pub fn handle_summary<'a>(
         &mut self,
         context: &Context,
         request_id: u64,
         state: MemberState,
         differing_buckets: impl Iterator<Item = &'a BucketSummary>,
-    ) {
+    ) -> bool {
         if self.result.is_some() || request_id != self.last_request_id {
-            return;
+            return false;
         }
         let now = context.io.now.monotonic;
         self.claim_duration += 3 * now.duration_since(self.progress_at);
@@ -97,6 +98,7 @@ impl Pull {
             .take(Bucket::COUNT)
             .map(|summary| (summary.bucket, *summary))
             .collect();
+        true
     }
 
     /// Requests the next unclaimed buckets that still differ, and returns whether there were any.

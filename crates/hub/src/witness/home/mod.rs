@@ -1,14 +1,15 @@
 //! The home hub's state in its own group: its start number, cold starts and notices.
 //!
-//! After catching up, the hub raises the start number and replicates it with an empty round. Only
-//! then is it current. So the next process, even if restored, reads that number from its cosigners
-//! and takes a higher one, and no epoch is issued twice.
+//! After merging the group's counters, the hub raises the start number and replicates it with an
+//! empty round. So the next process, even if restored, reads that number from its cosigners and
+//! takes a higher one, and no epoch is issued twice. From then on the hub serves each agent on which
+//! it has caught up. It is current once it has caught up on all.
 
 mod alerts;
 mod round;
 mod rounds;
 
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::notice::EntrySet;
 use zoweave_protocol::wire::group::{GroupBody, GroupCounters, GroupReply};
@@ -26,10 +27,14 @@ use crate::{Context, Event};
 
 pub(super) struct Home {
     started_at: Instant,
-    /// The numbers that this process chose. Absent until it has caught up.
+    /// The numbers that this process chose. Absent until it has merged the group's.
     counters: Option<GroupCounters>,
     /// Whether a round has replicated the start number.
+    has_start_number: bool,
+    /// Whether the hub has its start number, and has caught up on all agents.
     is_current: bool,
+    /// The agents that the hub serves before it is current.
+    current_agents: HashSet<AgentId>,
     /// Whether the hub has caught up under the group's latest version. No round starts otherwise.
     is_caught_up: bool,
     rounds: Rounds,
@@ -43,7 +48,9 @@ impl Home {
         Self {
             started_at: context.io.now.monotonic,
             counters: None,
+            has_start_number: false,
             is_current: false,
+            current_agents: HashSet::default(),
             is_caught_up: false,
             rounds: Rounds::default(),
             notices: HashMap::default(),
@@ -69,8 +76,20 @@ impl Home {
         self.is_current && self.is_caught_up
     }
 
+    /// Whether the hub may attach `agent` and sign for it.
+    pub fn is_current_for(&self, agent: AgentId) -> bool {
+        self.is_active() || self.current_agents.contains(&agent)
+    }
+
     pub fn start_number(&self) -> Option<u64> {
-        self.counters.filter(|_| self.is_active()).map(|counters| counters.start_number)
+        self.counters.filter(|_| self.has_start_number).map(|counters| counters.start_number)
+    }
+
+    /// Serves `agent` from now on. The hub must have its start number.
+    pub fn mark_agent_current(&mut self, context: &mut Context, agent: AgentId) {
+        self.current_agents.insert(agent);
+        self.rounds.resume_agent(agent);
+        context.emit(Event::AgentCurrent { agent });
     }
 
     pub fn is_idle(&self) -> bool {
@@ -96,10 +115,20 @@ impl Home {
         let Some(counters) = &mut self.counters else { return };
         if replica.counters().cold_start_number > counters.cold_start_number {
             counters.cold_start_number = raise_cold_start_number(context, replica);
-            self.notices.clear();
-            self.alerts.handle_logins_required(context);
-            context.emit(Event::LoginsRequired);
+            self.require_logins(context);
         }
+    }
+
+    fn require_logins(&mut self, context: &mut Context) {
+        self.notices.clear();
+        self.alerts.handle_logins_required(context);
+        context.emit(Event::LoginsRequired);
+    }
+
+    /// Ends the open rounds. Their agents wait until the hub has caught up on them again.
+    fn stop_serving_agents(&mut self) {
+        self.current_agents.clear();
+        self.rounds.expire_rounds(Instant(u64::MAX));
     }
 
     /// Signs the entries that `t` cosigners have signed and whose tips are still the hub's own.
@@ -144,6 +173,7 @@ impl Home {
 
     fn become_current(&mut self, context: &mut Context, replica: &Replica) {
         self.is_current = true;
+        self.current_agents = HashSet::default();
         self.alerts.schedule_agent_scan(context);
         context.emit(Event::WitnessCurrent);
         tracing::info!(
@@ -162,12 +192,23 @@ impl Role for Home {
         if self.is_current {
             context.emit(Event::WitnessResumed);
         }
-        if self.counters.is_some() {
-            return;
-        }
         if quorum == Quorum::ColdStart {
+            // The cosigners that were current when this process chose its numbers have restarted.
+            if self.counters.take().is_some() {
+                self.has_start_number = false;
+                self.stop_serving_agents();
+                self.require_logins(context);
+            }
             raise_cold_start_number(context, replica);
             tracing::info!("cold start: each agent's notice is withheld until it logs in");
+        }
+        self.handle_counters_merged(context, replica);
+        self.rounds.resume_all_agents();
+    }
+
+    fn handle_counters_merged(&mut self, context: &mut Context, replica: &mut Replica) {
+        if self.counters.is_some() {
+            return;
         }
         let start_number = match mutation::is_removed(Rule::EpochsNeverRepeat) {
             true => replica.initial_counters().start_number + 1,
@@ -213,7 +254,7 @@ impl Role for Home {
 
     fn handle_group_change(&mut self, context: &Context) {
         self.is_caught_up = false;
-        self.rounds.expire_rounds(Instant(u64::MAX));
+        self.stop_serving_agents();
         // A version that is published long after its date invalidates the latest notices.
         self.notices.retain(|&agent, notice| {
             let is_valid = notice.check_group(context.federation, &context.config.settings).is_ok();
@@ -241,16 +282,18 @@ impl Role for Home {
         while let Some((round_id, approved)) = self.rounds.pop_approved(&replica.group) {
             budget.charge_rows(4 * approved.iter().count());
             self.sign_entries(context, replica, round_id, approved);
-            if !self.is_current {
-                self.become_current(context, replica);
-            }
+            self.has_start_number = true;
             if budget.is_exhausted() {
                 break;
             }
         }
         self.rounds.expire_rounds(context.io.now.monotonic);
-        if self.is_active() {
-            while let Some(round) = self.rounds.start_next_round(context, replica) {
+        if self.has_start_number && self.is_caught_up && !self.is_current {
+            self.become_current(context, replica);
+        } else if self.has_start_number {
+            let is_active = self.is_active();
+            let is_current = |agent| is_active || self.current_agents.contains(&agent);
+            while let Some(round) = self.rounds.start_next_round(context, replica, is_current) {
                 budget.charge_rows(round.entry_count());
                 if mutation::is_removed(Rule::HomeHubSignsLast) {
                     for notice in
@@ -263,14 +306,14 @@ impl Role for Home {
                     break;
                 }
             }
-        } else if self.is_caught_up {
+        } else if self.counters.is_some() {
             self.rounds.start_empty_round(context, replica);
         }
         self.alerts.flush(context, replica, budget, self.is_current);
     }
 
     fn next_timeout(&self) -> Option<Instant> {
-        let next_round = self.rounds.next_start_time().filter(|_| self.is_active());
+        let next_round = self.rounds.next_start_time().filter(|_| self.has_start_number);
         [next_round, self.rounds.next_deadline(), self.alerts.next_timeout()]
             .into_iter()
             .flatten()

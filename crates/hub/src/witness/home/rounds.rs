@@ -1,7 +1,7 @@
 //! Batches the home hub's proposals into pipelined rounds, and repeats those that fail.
 //!
 //! An agent is queued, and a round takes its entry as it is when the round starts. Until the agent
-//! is witnessed or found duplicitous, it is always in the queue or in an open round.
+//! is witnessed or found duplicitous, it is always waiting or in an open round.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -34,7 +34,8 @@ const CLOCK_RETRY_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Rounds {
     /// The agents that wait for a round, oldest first.
     queue: VecDeque<AgentId>,
-    /// For each queued agent, the first event that the cosigners probably lack.
+    /// For each waiting agent, the first event that the cosigners probably lack. An agent that is
+    /// not in `queue` waits for the hub's catch-up.
     first_sequence_numbers: HashMap<AgentId, u32>,
     last_round_id: u64,
     last_started_at: Instant,
@@ -49,7 +50,7 @@ pub(super) struct Rounds {
 
 impl Rounds {
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty() && self.open_entries.is_empty()
+        self.first_sequence_numbers.is_empty() && self.open_entries.is_empty()
     }
 
     pub fn contains_agent(&self, agent: AgentId) -> bool {
@@ -72,6 +73,15 @@ impl Rounds {
             NO_EVENTS
         });
         *first = first_sequence_number.min(*first);
+    }
+
+    /// Queues `agent` again if it waited for the catch-up.
+    pub fn resume_agent(&mut self, agent: AgentId) {
+        self.queue.extend(self.first_sequence_numbers.contains_key(&agent).then_some(agent));
+    }
+
+    pub fn resume_all_agents(&mut self) {
+        self.queue = self.first_sequence_numbers.keys().copied().collect();
     }
 
     /// Moves the agent from its open rounds back to the queue, since its log has changed.
@@ -97,15 +107,21 @@ impl Rounds {
         self.deadlines.next()
     }
 
-    /// Starts a round for the agents at the front of the queue, if one is due.
-    pub fn start_next_round(&mut self, context: &mut Context, replica: &Replica) -> Option<&Round> {
+    /// Starts a round for the current agents at the front of the queue, if one is due.
+    pub fn start_next_round(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        is_current: impl Fn(AgentId) -> bool,
+    ) -> Option<&Round> {
         self.next_start_time().filter(|start_time| *start_time <= context.io.now.monotonic)?;
         let mut batch = UpdateBatch::new(&context.io.store, replica);
         while batch.len() < MAX_ROUND_ENTRY_COUNT
             && !batch.is_full()
             && let Some(agent) = self.queue.pop_front()
         {
-            let from = self.first_sequence_numbers.swap_remove(&agent).unwrap_or(NO_EVENTS);
+            let from = is_current(agent).then(|| self.first_sequence_numbers.swap_remove(&agent));
+            let Some(from) = from.flatten() else { continue };
             match replica.get_entry(&context.io.store, agent) {
                 Some(entry) if !entry.is_duplicitous => batch.push_entry(entry, from),
                 _ => {}

@@ -137,6 +137,14 @@ impl Replica {
             || self.counters().settled_version >= self.group.version
     }
 
+    /// How many current cosigners together hold every witnessed fact.
+    pub fn read_quorum(&self) -> usize {
+        match self.is_settled() {
+            true => self.group.read_quorum(),
+            false => self.group.transitional_read_quorum(),
+        }
+    }
+
     pub fn recovered_event_count(&self) -> u64 {
         self.recovered_event_count
     }
@@ -247,7 +255,7 @@ impl Replica {
     }
 
     /// As [`Self::get_entry`], for an entry that is about to be read repeatedly.
-    fn load_entry(&mut self, store: &Store, agent: AgentId) -> Option<AgentEntry> {
+    pub fn load_entry(&mut self, store: &Store, agent: AgentId) -> Option<AgentEntry> {
         match self.borrow_entry(store, agent)? {
             Cow::Borrowed(entry) => Some(entry.clone()),
             Cow::Owned(entry) => {

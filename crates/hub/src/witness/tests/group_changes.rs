@@ -30,7 +30,7 @@ fn is_settled(network: &mut Network) -> bool {
 }
 
 fn can_decide_logins(network: &mut Network) -> bool {
-    network.run_step(0, |witness, _| witness.start_number().is_some())
+    network.run_step(0, |witness, _| witness.is_current_for_all())
 }
 
 #[test]

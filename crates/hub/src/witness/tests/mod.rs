@@ -1,6 +1,7 @@
 //! Scripted tests of each rule, on witnesses without the hub's other components. Nothing else
 //! spreads events here, so a test sees exactly what rounds and catch-up achieve.
 
+mod agent_reads;
 mod catch_up;
 mod cluster;
 mod cold_start;

@@ -1,0 +1,103 @@
+//! Catches up on single agents ahead of the pulls, so that the time until a restored hub serves an
+//! agent does not grow with what it has lost for the others.
+//!
+//! The quorum argument holds for each agent by itself: any `r` current cosigners include one that
+//! stores each witnessed fact about it. A cosigner counts only on a link on which it has reported
+//! that it is current, and a link never spans its restart. A read that fails is left to the pulls.
+//! journal/catch-up-per-agent.md has the measurements.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::{AgentId, HubId};
+
+use crate::Context;
+use crate::witness::downloads::{Downloads, MAX_LOG_COUNT, Purpose};
+use crate::witness::replica::Replica;
+
+/// Anyone can ask for any identifier. This many take about 12 MiB, and the others await the pulls.
+const MAX_AGENT_COUNT: usize = 65_536;
+/// The outstanding requests per cosigner. Further agents wait, and so share one request.
+const REQUEST_WINDOW: usize = 16;
+
+#[derive(Default)]
+pub(in crate::witness) struct AgentReads {
+    /// The cosigners whose entry is merged, for each agent in the order of the requests.
+    agents: HashMap<AgentId, Vec<HubId>>,
+    /// The current cosigners, each with how many of `agents` it was asked for on its link.
+    requested_counts: BTreeMap<HubId, usize>,
+    /// The agents that have reached the read quorum since the last [`Self::take_completed`].
+    completed_agents: Vec<AgentId>,
+}
+
+impl AgentReads {
+    /// Returns whether `agent` is new.
+    pub fn add_agent(&mut self, agent: AgentId) -> bool {
+        let is_new = self.agents.len() < MAX_AGENT_COUNT && !self.agents.contains_key(&agent);
+        if is_new {
+            self.agents.insert(agent, Vec::new());
+        }
+        is_new
+    }
+
+    /// Call this after merging the counters of a summary in which `cosigner` is current.
+    pub fn add_cosigner(&mut self, cosigner: HubId) {
+        self.requested_counts.entry(cosigner).or_default();
+    }
+
+    pub fn remove_cosigner(&mut self, cosigner: HubId) {
+        self.requested_counts.remove(&cosigner);
+    }
+
+    /// Whether the group's counters are merged from a read quorum.
+    pub fn has_quorum(&self, replica: &Replica) -> bool {
+        self.requested_counts.len() >= replica.read_quorum().max(1)
+    }
+
+    /// Records that the replica holds all that `cosigner` had for `agent` when it replied.
+    pub fn record_merge(&mut self, replica: &Replica, cosigner: HubId, agent: AgentId) {
+        let read_quorum = match mutation::is_removed(Rule::AgentReadNeedsQuorum) {
+            true => 1,
+            false => replica.read_quorum(),
+        };
+        if let Some(cosigners) = self.agents.get_mut(&agent)
+            && !cosigners.contains(&cosigner)
+            && cosigners.len() < read_quorum
+        {
+            cosigners.push(cosigner);
+            self.completed_agents.extend((cosigners.len() == read_quorum).then_some(agent));
+        }
+    }
+
+    pub fn take_completed(&mut self) -> Vec<AgentId> {
+        std::mem::take(&mut self.completed_agents)
+    }
+
+    pub fn send_requests(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        downloads: &mut Downloads,
+    ) {
+        for (&cosigner, requested_count) in &mut self.requested_counts {
+            while *requested_count < self.agents.len()
+                && downloads.count_requests(cosigner, Purpose::AgentRead) < REQUEST_WINDOW
+            {
+                let agents = self.agents[*requested_count..].keys().take(MAX_LOG_COUNT);
+                let logs = Vec::from_iter(agents.map(|&agent| {
+                    let entry = replica.load_entry(&context.io.store, agent);
+                    (agent, entry.map_or(0, |entry| entry.log_length()))
+                }));
+                *requested_count += logs.len();
+                downloads.request_logs(
+                    context,
+                    &replica.group,
+                    cosigner,
+                    Purpose::AgentRead,
+                    &logs,
+                );
+            }
+        }
+    }
+}
