@@ -26,6 +26,10 @@ use crate::{Context, Event};
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
 /// Per `Offer` and `Fetch` frame.
 const MAX_ID_COUNT: usize = 1024;
+/// A neighbor is asked for its share of what it offered, and for at least this many bulletins.
+const MIN_FETCH_LENGTH: usize = 32;
+/// Limits a `Fetched` frame to about 1 MiB.
+const BATCHES_PER_FETCH: usize = 4;
 /// Per neighbor. Further offers are dropped, and recovered by another comparison.
 const MAX_OFFERED_COUNT: usize = 65_536;
 const MAX_RANGE_COUNT: usize = 64;
@@ -177,9 +181,16 @@ impl Reconciler {
             self.is_dirty = true;
         }
         if std::mem::take(&mut self.is_dirty) {
+            let neighbor_count = self.neighbors.len();
             for (&hub, neighbor) in &mut self.neighbors {
                 if let Some(link) = context.links.get_outbound_link(hub) {
-                    neighbor.send_fetch(context, archive, link, &mut self.requested_ids);
+                    neighbor.send_fetch(
+                        context,
+                        archive,
+                        link,
+                        &mut self.requested_ids,
+                        neighbor_count,
+                    );
                     neighbor.send_compare(context, archive, link);
                 }
             }
@@ -257,19 +268,22 @@ impl Neighbor {
         }
     }
 
-    /// Requests the offered bulletins that no other neighbor is about to deliver.
+    /// Requests offered bulletins that no other neighbor is about to deliver. It leaves a share to
+    /// each of `neighbor_count` neighbors, so that a restored hub fetches from all of them at once.
     fn send_fetch(
         &mut self,
         context: &mut Context,
         archive: &Archive,
         link: LinkId,
         all_requested_ids: &mut Timers<BulletinId>,
+        neighbor_count: usize,
     ) {
         if !self.requested_ids.is_empty() {
             return;
         }
         let mut deferred_ids = Vec::new();
-        while self.requested_ids.len() < MAX_ID_COUNT
+        let share = self.offered_ids.len().div_ceil(neighbor_count);
+        while self.requested_ids.len() < share.clamp(MIN_FETCH_LENGTH, MAX_ID_COUNT)
             && let Some(id) = self.offered_ids.pop_front()
         {
             if archive.contains(id) {
@@ -302,7 +316,7 @@ pub(super) fn answer_fetch(
         answered_count += 1;
         archive.get_bulletin(&context.io.store, id)
     });
-    let bulletins = split_into_batches(found).next().unwrap_or_default();
+    let bulletins = split_into_batches(found).take(BATCHES_PER_FETCH).flatten().collect();
     context.io.send_early(link, BroadcastFrame::Fetched { answered_count, bulletins });
 }
 
