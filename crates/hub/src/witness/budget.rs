@@ -9,8 +9,6 @@ use zoweave_protocol::wire::group::AgentUpdate;
 
 /// The unit is one row read or written, a few microseconds. A step thus takes about 10 ms.
 const UNITS_PER_STEP: usize = 2048;
-/// While the hub's own agents wait for its catch-up, other work must not take most of each step.
-const UNITS_PER_RECOVERING_STEP: usize = 8 * UNITS_PER_STEP;
 /// Verifying an event's signature takes about 40 µs.
 const UNITS_PER_EVENT: usize = 8;
 
@@ -24,13 +22,14 @@ impl Budget {
         Self { step_time: now, remaining_units: UNITS_PER_STEP }
     }
 
-    /// A step can flush several times, all at the same `now`, and they share one budget.
-    pub fn renew(&mut self, now: Instant, is_recovering: bool) {
-        if now != self.step_time {
-            let remaining_units =
-                if is_recovering { UNITS_PER_RECOVERING_STEP } else { UNITS_PER_STEP };
-            *self = Self { step_time: now, remaining_units };
+    /// A step can flush several times, all at the same `now`, and they share one budget. Returns
+    /// whether this is a new step.
+    pub fn renew(&mut self, now: Instant) -> bool {
+        let is_new_step = now != self.step_time;
+        if is_new_step {
+            *self = Self::new(now);
         }
+        is_new_step
     }
 
     pub fn next_renewal(&self) -> Instant {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply, GroupRequest};
-use zoweave_protocol::{Group, HubId, codec};
+use zoweave_protocol::{Group, HubId, codec, key_log};
 use zoweave_runtime::LinkId;
 
 use crate::Context;
@@ -17,6 +17,9 @@ pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds one peer's queued frames for one group. It exceeds what a peer has outstanding: a full
 /// window of rounds takes about 11 MiB.
 const MAX_QUEUED_BYTES: usize = 24 << 20;
+
+/// This many replies keep eight workers busy for about 25 ms.
+const VERIFICATION_WINDOW: usize = 16;
 
 /// A frame from another hub of the federation.
 pub(super) struct InboundFrame {
@@ -38,6 +41,10 @@ pub(super) struct Requester {
 #[derive(Default)]
 pub(super) struct FrameQueue {
     frames: VecDeque<InboundFrame>,
+    /// The fetches of pulls and their replies, which all other frames overtake.
+    pull_frames: VecDeque<InboundFrame>,
+    /// How many leading `pull_frames` have had their verification started.
+    verifying_count: usize,
     queued_bytes: BTreeMap<HubId, usize>,
 }
 
@@ -98,16 +105,40 @@ impl FrameQueue {
             return tracing::debug!(peer = %inbound.peer, queued_bytes, "dropping a group frame");
         }
         *queued_bytes += inbound.size_bytes;
-        self.frames.push_back(inbound);
+        match inbound.frame.body {
+            GroupBody::Request(GroupRequest::Fetch(_))
+            | GroupBody::Reply(GroupReply::Fetched { .. }) => self.pull_frames.push_back(inbound),
+            _ => self.frames.push_back(inbound),
+        }
     }
 
     pub fn pop(&mut self) -> Option<InboundFrame> {
-        let inbound = self.frames.pop_front()?;
-        self.queued_bytes.entry(inbound.peer).and_modify(|bytes| *bytes -= inbound.size_bytes);
+        self.frames.pop_front().inspect(|inbound| self.release_bytes(inbound))
+    }
+
+    /// Workers verify the following replies while the caller merges this one.
+    pub fn pop_pull_frame(&mut self) -> Option<InboundFrame> {
+        for inbound in self.pull_frames.iter().take(VERIFICATION_WINDOW).skip(self.verifying_count)
+        {
+            if let GroupBody::Reply(GroupReply::Fetched { updates, .. }) = &inbound.frame.body {
+                key_log::start_verification(updates.iter().flat_map(|update| &update.events));
+            }
+        }
+        let inbound = self.pull_frames.pop_front()?;
+        self.verifying_count = self.pull_frames.len().min(VERIFICATION_WINDOW - 1);
+        self.release_bytes(&inbound);
         Some(inbound)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.frames.is_empty()
+    pub fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    pub fn has_pull_frames(&self) -> bool {
+        !self.pull_frames.is_empty()
+    }
+
+    fn release_bytes(&mut self, inbound: &InboundFrame) {
+        self.queued_bytes.entry(inbound.peer).and_modify(|bytes| *bytes -= inbound.size_bytes);
     }
 }

@@ -2,7 +2,7 @@
 
 use zoweave_protocol::record_proof::{RecordProofs, build_record_proofs};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
-use zoweave_protocol::{AgentId, Group, HubId, Instant, key_log};
+use zoweave_protocol::{AgentId, Group, HubId, Instant};
 
 use super::GroupStatus;
 use super::budget::Budget;
@@ -48,6 +48,8 @@ pub(super) struct Member<R: ?Sized> {
     frames: FrameQueue,
     catch_up: CatchUp,
     downloads: Downloads,
+    /// Set while the pulls yield to agent reads, or wait for the next step's budget.
+    pulls_resume_at: Option<Instant>,
     /// Caches the earliest timeout, so that a step without work for this group costs a comparison.
     due_at: Instant,
     pub role: R,
@@ -60,6 +62,7 @@ impl<R: Role> Member<R> {
             frames: FrameQueue::default(),
             catch_up: CatchUp::new(context),
             downloads: Downloads::default(),
+            pulls_resume_at: None,
             due_at: Instant::default(),
             role,
         };
@@ -115,10 +118,6 @@ impl<R: Role + ?Sized> Member<R> {
     pub fn enqueue_frame(&mut self, inbound: InboundFrame) {
         let group = &self.replica.group;
         if group.contains(inbound.peer) && group.version == inbound.frame.federation_version {
-            // The workers verify queued replies while this thread merges the earlier ones.
-            if let GroupBody::Reply(GroupReply::Fetched { updates, .. }) = &inbound.frame.body {
-                key_log::start_verification(updates.iter().flat_map(|update| &update.events));
-            }
             self.frames.push(inbound);
             self.request_flush();
         }
@@ -157,7 +156,31 @@ impl<R: Role + ?Sized> Member<R> {
         while !budget.is_exhausted()
             && let Some(inbound) = self.frames.pop()
         {
-            budget.charge_rows(1);
+            self.process_frame(context, budget, inbound);
+        }
+    }
+
+    /// Sends, serves and merges fetches. New ones go first, so that the peers work meanwhile.
+    pub fn advance_pulls(&mut self, context: &mut Context, budget: &mut Budget) {
+        let now = context.io.now.monotonic;
+        if !self.is_due(now) {
+            return;
+        }
+        self.pulls_resume_at = self.catch_up.agent_reads.update_pause(&self.replica, now);
+        if self.pulls_resume_at.is_some() {
+            return;
+        }
+        // While frames are queued, a reply that seems late may be one of them.
+        if !self.frames.has_pull_frames() {
+            self.catch_up.expire_claims(now);
+        }
+        loop {
+            self.catch_up.send_fetches(context, &mut self.replica, &self.downloads, budget);
+            if budget.is_exhausted() {
+                self.pulls_resume_at = Some(now);
+                return;
+            }
+            let Some(inbound) = self.frames.pop_pull_frame() else { return };
             self.process_frame(context, budget, inbound);
         }
     }
@@ -179,12 +202,8 @@ impl<R: Role + ?Sized> Member<R> {
                 catch_up.restart_pull(context, replica, download.peer);
             }
         }
-        // While frames are queued, a reply that seems late may be one of them.
-        if frames.is_empty() {
-            catch_up.expire_claims(now);
-        }
         let may_finish = fetch_deadline.is_none();
-        if let Some(quorum) = catch_up.flush(context, replica, downloads, budget, may_finish) {
+        if let Some(quorum) = catch_up.flush(context, replica, downloads, may_finish) {
             role.handle_caught_up(context, replica, quorum);
         } else if may_finish && catch_up.agent_reads.has_quorum(replica) {
             role.handle_counters_merged(context, replica);
@@ -192,9 +211,10 @@ impl<R: Role + ?Sized> Member<R> {
         role.flush(context, replica, budget);
         replica.rehash_if_due(context, budget);
 
-        let backlog_timeout = (!frames.is_empty() || budget.is_exhausted()).then_some(now);
+        let backlog_timeout = (frames.has_frames() || budget.is_exhausted()).then_some(now);
         let timeouts = [
             backlog_timeout,
+            self.pulls_resume_at.or(catch_up.next_claim_expiry()),
             fetch_deadline,
             downloads.next_timeout(),
             role.next_timeout(),
@@ -213,6 +233,7 @@ impl<R: Role + ?Sized> Member<R> {
 
     fn process_frame(&mut self, context: &mut Context, budget: &mut Budget, inbound: InboundFrame) {
         let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
+        budget.charge_rows(1);
         match &inbound.frame.body {
             body if !is_within_limits(body) => {
                 context.reject_link(

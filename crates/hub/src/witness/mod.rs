@@ -58,6 +58,8 @@ pub struct Witness {
     deferred_events: DeferredEvents,
     announcements: Announcements,
     budget: Budget,
+    /// Pulls have their own budget, so that neither they nor the rounds starve the other.
+    pull_budget: Budget,
     stop: Option<GracefulStop>,
 }
 
@@ -89,13 +91,14 @@ impl Witness {
     pub(crate) fn start(context: &mut Context) -> Self {
         let home = Home::new(context);
         let own = Member::start(context, get_own_group(context), home);
-        let budget = Budget::new(context.io.now.monotonic);
+        let now = context.io.now.monotonic;
         let mut witness = Self {
             own,
             cosigned: Vec::new(),
             deferred_events: DeferredEvents::default(),
             announcements: Announcements::default(),
-            budget,
+            budget: Budget::new(now),
+            pull_budget: Budget::new(now),
             stop: None,
         };
         witness.update_groups(context);
@@ -242,18 +245,19 @@ impl Witness {
     /// Serves the hub's own group first, and then the others in turn.
     pub(crate) fn flush(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
-        self.budget.renew(now, !self.own.is_current());
+        if self.budget.renew(now) && !self.cosigned.is_empty() {
+            self.cosigned.rotate_left(1);
+        }
+        self.pull_budget.renew(now);
         if !self.members().any(|member| member.is_due(now)) {
             return;
         }
         self.own.process_frames(context, &mut self.budget);
-        let served_count = (self.cosigned.iter_mut())
-            .map_while(|member| {
-                (!self.budget.is_exhausted())
-                    .then(|| member.process_frames(context, &mut self.budget))
-            })
-            .count();
-        self.cosigned.rotate_left(served_count);
+        self.own.advance_pulls(context, &mut self.pull_budget);
+        for member in &mut self.cosigned {
+            member.process_frames(context, &mut self.budget);
+            member.advance_pulls(context, &mut self.pull_budget);
+        }
         self.propagate_log_changes(context);
         let fetch_deadline = self.announcements.get_deadline(context);
         self.own.flush(context, &mut self.budget, fetch_deadline);

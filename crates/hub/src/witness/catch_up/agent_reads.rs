@@ -7,10 +7,11 @@
 //! journal/catch-up-per-agent.md has the measurements.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, HubId};
+use zoweave_protocol::{AgentId, HubId, Instant};
 
 use crate::Context;
 use crate::witness::downloads::{Downloads, MAX_LOG_COUNT, Purpose};
@@ -20,6 +21,10 @@ use crate::witness::replica::Replica;
 const MAX_AGENT_COUNT: usize = 65_536;
 /// The outstanding requests per cosigner. Further agents wait, and so share one request.
 const REQUEST_WINDOW: usize = 16;
+/// Each agent pauses the pulls for this long, which leaves the processors to its login and mail.
+const PAUSE_PER_AGENT: Duration = Duration::from_micros(500);
+/// Bounds the sum of those pauses, since anyone can cause them.
+const MAX_TOTAL_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(in crate::witness) struct AgentReads {
@@ -29,6 +34,9 @@ pub(in crate::witness) struct AgentReads {
     requested_counts: BTreeMap<HubId, usize>,
     /// The agents that have reached the read quorum since the last [`Self::take_completed`].
     completed_agents: Vec<AgentId>,
+    pause_end: Instant,
+    /// How many of `agents` have extended the pause.
+    pausing_agent_count: usize,
 }
 
 impl AgentReads {
@@ -68,6 +76,16 @@ impl AgentReads {
             cosigners.push(cosigner);
             self.completed_agents.extend((cosigners.len() == read_quorum).then_some(agent));
         }
+    }
+
+    /// Returns when the pulls continue, if they are paused at `now`.
+    pub fn update_pause(&mut self, replica: &Replica, now: Instant) -> Option<Instant> {
+        self.has_quorum(replica).then_some(())?;
+        let old_count = std::mem::replace(&mut self.pausing_agent_count, self.agents.len());
+        let [old_total, new_total] = [old_count, self.agents.len()]
+            .map(|agent_count| (PAUSE_PER_AGENT * agent_count as u32).min(MAX_TOTAL_PAUSE));
+        self.pause_end = self.pause_end.max(now) + (new_total - old_total);
+        (self.pause_end > now).then_some(self.pause_end)
     }
 
     pub fn take_completed(&mut self) -> Vec<AgentId> {

@@ -169,18 +169,14 @@ impl CatchUp {
         self.claims.retain(|_, expires_at| *expires_at > now);
     }
 
-    /// Advances the pulls. Returns the quorum if the member has caught up in this call.
-    pub fn flush(
+    /// Taking turns spreads the fetches over the peers.
+    pub fn send_fetches(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        downloads: &mut Downloads,
+        downloads: &Downloads,
         budget: &mut Budget,
-        may_finish: bool,
-    ) -> Option<Quorum> {
-        self.handle_timeouts(context, replica);
-        self.agent_reads.send_requests(context, replica, downloads);
-        // Taking turns spreads the fetches over the peers.
+    ) {
         let mut has_sent = true;
         while std::mem::take(&mut has_sent) {
             for (&peer, pull) in &mut self.pulls {
@@ -188,6 +184,18 @@ impl CatchUp {
                     && pull.send_next_fetch(context, replica, &mut self.claims, budget);
             }
         }
+    }
+
+    /// Returns the quorum if the member has caught up in this call.
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        downloads: &mut Downloads,
+        may_finish: bool,
+    ) -> Option<Quorum> {
+        self.handle_timeouts(context, replica);
+        self.agent_reads.send_requests(context, replica, downloads);
         self.pulls.retain(|&peer, pull| {
             let has_downloads = downloads.count_requests(peer, Purpose::Pull) > 0;
             let Some(state) = pull.get_result().filter(|_| !has_downloads) else { return true };
@@ -200,9 +208,12 @@ impl CatchUp {
         quorum
     }
 
+    pub fn next_claim_expiry(&self) -> Option<Instant> {
+        self.claims.values().min().copied()
+    }
+
     pub fn next_timeout(&self) -> Instant {
-        let deadlines = self.pulls.values().filter_map(Pull::deadline);
-        deadlines.chain(self.claims.values().copied()).fold(self.reconcile_at, Instant::min)
+        self.pulls.values().filter_map(Pull::deadline).fold(self.reconcile_at, Instant::min)
     }
 
     fn finish_catch_up(&mut self, context: &mut Context, replica: &Replica) -> Option<Quorum> {
