@@ -10,6 +10,7 @@
 mod epochs;
 mod intake;
 mod limits;
+mod login_turns;
 mod logins;
 mod nodes;
 mod probes;
@@ -30,6 +31,7 @@ use self::epochs::{Session, SessionState};
 use self::intake::PendingLogin;
 use self::limits::Limiter;
 pub use self::limits::SessionLimits;
+use self::login_turns::LoginTurns;
 use self::nodes::{Admission, NodeLink};
 use self::registrations::ListRequest;
 use self::waiting_mail::WaitingMail;
@@ -38,6 +40,9 @@ use crate::{Context, Event};
 
 /// The most logins that one step verifies, and the most that it decides: 20 ms of one core.
 const MAX_BATCH_LOGIN_COUNT: usize = 512;
+/// Idle agents get no turn while this many logins are unanswered. With cosigners 300 ms away, it
+/// admits about 4,000 logins a second.
+const MAX_UNANSWERED_LOGIN_COUNT: usize = 2560;
 
 #[derive(Default)]
 pub struct Sessions {
@@ -62,6 +67,7 @@ pub struct Sessions {
     unprobed_links: HashSet<LinkId>,
     probe_count: u64,
     waiting_mail: WaitingMail,
+    login_turns: LoginTurns,
     outgoing: Outgoing,
     timers: Timers<Timer>,
     is_stopping: bool,
@@ -130,6 +136,9 @@ impl Sessions {
                 self.refresh_notices(context, witness, link, agents)
             }
             SessionFrame::ProbeReply { number } => self.handle_probe_reply(context, link, number),
+            SessionFrame::RequestLoginTurn { batch_count } => {
+                self.login_turns.add_request(link, batch_count)
+            }
             SessionFrame::Leave => self.handle_leave(context, witness, link),
             SessionFrame::ListRegistrations { owner_tag, after, known_agents } => {
                 if let Some(charge) = self.charge_link(context, link, 1) {
@@ -150,6 +159,7 @@ impl Sessions {
             | SessionFrame::Probe { .. }
             | SessionFrame::ClonesDetected(_)
             | SessionFrame::MailWaiting(_)
+            | SessionFrame::LoginTurn
             | SessionFrame::Left
             | SessionFrame::Registrations { .. } => {
                 context.reject_link(link, "only a hub may send this session frame")
@@ -226,6 +236,11 @@ impl Sessions {
             self.decide_logins(context, witness);
             self.answer_list_request(context, witness);
         }
+        while self.may_grant_turn(witness)
+            && let Some(link) = self.login_turns.pop_due(now)
+        {
+            context.io.send_early(link, SessionFrame::LoginTurn);
+        }
         self.send_probes(context);
         self.outgoing.send_frames(context);
     }
@@ -236,7 +251,14 @@ impl Sessions {
             .then_some(next_batch_at)
             .into_iter()
             .chain(self.timers.next())
+            .chain(self.login_turns.next_turn_time().filter(|_| self.may_grant_turn(witness)))
             .min()
+    }
+
+    fn may_grant_turn(&self, witness: &Witness) -> bool {
+        let login_count =
+            self.unverified_logins.len() + self.due_agents.len() + witness.count_proposals();
+        witness.is_current_for_all() && login_count < MAX_UNANSWERED_LOGIN_COUNT
     }
 
     fn has_batch_work(&self, witness: &Witness) -> bool {

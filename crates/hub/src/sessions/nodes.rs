@@ -163,6 +163,7 @@ impl Sessions {
         self.admission.bindings.swap_remove(&link);
         let Some(node) = self.nodes.swap_remove(&link) else { return };
         self.waiting_mail.remove_link(node.process_id, link);
+        self.login_turns.remove_link(link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
         node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));

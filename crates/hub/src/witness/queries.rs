@@ -75,9 +75,9 @@ impl Witness {
         self.members().any(|member| member.replica.group.home == home && member.is_current())
     }
 
-    /// Whether every proposal of this hub has been witnessed.
-    pub fn is_idle(&self) -> bool {
-        self.own.role.is_idle()
+    /// Counts the entries that wait for a round or are in one.
+    pub fn count_proposals(&self) -> usize {
+        self.own.role.count_proposals()
     }
 
     /// Lists the hub's own group, and then the others by home hub.

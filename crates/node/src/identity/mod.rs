@@ -254,6 +254,7 @@ impl Identity {
             SessionFrame::MailWaiting(ids) => {
                 ids.into_iter().for_each(|id| self.prioritize_attach(id))
             }
+            SessionFrame::LoginTurn => self.handle_login_turn(context, link),
             SessionFrame::Left => self.finish_leaving(link),
             SessionFrame::Registrations { owner_tag, agents, next } => {
                 self.handle_registrations(context, link, owner_tag, agents, next);
@@ -263,6 +264,7 @@ impl Identity {
             | SessionFrame::ReportVersions { .. }
             | SessionFrame::RefreshNotices(_)
             | SessionFrame::ProbeReply { .. }
+            | SessionFrame::RequestLoginTurn { .. }
             | SessionFrame::Leave
             | SessionFrame::ListRegistrations { .. } => context.io.close(link),
         }
@@ -402,7 +404,7 @@ impl Identity {
                 self.settle_departure(context, id, Some(RecoveryCause::DetachedRotation))
             }
             Timer::Request(request) => self.finish_request(context, request),
-            Timer::Reattach(hub) => self.release_next_batch(context, hub),
+            Timer::Reattach(hub) => self.request_login_turn(context, hub),
             Timer::Discovery => self.discover_agents(context),
             Timer::RotationWindow => self.review_rotation_window(context.io.now.monotonic),
             Timer::RefreshNotices => self.refresh_notices(context),

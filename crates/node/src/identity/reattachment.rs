@@ -1,29 +1,33 @@
 //! Orders the logins after a restart of the home hub.
 //!
-//! An agent with waiting work logs in at once. The others follow in batches, each after the hub has
-//! answered the one before. The hub's catch-up and the waiting messages thus never queue behind
-//! more than one batch of idle agents. journal/restore-path.md has the measurements.
+//! An agent with waiting work logs in at once. The others follow in batches, each when the hub
+//! grants a turn. journal/restore-path.md has the measurements.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
+use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::{AgentId, HubId};
+use zoweave_runtime::LinkId;
 
 use super::agent::{Agent, Session};
 use super::{Identity, Timer};
 use crate::Context;
 use crate::links::SlotId;
 
-/// At [`BATCH_INTERVAL`], a hub that keeps up has every agent back after three seconds.
-const BATCH_COUNT: usize = 16;
-const BATCH_INTERVAL: Duration = Duration::from_millis(200);
-const MIN_BATCH_LENGTH: usize = 16;
+/// The cost of a batch, in logins.
+const BATCH_COST: usize = 64;
+/// A handshake takes as much CPU as this many logins.
+const HANDSHAKE_COST: usize = 3;
+/// When a hub stops, all its links close within this time.
+const LINK_LOSS_DELAY: Duration = Duration::from_millis(200);
 
 /// The agents that were attached when their link to one hub closed.
 #[derive(Default)]
 pub(super) struct Reattachment {
-    agents: Vec<AgentId>,
-    /// How many of the leading `agents` were in a batch.
-    released_count: usize,
+    agents: VecDeque<AgentId>,
+    /// The link of the unanswered request for a turn.
+    turn_link: Option<LinkId>,
 }
 
 impl Identity {
@@ -56,7 +60,7 @@ impl Identity {
             self.detach_agent(context, id);
             if is_idle {
                 self.agents[&id].session = Session::Deferred;
-                self.reattachments.entry(hub).or_default().agents.push(id);
+                self.reattachments.entry(hub).or_default().agents.push_back(id);
             }
             needs_link |= !is_idle;
         }
@@ -66,19 +70,20 @@ impl Identity {
         // No other link will join, and so start the reattachment, if this one closed alone.
         if self.links.get_first_link(hub).is_some() {
             self.timers
-                .set_if_earlier(Timer::Reattach(hub), context.io.now.monotonic + BATCH_INTERVAL);
+                .set_if_earlier(Timer::Reattach(hub), context.io.now.monotonic + LINK_LOSS_DELAY);
         }
     }
 
     /// A hub that has not restarted still has the epochs, and resumes them only for a short time.
     pub(super) fn start_reattachment(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         hub: HubId,
         is_hub_restarted: bool,
     ) {
-        if is_hub_restarted {
-            self.release_next_batch(context, hub);
+        let turn_link = self.reattachments.get(&hub).and_then(|waiting| waiting.turn_link);
+        if is_hub_restarted || turn_link.is_some() {
+            self.request_login_turn(context, hub);
         } else if !self.timers.contains(&Timer::Reattach(hub))
             && let Some(reattachment) = self.reattachments.swap_remove(&hub)
         {
@@ -86,26 +91,31 @@ impl Identity {
         }
     }
 
-    pub(super) fn release_next_batch(&mut self, context: &Context, hub: HubId) {
-        if self.links.get_first_link(hub).is_none() {
-            return;
+    pub(super) fn request_login_turn(&mut self, context: &mut Context, hub: HubId) {
+        if let Some(link) = self.links.get_first_link(hub)
+            && let Some(Reattachment { agents, turn_link }) = self.reattachments.get_mut(&hub)
+            && turn_link.replace(link) != Some(link)
+        {
+            let batch_count = agents.len().div_ceil(compute_batch_length(context)) as u32;
+            context.io.send_early(link, SessionFrame::RequestLoginTurn { batch_count });
         }
-        let Some(Reattachment { agents, mut released_count }) =
-            self.reattachments.swap_remove(&hub)
-        else {
+    }
+
+    pub(super) fn handle_login_turn(&mut self, context: &mut Context, link: LinkId) {
+        let Some(hub) = self.links.get_hub(link) else { return };
+        let Some(Reattachment { mut agents, .. }) = self.reattachments.swap_remove(&hub) else {
             return;
         };
-        let batch_length = agents.len().div_ceil(BATCH_COUNT).max(MIN_BATCH_LENGTH);
-        let previous_batch = agents[..released_count].iter().rev().take(batch_length);
-        if previous_batch.filter(|id| self.is_awaiting_hub(**id)).count() <= batch_length / 2 {
-            for &id in agents[released_count..].iter().take(batch_length) {
-                self.release_agent(id);
-                released_count += 1;
-            }
+        let mut remaining_count = compute_batch_length(context);
+        while remaining_count > 0
+            && let Some(id) = agents.pop_front()
+        {
+            remaining_count -= usize::from(matches!(self.agents[&id].session, Session::Deferred));
+            self.release_agent(id);
         }
-        if released_count < agents.len() {
-            self.reattachments.insert(hub, Reattachment { agents, released_count });
-            self.timers.set(Timer::Reattach(hub), context.io.now.monotonic + BATCH_INTERVAL);
+        if !agents.is_empty() {
+            self.reattachments.insert(hub, Reattachment { agents, turn_link: None });
+            self.request_login_turn(context, hub);
         }
     }
 
@@ -117,10 +127,9 @@ impl Identity {
             self.due_agents.push_back(id);
         }
     }
+}
 
-    fn is_awaiting_hub(&self, id: AgentId) -> bool {
-        let agent = &self.agents[&id];
-        agent.is_logging_in()
-            || agent.slot.is_some_and(|slot| self.links.get_joined_link(slot).is_none())
-    }
+fn compute_batch_length(context: &Context) -> usize {
+    let agents_per_link = context.config.agents_per_link.get().min(BATCH_COST);
+    BATCH_COST * agents_per_link / (agents_per_link + HANDSHAKE_COST)
 }

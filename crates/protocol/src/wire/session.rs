@@ -54,6 +54,12 @@ pub enum SessionFrame {
     /// Hub to node: mail waits for these agents, which the process had attached before. The node
     /// dials their links first.
     MailWaiting(Vec<AgentId>),
+    /// Node to hub: this many batches of idle agents have yet to log in. Answered by `LoginTurn`.
+    RequestLoginTurn {
+        batch_count: u32,
+    },
+    /// Hub to node: the hub has the capacity for one batch.
+    LoginTurn,
     /// Node to hub: detach every agent on this link.
     Leave,
     /// Hub to node: the group stores the final versions.

@@ -23,7 +23,7 @@ use self::generator::{Mode, Variants, generate_value};
 use self::reference::assert_reference_decodes;
 
 /// Enough to reach every variant of a frame.
-const SNAPSHOT_SEED_COUNT: u64 = 20_000;
+const SNAPSHOT_SEED_COUNT: u64 = 60_000;
 
 fn read_or_update_snapshot(name: &str, current_text: &str) -> String {
     let path = format!("{}/tests/wire_format/snapshots/{name}.txt", env!("CARGO_MANIFEST_DIR"));

@@ -92,8 +92,8 @@ impl Home {
         context.emit(Event::AgentCurrent { agent });
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.rounds.is_empty()
+    pub fn count_proposals(&self) -> usize {
+        self.rounds.count_entries()
     }
 
     pub fn get_notice(&self, context: &Context, agent: AgentId) -> Option<&Notice> {

@@ -49,8 +49,8 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
-    pub fn is_empty(&self) -> bool {
-        self.first_sequence_numbers.is_empty() && self.open_entries.is_empty()
+    pub fn count_entries(&self) -> usize {
+        self.first_sequence_numbers.len() + self.open_entries.len()
     }
 
     pub fn contains_agent(&self, agent: AgentId) -> bool {

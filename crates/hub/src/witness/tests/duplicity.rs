@@ -18,7 +18,7 @@ fn fork_agent(agent: &TestAgent) -> TestAgent {
 fn assert_frozen(network: &mut Network, hubs: &[usize], agent: &TestAgent) {
     assert_eq!(network.request_notice_tip(agent.id), None);
     assert_eq!(network.get_agent_status(agent.id), AgentStatus::Duplicitous);
-    assert!(network.run_step(0, |witness, _| witness.is_idle()));
+    assert_eq!(network.run_step(0, |witness, _| witness.count_proposals()), 0);
     for &hub in hubs {
         let evidence =
             network.run_step(hub, |witness, context| witness.get_evidence(context, agent.id));

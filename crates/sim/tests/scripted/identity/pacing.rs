@@ -2,6 +2,8 @@
 
 use std::num::NonZeroUsize;
 
+use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply};
+
 use super::*;
 
 const IDLE_AGENT_COUNT: usize = 160;
@@ -12,12 +14,13 @@ fn count_attached_agents(simulation: &mut Simulation) -> usize {
 }
 
 #[test]
-fn agents_with_work_attach_before_idle_ones_after_a_hub_restart() {
+fn only_agents_with_work_attach_while_a_restored_hub_catches_up() {
     for agents_per_link in [NonZeroUsize::MIN, NonZeroUsize::MAX] {
         let mut simulation =
             Simulation::new(Options { node_hubs: vec![0, 1], ..Options::default() });
         simulation.node_config_mut(0).agents_per_link = agents_per_link;
         simulation.start_stopped_hosts();
+        let backup = simulation.take_backup(HUB);
         create_agents(&mut simulation, IDLE_AGENT_COUNT);
         let [sender, known, unknown] =
             ["sender", "known", "unknown"].map(|name| simulation.create_agent(0, name));
@@ -29,11 +32,18 @@ fn agents_with_work_attach_before_idle_ones_after_a_hub_restart() {
         let messages = [(&sender, &bob), (&bob, &known), (&bob, &unknown)]
             .map(|(sender, recipient)| simulation.send_message(sender, recipient, "waiting"));
         simulation.run_for(SECOND);
-        simulation.start_host(HUB);
+        simulation.set_frame_filter(|_, receiver, frame| match frame {
+            Frame::Group(GroupFrame {
+                body: GroupBody::Reply(GroupReply::Fetched { .. }), ..
+            }) if receiver == HUB => FrameAction::Drop,
+            _ => FrameAction::Deliver,
+        });
+        simulation.restore_host(HUB, &backup);
 
         messages.into_iter().for_each(|message| simulation.assert_delivered(message));
-        let attached_count = count_attached_agents(&mut simulation);
-        assert!(attached_count < IDLE_AGENT_COUNT, "{attached_count} agents were attached first");
+        assert_eq!(count_attached_agents(&mut simulation), 3);
+        simulation.clear_frame_filter();
+        (1..simulation.hub_count()).for_each(|hub| simulation.cut_links(HUB, Host::Hub(hub)));
         simulation.run_for(3 * SECOND);
         assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 3);
         assert_no_alerts(&simulation);
