@@ -14,9 +14,8 @@ pub enum Event {
     PeerConnected { hub: HubId },
     /// The link to `hub` closed or could not be opened. Frames sent on it may be lost.
     PeerDisconnected { hub: HubId },
-    /// `hub` runs as `process_id`, according to a hello or a start announcement. The event can
-    /// repeat for one process.
-    HubRestarted { hub: HubId, process_id: ProcessId },
+    /// `hub` runs as `process_id`, according to its hello on `link`.
+    PeerIdentified { hub: HubId, process_id: ProcessId, link: LinkId },
     /// A link of any role closed.
     LinkClosed { link: LinkId },
 
@@ -67,6 +66,8 @@ pub enum Event {
     // From the relay and from lookups.
     /// A message for `agent` waits in its mailbox or at its sender.
     MailWaiting { agent: AgentId },
+    /// An envelope or a query waits for a link to `hub`.
+    PeerAwaited { hub: HubId },
 
     // From the machine.
     /// A graceful stop has begun.

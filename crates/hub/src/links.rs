@@ -16,7 +16,7 @@ use zoweave_runtime::timers::Timers;
 use crate::{Context, Event};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
-/// A restarted peer announces itself, so this delay matters only after a partition.
+/// A restarted peer dials the hubs that have mail for it, so mail waits this long only after a partition.
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
 /// Mail for a hub that is gone for good waits for days. The delay for such a peer grows by this much
 /// per failure, which makes it 3 s after a minute and 9 s after ten.
@@ -121,6 +121,19 @@ impl Links {
     /// Returns whether `hub` has sent its hello on the open outbound link.
     pub fn has_hello(&self, hub: HubId) -> bool {
         self.peers.get(&hub).is_some_and(|peer| peer.connected_process.is_some())
+    }
+
+    /// Returns whether the last link to `hub` has failed, and the next dial is being delayed.
+    pub fn is_in_backoff(&self, hub: HubId) -> bool {
+        self.peers.get(&hub).is_some_and(|peer| peer.state == DialState::Backoff)
+    }
+
+    /// Ranks `hub` among alternatives: 0 if it is connected, and otherwise more for each failure.
+    pub fn estimate_dial_cost(&self, hub: HubId) -> u32 {
+        self.peers.get(&hub).map_or(1, |peer| match peer.state {
+            DialState::Connected(_) => 0,
+            _ => peer.failure_count.saturating_add(1),
+        })
     }
 
     /// Lists the hubs that this process has dialed or heard from.
@@ -251,22 +264,16 @@ impl Context<'_> {
         if peer.state == DialState::Connected(link) {
             peer.connected_process = Some(hello.process_id);
         }
-        self.handle_peer_process(hub, hello.process_id);
-    }
-
-    /// Notes that `hub` runs as `process_id`, which ends any backoff.
-    pub(crate) fn handle_peer_process(&mut self, hub: HubId, process_id: ProcessId) {
-        let Some(peer) = self.links.peers.get(&hub) else { return };
         // After a power failure the former process's link stays open until it times out.
         if let DialState::Connected(outbound) = peer.state
-            && peer.connected_process.is_some_and(|id| id != process_id)
+            && peer.connected_process.is_some_and(|id| id != hello.process_id)
         {
             self.close_link(outbound);
         }
         if self.links.peers[&hub].state == DialState::Backoff {
             self.links.timers.set(hub, self.io.now.monotonic);
         }
-        self.emit(Event::HubRestarted { hub, process_id });
+        self.emit(Event::PeerIdentified { hub, process_id: hello.process_id, link });
     }
 
     /// A peer that rejects a link, for example from a hub that it no longer lists, will reject the

@@ -82,7 +82,7 @@ impl Machine for Hub {
 impl Components {
     fn start(context: &mut Context) -> Self {
         let witness = Witness::start(context);
-        let broadcast = Broadcast::start(context, &witness);
+        let broadcast = Broadcast::start(context);
         Self {
             witness,
             broadcast,

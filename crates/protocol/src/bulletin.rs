@@ -7,9 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
-use crate::{
-    AgentId, Digest, Domain, Evidence, HubId, KeyEvent, ProcessId, Signature, SigningKey, Timestamp,
-};
+use crate::{AgentId, Digest, Domain, Evidence, HubId, KeyEvent, Signature, SigningKey, Timestamp};
 
 /// The most events in one bulletin. Its signature then costs under 1 µs per event, and a hub that
 /// needs one event reads at most 25 KiB.
@@ -29,8 +27,6 @@ pub struct Bulletin {
 pub enum BulletinContent {
     Rotations(Vec<KeyEvent>),
     Evidence(Evidence),
-    /// The origin has started, and so may have lost its queues.
-    HubStart(ProcessId),
 }
 
 /// Identifies a bulletin, and orders bulletins by age.
@@ -76,7 +72,9 @@ impl Bulletin {
     pub fn compute_id(&self, content: &BulletinContent) -> BulletinId {
         match content {
             BulletinContent::Evidence(evidence) => BulletinId::for_evidence(evidence.agent()),
-            _ => BulletinId { issued_at: self.issued_at, digest: self.compute_digest() },
+            BulletinContent::Rotations(_) => {
+                BulletinId { issued_at: self.issued_at, digest: self.compute_digest() }
+            }
         }
     }
 

@@ -13,7 +13,6 @@ use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, Digest, Evidence, HubId, KeyEvent, Timestamp, Tip};
-use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{Store, Table};
 
 use crate::Context;
@@ -33,8 +32,6 @@ const MIN_RETENTION: Duration = Duration::from_mins(10);
 /// How many events of one origin are indexed per agent and sequence number. It bounds what a
 /// dishonest hub can make others push, and leaves room for a better statement.
 const MAX_VERSION_COUNT: usize = 2;
-/// Per origin. No hub starts more often.
-const START_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 10 };
 /// Stands for every origin outside the federation file, so that a removed hub's rotations and
 /// evidence still reach a restored hub, under one shared quota.
 const OTHER_ORIGIN: HubId = HubId::MIN;
@@ -56,9 +53,6 @@ pub(super) struct Archive {
     rotation_index: BTreeMap<IndexKey, u32>,
     rotation_quota_bytes: u64,
     used_bytes: HashMap<(HubId, Quota), u64>,
-    /// Each hub's latest start announcement. They are useless after a restart, so none is stored.
-    starts: HashMap<BulletinId, Start>,
-    start_origins: HashMap<HubId, (BulletinId, TokenBucket)>,
     decoded_events: Cache<BulletinNumber, Arc<[KeyEvent]>>,
 }
 
@@ -72,11 +66,6 @@ struct Entry {
     id: BulletinId,
     origin: HubId,
     charged_bytes: u64,
-    is_forwarded: bool,
-}
-
-struct Start {
-    bulletin: Bulletin,
     is_forwarded: bool,
 }
 
@@ -98,8 +87,6 @@ impl Archive {
             rotation_index: BTreeMap::new(),
             rotation_quota_bytes: context.config.rotation_quota_bytes,
             used_bytes: HashMap::default(),
-            starts: HashMap::default(),
-            start_origins: HashMap::default(),
             decoded_events: Cache::new(DECODED_CACHE_CAPACITY),
         };
         let mut index_entries = Vec::new();
@@ -120,11 +107,7 @@ impl Archive {
     }
 
     pub fn contains(&self, id: BulletinId) -> bool {
-        self.numbers.contains_key(&id) || self.is_hub_start(id)
-    }
-
-    pub fn is_hub_start(&self, id: BulletinId) -> bool {
-        self.starts.contains_key(&id)
+        self.numbers.contains_key(&id)
     }
 
     /// Lists the stored bulletins issued from `start` up to but excluding `end`, in order.
@@ -139,10 +122,7 @@ impl Archive {
     }
 
     pub fn get_bulletin(&self, store: &Store, id: BulletinId) -> Option<Bulletin> {
-        if self.numbers.contains_key(&id) {
-            return store.get(&BULLETINS, &(id.issued_at, id.digest));
-        }
-        self.starts.get(&id).map(|start| start.bulletin.clone())
+        self.contains(id).then(|| store.get(&BULLETINS, &(id.issued_at, id.digest)))?
     }
 
     pub fn get_evidence(&self, store: &Store, agent: AgentId) -> Option<Evidence> {
@@ -176,10 +156,6 @@ impl Archive {
         let events = match content {
             BulletinContent::Rotations(events) => events.as_slice(),
             BulletinContent::Evidence(_) => &[],
-            // Announcements have no quota, and any hub can generate further keys.
-            BulletinContent::HubStart(_) => {
-                return origin != OTHER_ORIGIN && self.insert_start(context, id, bulletin);
-            }
         };
         let charged_bytes = bulletin.content.len() as u64 + BULLETIN_OVERHEAD_BYTES;
         // Bulletins that were about to expire, and so reached no other hub, must not fill the quota.
@@ -216,11 +192,8 @@ impl Archive {
 
     /// Returns true at the first call for a bulletin that the archive holds.
     pub fn mark_forwarded(&mut self, id: BulletinId) -> bool {
-        let is_forwarded = match self.numbers.get(&id) {
-            Some(number) => Some(&mut self.entries[number].is_forwarded),
-            None => self.starts.get_mut(&id).map(|start| &mut start.is_forwarded),
-        };
-        is_forwarded.is_some_and(|is_forwarded| !std::mem::replace(is_forwarded, true))
+        let entry = self.numbers.get(&id).map(|number| &mut self.entries[number]);
+        entry.is_some_and(|entry| !std::mem::replace(&mut entry.is_forwarded, true))
     }
 
     pub fn delete_expired(&mut self, context: &mut Context) {
@@ -292,17 +265,6 @@ impl Archive {
                 && (now - max_offset..=now + max_offset).contains(&id.issued_at)
                 && self.read_event(&context.io.store, event.agent(), key).as_ref() == Some(event)
         })
-    }
-
-    fn insert_start(&mut self, context: &Context, id: BulletinId, bulletin: &Bulletin) -> bool {
-        let (latest_id, bucket) =
-            self.start_origins.entry(bulletin.origin).or_insert((id, TokenBucket::default()));
-        if id < *latest_id || !bucket.try_take(START_RATE, context.io.now.monotonic, 1) {
-            return false;
-        }
-        self.starts.swap_remove(&std::mem::replace(latest_id, id));
-        self.starts.insert(id, Start { bulletin: bulletin.clone(), is_forwarded: false });
-        true
     }
 
     fn add_entry(&mut self, id: BulletinId, origin: HubId, charged_bytes: u64) -> BulletinNumber {

@@ -1,5 +1,5 @@
-//! Spreads rotations, evidence and hub starts to every hub, and pushes them to nodes (promises P2
-//! and P5). docs/protocol/broadcast.md specifies the rules.
+//! Spreads rotations and evidence to every hub, and pushes them to nodes (promises P2 and P5).
+//! docs/protocol/broadcast.md specifies the rules.
 //!
 //! A bulletin travels once along a spanning tree of its origin ([`overlay`]). Neighbors also offer
 //! each other the ids of what they hold ([`reconciler`]), which repairs whatever a dead, restored
@@ -108,11 +108,11 @@ impl Broadcast {
         }
     }
 
-    pub(crate) fn start(context: &mut Context, witness: &Witness) -> Self {
+    pub(crate) fn start(context: &mut Context) -> Self {
         Self {
             archive: Archive::load(context),
             overlay: Overlay::default(),
-            publisher: Publisher::start(context, witness),
+            publisher: Publisher::start(context),
             reconciler: Reconciler::default(),
             shares: Shares::load(context),
             watchers: Watchers::default(),
@@ -193,7 +193,6 @@ impl Broadcast {
             }
             Event::WitnessCurrent => {
                 self.reconciler.start_synchronization_timeout(context.io.now.monotonic);
-                self.publisher.request_announcement(witness);
             }
             Event::LogExtended { home, events, source, .. } => {
                 self.handle_log_extended(context, witness, *home, events, *source);
@@ -272,9 +271,6 @@ impl Broadcast {
                     BulletinContent::Evidence(evidence) => {
                         witness.store_evidence(context, evidence);
                     }
-                    BulletinContent::HubStart(process_id) => {
-                        context.handle_peer_process(bulletin.origin, process_id);
-                    }
                 }
             }
         }
@@ -291,9 +287,10 @@ impl Broadcast {
         content: &BulletinContent,
     ) -> bool {
         let is_new = self.archive.insert(context, id, bulletin, content);
+        let was_fetched = matches!(route, Route::Fetch);
         self.forward_bulletin(context, route, id);
         if is_new {
-            self.reconciler.queue_offer(id, context.io.now.monotonic);
+            self.reconciler.queue_offer(id, was_fetched, context.io.now.monotonic);
             if let BulletinContent::Rotations(events) = content {
                 self.new_event_count += events.len() as u64;
                 self.watchers.queue_events(events);
@@ -317,10 +314,8 @@ impl Broadcast {
             }
             Route::Fetch => return,
         };
-        // While many hubs start together, bypassing those that are not up yet would connect all pairs.
-        let may_bypass = !self.archive.is_hub_start(id);
         let publication = Publication { bulletin, direct_recipients };
-        self.overlay.queue_for_children(context, &publication, may_bypass);
+        self.overlay.queue_for_children(context, &publication);
     }
 
     /// Gives the witness the rotations of its groups' agents, so that it finds forks among them and

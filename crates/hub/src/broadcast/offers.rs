@@ -1,7 +1,8 @@
 //! When a hub offers the ids of new bulletins to the hubs that have it as their neighbor.
 //!
 //! Offers are nearly always redundant, and each one wakes its receiver. So a hub hears promptly only
-//! from its most distant neighbors, and from the others in one batch per second.
+//! from its most distant neighbors. The others offer no more often than they send keepalives, unless
+//! they had to fetch a bulletin, which shows that its tree has failed.
 
 use std::time::Duration;
 
@@ -10,10 +11,10 @@ use zoweave_protocol::bulletin::BulletinId;
 
 /// Lets the spanning tree deliver a bulletin before neighbors learn of it and fetch a second copy.
 const DISTANT_DELAY: Duration = Duration::from_millis(30);
-/// The least time between two offers to a distant hub.
-const DISTANT_INTERVAL: Duration = Duration::from_millis(200);
-/// A hub that reaches none of its distant neighbors learns of a revocation this much later.
-const NEAR_DELAY: Duration = Duration::from_secs(1);
+/// The least time between two offers to a distant hub, which hears from four such neighbors.
+const DISTANT_INTERVAL: Duration = Duration::from_millis(500);
+const NEAR_DELAY: Duration = Duration::from_secs(5);
+const NEAR_DELAY_AFTER_FETCH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Audience {
@@ -35,9 +36,9 @@ struct OfferQueue {
 }
 
 impl OfferQueues {
-    pub fn push(&mut self, id: BulletinId, now: Instant) {
+    pub fn push(&mut self, id: BulletinId, was_fetched: bool, now: Instant) {
         self.distant.push(id, (now + DISTANT_DELAY).max(self.distant.due_at + DISTANT_INTERVAL));
-        self.near.push(id, now + NEAR_DELAY);
+        self.near.push(id, now + if was_fetched { NEAR_DELAY_AFTER_FETCH } else { NEAR_DELAY });
     }
 
     pub fn pop_due(&mut self, now: Instant) -> Option<(Audience, Vec<BulletinId>)> {
@@ -54,7 +55,7 @@ impl OfferQueues {
 
 impl OfferQueue {
     fn push(&mut self, id: BulletinId, due_at: Instant) {
-        if self.ids.is_empty() {
+        if self.ids.is_empty() || due_at < self.due_at {
             self.due_at = due_at;
         }
         self.ids.push(id);

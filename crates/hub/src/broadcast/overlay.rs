@@ -72,14 +72,9 @@ impl Overlay {
         publication.direct_recipients
     }
 
-    /// Queues `publication` for those children of this hub that the origin did not send it to. If it
-    /// `may_bypass` an unreachable child, it goes to that child's children, over new links.
-    pub fn queue_for_children(
-        &mut self,
-        context: &mut Context,
-        publication: &Publication,
-        may_bypass: bool,
-    ) {
+    /// Queues `publication` for those children of this hub that the origin did not send it to. In
+    /// place of an unreachable child, it goes to that child's children, over new links.
+    pub fn queue_for_children(&mut self, context: &mut Context, publication: &Publication) {
         let federation = context.federation.clone();
         let (Some(origin_index), Some(own_index)) = (
             federation.get_index(publication.bulletin.origin),
@@ -99,7 +94,7 @@ impl Overlay {
                 if !self.is_unreachable(child) {
                     context.connect_to_hub(child);
                     self.queue_publication(child, publication);
-                } else if may_bypass && self.is_mostly_connected(context) {
+                } else if self.is_mostly_connected(context) {
                     context.connect_to_hub(child);
                     parents.push(distance);
                 }

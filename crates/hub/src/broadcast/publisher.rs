@@ -41,39 +41,20 @@ pub(super) struct Publisher {
     /// Due rotations that wait until the hub is synchronized.
     held_rotations: HashSet<(AgentId, u32)>,
     last_published_at: Option<Instant>,
-    announcement: Announcement,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Announcement {
-    NotNeeded,
-    Due,
-    Sent,
 }
 
 impl Publisher {
-    pub fn start(context: &Context, witness: &Witness) -> Self {
+    pub fn start(context: &Context) -> Self {
         let mut publisher = Self {
             timers: Timers::new(),
             new_rotations: Vec::new(),
             held_rotations: HashSet::default(),
             last_published_at: None,
-            announcement: Announcement::NotNeeded,
         };
         for (key, _) in context.io.store.scan(&UNPUBLISHED, .., usize::MAX) {
             publisher.timers.set(key, context.io.now.monotonic + HOME_TIMEOUT);
         }
-        publisher.request_announcement(witness);
         publisher
-    }
-
-    /// Announces this process once it is known to host agents. No one sends to a hub without
-    /// agents, so a new federation starts without announcements.
-    pub fn request_announcement(&mut self, witness: &Witness) {
-        if self.announcement == Announcement::NotNeeded && witness.list_groups()[0].agent_count > 0
-        {
-            self.announcement = Announcement::Due;
-        }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
@@ -174,10 +155,6 @@ impl Broadcast {
     }
 
     pub(super) fn publish_due_bulletins(&mut self, context: &mut Context, witness: &Witness) {
-        if self.publisher.announcement == Announcement::Due {
-            self.publisher.announcement = Announcement::Sent;
-            self.publish_content(context, BulletinContent::HubStart(context.process_id));
-        }
         self.publisher.start_timers(context);
         let mut events = Vec::new();
         if self.is_synchronized() && !self.publisher.held_rotations.is_empty() {

@@ -108,8 +108,8 @@ impl Reconciler {
         }
     }
 
-    pub fn queue_offer(&mut self, id: BulletinId, now: Instant) {
-        self.offers.push(id, now);
+    pub fn queue_offer(&mut self, id: BulletinId, was_fetched: bool, now: Instant) {
+        self.offers.push(id, was_fetched, now);
     }
 
     pub fn answer_compare(

@@ -14,9 +14,9 @@ use zoweave_protocol::{HubId, Instant, KeyEvent, KeyState};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Lookup;
-use crate::Context;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
+use crate::{Context, Event};
 
 /// Covers a redial, a handshake and a round at the other hub.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
@@ -187,6 +187,9 @@ impl Forwarder {
 
     pub fn send_queries(&mut self, context: &mut Context) {
         for (hub, queries) in self.queued_queries.drain(..) {
+            if context.links.get_outbound_link(hub).is_none() {
+                context.emit(Event::PeerAwaited { hub });
+            }
             for chunk in queries.chunks(MAX_QUERY_COUNT) {
                 context.send_early_to_hub(hub, LookupFrame::Query(chunk.to_vec()));
             }

@@ -61,8 +61,11 @@ impl Relay {
         let now = context.io.now.monotonic;
         self.scheduler.assign_links(now, |destination| {
             let link = routes.find_link(context, destination);
-            if let (None, Destination::Mailbox(agent)) = (link, destination) {
-                context.emit(Event::MailWaiting { agent });
+            if link.is_none() {
+                context.emit(match destination {
+                    Destination::Mailbox(agent) => Event::MailWaiting { agent },
+                    Destination::Peer(hub) => Event::PeerAwaited { hub },
+                });
             }
             link
         });

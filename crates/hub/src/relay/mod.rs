@@ -131,6 +131,15 @@ impl Relay {
                     self.scheduler.wake_destination(Destination::Mailbox(recipient));
                 }
             }
+            (RelayFrame::WatchHub { hub, known_process }, LinkRole::InboundHub(watcher)) => {
+                self.restarts.add_watcher(context, hub, watcher, known_process);
+            }
+            (
+                RelayFrame::Watchers(hubs),
+                LinkRole::InboundHub(peer) | LinkRole::OutboundHub(peer),
+            ) => {
+                restarts::dial_watchers(context, peer, &hubs);
+            }
             _ => context.reject_link(
                 link,
                 format!("this relay frame is not allowed on a link with role {role:?}"),
@@ -155,13 +164,17 @@ impl Relay {
                 }
                 self.scheduler.wake_destination(destination);
             }
-            Event::HubRestarted { hub, process_id } => {
-                self.restarts.handle_process(context.io, hub, process_id);
+            Event::PeerIdentified { hub, process_id, link } => {
+                self.restarts.handle_hello(context, hub, process_id, link);
                 self.scheduler.wake_destination(Destination::Peer(hub));
             }
-            // Looking for the link of a waiting queue requests the next dial.
             Event::PeerDisconnected { hub } => {
-                self.scheduler.wake_destination(Destination::Peer(hub))
+                self.restarts.handle_disconnect(context, hub);
+                // Looking for the link of a waiting queue requests the next dial.
+                self.scheduler.wake_destination(Destination::Peer(hub));
+            }
+            Event::PeerAwaited { hub } if context.links.is_in_backoff(hub) => {
+                self.restarts.watch_hub(context, hub);
             }
             // Only after its catch-up does the hub know whom to tell of each waiting mailbox.
             Event::BroadcastSynchronized | Event::WitnessCurrent | Event::WitnessResumed => {

@@ -1,37 +1,142 @@
-//! Tells the nodes that sent envelopes to a hub when that hub has restarted, so that they resend
-//! at once what a restore may have lost.
+//! Finds out that a hub has restarted, and tells the nodes that sent envelopes to it, so that they
+//! resend at once what a restore may have lost.
+//!
+//! Only a hub's own hello proves its restart, and a restored hub does not know who has mail for it.
+//! So a hub with unfinished mail registers as a **watcher** with two of that hub's cosigners. They
+//! name their watchers to its next process, which dials them. A restart thus costs nothing at the
+//! hubs that have no mail for it. If a registration is lost, a redial or a resend still finds the
+//! new process. journal/hub-starts.md compares this with a broadcast.
+
+use std::time::Duration;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::RelayFrame;
-use zoweave_protocol::{HubId, ProcessId};
-use zoweave_runtime::{Io, LinkId};
+use zoweave_protocol::{HubId, Instant, ProcessId};
+use zoweave_runtime::LinkId;
 
-use crate::Reply;
+use crate::Context;
+
+/// Two, because any one hub may be dishonest or down.
+const REGISTRATION_COUNT: usize = 2;
+/// A node resends a message that has had no receipt for this long, which shows that it is unfinished.
+const FIRST_RESEND_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct RestartNotifier {
-    processes: HashMap<HubId, ProcessId>,
-    /// The node links that have sent to each hub since its last known start.
-    sender_links: HashMap<HubId, HashSet<LinkId>>,
+    peers: HashMap<HubId, Peer>,
+    /// By home hub of a group that this hub cosigns for: each watcher, and the process that it knows.
+    watchers: HashMap<HubId, HashMap<HubId, Option<ProcessId>>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The process id and the link of the latest hello.
+    hello: Option<(ProcessId, LinkId)>,
+    /// The node links that have sent to this process.
+    sender_links: HashSet<LinkId>,
+    last_sent_at: Option<Instant>,
+    /// The peer's cosigners with which this hub is registered for the next process.
+    registrations: Vec<HubId>,
 }
 
 impl RestartNotifier {
-    pub fn record_sender(&mut self, hub: HubId, link: LinkId) {
-        self.sender_links.entry(hub).or_default().insert(link);
+    pub fn record_sender(&mut self, hub: HubId, link: LinkId, now: Instant) {
+        let peer = self.peers.entry(hub).or_default();
+        peer.sender_links.insert(link);
+        peer.last_sent_at = Some(now);
     }
 
-    /// The first process id seen is no restart: no envelope goes to a hub before its hello.
-    pub fn handle_process(&mut self, io: &mut Io<Reply>, hub: HubId, process_id: ProcessId) {
-        if self.processes.insert(hub, process_id).is_some_and(|previous| previous != process_id) {
-            for link in self.sender_links.swap_remove(&hub).into_iter().flatten() {
-                io.send_early(link, RelayFrame::HubRestarted { hub });
+    /// Has the next process of `hub` dial this hub.
+    pub fn watch_hub(&mut self, context: &mut Context, hub: HubId) {
+        let federation = context.federation.clone();
+        // A hub dials its own cosigners at every start.
+        let Some(group) = federation.get_group(hub).filter(|_| !context.is_member_of(hub)) else {
+            return;
+        };
+        let Peer { hello, registrations, .. } = self.peers.entry(hub).or_default();
+        registrations.retain(|cosigner| group.cosigners.contains(cosigner));
+        while registrations.len() < REGISTRATION_COUNT
+            && let Some(&cosigner) = (group.cosigners.iter())
+                .filter(|cosigner| !registrations.contains(cosigner))
+                .min_by_key(|&&cosigner| context.links.estimate_dial_cost(cosigner))
+        {
+            registrations.push(cosigner);
+            let known_process = hello.map(|(process_id, _)| process_id);
+            context.send_early_to_hub(cosigner, RelayFrame::WatchHub { hub, known_process });
+        }
+    }
+
+    pub fn add_watcher(
+        &mut self,
+        context: &mut Context,
+        hub: HubId,
+        watcher: HubId,
+        known_process: Option<ProcessId>,
+    ) {
+        if context.is_member_of(hub) {
+            self.watchers.entry(hub).or_default().insert(watcher, known_process);
+            self.report_watchers(context, hub);
+        }
+    }
+
+    pub fn handle_hello(
+        &mut self,
+        context: &mut Context,
+        hub: HubId,
+        process_id: ProcessId,
+        link: LinkId,
+    ) {
+        let peer = self.peers.entry(hub).or_default();
+        let previous_process = peer.hello.replace((process_id, link)).map(|(id, _)| id);
+        if previous_process != Some(process_id) {
+            peer.registrations.clear();
+        }
+        // The first process id seen is no restart: no envelope goes to a hub before its hello.
+        if previous_process.is_some_and(|id| id != process_id) {
+            for link in std::mem::take(&mut peer.sender_links) {
+                context.io.send_early(link, RelayFrame::HubRestarted { hub });
             }
+        }
+        self.report_watchers(context, hub);
+    }
+
+    pub fn handle_disconnect(&mut self, context: &mut Context, hub: HubId) {
+        for peer in self.peers.values_mut() {
+            peer.registrations.retain(|&cosigner| cosigner != hub);
+        }
+        let last_sent_at = self.peers.get(&hub).and_then(|peer| peer.last_sent_at);
+        if last_sent_at.is_some_and(|time| context.io.now.monotonic <= time + FIRST_RESEND_DELAY) {
+            self.watch_hub(context, hub);
         }
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
-        for links in self.sender_links.values_mut() {
-            links.swap_remove(&link);
+        for peer in self.peers.values_mut() {
+            peer.sender_links.swap_remove(&link);
+        }
+    }
+
+    /// Names to the running process of `hub` the watchers that do not know it, and forgets them.
+    fn report_watchers(&mut self, context: &mut Context, hub: HubId) {
+        if let Some((process_id, link)) = self.peers.get(&hub).and_then(|peer| peer.hello)
+            && context.links.get_role(link).is_some()
+            && let Some(watchers) = self.watchers.get_mut(&hub)
+        {
+            let outdated = watchers.extract_if(.., |_, known| *known != Some(process_id));
+            let hubs: Vec<HubId> = outdated.map(|(watcher, _)| watcher).collect();
+            if !hubs.is_empty() {
+                context.io.send_early(link, RelayFrame::Watchers(hubs));
+            }
+        }
+    }
+}
+
+/// Dials the `watchers` that `cosigner` has named. Each gets a hello, and then sends its mail.
+pub(super) fn dial_watchers(context: &mut Context, cosigner: HubId, watchers: &[HubId]) {
+    let group = context.federation.get_group(context.hub_id);
+    if group.is_some_and(|group| group.cosigners.contains(&cosigner)) {
+        for &watcher in watchers.iter().take(context.federation.hubs().len()) {
+            context.connect_to_hub(watcher);
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::Envelope;
 use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer, TransferAck};
+use zoweave_protocol::{Envelope, EnvelopeKind};
 use zoweave_runtime::LinkId;
 
 use super::admission::check_envelope;
@@ -59,7 +59,11 @@ impl Relay {
             (QueueId::new(&envelope.header, context.hub_id), self.next_position);
         self.next_position += 1;
         if let Destination::Peer(hub) = queue.destination {
-            self.restarts.record_sender(hub, link);
+            self.restarts.record_sender(hub, link, now);
+            // A node resends only what is unfinished. The peer may hold it, or may be silently down.
+            if redelivered && envelope.header.kind == EnvelopeKind::Message {
+                self.restarts.watch_hub(context, hub);
+            }
         }
         let next_link = routes.find_link(context, queue.destination);
         let is_responsive =

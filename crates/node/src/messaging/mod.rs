@@ -174,7 +174,10 @@ impl Pipeline {
                 self.outbox.handle_refusal(services, key, refusal);
             }
             // A bounced receipt is sent again when the message's sender resends.
-            RelayFrame::Bounced { .. } | RelayFrame::ResumeDelivery { .. } => {}
+            RelayFrame::Bounced { .. } => {}
+            RelayFrame::ResumeDelivery { .. }
+            | RelayFrame::WatchHub { .. }
+            | RelayFrame::Watchers(_) => {}
         }
     }
 

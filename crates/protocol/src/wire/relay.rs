@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lane::PerLane;
 use super::split_by_size;
-use crate::{AgentId, Envelope, EnvelopeKey, HubId};
+use crate::{AgentId, Envelope, EnvelopeKey, HubId, ProcessId};
 
 /// Sustains 100 MB/s on a link with a round trip of 300 ms.
 pub const WINDOW_BYTES: usize = 32 << 20;
@@ -33,6 +33,14 @@ pub enum RelayFrame {
     },
     /// The same as `Transfer`, on the background lane.
     BackgroundTransfer(Vec<Transfer>),
+    /// Hub to a cosigner of `hub`: name the sender to the first process of `hub` that is not
+    /// `known_process`.
+    WatchHub {
+        hub: HubId,
+        known_process: Option<ProcessId>,
+    },
+    /// Cosigner to home hub: these hubs have unfinished mail for it, and await its hello.
+    Watchers(Vec<HubId>),
 }
 
 impl RelayFrame {

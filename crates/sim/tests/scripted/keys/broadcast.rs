@@ -7,7 +7,7 @@ use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::{Evidence, Frame, Settings, SigningKey};
-use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
+use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use super::support::*;
 
@@ -271,24 +271,4 @@ fn flood_is_limited_to_its_origin_and_does_not_block_an_emergency_rotation() {
         simulation.run_for(SECOND);
         assert_rejected(send_with_keys(&mut simulation, &old_keys, &bob, 1), "revoked");
     }
-}
-
-#[test]
-fn only_a_hub_with_agents_announces_its_start() {
-    let options = Options { hub_count: HUB_COUNT, node_hubs: vec![0], ..Options::default() };
-    let mut simulation = Simulation::new(options);
-    let bulletin_count = sum_frames(&mut simulation, |_, frame| match frame {
-        Frame::Broadcast(BroadcastFrame::Publish(publications)) => publications.len(),
-        Frame::Broadcast(BroadcastFrame::Fetched { bulletins, .. }) => bulletins.len(),
-        _ => 0,
-    });
-    simulation.start_stopped_hosts();
-    simulation.create_agent(0, "alice");
-    simulation.restart_host(Host::Hub(OTHER_HUB), StopKind::Kill);
-    simulation.run_for(SECOND);
-    assert_eq!(bulletin_count.get(), 0);
-
-    simulation.restart_host(Host::Hub(0), StopKind::Kill);
-    simulation.run_for(SECOND);
-    assert_eq!(bulletin_count.get(), HUB_COUNT - 1);
 }

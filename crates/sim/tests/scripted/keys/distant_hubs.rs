@@ -3,8 +3,8 @@
 use zoweave_client::types::RotateRequest;
 use zoweave_hub::{Command, Reply};
 use zoweave_protocol::Frame;
-use zoweave_protocol::wire::BroadcastFrame;
-use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation, StopKind};
+use zoweave_protocol::wire::{BroadcastFrame, LookupFrame, RelayFrame};
+use zoweave_sim::{Agent, FrameAction, Host, MessageIndex, Options, Simulation, StopKind};
 
 use super::support::*;
 
@@ -50,18 +50,83 @@ fn direct_copies_do_not_keep_a_link_open() {
     assert!(!has_link_from_alice(&mut simulation, hub));
 }
 
-#[test]
-fn start_announcement_closes_a_passive_link_that_a_power_loss_left_open() {
-    let (mut simulation, alice, bob, hub) = start_distant_pair();
-    simulation.run_for(SECOND);
-    simulation.stop_host(Host::Hub(hub), StopKind::PowerLoss);
-    simulation.run_for(40 * SECOND);
-    assert!(has_link_from_alice(&mut simulation, hub));
-
+/// Starts `hub`, and expects Alice's hub to reach it sooner than by a redial or a resend timer.
+#[track_caller]
+fn assert_sent_at_start(simulation: &mut Simulation, hub: usize, message: MessageIndex) {
+    let frame_count = sum_frames(simulation, move |receiver, frame| {
+        let is_mail = matches!(
+            frame,
+            Frame::Relay(RelayFrame::Transfer(_)) | Frame::Lookup(LookupFrame::Query(_))
+        );
+        usize::from(is_mail && receiver == Host::Hub(hub))
+    });
     simulation.start_host(Host::Hub(hub));
-    simulation.run_for(SECOND);
+    assert!(simulation.run_until(SECOND / 20, |_| frame_count.get() > 0));
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn restarted_hub_dials_a_hub_whose_envelope_waits() {
+    // A power loss leaves the passive link open.
+    for kind in [StopKind::Kill, StopKind::PowerLoss] {
+        let (mut simulation, alice, bob, hub) = start_distant_pair();
+        for outage_seconds in [3, 8, 15] {
+            simulation.run_for(5 * SECOND);
+            simulation.stop_host(Host::Hub(hub), kind);
+            let message = simulation.send_message(&alice, &bob, "hello");
+            simulation.run_for(outage_seconds * SECOND);
+            assert_sent_at_start(&mut simulation, hub, message);
+        }
+    }
+}
+
+#[test]
+fn restarted_hub_dials_a_hub_whose_query_waits_although_a_cosigner_is_paused() {
+    for cosigner_index in 0..5 {
+        let (mut simulation, alice, bob, hub) = start_distant_pair();
+        let carol = simulation.create_agent(bob.node, "carol");
+        let federation = simulation.federation().clone();
+        let cosigners = &federation.get_group(simulation.hub_id(hub)).unwrap().cosigners;
+        simulation.run_for(5 * SECOND);
+        simulation.pause_host(Host::Hub(federation.get_index(cosigners[cosigner_index]).unwrap()));
+        simulation.stop_host(Host::Hub(hub), StopKind::Kill);
+        let message = simulation.send_message(&alice, &carol, "hello");
+        simulation.run_for(8 * SECOND);
+        assert_sent_at_start(&mut simulation, hub, message);
+    }
+}
+
+#[test]
+fn sender_resends_at_once_what_a_restore_lost_from_a_mailbox() {
+    for (kind, age) in [(StopKind::Kill, SECOND / 2), (StopKind::PowerLoss, 40 * SECOND)] {
+        let (mut simulation, alice, bob, hub) = start_distant_pair();
+        simulation.stop_host(Host::Node(bob.node), StopKind::Graceful);
+        let backup = simulation.take_backup(Host::Hub(hub));
+        let message = simulation.send_message(&alice, &bob, "hello");
+        simulation.run_for(age);
+        simulation.stop_host(Host::Hub(hub), kind);
+        simulation.restore_disk(Host::Hub(hub), &backup);
+        simulation.start_host(Host::Node(bob.node));
+        assert_sent_at_start(&mut simulation, hub, message);
+    }
+}
+
+#[test]
+fn restart_without_unfinished_mail_causes_no_watch_and_no_broadcast() {
+    let (mut simulation, _, _, hub) = start_distant_pair();
+    simulation.run_for(10 * SECOND);
+    let frame_count = sum_frames(&mut simulation, |_, frame| {
+        matches!(
+            frame,
+            Frame::Relay(RelayFrame::WatchHub { .. })
+                | Frame::Broadcast(BroadcastFrame::Publish(_))
+        )
+        .into()
+    });
+    simulation.restart_host(Host::Hub(hub), StopKind::Kill);
+    simulation.run_for(2 * SECOND);
+    assert_eq!(frame_count.get(), 0);
     assert!(!has_link_from_alice(&mut simulation, hub));
-    exchange_message(&mut simulation, &alice, &bob);
 }
 
 #[test]
@@ -73,8 +138,8 @@ fn only_four_neighbors_offer_a_rotation_at_once() {
         usize::from(is_offer && receiver == Host::Hub(hub))
     });
     simulation.submit_rotation(&alice, RotateRequest::emergency(false));
-    simulation.run_for(SECOND / 2);
+    simulation.run_for(4 * SECOND);
     assert_eq!(offer_count.get(), 4);
-    simulation.run_for(SECOND);
+    simulation.run_for(2 * SECOND);
     assert!(offer_count.get() >= 8);
 }

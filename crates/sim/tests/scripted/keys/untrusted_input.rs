@@ -13,7 +13,7 @@ use zoweave_protocol::wire::broadcast::Publication;
 use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_protocol::wire::session::Verdict;
 use zoweave_protocol::wire::*;
-use zoweave_protocol::{Digest, ProcessId, SigningKey, codec};
+use zoweave_protocol::{Digest, codec};
 use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use super::support::*;
@@ -102,26 +102,11 @@ fn false_stale_verdicts_cannot_fill_the_key_log() {
 }
 
 #[test]
-fn start_announcement_of_an_unlisted_key_is_not_stored_or_spread() {
-    let (mut simulation, ..) = start_federation();
-    let content = BulletinContent::HubStart(ProcessId::MIN);
-    let key = SigningKey::from_seed([42; 32]);
-    let bulletin = Bulletin::sign(&content, simulation.wall_time(), &key);
-    let id = bulletin.compute_id(&content);
-    let offer_count = sum_frames(&mut simulation, move |_, frame| {
-        matches!(frame, Frame::Broadcast(BroadcastFrame::Offer(ids)) if ids.contains(&id)).into()
-    });
-    let link = connect_as_hub(&mut simulation, OTHER_HUB, BOB_HUB);
-    simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin.into()]));
-    simulation.run_for(3 * SECOND);
-    assert_eq!(offer_count.get(), 0);
-}
-
-#[test]
 fn unsigned_padding_is_not_forwarded_with_a_bulletin() {
     const PADDING_BYTES: usize = 1 << 20;
-    let (mut simulation, ..) = start_federation();
-    let content = BulletinContent::HubStart(ProcessId::MIN);
+    let (mut simulation, alice, _) = start_federation();
+    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let content = BulletinContent::Rotations(vec![corrupt_event(&inception, 1)]);
     let bulletin = Bulletin::sign(&content, simulation.wall_time(), simulation.hub_key(2));
     let direct_recipients = [8 * PADDING_BYTES].into_iter().collect();
     // In the tree of hub 2, hub 7 is a child of hub 6.
