@@ -194,7 +194,10 @@ impl Pipeline {
             }
             Event::AgentKeysAdded => self.transmitter.discard_process_keys(),
             Event::AgentDetached { agent } => self.inbox.handle_detach(services, agent),
-            Event::VersionConfirmed { agent } => self.inbox.handle_confirmation(services, agent),
+            Event::VersionConfirmed { agent } => {
+                self.inbox.handle_confirmation(services, agent);
+                self.outbox.handle_confirmation(services, agent);
+            }
             Event::AgentRecovered { agent } => {
                 self.outbox.record_recovery(services, agent);
                 self.end_tasks(services, agent, FailureReason::Restored);

@@ -4,6 +4,7 @@
 //! The recipient discards duplicates, so a resend is always safe.
 
 mod congestion;
+mod failures;
 mod outcomes;
 mod resend;
 mod stream;
@@ -11,6 +12,7 @@ mod submit;
 mod tables;
 mod transmit;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use zoweave_client::types::{EventData, Outcome};
@@ -20,6 +22,7 @@ use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageI
 use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::congestion::CongestionControl;
+use self::failures::UnconfirmedFailure;
 use self::outcomes::OutcomeWaiters;
 use self::stream::{StreamKey, Streams};
 pub(super) use self::submit::{Submission, create_message_id};
@@ -48,6 +51,7 @@ pub(super) struct Outbox {
     next_position: u64,
     expiry: ExpiryIndex<OutboxKey>,
     waiters: OutcomeWaiters,
+    unconfirmed_failures: HashMap<AgentId, VecDeque<UnconfirmedFailure>>,
     /// When each stream that awaits receipts checks its progress.
     resend_timers: Timers<StreamKey>,
     /// When each delayed stream transmits again.
@@ -91,6 +95,7 @@ impl Outbox {
             next_position,
             expiry: ExpiryIndex::load(store, &EXPIRY, (AgentId::MIN, MessageId::MIN)),
             waiters: OutcomeWaiters::default(),
+            unconfirmed_failures: HashMap::default(),
             resend_timers: Timers::new(),
             delay_timers: Timers::new(),
             next_timer_resend_at: Instant::default(),
@@ -206,29 +211,6 @@ impl Outbox {
         } else {
             services.store_mut().delete(&FINISHED, &key);
         }
-    }
-
-    /// Fails a message without a `Finished` receipt.
-    fn fail_message(
-        &mut self,
-        services: &mut Services,
-        key: OutboxKey,
-        message: &PendingMessage,
-        reason: FailureReason,
-    ) {
-        // A clone may have attached unnoticed. A message can expire behind a link that seems open.
-        let may_be_superseded = reason == FailureReason::Expired || !services.is_attached(key.0);
-        // A backup can hold a message as never transmitted, and can lack the first call of a retry.
-        let may_have_been_processed = message.recipient_sequence_number.is_some()
-            || !self.is_private(key.0, message)
-            || message.is_retry
-            || may_be_superseded;
-        self.finish_message(
-            services,
-            key,
-            message,
-            Err(Failure { reason, may_have_been_processed }),
-        );
     }
 
     fn finish_message(

@@ -107,7 +107,7 @@ impl Outbox {
             stream.pass_message(id, &message);
             message_count += 1;
             match get_task_failure(services, key, &message).map_or(peer, Err) {
-                Err(reason) => self.fail_message(services, key, &message, reason),
+                Err(reason) => self.schedule_failure(services, key, &message, reason),
                 // Hubs would refuse it. A receipt can still arrive within the grace period.
                 Ok(_) if message.expires_at <= services.now().wall => {
                     self.get_unexpired(services, key);

@@ -1,6 +1,7 @@
 //! No restore of a node makes a handler run twice, or an outcome wrong.
 
-use zoweave_client::types::AgentState;
+use zoweave_client::types::{AgentState, MoveAgentsRequest, MoveRequest};
+use zoweave_node::command::IdentityCommand;
 use zoweave_sim::{Backup, ConsumerMode, StopKind};
 
 use super::*;
@@ -321,6 +322,33 @@ fn task_request_that_fails_in_needs_secret_may_have_been_processed() {
 
     assert_eq!(simulation.history().count_handler_runs(message), 1);
     assert_failed(&mut simulation, message, FailureReason::Restored, true);
+}
+
+/// The sender's node has lost its link to her hub unnoticed, and makes its lookups at another hub.
+#[test]
+fn message_that_a_delayed_lookup_answer_fails_may_have_been_processed() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.create_agent(alice.node, "stays-at-hub-0");
+    let invitation = simulation.create_invitation(2).to_string();
+    let request = MoveRequest { invitation, without_old_hub: false };
+    let request = MoveAgentsRequest { agents: vec![alice.name.clone()], all: false, request };
+    simulation.submit_command(alice.node, IdentityCommand::Move { request, wait: SETTLE_TIME });
+    simulation.run_for(SETTLE_TIME);
+    simulation.isolate_host(ALICE_NODE);
+    simulation.reset_links(Host::Hub(2), ALICE_NODE);
+    let message = simulation.send_message(&alice, &bob, "copied");
+    run_clone_of_sender(&mut simulation);
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+    let retire = IdentityCommand::Retire { agents: vec![bob.name.clone()], wait: SETTLE_TIME };
+    simulation.submit_command(bob.node, retire);
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.heal_partitions();
+    simulation.partition_hosts(&[ALICE_NODE], &[Host::Hub(2)]);
+    simulation.run_for(SETTLE_TIME);
+    simulation.heal_partitions();
+
+    assert_failed(&mut simulation, message, FailureReason::Retired, true);
 }
 
 fn start_with_isolated_sender() -> (Simulation, Agent, Agent) {
