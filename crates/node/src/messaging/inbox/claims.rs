@@ -83,24 +83,19 @@ impl Inbox {
     /// Removes a ready message from its queue, and claims it if it passes the checks at the claim.
     fn claim_message(&mut self, services: &mut Services, key: InboxKey, name: &Name, lease: Lease) {
         let Some(mut message) = self.get_unfinished(services.store(), key) else { return };
+        let (tip, expires_at) = (message.copy.sender_tip, message.copy.expires_at);
+        if has_revoked_key(services, key, &message) {
+            let (sender_sequence_number, rejection) =
+                (tip.sequence_number, Rejection::SenderNotVerified);
+            queue_receipt(
+                services,
+                key,
+                expires_at,
+                Disposition::Rejected { sender_sequence_number, rejection },
+            );
+            return self.set_state(services.store_mut(), key, &mut message, State::AwaitingCopy);
+        }
         if message.dead_letter_reason.is_none() {
-            let (tip, expires_at) = (message.copy.sender_tip, message.copy.expires_at);
-            if has_revoked_key(services, key, &message) {
-                let (sender_sequence_number, rejection) =
-                    (tip.sequence_number, Rejection::SenderNotVerified);
-                queue_receipt(
-                    services,
-                    key,
-                    expires_at,
-                    Disposition::Rejected { sender_sequence_number, rejection },
-                );
-                return self.set_state(
-                    services.store_mut(),
-                    key,
-                    &mut message,
-                    State::AwaitingCopy,
-                );
-            }
             let result = if expires_at <= services.now().wall {
                 Err(FailureReason::Expired)
             } else {
