@@ -5,7 +5,10 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 
 use zoweave_client::types::EventData;
-use zoweave_protocol::{AgentId, AlertKind, Federation, HubId, Invitation, ProcessId, Settings};
+use zoweave_protocol::{
+    AgentId, AlertKind, ExpectedNotice, Federation, HubId, Invitation, Notice, NoticeError,
+    NoticeVerifier, ProcessId, Settings,
+};
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::federation::load_latest_federation;
 use zoweave_runtime::machine::Io;
@@ -74,6 +77,7 @@ pub struct Context<'a> {
     pub(crate) alerts: &'a mut AlertLog,
     pub(crate) counters: &'a mut NodeCounters,
     pub(crate) event_log: &'a mut EventLog,
+    pub(crate) notice_verifier: &'a mut NoticeVerifier,
     pub(crate) events: &'a mut VecDeque<Event>,
 }
 
@@ -86,6 +90,7 @@ pub(crate) struct SharedState {
     alerts: AlertLog,
     counters: NodeCounters,
     pub(crate) event_log: EventLog,
+    notice_verifier: NoticeVerifier,
     events: VecDeque<Event>,
 }
 
@@ -99,6 +104,7 @@ impl SharedState {
             access_rules: AccessRules::load(&io.store),
             alerts: AlertLog::load(&io.store),
             counters: NodeCounters::default(),
+            notice_verifier: NoticeVerifier::default(),
             events: VecDeque::new(),
             config,
         }
@@ -113,6 +119,7 @@ impl SharedState {
             alerts,
             counters,
             event_log,
+            notice_verifier,
             events,
         } = self;
         Context {
@@ -124,6 +131,7 @@ impl SharedState {
             alerts,
             counters,
             event_log,
+            notice_verifier,
             events,
         }
     }
@@ -139,6 +147,16 @@ impl Context<'_> {
     pub fn publish(&mut self, data: EventData) {
         self.counters.count_event(&data);
         self.event_log.publish(self.io.now, data);
+    }
+
+    /// Checks a peer's notice at the current time.
+    pub fn verify_notice(
+        &mut self,
+        notice: &Notice,
+        expected: ExpectedNotice,
+    ) -> Result<(), NoticeError> {
+        let (settings, now) = (&self.config.settings, self.io.now.wall);
+        self.notice_verifier.verify(notice, expected, self.federation, settings, now).map(drop)
     }
 
     /// Logs and stores an alert, and shows it to applications.

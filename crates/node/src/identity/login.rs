@@ -6,10 +6,11 @@ use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{
     Intent, KeyProof, LinkBatches, Login, LoginReply, MAX_EVENT_COUNT, Verdict,
 };
-use zoweave_protocol::{AgentId, Epoch, Notice, SigningKey, Tip, key_log, parallel};
+use zoweave_protocol::{AgentId, Epoch, Notice, NoticeError, SigningKey, Tip, key_log, parallel};
 use zoweave_runtime::LinkId;
 
 use super::agent::{Agent, Session};
+use super::notices::verify_own_notice;
 use super::{Identity, RecoveryCause, Timer};
 use crate::links::JoinedLink;
 use crate::{Context, Event};
@@ -18,6 +19,8 @@ use crate::{Context, Event};
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Follows a refusal, an invalid verdict, and each verdict in the state `needs_secret`.
 pub(super) const LOGIN_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Follows a notice for a federation version that the node is still fetching.
+const FEDERATION_FETCH_DELAY: Duration = Duration::from_millis(100);
 
 /// A login that is ready to be signed.
 pub(super) struct LoginJob {
@@ -135,7 +138,16 @@ impl Identity {
         let mut has_progress = !needs_secret;
         match verdict {
             Verdict::Attached { epoch, notice } if agent.can_attach_with(&notice) => {
-                return self.attach_agent(context, id, link, epoch, notice);
+                return match verify_own_notice(context, notice) {
+                    Ok(notice) => self.attach_agent(context, id, link, epoch, notice),
+                    Err(NoticeError::UnknownFederationVersion { .. }) => {
+                        self.delay_login(context, id, FEDERATION_FETCH_DELAY)
+                    }
+                    Err(error) => {
+                        tracing::warn!(agent = %id, %error, "the hub attached with an invalid notice");
+                        self.delay_login(context, id, LOGIN_RETRY_DELAY);
+                    }
+                };
             }
             Verdict::NeedEvents { first_sequence_number } => {
                 agent.first_requested_event = Some(first_sequence_number);

@@ -1,12 +1,12 @@
-//! Renews the notices of attached agents.
+//! Verifies and renews the notices of attached agents.
 //!
 //! One jittered timer serves all agents, so that a node's requests share rounds and different nodes
 //! do not refresh at the same moment.
 
 use rand::RngExt;
-use zoweave_protocol::Notice;
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::LinkBatches;
+use zoweave_protocol::{Notice, NoticeError};
 use zoweave_runtime::LinkId;
 
 use super::agent::Session;
@@ -57,10 +57,22 @@ impl Identity {
                 && let Session::Attached { link, notice, notice_received_at, .. } =
                     &mut agent.session
                 && (*link, notice.tip) == (source, renewed.tip)
+                && notice.home() == renewed.home()
+                && let Ok(renewed) = verify_own_notice(context, renewed)
             {
                 context.emit(Event::NoticeRenewed { agent: renewed.agent });
                 (*notice, *notice_received_at) = (renewed, context.io.now.monotonic);
             }
         }
     }
+}
+
+/// Checks that the group has witnessed the notice's tip, so that a home hub cannot fake that.
+/// Recipients judge its age by their own clocks.
+pub(super) fn verify_own_notice(
+    context: &mut Context,
+    notice: Notice,
+) -> Result<Notice, NoticeError> {
+    let certificate = context.notice_verifier.verify_signatures(&notice, context.federation)?;
+    Ok(Notice { certificate, ..notice })
 }

@@ -15,7 +15,6 @@ use bytes::Bytes;
 use zoweave_client::types::EventData;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::key_log::{MergeOutcome, merge_events};
-use zoweave_protocol::notice::NoticeVerifier;
 use zoweave_protocol::{
     AgentId, AlertKind, Credentials, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState,
     PublicKey, RotationReason, Tip,
@@ -30,7 +29,6 @@ use crate::{Context, Event};
 
 pub struct Pins {
     table: PinTable,
-    notice_verifier: NoticeVerifier,
     /// By sender, the encoded and the decoded credentials whose events are being verified.
     prepared_credentials: HashMap<AgentId, (Bytes, Credentials)>,
     resolver: Resolver,
@@ -74,7 +72,6 @@ impl Pins {
     pub(crate) fn start(context: &mut Context) -> Self {
         Self {
             table: PinTable::load(&context.io.store),
-            notice_verifier: NoticeVerifier::default(),
             prepared_credentials: HashMap::default(),
             resolver: Resolver::default(),
             watch_list: WatchList::default(),

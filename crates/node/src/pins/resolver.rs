@@ -282,12 +282,12 @@ impl Pins {
         let state = pin.state.clone();
         let claimed = ExpectedNotice { agent, tip: notice.tip, home: notice.home() };
         if notice.tip.sequence_number < state.tip.sequence_number
-            && self.verify_notice(context, &notice, claimed).is_ok()
+            && context.verify_notice(&notice, claimed).is_ok()
         {
             self.reject_other_tip(context, &notice, state.tip);
         }
         let expected = ExpectedNotice { agent, tip: state.tip, home: state.home_hub };
-        if let Err(error) = self.verify_notice(context, &notice, expected) {
+        if let Err(error) = context.verify_notice(&notice, expected) {
             return Conclusion::InvalidNotice(error);
         }
         self.update_pin(context, state, |pin| pin.record_notice(notice.issued_at()));

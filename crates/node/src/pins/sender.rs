@@ -132,8 +132,7 @@ impl Pins {
             Some((encoded, decoded)) if encoded == envelope.credentials => decoded,
             _ => Credentials::decode(&envelope.credentials)?,
         };
-        let notice_result =
-            self.verify_notice(context, &notice, ExpectedNotice { agent, tip, home });
+        let notice_result = context.verify_notice(&notice, ExpectedNotice { agent, tip, home });
         // Only a valid notice creates a pin, but a rotation or a fork counts without one.
         if notice_result.is_ok() || self.table.get_pin(&context.io.store, agent).is_some() {
             self.merge_log(context, agent, &events);
@@ -178,16 +177,6 @@ impl Pins {
         });
         self.announce_notice(context, agent, home);
         Ok(Some(verified_sender))
-    }
-
-    pub(super) fn verify_notice(
-        &mut self,
-        context: &Context,
-        notice: &Notice,
-        expected: ExpectedNotice,
-    ) -> Result<(), NoticeError> {
-        let (settings, now) = (&context.config.settings, context.io.now.wall);
-        self.notice_verifier.verify(notice, expected, context.federation, settings, now).map(drop)
     }
 
     /// Handles a valid `notice` whose tip is not `pinned_tip` and not beyond it.

@@ -1,5 +1,7 @@
 //! Well-formed frames and envelopes whose values no honest peer sends.
 
+use std::sync::Arc;
+
 use zoweave_client::types::{
     BatchResults, CardRequest, ForAgent, Listing, MessageInfo, Outcome, RotateRequest, SendRequest,
 };
@@ -78,6 +80,24 @@ fn replayed_receipt_does_not_finish_a_later_message_with_the_same_key() {
 
     let info: MessageInfo = simulation.call_node(0, OutboxCommand::Get(outcome.key()));
     assert!(!info.outcome.is_final(), "{info:?}");
+}
+
+#[test]
+fn attach_verdict_without_valid_cosignatures_does_not_count_as_witnessed() {
+    let (mut simulation, alice, bob) = start_federation();
+    simulation.set_frame_filter(|_, _, frame| {
+        if let Frame::Session(SessionFrame::LoginReplies(replies)) = frame
+            && let Verdict::Attached { notice, .. } = &mut replies[0].verdict
+        {
+            let certificate = Arc::make_mut(&mut notice.certificate);
+            certificate.cosignatures[0].signature = certificate.home_signature;
+        }
+        FrameAction::Deliver
+    });
+    assert!(!simulation.rotate_agent(&alice, RotateRequest::default()).witnessed);
+
+    simulation.clear_frame_filter();
+    exchange_message(&mut simulation, &alice, &bob);
 }
 
 #[test]
