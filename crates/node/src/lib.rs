@@ -23,6 +23,7 @@ pub use command::{Command, Reply};
 pub use context::NodeConfig;
 pub use identity::{StoredKeys, read_log, read_stored_keys};
 pub use machine::Node;
+pub use messaging::read_claims;
 
 use context::Context;
 use event::Event;

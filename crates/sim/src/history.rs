@@ -1,7 +1,9 @@
 //! The record of a simulation. It is kept outside the processes, where no restore can erase it.
 
 use zoweave_client::types::{ApiError, EventData, Outcome, ReceivedMessage, SettleStatus};
-use zoweave_protocol::{AgentId, Alert, Federation, HubId, Instant, MessageId, Notice, TaskId};
+use zoweave_protocol::{
+    AgentId, Alert, Federation, HubId, Instant, MessageId, Name, Notice, TaskId,
+};
 
 use crate::{Agent, Backup, Host, MessageRequest, StopKind};
 
@@ -34,6 +36,7 @@ pub enum Observation {
         original: usize,
         clone: usize,
         backup: Backup,
+        has_secret: bool,
     },
     Alert {
         host: Host,
@@ -55,6 +58,12 @@ pub enum Observation {
     },
     AgentCreated {
         agent: Agent,
+    },
+    /// An operator gave `node` a command for the agents with `names`, or for all if it is empty.
+    OperatorActed {
+        node: usize,
+        names: Vec<Name>,
+        action: OperatorAction,
     },
     /// `hub` showed that it is current in the group of `home`.
     CaughtUp {
@@ -100,6 +109,7 @@ pub enum Observation {
     /// The application queued a message for its node.
     MessageCreated {
         message: MessageIndex,
+        id: MessageId,
         sender: Agent,
         request: Box<MessageRequest>,
     },
@@ -129,11 +139,22 @@ pub enum Observation {
     ConsumerStopped {
         node: usize,
     },
+    /// The sender and the id of each durable claim of the node whose `PinAdvanced` events follow.
+    ClaimsHeld {
+        claims: Vec<(AgentId, MessageId)>,
+    },
     /// The application read an event from its node. A crash can lose events, but no alerts.
     NodeEvent {
         node: usize,
         event: EventData,
     },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OperatorAction {
+    Retirement,
+    /// A recovery, an emergency rotation, or a move without the old hub.
+    PossibleRecovery,
 }
 
 #[derive(Debug, Clone)]

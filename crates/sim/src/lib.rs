@@ -15,7 +15,7 @@ mod simulation;
 mod world;
 
 pub use application::{ConsumerMode, MessageRequest};
-pub use history::{MessageIndex, Observation};
+pub use history::{MessageIndex, Observation, OperatorAction};
 pub use network::FrameAction;
 pub use process::{Backup, StopKind};
 pub use simulation::{Agent, Options, Simulation, StrangerLink};

@@ -24,6 +24,7 @@ use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
 use self::inbox::Inbox;
+pub use self::inbox::read_claims;
 use self::outbox::Outbox;
 use self::services::Services;
 use self::tasks::{TaskCommands, Tasks};

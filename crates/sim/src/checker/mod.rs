@@ -4,7 +4,9 @@
 //! machine for its opinion. Where the documented limits allow a violation, [`Model`] says so.
 
 mod alerts;
+mod causes;
 mod duplicity;
+mod message_model;
 mod messages;
 mod model;
 mod notices;
@@ -68,11 +70,12 @@ pub fn check_history(
     settings: Settings,
 ) -> Result<(), Violation> {
     let mut model = Model::new(federation, settings);
-    let mut checks: [(Property, &mut dyn Check); 6] = [
+    let mut checks: [(Property, &mut dyn Check); 7] = [
         (Property::P1, &mut notices::NoticeCheck::default()),
         (Property::P2, &mut senders::SenderCheck::default()),
         (Property::P3, &mut restores::RestoreCheck::default()),
         (Property::P4, &mut messages::MessageCheck::default()),
+        (Property::P4, &mut causes::CauseCheck::default()),
         (Property::P5, &mut duplicity::DuplicityCheck::default()),
         (Property::NoFalseAlert, &mut alerts::AlertCheck),
     ];

@@ -1,14 +1,17 @@
-//! What the checks share: the faults so far, and each agent's latest attach.
+//! What the checks share: the faults and messages so far, and each agent's latest attach.
 //!
 //! Moments are indexes into the history. Index 0 also stands for "never".
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zoweave_protocol::{AgentId, Federation, HubId, Instant, Notice, Settings};
+use zoweave_protocol::{
+    AgentId, Alert, AlertKind, Federation, HubId, Instant, Name, Notice, Settings,
+};
 
+use super::message_model::MessageModel;
 use crate::history::Record;
-use crate::{Host, Observation};
+use crate::{Host, Observation, OperatorAction};
 
 pub(crate) struct Model<'a> {
     /// The published versions. The first one lists all hubs, in the order of their indexes.
@@ -18,6 +21,7 @@ pub(crate) struct Model<'a> {
     pub index: usize,
     /// The largest offset that any clock has had.
     pub max_clock_offset: Duration,
+    pub(super) messages: MessageModel<'a>,
     hosts: BTreeMap<Host, HostModel>,
     groups: BTreeMap<HubId, GroupModel>,
     agents: BTreeMap<AgentId, AgentModel>,
@@ -31,6 +35,8 @@ pub(crate) struct Model<'a> {
 pub(crate) struct HostModel {
     pub start_index: usize,
     pub restore_index: usize,
+    /// The latest backup from which a clone was made.
+    cloned_backup_index: usize,
     pub started_at: Instant,
     /// The latest start, end of a pause or clock step.
     pub disturbed_at: Instant,
@@ -49,8 +55,15 @@ struct GroupModel {
 #[derive(Default)]
 struct AgentModel {
     node: usize,
-    home_hubs: BTreeSet<HubId>,
-    is_forked: bool,
+    /// For each hub, the agent's latest attach there, or else its first login.
+    home_hubs: BTreeMap<HubId, usize>,
+    attach_index: usize,
+    /// The latest command or alert that calls for a recovery.
+    recovery_cause_index: usize,
+    /// Whether a second process has had the rotation secret.
+    has_shared_secret: bool,
+    is_retiring: bool,
+    is_unprotected: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -71,6 +84,7 @@ impl<'a> Model<'a> {
             settings,
             index,
             max_clock_offset,
+            messages: MessageModel::default(),
             hosts,
             groups,
             agents,
@@ -80,9 +94,14 @@ impl<'a> Model<'a> {
         }
     }
 
-    pub fn apply_record(&mut self, &Record { time, ref observation }: &'a Record) {
+    pub fn apply_record(&mut self, record @ &Record { time, ref observation }: &'a Record) {
         let index = self.index;
         self.index += 1;
+        self.messages.apply_record(index, record, |agent| {
+            let node = self.agents.get(&agent).map(|agent| agent.node);
+            let attach = node.and_then(|node| self.attaches.get(&(node, agent)));
+            attach.map_or(0, |attach| attach.fence_index)
+        });
         match *observation {
             Observation::Started { host } => {
                 let host = self.hosts.entry(host).or_default();
@@ -101,6 +120,7 @@ impl<'a> Model<'a> {
                 if let Host::Hub(hub) = host {
                     self.apply_hub_restore(self.get_hub_id(hub), index);
                 }
+                self.mark_unprotected_agents();
             }
             Observation::FederationPublished { ref federation } => {
                 self.federations.push(federation)
@@ -109,8 +129,24 @@ impl<'a> Model<'a> {
                 let hub = self.get_hub_id(hub);
                 self.groups.entry(home).or_default().restored_members.remove(&hub);
             }
-            Observation::Cloned { original, clone, .. } => {
-                self.originals.insert(clone, self.get_original(original));
+            Observation::Cloned { original, clone, ref backup, has_secret } => {
+                let source = self.hosts.entry(Host::Node(original)).or_default();
+                source.cloned_backup_index = source.cloned_backup_index.max(backup.history_length);
+                let node = self.get_original(original);
+                self.originals.insert(clone, node);
+                for agent in self.agents.values_mut().filter(|agent| agent.node == node) {
+                    agent.has_shared_secret |= has_secret;
+                }
+                self.mark_unprotected_agents();
+            }
+            Observation::OperatorActed { node, ref names, action } => {
+                self.apply_operator_action(self.get_original(node), names, action, index);
+            }
+            Observation::Alert {
+                alert: Alert { kind: AlertKind::Unconfirmed, agent: Some(agent), .. },
+                ..
+            } => {
+                self.agents.entry(agent).or_default().recovery_cause_index = index;
             }
             Observation::AgentCreated { ref agent } => {
                 let node = self.get_original(agent.node);
@@ -119,15 +155,19 @@ impl<'a> Model<'a> {
             }
             Observation::LoginSent { hub, agent, .. } => {
                 let hub = self.get_hub_id(hub);
-                self.agents.entry(agent).or_default().home_hubs.insert(hub);
+                self.agents.entry(agent).or_default().home_hubs.entry(hub).or_insert(index);
             }
-            Observation::Attached { node, agent, sequence_number, fence, .. } => {
+            Observation::Attached { hub, node, agent, sequence_number, fence } => {
+                let hub = self.get_hub_id(hub);
+                let model = self.agents.entry(agent).or_default();
+                model.home_hubs.insert(hub, index);
+                model.attach_index = index;
                 let attach = self.attaches.entry((node, agent)).or_default();
                 let fence_index = if fence == attach.fence { attach.fence_index } else { index };
                 *attach = Attach { index, fence_index, sequence_number, fence };
             }
             Observation::LogForked { agent } => {
-                self.agents.entry(agent).or_default().is_forked = true
+                self.agents.entry(agent).or_default().has_shared_secret = true
             }
             _ => {}
         }
@@ -162,7 +202,7 @@ impl<'a> Model<'a> {
     }
 
     pub fn list_home_hubs(&self, agent: AgentId) -> impl Iterator<Item = usize> {
-        let hubs = self.agents.get(&agent).into_iter().flat_map(|agent| &agent.home_hubs);
+        let hubs = self.agents.get(&agent).into_iter().flat_map(|agent| agent.home_hubs.keys());
         hubs.filter_map(|hub| self.federations[0].get_index(*hub))
     }
 
@@ -182,11 +222,25 @@ impl<'a> Model<'a> {
         self.is_cloned(agent) || self.list_nodes(agent).into_iter().any(is_restored)
     }
 
-    /// A clone that has the rotation secret can sign a branch of its own.
+    /// Whether what `node` stored at `index` may since have been lost, or copied to a clone.
+    pub fn has_branched_since(&self, node: usize, index: usize) -> bool {
+        let host = self.get_host(Host::Node(node));
+        host.restore_index.max(host.cloned_backup_index) > index
+    }
+
+    /// Whether a fault or an operator has given the agent cause to recover after `index`.
+    pub fn may_have_recovered_since(&self, agent: AgentId, index: usize) -> bool {
+        self.agents.get(&agent).is_some_and(|agent| agent.recovery_cause_index > index)
+            || self.has_diverged_since(agent, index)
+            || self.may_be_forked(agent)
+    }
+
     pub fn may_be_forked(&self, agent: AgentId) -> bool {
-        self.agents.get(&agent).is_some_and(|agent| agent.is_forked)
-            || self.is_cloned(agent)
-            || self.is_unprotected(agent)
+        self.agents.get(&agent).is_some_and(|agent| agent.has_shared_secret || agent.is_unprotected)
+    }
+
+    pub fn is_retiring(&self, agent: AgentId) -> bool {
+        self.agents.get(&agent).is_some_and(|agent| agent.is_retiring)
     }
 
     /// Whether all signers of a fact from before `index` may have been restored at the same time.
@@ -203,10 +257,41 @@ impl<'a> Model<'a> {
         self.list_home_hubs(agent).any(|hub| self.has_group_loss_since(hub, 0))
     }
 
-    /// Whether both the agent's group and its node have lost state, so that no process may
-    /// remember what the agent did. The promises exclude this case.
+    /// Whether the agent's group and a copy of its node have both lost state with no attach in
+    /// between, so that no process may remember what the agent did. The promises exclude this case.
+    /// It is permanent, since backups and peers keep keys and fences of the lost branch.
     pub fn is_unprotected(&self, agent: AgentId) -> bool {
-        self.has_group_loss(agent) && self.has_diverged_since(agent, 0)
+        self.agents.get(&agent).is_some_and(|agent| agent.is_unprotected)
+    }
+
+    fn mark_unprotected_agents(&mut self) {
+        let has_lost_record =
+            |(hub, &index)| self.groups.get(hub).is_some_and(|group| group.loss_index > index);
+        let agents = self.agents.iter().filter(|(id, agent)| {
+            agent.home_hubs.iter().any(has_lost_record)
+                && self.has_diverged_since(**id, agent.attach_index)
+        });
+        for id in agents.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.agents.entry(id).or_default().is_unprotected = true;
+        }
+    }
+
+    fn apply_operator_action(
+        &mut self,
+        node: usize,
+        names: &[Name],
+        action: OperatorAction,
+        index: usize,
+    ) {
+        for (&(_, name), &id) in self.names.range((node, "")..(node + 1, "")) {
+            if names.is_empty() || names.iter().any(|selected| **selected == *name) {
+                let agent = self.agents.entry(id).or_default();
+                match action {
+                    OperatorAction::Retirement => agent.is_retiring = true,
+                    OperatorAction::PossibleRecovery => agent.recovery_cause_index = index,
+                }
+            }
+        }
     }
 
     fn get_original(&self, node: usize) -> usize {

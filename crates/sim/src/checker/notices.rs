@@ -22,7 +22,7 @@ pub(super) struct NoticeCheck {
 struct SignedTip {
     sequence_number: u32,
     index: usize,
-    /// The lowest sequence number with which a node has logged in since.
+    /// The lowest sequence number with which a node has logged in since the hub's next restore.
     lowest_login: u32,
 }
 
@@ -49,7 +49,9 @@ impl Check<'_> for NoticeCheck {
                 *shown = sequence_number.max(*shown);
             }
             Observation::LoginSent { hub, agent, sequence_number } => {
-                if let Some(signed) = self.signed_tips.get_mut(&(hub, agent)) {
+                if let Some(signed) = self.signed_tips.get_mut(&(hub, agent))
+                    && model.get_host(Host::Hub(hub)).restore_index > signed.index
+                {
                     signed.lowest_login = signed.lowest_login.min(sequence_number);
                 }
             }
@@ -85,9 +87,8 @@ impl NoticeCheck {
             "hub {hub} signed a notice for tip {sequence_number} of {agent} after one for tip {}",
             signed.sequence_number
         );
-        if sequence_number > signed.sequence_number {
-            *signed = new_tip;
-        }
+        // Each notice is a new fact, which only another loss and another such login excuse.
+        *signed = new_tip;
         Ok(())
     }
 }

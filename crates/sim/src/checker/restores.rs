@@ -54,7 +54,7 @@ impl<'a> Check<'a> for RestoreCheck {
             Observation::Restored { host: Host::Node(node), ref backup } => {
                 self.start_branch(Branch { node, start_index: model.index }, node, backup);
             }
-            Observation::Cloned { original, clone, ref backup } => {
+            Observation::Cloned { original, clone, ref backup, .. } => {
                 self.start_branch(
                     Branch { node: clone, start_index: model.index },
                     original,

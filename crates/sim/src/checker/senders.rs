@@ -1,6 +1,6 @@
 //! P2: an accepted message has a matching, fresh notice and a key that the node has not seen revoked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_client::types::{EventData, ReceivedMessage};
 use zoweave_protocol::notice::NoticeVerifier;
@@ -10,30 +10,36 @@ use super::{Check, Model, ensure};
 use crate::history::Record;
 use crate::{Host, MessageIndex, Observation};
 
+/// The sender and the id of each claimed message.
+type Claims = Vec<(AgentId, MessageId)>;
+
 #[derive(Default)]
 pub(super) struct SenderCheck {
     verifier: NoticeVerifier,
-    /// When each node told its application of each of a peer's sequence numbers.
-    pins: BTreeMap<(usize, AgentId), Vec<(usize, u32)>>,
-    creation_indexes: BTreeMap<MessageIndex, usize>,
-    /// When each forged message with a valid signature was made.
-    forgery_indexes: BTreeMap<MessageId, usize>,
+    /// Each sequence number of a peer that each node has told its application of, and the messages
+    /// that the node had claimed by then.
+    pins: BTreeMap<(usize, AgentId), Vec<(u32, Claims)>>,
+    /// From the latest [`Observation::ClaimsHeld`].
+    claims: Claims,
+    /// The forged messages that have a valid signature.
+    forgeries: BTreeSet<MessageId>,
 }
 
 impl Check<'_> for SenderCheck {
     fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
         match record.observation {
             Observation::NodeEvent { node, event: EventData::PinAdvanced { peer, tip, .. } } => {
-                self.pins.entry((node, peer)).or_default().push((model.index, tip.sequence_number));
+                self.pins
+                    .entry((node, peer))
+                    .or_default()
+                    .push((tip.sequence_number, self.claims.clone()));
             }
             Observation::Restored { host: Host::Node(restored_node), .. } => {
                 self.pins.retain(|(node, _), _| *node != restored_node);
             }
-            Observation::MessageCreated { message, .. } => {
-                self.creation_indexes.insert(message, model.index);
-            }
+            Observation::ClaimsHeld { ref claims } => self.claims.clone_from(claims),
             Observation::EnvelopeForged { id, has_stolen_key: true, .. } => {
-                self.forgery_indexes.insert(id, model.index);
+                self.forgeries.insert(id);
             }
             Observation::HandlerStarted { node, message, ref received } => {
                 self.check_notice(model, received)?;
@@ -64,8 +70,7 @@ impl SenderCheck {
         result.map(drop).map_err(|error| format!("the notice of message {id} is invalid: {error}"))
     }
 
-    /// A message may have been claimed just before the node saw the rotation, so only rotations
-    /// that it saw before the message existed count.
+    /// The claim is the last check of the key, so only an earlier claim excuses a revoked one.
     fn check_key(
         &self,
         node: usize,
@@ -73,14 +78,13 @@ impl SenderCheck {
         received: &ReceivedMessage,
     ) -> Result<(), String> {
         let (id, signer) = (received.id, received.sender_tip.sequence_number);
-        let creation_index = message
-            .map_or(self.forgery_indexes.get(&id), |message| self.creation_indexes.get(&message))
-            .ok_or_else(|| {
-                format!("node {node} accepted message {id}, which no signing key signed")
-            })?;
-        for (index, pin) in self.pins.get(&(node, received.sender)).into_iter().flatten() {
+        ensure!(
+            message.is_some() || self.forgeries.contains(&id),
+            "node {node} accepted message {id}, which no signing key signed"
+        );
+        for (pin, claims) in self.pins.get(&(node, received.sender)).into_iter().flatten() {
             ensure!(
-                index > creation_index || *pin <= signer,
+                *pin <= signer || claims.contains(&(received.sender, id)),
                 "node {node} accepted message {id} under key {signer} after it had seen key {pin}"
             );
         }

@@ -12,7 +12,7 @@ use zoweave_protocol::{AgentId, MessageId, Name, Payload, TaskId};
 use zoweave_runtime::RequestId;
 
 use super::{Simulation, WAIT_TIMEOUT};
-use crate::{Host, MessageIndex, MessageRequest, Observation};
+use crate::{Host, MessageIndex, MessageRequest, Observation, OperatorAction};
 
 /// How long a creation or a rotation waits for its round.
 const ROUND_WAIT: Duration = Duration::from_secs(60);
@@ -37,9 +37,16 @@ impl Agent {
 impl Simulation {
     /// Passes a command to a node without waiting.
     pub fn submit_command(&mut self, node: usize, command: impl Into<Command>) -> RequestId {
+        let command = command.into();
+        if let Command::Identity(command) = &command
+            && let Some((names, action)) = classify_command(command)
+        {
+            let names = names.to_vec();
+            self.world.record_observation(Observation::OperatorActed { node, names, action });
+        }
         self.request_count += 1;
         let request = RequestId(self.request_count);
-        self.nodes[node].process.submit_command(&mut self.world, request, command.into());
+        self.nodes[node].process.submit_command(&mut self.world, request, command);
         self.run_application(node);
         request
     }
@@ -164,6 +171,7 @@ impl Simulation {
         let message = self.messages.add_message(sender.clone(), request.clone());
         self.world.record_observation(Observation::MessageCreated {
             message,
+            id: self.get_message_id(message),
             sender: sender.clone(),
             request: Box::new(request),
         });
@@ -208,4 +216,19 @@ impl Simulation {
         let command = TasksCommand::Get { agent: agent.name.clone(), task, wait };
         self.call_node::<Reply>(agent.node, command).try_into().ok()
     }
+}
+
+/// Returns the agents and the action of a command that can make messages fail.
+fn classify_command(command: &IdentityCommand) -> Option<(&[Name], OperatorAction)> {
+    let names = match command {
+        IdentityCommand::WithSecrets { command, .. } => return classify_command(command),
+        IdentityCommand::Retire { agents, .. } => {
+            return Some((agents, OperatorAction::Retirement));
+        }
+        IdentityCommand::Recover { agents, .. } => agents,
+        IdentityCommand::Rotate { request, .. } if request.request.emergency => &request.agents,
+        IdentityCommand::Move { request, .. } if request.request.without_old_hub => &request.agents,
+        _ => return None,
+    };
+    Some((names, OperatorAction::PossibleRecovery))
 }

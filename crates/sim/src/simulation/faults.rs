@@ -97,7 +97,7 @@ impl Simulation {
             self.add_configured_node(NodeConfig { keyring: keyring.clone(), ..config }, keyring);
         self.nodes[clone].process.hardware().disk.restore(backup.snapshot.clone());
         let backup = backup.clone();
-        self.world.record_observation(Observation::Cloned { original, clone, backup });
+        self.world.record_observation(Observation::Cloned { original, clone, backup, has_secret });
         clone
     }
 

@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
+use zoweave_client::types::EventData;
 use zoweave_hub::{Hub, HubConfig};
 use zoweave_node::keyring::MemoryKeyring;
-use zoweave_node::{Node, NodeConfig};
+use zoweave_node::{Node, NodeConfig, read_claims};
 use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::invitation::InvitationId;
 use zoweave_protocol::{
@@ -24,7 +25,7 @@ use zoweave_runtime::{LinkId, RequestId};
 pub use self::commands::Agent;
 pub use self::stranger::StrangerLink;
 use crate::application::{Application, Messages};
-use crate::history::History;
+use crate::history::{History, Observation};
 use crate::network::Arrival;
 use crate::process::{Control, Process};
 use crate::world::{START_TIME, World};
@@ -321,7 +322,16 @@ impl Simulation {
 
     fn run_application(&mut self, node: usize) {
         let NodeHost { process, application, .. } = &mut self.nodes[node];
-        for (request, reply) in process.replies.drain(..) {
+        for (request, reply) in std::mem::take(&mut process.replies) {
+            if let Some(zoweave_node::Reply::Events(response)) = &reply
+                && response
+                    .events
+                    .iter()
+                    .any(|event| matches!(event.data, EventData::PinAdvanced { .. }))
+            {
+                let claims = read_claims(&process.hardware().disk.take_snapshot().open_store());
+                self.world.record_observation(Observation::ClaimsHeld { claims });
+            }
             match application.open_calls.remove(&request) {
                 Some(call) => {
                     application.handle_reply(&mut self.world, &mut self.messages, call, reply);

@@ -2,10 +2,11 @@
 
 use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::{Disposition, Rejection, TaskPart};
-use zoweave_protocol::{AgentId, FailureReason, Name, TaskState};
+use zoweave_protocol::{AgentId, FailureReason, MessageId, Name, TaskState};
+use zoweave_runtime::Store;
 
 use super::consumers::Offer;
-use super::tables::{BODIES, InboxKey, InboxMessage, Lease, State};
+use super::tables::{BODIES, InboxKey, InboxMessage, Lease, State, UNFINISHED};
 use super::{Inbox, queue_receipt};
 use crate::messaging::services::Services;
 use crate::messaging::tasks::Task;
@@ -119,6 +120,13 @@ impl Inbox {
             consumer.offers.insert(position, Offer { key, unseen_version: Some(version) });
         }
     }
+}
+
+/// Returns the sender and the id of each claimed message in a node's store.
+pub fn read_claims(store: &Store) -> Vec<(AgentId, MessageId)> {
+    let messages = store.scan(&UNFINISHED, .., usize::MAX).into_iter();
+    let claims = messages.filter(|(_, message)| message.is_claimed());
+    claims.map(|(key, _)| (key.sender, key.id)).collect()
 }
 
 /// An operator's retry of a dead letter is exempt, since its sender will not seal it again.

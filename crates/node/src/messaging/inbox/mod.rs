@@ -26,6 +26,7 @@ use zoweave_protocol::{
 use zoweave_runtime::{RequestId, Store};
 
 use self::accounts::{Account, Accounts, release_usage};
+pub use self::claims::read_claims;
 use self::consumers::Consumers;
 use self::settle::Settlements;
 use self::tables::{

@@ -1,0 +1,107 @@
+//! P4: the reason of each failure names something that happened.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use zoweave_protocol::{AgentId, FailureReason, Instant, TaskId, TaskState};
+
+use super::message_model::Message;
+use super::{Check, Model, ensure};
+use crate::history::Record;
+use crate::{Host, MessageRequest, Observation};
+
+/// Expiries have a resolution of one millisecond.
+const EXPIRY_ROUNDING_ERROR: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(super) struct CauseCheck {
+    /// The nodes whose consumer may have lost a claim.
+    interrupted_nodes: BTreeSet<usize>,
+    /// The tasks that an application has tried to end.
+    closed_tasks: BTreeSet<TaskId>,
+}
+
+impl Check<'_> for CauseCheck {
+    fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
+        match record.observation {
+            Observation::MessageCreated { ref request, .. } => {
+                if let MessageRequest::UpdateTask(task, update) = &**request
+                    && update.state.is_some_and(TaskState::is_terminal)
+                {
+                    self.closed_tasks.insert(*task);
+                }
+            }
+            Observation::MessageFinished { message: index, ref outcome } => {
+                let Some(failure) = outcome.failure else { return Ok(()) };
+                let (message, reason) = (model.messages.get_message(index), failure.reason);
+                ensure!(
+                    self.has_cause(model, message, reason, record.time),
+                    "{index:?} failed as {reason} without such a cause"
+                );
+            }
+            Observation::ConsumerStopped { node }
+            | Observation::Paused { host: Host::Node(node) } => {
+                self.interrupted_nodes.insert(node);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl CauseCheck {
+    fn has_cause(
+        &self,
+        model: &Model,
+        message: &Message,
+        reason: FailureReason,
+        now: Instant,
+    ) -> bool {
+        use FailureReason::*;
+
+        let sender = message.sender;
+        let task_request = message.task.and_then(|task| model.messages.find_task_request(task));
+        match reason {
+            // A task's messages expire with it.
+            Expired => [message].into_iter().chain(task_request).any(|message| {
+                message.created_at + message.get_ttl(&model.settings)
+                    <= now + model.max_clock_offset * 2 + EXPIRY_ROUNDING_ERROR
+            }),
+            SenderRestored => {
+                model.get_host(Host::Node(sender.node)).restore_index > message.creation_index
+            }
+            // A task ends with the reason of a failed message in either direction.
+            OutcomeUnknown => {
+                message.recipient.is_none_or(|agent| self.may_have_lost_claim(model, agent))
+                    || (message.task.is_some() && self.may_have_lost_claim(model, sender.id))
+            }
+            UnknownRecipient => (message.recipient)
+                .is_none_or(|agent| model.has_group_loss(agent) || model.has_removed_home(agent)),
+            Duplicitous => message.any_agent(|agent| model.may_be_forked(agent)),
+            Retired => message.any_agent(|agent| model.is_retiring(agent)),
+            Blocked | Rejected => false,
+            _ if message.task.is_none() => false,
+            Conflict => model.is_cloned(sender.id) || model.may_be_forked(sender.id),
+            Restored => model.may_have_recovered_since(
+                sender.id,
+                task_request.map_or(0, |request| request.min_fence_index),
+            ),
+            // The task can hold a sequence number from before any earlier recovery.
+            PeerRestored => {
+                message.recipient.is_none_or(|agent| model.may_have_recovered_since(agent, 0))
+            }
+            DeadlineExceeded => self.has_cause(model, message, Expired, now),
+            TaskEnded => {
+                message.task.is_some_and(|task| self.closed_tasks.contains(&task))
+                    || [Expired, OutcomeUnknown, UnknownRecipient, Duplicitous, Retired]
+                        .into_iter()
+                        .any(|reason| self.has_cause(model, message, reason, now))
+            }
+        }
+    }
+
+    fn may_have_lost_claim(&self, model: &Model, agent: AgentId) -> bool {
+        model.may_have_recovered_since(agent, 0)
+            || model.list_nodes(agent).iter().any(|node| self.interrupted_nodes.contains(node))
+    }
+}

@@ -1,0 +1,104 @@
+//! What applications have asked their nodes to send.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zoweave_client::types::Address;
+use zoweave_protocol::{AgentId, Instant, Settings, TaskId};
+
+use crate::history::Record;
+use crate::{Agent, MessageIndex, MessageRequest, Observation};
+
+#[derive(Default)]
+pub(super) struct MessageModel<'a> {
+    messages: BTreeMap<MessageIndex, Message<'a>>,
+    task_requests: BTreeMap<TaskId, MessageIndex>,
+}
+
+pub(super) struct Message<'a> {
+    pub sender: &'a Agent,
+    /// Absent for a contact's name, and for a task that no simulated application opened.
+    pub recipient: Option<AgentId>,
+    pub request: &'a MessageRequest,
+    pub task: Option<TaskId>,
+    pub creation_index: usize,
+    /// At the creation, the earlier of the two agents' first attaches with their current fences.
+    pub min_fence_index: usize,
+    pub created_at: Instant,
+    pub submitted_at: Instant,
+}
+
+impl<'a> MessageModel<'a> {
+    pub fn apply_record(
+        &mut self,
+        creation_index: usize,
+        &Record { time, ref observation }: &'a Record,
+        get_fence_index: impl Fn(AgentId) -> usize,
+    ) {
+        match *observation {
+            Observation::MessageCreated { message: index, id, ref sender, ref request } => {
+                let (recipient, task) = match &**request {
+                    MessageRequest::Send(request) => (get_identifier(&request.to), None),
+                    MessageRequest::OpenTask(request) => {
+                        let task = TaskId::from_request(sender.id, id);
+                        self.task_requests.insert(task, index);
+                        (get_identifier(&request.to), Some(task))
+                    }
+                    &MessageRequest::UpdateTask(task, _) => {
+                        (self.find_task_peer(task, sender.id), Some(task))
+                    }
+                };
+                let message = Message {
+                    sender,
+                    recipient,
+                    request,
+                    task,
+                    creation_index,
+                    min_fence_index: get_fence_index(sender.id)
+                        .min(recipient.map_or(0, get_fence_index)),
+                    created_at: time,
+                    submitted_at: time,
+                };
+                self.messages.insert(index, message);
+            }
+            Observation::MessageSubmitted { message, .. } => {
+                self.messages.entry(message).and_modify(|message| message.submitted_at = time);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn get_message(&self, index: MessageIndex) -> &Message<'a> {
+        &self.messages[&index]
+    }
+
+    pub fn find_task_request(&self, task: TaskId) -> Option<&Message<'a>> {
+        self.messages.get(self.task_requests.get(&task)?)
+    }
+
+    fn find_task_peer(&self, task: TaskId, agent: AgentId) -> Option<AgentId> {
+        let request = self.find_task_request(task)?;
+        if request.sender.id == agent { request.recipient } else { Some(request.sender.id) }
+    }
+}
+
+impl Message<'_> {
+    /// Whether `condition` holds for the sender, or may hold for the recipient.
+    pub fn any_agent(&self, condition: impl Fn(AgentId) -> bool) -> bool {
+        condition(self.sender.id) || self.recipient.is_none_or(condition)
+    }
+
+    pub fn get_ttl(&self, settings: &Settings) -> Duration {
+        let ttl_ms = match self.request {
+            MessageRequest::Send(request) => request.ttl_ms,
+            MessageRequest::OpenTask(request) => request.timeout_ms,
+            MessageRequest::UpdateTask(..) => None,
+        };
+        ttl_ms.map_or(settings.message_ttl, Duration::from_millis)
+    }
+}
+
+fn get_identifier(address: &Address) -> Option<AgentId> {
+    let Address::Identifier { id, .. } = *address else { return None };
+    Some(id)
+}
