@@ -3,7 +3,7 @@
 //! It signs an entry only if all of this holds at the moment of signing:
 //!
 //! 1. It has caught up since its start.
-//! 2. It durably stores the log up to the tip, and knows no longer or conflicting log.
+//! 2. It durably stores the record and the log up to the tip, and knows no longer or conflicting log.
 //! 3. `t - 1` other cosigners confirmed to this process, after its own write, that they store the
 //!    tip too. Otherwise a dishonest home hub could collect signatures one at a time, from
 //!    cosigners that lose the event again, so that `t` of them never store it at once.
@@ -51,6 +51,8 @@ pub(super) struct Cosigner {
 struct PendingRound {
     header: RoundHeader,
     check: TipCheck,
+    /// Present if a log was missing. It can arrive from another source, without the record.
+    unmerged_proposal: Option<Proposal>,
     /// The stored entries whose confirmation has been requested, or was not needed.
     requested: EntrySet,
     /// What each other cosigner has confirmed.
@@ -180,7 +182,7 @@ impl Cosigner {
         replica: &Replica,
         requester: Requester,
         federation_version: u32,
-        Proposal { issued_at, updates, .. }: &Proposal,
+        proposal @ Proposal { issued_at, updates, .. }: &Proposal,
     ) {
         let tree =
             MerkleTree::new(updates.iter().map(|update| (update.agent, update.tip)).collect());
@@ -188,9 +190,11 @@ impl Cosigner {
             .map(|(&(agent, tip), index)| RoundEntry { index, agent, tip })
             .collect();
         let (home, root) = (replica.group.home, tree.root());
+        let check = TipCheck::new(context, replica, requester, entries);
         let round = PendingRound {
             header: RoundHeader { home, federation_version, issued_at: *issued_at, root },
-            check: TipCheck::new(context, replica, requester, entries),
+            unmerged_proposal: check.has_missing_tips().then(|| proposal.clone()),
+            check,
             requested: EntrySet::default(),
             confirmations: BTreeMap::new(),
             confirmed: EntrySet::default(),
@@ -255,11 +259,14 @@ impl PendingRound {
 
     /// Signs the confirmed entries whose tips are still the latest. Returns false if the clock
     /// forbids signing this round.
-    fn sign_confirmed(&mut self, context: &mut Context, replica: &Replica) -> bool {
+    fn sign_confirmed(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
         let (now, requester) = (context.io.now.wall, self.check.requester);
         if now.abs_diff(self.header.issued_at) > context.config.settings.max_clock_skew {
             requester.send_reply(context, GroupReply::ClockMismatch { cosigner_time: now });
             return false;
+        }
+        if let Some(proposal) = &self.unmerged_proposal {
+            replica.merge_proposed_records(&mut context.io.store, proposal);
         }
         self.check.check_entries(context, replica, self.confirmed);
         let all = EntrySet::with_first(self.check.entries.len());

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::record_proof::{RecordProof, RecordProofs};
-use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters};
+use zoweave_protocol::record_proof::{RecordProof, RecordProofs, build_record_proofs};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters, Proposal};
 use zoweave_protocol::{AgentId, AgentRecord};
 use zoweave_runtime::Store;
 
@@ -30,6 +30,20 @@ impl Replica {
         let mut entry = stored.clone();
         self.apply_own_record(store, &mut entry, record, login_marker);
         self.put_entry(store, Some(&stored), &entry);
+    }
+
+    /// Merges the records of an earlier proposal whose logs have arrived since.
+    pub fn merge_proposed_records(&mut self, store: &mut Store, proposal: &Proposal) {
+        let proofs = build_record_proofs(&proposal.updates, &proposal.record_signatures);
+        for (update, proof) in proposal.updates.iter().zip(proofs) {
+            if let (Some(stored), Some(proof)) = (self.get_entry(store, update.agent), proof)
+                && self.contains_tip(store, &stored, update.tip)
+            {
+                let mut entry = stored.clone();
+                self.apply_received_record(store, &mut entry, update, proof);
+                self.put_entry(store, Some(&stored), &entry);
+            }
+        }
     }
 
     /// If `agent` has moved from this hub to the home hub of `other`, takes over its attachment

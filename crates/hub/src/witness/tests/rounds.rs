@@ -206,3 +206,21 @@ fn graceful_stop_waits_for_open_rounds_for_a_bounded_time() {
         assert!(network.run_step(0, |witness, _| witness.is_stopped()));
     }
 }
+
+#[test]
+fn cosigner_that_gets_the_log_from_elsewhere_stores_the_record_before_it_signs() {
+    let mut network = Network::start_federation(2);
+    let mut agent = network.create_agents(1).remove(0);
+    network.hold_frames(|_, _, _| true);
+    network.rotate_agent(&mut agent);
+    network.discard_held_frames();
+    network.hold_frames(|_, _, body| matches!(body, GroupBody::Reply(GroupReply::Logs(_))));
+    let attachment = network.log_in_agent(0, agent.id);
+    network.run_until_settled();
+
+    network.show_events(1, &agent.log);
+    network.run_until_settled();
+
+    assert_eq!(network.get_notice_tip(0, agent.id), Some(agent.tip()));
+    assert_eq!(network.get_entry(1, agent.id).unwrap().record.attachment, Some(attachment));
+}
