@@ -54,11 +54,11 @@ fn build_cipher_inputs() -> (Nonce, Aad<Vec<u8>>) {
 
 fn open_envelope(envelope: &Envelope) -> bool {
     let request = OpenRequest {
-        envelope,
+        envelope: envelope.clone(),
         decryption_key: DecryptionKey::from_seed(DECRYPTION_SEED),
         sender_key: SigningKey::from_seed(SIGNING_SEED).public_key(),
     };
-    let Ok(content) = Opener::default().open_batch(&[request]).remove(0) else { return false };
+    let Ok(content) = Opener::default().open_batch(vec![request]).remove(0) else { return false };
     assert_eq!((envelope.header, content), (ORIGINAL.header, "content".into()));
     true
 }

@@ -61,8 +61,8 @@ pub fn check_message(input: &[u8]) -> bool {
 
 pub fn list_chunk_streams() -> Vec<Vec<u8>> {
     let mut queue = SendQueue::default();
-    queue.push(Lane::Bulk, "bulk".into());
-    queue.push(Lane::Control, "control".into());
+    queue.push(Lane::Bulk, b"bulk".to_vec().into());
+    queue.push(Lane::Control, b"control".to_vec().into());
     vec![queue.take_chunks(usize::MAX)]
 }
 

@@ -107,7 +107,7 @@ fn seal_envelopes(
                     + Settings::default().message_ttl,
             },
             credentials: Credentials::encode(&sender.notice, &[]),
-            content: rand::random_iter().take(PAYLOAD_BYTES).collect(),
+            content: rand::random_iter().take(PAYLOAD_BYTES).collect::<Vec<_>>().into(),
             signing_key: &sender.keys.signing_key,
             encryption_key: recipient.keys.decryption_key.compute_encryption_key(),
         }

@@ -39,12 +39,12 @@ fn main() {
             {
                 let envelope = &result.expect("the encryption key is valid");
                 let request = OpenRequest {
-                    envelope,
+                    envelope: envelope.clone(),
                     decryption_key: recipient.decryption_key.clone(),
                     sender_key: sender.signing_key.public_key(),
                 };
                 let opener = &mut openers[usize::from(recipient.id.0[0]) % RECIPIENT_NODE_COUNT];
-                assert_eq!(opener.open_batch(&[request])[0].as_deref(), Ok(&CONTENT[..]));
+                assert_eq!(opener.open_batch(vec![request])[0].as_deref(), Ok(&CONTENT[..]));
                 overhead_bytes = envelope.sealed.len() - CONTENT.len();
             }
         }
@@ -86,7 +86,7 @@ fn build_request<'a>(sender: &'a Agent, recipient: &Agent) -> SealRequest<'a> {
     SealRequest {
         header,
         credentials: Default::default(),
-        content: CONTENT.to_vec(),
+        content: CONTENT.to_vec().into(),
         signing_key: &sender.signing_key,
         encryption_key: recipient.encryption_key,
     }

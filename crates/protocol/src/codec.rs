@@ -22,6 +22,35 @@ pub enum DecodeError {
     TrailingBytes { byte_count: usize },
 }
 
+/// The bytes of `head` followed by those of `tail`, which may share the encoded value's buffer.
+#[derive(Debug, Clone, Default)]
+pub struct SplitEncoding {
+    pub head: Vec<u8>,
+    pub tail: Bytes,
+}
+
+impl SplitEncoding {
+    /// Encodes `value`, whose encoding ends with the bytes of `last_field`, without copying a large one.
+    pub fn new(value: &impl Serialize, last_field: &Bytes) -> Self {
+        if last_field.len() < MIN_SHARED_BYTES {
+            return encode(value).into();
+        }
+        let mut head = vec![0; compute_encoded_size(value) - last_field.len()];
+        postcard::to_io(value, head.as_mut_slice()).expect_err("head has no room for last_field");
+        Self { head, tail: last_field.clone() }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.head.len() + self.tail.len()
+    }
+}
+
+impl From<Vec<u8>> for SplitEncoding {
+    fn from(head: Vec<u8>) -> Self {
+        Self { head, tail: Bytes::new() }
+    }
+}
+
 pub fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     let mut buffer = Vec::with_capacity(compute_encoded_size(value));
     encode_into(value, &mut buffer);
@@ -76,6 +105,18 @@ pub fn deserialize_shared_bytes<'de, D: Deserializer<'de>>(
 mod tests {
     use super::*;
     use crate::Payload;
+
+    #[test]
+    fn split_encoding_has_the_bytes_of_the_whole_one() {
+        for length in [0, MIN_SHARED_BYTES - 1, MIN_SHARED_BYTES] {
+            let mut content = crate::content::MessageContent::default();
+            content.body.payload = vec![7; length].into();
+            let SplitEncoding { head, tail } =
+                SplitEncoding::new(&content, &content.body.payload.bytes);
+            assert_eq!(tail.is_empty(), length < MIN_SHARED_BYTES);
+            assert_eq!([&head, &tail[..]].concat(), encode(&content));
+        }
+    }
 
     #[test]
     fn only_a_field_that_is_most_of_the_input_shares_its_buffer() {

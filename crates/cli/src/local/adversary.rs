@@ -66,7 +66,7 @@ impl StolenIdentity {
                 &codec::decode(&genuine.notice.encoded)?,
                 &[self.secret.build_inception(name, self.home)],
             ),
-            content: codec::encode(&content),
+            content: codec::encode(&content).into(),
             signing_key: &self.secret.derive_keys(name, 0).signing_key,
             encryption_key: recipient_keys.encryption_key,
         };

@@ -79,14 +79,15 @@ impl Authentication {
     }
 }
 
-pub(super) fn hash_leaf(salt: &Salt, encoded_header: &[u8], content: &[u8]) -> Digest {
+pub(super) fn hash_leaf(salt: &Salt, encoded_header: &[u8], content: [&[u8]; 2]) -> Digest {
     let mut hasher = blake3::Hasher::new();
     Digest(
         hasher
             .update(&[LEAF_PREFIX])
             .update(salt)
             .update(encoded_header)
-            .update(content)
+            .update(content[0])
+            .update(content[1])
             .finalize()
             .into(),
     )

@@ -10,8 +10,8 @@ use super::transport_key::{TransportKey, WrappedKey};
 use crate::collections::Cache;
 use crate::{DecryptionKey, Digest, Envelope, Instant, PublicKey, codec, parallel};
 
-pub struct OpenRequest<'a> {
-    pub envelope: &'a Envelope,
+pub struct OpenRequest {
+    pub envelope: Envelope,
     /// The recipient's key at `header.encryption_sequence_number`.
     pub decryption_key: DecryptionKey,
     /// The sender's key at `header.sender_tip`, from its verified log.
@@ -69,9 +69,9 @@ impl Opener {
     }
 
     /// Returns each envelope's authenticated content, in order.
-    pub fn open_batch(&mut self, requests: &[OpenRequest<'_>]) -> Vec<Result<Bytes, OpenError>> {
+    pub fn open_batch(&mut self, requests: Vec<OpenRequest>) -> Vec<Result<Bytes, OpenError>> {
         let transport_keys =
-            parallel::map_cached(&mut self.transport_keys, requests, compute_key_id, |request| {
+            parallel::map_cached(&mut self.transport_keys, &requests, compute_key_id, |request| {
                 TransportKey::unwrap(
                     *request.envelope.sealed.first_chunk()?,
                     &request.decryption_key,
@@ -96,22 +96,22 @@ fn compute_key_id(request: &OpenRequest) -> Digest {
 }
 
 fn decrypt_envelope(
-    request: &OpenRequest,
+    request: OpenRequest,
     transport_key: Option<TransportKey>,
 ) -> Result<Unverified, OpenError> {
     let Envelope { header, sealed, .. } = request.envelope;
-    let encoded_header = codec::encode(header);
+    let encoded_header = codec::encode(&header);
     let plaintext = transport_key.and_then(|key| key.decrypt(&encoded_header, sealed));
-    let plaintext = Bytes::from(plaintext.ok_or(OpenError::Undecryptable)?);
+    let plaintext = plaintext.ok_or(OpenError::Undecryptable)?;
     let (authentication, content) = postcard::take_from_bytes::<Authentication>(&plaintext)
         .map_err(|_| OpenError::InvalidSignature)?;
-    let leaf = hash_leaf(&authentication.salt, &encoded_header, content);
+    let leaf = hash_leaf(&authentication.salt, &encoded_header, [content, &[]]);
     Ok(Unverified {
         content: plaintext.slice_ref(content),
         root_check: authentication
             .build_root_check(leaf, request.sender_key)
             .ok_or(OpenError::InvalidSignature)?,
-        delegation_check: authentication.build_delegation_check(header, request.sender_key),
+        delegation_check: authentication.build_delegation_check(&header, request.sender_key),
     })
 }
 

@@ -27,7 +27,7 @@ const MAX_TREE_LEAF_COUNT: usize = 256;
 pub struct SealRequest<'a> {
     pub header: EnvelopeHeader,
     pub credentials: Bytes,
-    pub content: Vec<u8>,
+    pub content: codec::SplitEncoding,
     /// The sender's key at `header.sender_tip`.
     pub signing_key: &'a SigningKey,
     /// The recipient's key at `header.encryption_sequence_number`.
@@ -150,7 +150,9 @@ fn seal_tree(
 ) -> Vec<Result<Envelope, SealError>> {
     let headers: Vec<_> = batch.iter().map(|item| codec::encode(&item.request.header)).collect();
     let leaves: Vec<_> = std::iter::zip(batch, &headers)
-        .map(|(item, header)| hash_leaf(&item.salt, header, &item.request.content))
+        .map(|(PreparedRequest { salt, request, .. }, header)| {
+            hash_leaf(salt, header, [&request.content.head, &request.content.tail])
+        })
         .collect();
     let tree = DigestTree::new(leaves);
     let root_signature = signing_key.sign(Domain::Envelope, &SignedValue::Root(tree.root()));
@@ -173,7 +175,7 @@ fn seal_tree(
             let sealed = transport_key.encrypt(
                 encoded_header,
                 plaintext_digest,
-                [&authentication, &request.content],
+                [&authentication, &request.content.head, &request.content.tail],
             );
             Ok(Envelope {
                 header: request.header,

@@ -46,7 +46,7 @@ fn build_request<'a>(
             expires_at: Timestamp(1000),
         },
         credentials: Bytes::new(),
-        content: content.to_vec(),
+        content: content.to_vec().into(),
         signing_key: &sender.signing_key,
         encryption_key: recipient.decryption_key.compute_encryption_key(),
     }
@@ -73,8 +73,8 @@ fn open_envelope(
 ) -> Result<Bytes, OpenError> {
     let decryption_key = recipient.decryption_key.clone();
     opener
-        .open_batch(&[OpenRequest {
-            envelope,
+        .open_batch(vec![OpenRequest {
+            envelope: envelope.clone(),
             decryption_key,
             sender_key: sender.signing_key.public_key(),
         }])

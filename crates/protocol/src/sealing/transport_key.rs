@@ -1,6 +1,7 @@
 //! The symmetric key of a sending process for one recipient key, and its HPKE encapsulation.
 
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use bytes::{Buf, Bytes, BytesMut};
 use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_256 as HPKE_SUITE;
 use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
 use zeroize::Zeroizing;
@@ -46,11 +47,11 @@ impl TransportKey {
     ///
     /// The nonce is taken from `plaintext_digest`, so different plaintexts get different nonces even
     /// if a memory snapshot resumes twice with this key and the same random number generator.
-    pub fn encrypt(&self, header: &[u8], plaintext_digest: Digest, parts: [&[u8]; 2]) -> Vec<u8> {
+    pub fn encrypt(&self, header: &[u8], plaintext_digest: Digest, parts: [&[u8]; 3]) -> Vec<u8> {
         let nonce = *plaintext_digest.0.first_chunk().expect("a digest is longer than a nonce");
-        let mut sealed =
-            Vec::with_capacity(PREFIX_BYTES + parts[0].len() + parts[1].len() + TAG_BYTES);
-        for part in [&self.wrapped[..], &nonce, parts[0], parts[1]] {
+        let plaintext_length: usize = parts.iter().map(|part| part.len()).sum();
+        let mut sealed = Vec::with_capacity(PREFIX_BYTES + plaintext_length + TAG_BYTES);
+        for part in [&self.wrapped[..], &nonce].into_iter().chain(parts) {
             sealed.extend_from_slice(part);
         }
         let tag = self
@@ -65,14 +66,16 @@ impl TransportKey {
         sealed
     }
 
-    pub fn decrypt(&self, header: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
-        let (nonce, ciphertext) = sealed.strip_prefix(&self.wrapped)?.split_first_chunk()?;
-        let mut plaintext = ciphertext.to_vec();
+    /// Decrypts in place if `sealed` is the only reference to its buffer.
+    pub fn decrypt(&self, header: &[u8], mut sealed: Bytes) -> Option<Bytes> {
+        let nonce = *sealed.strip_prefix(&self.wrapped)?.first_chunk()?;
+        sealed.advance(PREFIX_BYTES);
+        let mut plaintext = BytesMut::from(sealed);
         self.expand_key()
-            .open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(header), &mut plaintext)
+            .open_in_place(Nonce::assume_unique_for_key(nonce), Aad::from(header), &mut plaintext)
             .ok()?;
-        plaintext.truncate(ciphertext.len() - TAG_BYTES);
-        Some(plaintext)
+        plaintext.truncate(plaintext.len() - TAG_BYTES);
+        Some(plaintext.freeze())
     }
 
     /// Expansion takes 0.3 µs, whereas caching its result would take 600 bytes per peer.

@@ -54,6 +54,16 @@ define_frame! {
 }
 
 impl Frame {
+    /// A batch ends after a large envelope, so that envelope is not copied.
+    pub fn encode_split(&self) -> codec::SplitEncoding {
+        if let Self::Relay(RelayFrame::BackgroundTransfer(transfers)) = self
+            && let Some(last) = transfers.last()
+        {
+            return codec::SplitEncoding::new(self, &last.envelope.sealed);
+        }
+        codec::encode(self).into()
+    }
+
     pub fn lane(&self) -> Lane {
         match self {
             Self::Relay(RelayFrame::Transfer(_)) | Self::Directory(_) => Lane::Bulk,

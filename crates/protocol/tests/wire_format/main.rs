@@ -105,7 +105,7 @@ fn sealed_envelopes_of_the_snapshot_open() {
     let build_request = |seed| SealRequest {
         header: generate_value(Mode::Random, seed).0,
         credentials: Default::default(),
-        content: b"content".to_vec(),
+        content: b"content".to_vec().into(),
         signing_key: &signing_key,
         encryption_key: decryption_key.compute_encryption_key(),
     };
@@ -120,10 +120,10 @@ fn sealed_envelopes_of_the_snapshot_open() {
     assert_eq!(snapshot.lines().count(), 2);
     for line in snapshot.lines() {
         let request = OpenRequest {
-            envelope: &codec::decode(&hex::decode(line).unwrap()).unwrap(),
+            envelope: codec::decode(&hex::decode(line).unwrap()).unwrap(),
             decryption_key: decryption_key.clone(),
             sender_key: signing_key.public_key(),
         };
-        assert_eq!(Opener::default().open_batch(&[request]), [Ok("content".into())]);
+        assert_eq!(Opener::default().open_batch(vec![request]), [Ok("content".into())]);
     }
 }

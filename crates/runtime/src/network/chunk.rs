@@ -5,7 +5,9 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use bytes::buf::Chain;
+use bytes::{Buf, BufMut, Bytes};
+use zoweave_protocol::codec::SplitEncoding;
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 
 use super::error::ConnectionError;
@@ -22,17 +24,18 @@ const FINAL_FLAG: u8 = 4;
 #[derive(Default)]
 pub struct SendQueue {
     /// What remains of each frame, with its number in the order of all pushes.
-    lanes: PerLane<VecDeque<(u64, Bytes)>>,
+    lanes: PerLane<VecDeque<(u64, Chain<Bytes, Bytes>)>>,
     frame_count: u64,
     byte_count: usize,
     is_background_turn: bool,
 }
 
 impl SendQueue {
-    pub fn push(&mut self, lane: Lane, encoded_frame: Bytes) {
-        self.byte_count += encoded_frame.len();
+    pub fn push(&mut self, lane: Lane, encoded_frame: SplitEncoding) {
+        self.byte_count += encoded_frame.size_bytes();
         self.frame_count += 1;
-        self.lanes[lane].push_back((self.frame_count, encoded_frame));
+        let bytes = Bytes::from(encoded_frame.head).chain(encoded_frame.tail);
+        self.lanes[lane].push_back((self.frame_count, bytes));
     }
 
     pub fn byte_count(&self) -> usize {
@@ -41,18 +44,19 @@ impl SendQueue {
 
     /// Removes chunks until they reach `target_bytes` or the queue is empty.
     pub fn take_chunks(&mut self, target_bytes: usize) -> Vec<u8> {
-        let mut buffer = Vec::new();
+        let mut buffer = Vec::with_capacity(target_bytes.min(2 * self.byte_count));
         while buffer.len() < target_bytes
             && let lane = self.select_lane()
             && let Some((_, frame)) = self.lanes[lane].front_mut()
         {
-            let chunk = frame.split_to(frame.len().min(MAX_CHUNK_BYTES));
-            let is_final = self.lanes[lane].pop_front_if(|(_, frame)| frame.is_empty()).is_some();
-            buffer.reserve(HEADER_BYTES + chunk.len());
+            let length = frame.remaining().min(MAX_CHUNK_BYTES);
+            let is_final = length == frame.remaining();
+            buffer.reserve(HEADER_BYTES + length);
             buffer.push(if is_final { lane as u8 | FINAL_FLAG } else { lane as u8 });
-            buffer.extend_from_slice(&(chunk.len() as u16).to_be_bytes());
-            buffer.extend_from_slice(&chunk);
-            self.byte_count -= chunk.len();
+            buffer.extend_from_slice(&(length as u16).to_be_bytes());
+            buffer.put(frame.take(length));
+            self.lanes[lane].pop_front_if(|_| is_final);
+            self.byte_count -= length;
             self.is_background_turn = lane != Lane::Background;
         }
         buffer

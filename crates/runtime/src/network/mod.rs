@@ -19,7 +19,7 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES};
-use zoweave_protocol::{Frame, InvitationId, PublicKey, SigningKey, codec};
+use zoweave_protocol::{Frame, InvitationId, PublicKey, SigningKey};
 
 pub use self::client::{ClientLink, LinkClosed};
 use self::error::ConnectionError;
@@ -334,8 +334,8 @@ fn enqueue_frame(
     events: &EventQueue,
     frame: &Frame,
 ) -> Result<(), ConnectionError> {
-    let encoded_frame = codec::encode(frame);
-    if encoded_frame.len() > MAX_FRAME_BYTES {
+    let encoded_frame = frame.encode_split();
+    if encoded_frame.size_bytes() > MAX_FRAME_BYTES {
         return Err(ConnectionError::FrameTooLarge { limit: MAX_FRAME_BYTES });
     }
     let mut state = shared.lock();
@@ -346,9 +346,9 @@ fn enqueue_frame(
         return Err(ConnectionError::SendQueueFull { limit });
     }
     if !state.is_authenticated {
-        events.record_buffer_growth(encoded_frame.len());
+        events.record_buffer_growth(encoded_frame.size_bytes());
     }
-    state.send_queue.push(frame.lane(), encoded_frame.into());
+    state.send_queue.push(frame.lane(), encoded_frame);
     drop(state);
     if queued_bytes == 0 {
         shared.changed.notify_one();

@@ -79,7 +79,7 @@ impl Driver {
                 expires_at: self.simulation.wall_time() + self.simulation.settings().message_ttl,
             },
             credentials: Credentials::encode(&notice, events),
-            content: codec::encode(&MessageContent::default()),
+            content: codec::encode(&MessageContent::default()).into(),
             signing_key: &signing_key,
             encryption_key: recipient_event.encryption_key(),
         };

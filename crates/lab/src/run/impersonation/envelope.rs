@@ -130,7 +130,7 @@ fn seal_forgery(
             notice,
             &log[log.len().saturating_sub(Credentials::MAX_EVENT_COUNT)..],
         ),
-        content: codec::encode(&content),
+        content: codec::encode(&content).into(),
         signing_key,
         encryption_key: recipient.encryption_key(),
     };

@@ -179,7 +179,7 @@ impl Outbox {
             peer,
             expires_at: message.expires_at,
             redelivered: !is_first_copy,
-            content: codec::encode(&content),
+            content: codec::SplitEncoding::new(&content, &content.body.payload.bytes),
             receipt: None,
         };
         stream.hub = Some(peer.home);

@@ -104,7 +104,7 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             expires_at,
             // Receipts are idempotent, so no rule depends on their flag.
             redelivered: true,
-            content: codec::encode(&receipt.to_content(attached.fence)),
+            content: codec::encode(&receipt.to_content(attached.fence)).into(),
             receipt: Some(receipt),
         };
         transmitter.queue_transmission(services, transmission);

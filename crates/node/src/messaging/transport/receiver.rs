@@ -11,7 +11,9 @@ use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rej
 use zoweave_protocol::sealing::{OpenRequest, Opener};
 use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::{Refusal, Transfer, TransferAck, WINDOW_BYTES};
-use zoweave_protocol::{AgentId, DecryptionKey, EnvelopeHeader, EnvelopeKind, Tip, codec};
+use zoweave_protocol::{
+    AgentId, DecryptionKey, Envelope, EnvelopeHeader, EnvelopeKind, Tip, codec,
+};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
@@ -38,6 +40,8 @@ pub struct AcceptedMessage {
 struct Arrival {
     link: LinkId,
     transfer: Transfer,
+    /// As of the arrival. Opening takes the sealed content out of `transfer`.
+    size_bytes: usize,
 }
 
 struct CheckedArrival {
@@ -72,8 +76,9 @@ impl Receiver {
             context.io.send(link, RelayFrame::Acknowledge(Vec::new()));
         }
         for transfer in transfers {
-            self.unanswered_bytes += transfer.envelope.size_bytes();
-            self.arrivals.push(Arrival { link, transfer });
+            let size_bytes = transfer.envelope.size_bytes();
+            self.unanswered_bytes += size_bytes;
+            self.arrivals.push(Arrival { link, transfer, size_bytes });
         }
     }
 
@@ -88,7 +93,7 @@ impl Receiver {
     pub fn discard_link(&mut self, link: LinkId) {
         for arrivals in self.deferred.values_mut().chain([&mut self.arrivals]) {
             for arrival in arrivals.extract_if(.., |arrival| arrival.link == link) {
-                self.unanswered_bytes -= arrival.transfer.envelope.size_bytes();
+                self.unanswered_bytes -= arrival.size_bytes;
             }
         }
         self.deferred.retain(|_, arrivals| !arrivals.is_empty());
@@ -106,17 +111,23 @@ impl Receiver {
         }
         let envelopes = self.arrivals.iter().map(|arrival| &arrival.transfer.envelope);
         services.pins.prepare_senders(services.context, envelopes);
-        let checked: Vec<_> = std::mem::take(&mut self.arrivals)
+        let mut checked: Vec<_> = std::mem::take(&mut self.arrivals)
             .into_iter()
             .filter_map(|arrival| self.check_arrival(services, inbox, outbox, arrival))
             .collect();
-        let requests = checked.iter().map(|checked| OpenRequest {
-            envelope: &checked.arrival.transfer.envelope,
-            decryption_key: checked.decryption_key.clone(),
-            sender_key: checked.sender.signing_key,
+        let requests = checked.iter_mut().map(|checked| {
+            let envelope = &mut checked.arrival.transfer.envelope;
+            OpenRequest {
+                envelope: Envelope {
+                    sealed: std::mem::take(&mut envelope.sealed),
+                    ..envelope.clone()
+                },
+                decryption_key: checked.decryption_key.clone(),
+                sender_key: checked.sender.signing_key,
+            }
         });
         self.opener.evict_unused_keys(services.context.io.now.monotonic);
-        let results = self.opener.open_batch(&requests.collect::<Vec<_>>());
+        let results = self.opener.open_batch(requests.collect());
         for (CheckedArrival { arrival, sender, .. }, result) in checked.into_iter().zip(results) {
             let header = &arrival.transfer.envelope.header;
             let result = result.map_err(|error| error.to_string()).and_then(|content| {
@@ -203,7 +214,7 @@ impl Receiver {
         arrival: &Arrival,
         result: Result<(), Refusal>,
     ) -> &mut TransferAck {
-        self.unanswered_bytes -= arrival.transfer.envelope.size_bytes();
+        self.unanswered_bytes -= arrival.size_bytes;
         let answer = TransferAck { tag: arrival.transfer.tag, result, is_congested: false };
         self.answers.entry(arrival.link).or_default().push_mut(answer)
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use zoweave_protocol::codec::SplitEncoding;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::RelayFrame;
@@ -35,7 +36,7 @@ pub struct Transmission {
     pub peer: Peer,
     pub expires_at: Timestamp,
     pub redelivered: bool,
-    pub content: Vec<u8>,
+    pub content: SplitEncoding,
     /// `None` for a message.
     pub receipt: Option<Receipt>,
 }
@@ -99,7 +100,7 @@ impl Transmitter {
         services.identity.advance_version(services.context, key.sender);
         self.last_tag += 1;
         self.lanes.record_transfer(self.last_tag, key, lane);
-        self.queued_bytes[lane] += transmission.content.len() + MAX_OVERHEAD_BYTES;
+        self.queued_bytes[lane] += transmission.content.size_bytes() + MAX_OVERHEAD_BYTES;
         self.queued.push((self.last_tag, transmission));
         (link, self.last_tag)
     }

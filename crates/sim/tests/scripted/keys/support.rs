@@ -156,7 +156,7 @@ pub fn seal_content(
     let request = SealRequest {
         header,
         credentials: Credentials::encode(&keys.notice, &keys.log),
-        content: codec::encode(content),
+        content: codec::encode(content).into(),
         signing_key: &keys.signing_key,
         encryption_key: recipient_event.encryption_key(),
     };
