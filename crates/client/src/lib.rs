@@ -2,6 +2,7 @@
 
 mod agent;
 mod batcher;
+mod body;
 mod calls;
 mod consumer;
 mod error;
@@ -15,6 +16,8 @@ mod transport;
 pub mod types;
 
 pub use agent::Agent;
+#[doc(hidden)]
+pub use body::collect_body;
 pub use calls::to_milliseconds;
 pub use consumer::{Consumer, ConsumerOptions, Delivery};
 pub use error::{Error, Result};

@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::{BodyExt, Full};
+use http_body_util::Full;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::{Method, Request, StatusCode, Uri};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use zoweave_protocol::json::encode_json;
 
 use crate::types::{ErrorResponse, ROTATION_SECRET_HEADER};
-use crate::{Error, Result};
+use crate::{Error, Result, collect_body};
 
 /// How long a call may take beyond its `wait_ms`. It exceeds each wait that the node sets itself.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -91,8 +92,7 @@ impl Client {
         body: &impl Serialize,
         wait_ms: u64,
     ) -> Result<T> {
-        let body = serde_json::to_vec(body).expect("request types are serializable");
-        self.send_request(Method::POST, path, body, wait_ms).await
+        self.send_request(Method::POST, path, encode_json(body), wait_ms).await
     }
 
     pub(crate) async fn send_request<T: DeserializeOwned>(
@@ -131,8 +131,9 @@ impl Client {
         let response = self.0.pool.request(request).await;
         let response = response.map_err(|error| self.convert_error(&error, error.is_connect()))?;
         let status = response.status();
-        let body = response.collect().await.map_err(|error| self.convert_error(&error, false))?;
-        Ok((status, body.to_bytes()))
+        let body =
+            collect_body(response).await.map_err(|error| self.convert_error(&error, false))?;
+        Ok((status, body))
     }
 
     fn convert_error(&self, mut error: &dyn std::error::Error, is_connect: bool) -> Error {

@@ -1,8 +1,10 @@
-//! JSON text that a peer wrote.
+//! Encodes JSON, and parses JSON text that a peer wrote.
 
 use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor,
 };
+
+pub use crate::base64_bytes::{Base64Bytes, encode_json};
 
 /// With the levels of the enclosing response, this stays below the 128 that serde_json accepts.
 pub const MAX_JSON_DEPTH: usize = 100;

@@ -1,10 +1,9 @@
 //! What the node has verified about any agent's keys.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
+use zoweave_protocol::json::Base64Bytes;
 use zoweave_protocol::{EncryptionKey, Federation, KeyState, Notice, PublicKey, codec};
 
 use super::{AgentId, HubId, Timestamp, Tip};
@@ -104,10 +103,9 @@ impl IdentityInfo {
 }
 
 fn serialize_base64<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_str(&STANDARD.encode(bytes))
+    Base64Bytes(bytes.clone()).serialize(serializer)
 }
 
 fn deserialize_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
-    let digits = String::deserialize(deserializer)?;
-    STANDARD.decode(digits).map(Bytes::from).map_err(serde::de::Error::custom)
+    Ok(Base64Bytes::deserialize(deserializer)?.0)
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
+use http_body_util::{LengthLimitError, Limited};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use utoipa::IntoParams;
+use zoweave_client::collect_body;
 use zoweave_client::types::limits::{
     MAX_BATCH_ITEMS, MAX_BODY_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_WAIT_MS,
 };
@@ -101,8 +102,9 @@ async fn read_body(request: Request) -> Result<bytes::Bytes, ApiError> {
     if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
         return Err(build_size_error());
     }
-    match tokio::time::timeout(BODY_TIMEOUT, Limited::new(body, MAX_BODY_BYTES).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
+    match tokio::time::timeout(BODY_TIMEOUT, collect_body(Limited::new(body, MAX_BODY_BYTES))).await
+    {
+        Ok(Ok(body)) => Ok(body),
         Ok(Err(error)) if error.is::<LengthLimitError>() => Err(build_size_error()),
         Ok(Err(error)) => Err(ApiError::invalid_request(format!("cannot read the body: {error}"))),
         Err(_) => Err(ApiError::new(

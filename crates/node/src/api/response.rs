@@ -5,6 +5,7 @@ use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use zoweave_client::types::{ApiError, Batch, BatchResults, ErrorCode, ErrorResponse, ItemResult};
+use zoweave_protocol::json::encode_json;
 
 /// A parser's message can quote a whole rejected value.
 const MAX_ERROR_MESSAGE_BYTES: usize = 1024;
@@ -19,7 +20,7 @@ pub(super) struct HttpError(pub ApiError);
 
 impl<T: Serialize> IntoResponse for Json<T> {
     fn into_response(self) -> Response {
-        let mut body = serde_json::to_vec(&self.0).expect("response types are serializable");
+        let mut body = encode_json(&self.0);
         body.push(b'\n');
         ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
     }
