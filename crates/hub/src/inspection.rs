@@ -85,8 +85,9 @@ impl Inspector<'_> {
     pub fn read_history(&self, agent: AgentId, before: Option<u32>) -> Option<AgentHistory> {
         let key_state = self.witness.get_agent(self.context, agent)?.key_state;
         let end = before.unwrap_or(u32::MAX).min(key_state.tip.sequence_number + 1);
-        let log = self.witness.read_log(self.context, agent, end.saturating_sub(EVENTS_PER_PAGE));
-        let events = log.iter().rev().filter(|event| event.sequence_number() < end);
+        let start = end.saturating_sub(EVENTS_PER_PAGE);
+        let log = self.witness.read_log(self.context, agent, start, (end - start) as usize);
+        let events = log.iter().rev();
         let evidence = self.witness.get_evidence(self.context, agent);
         Some(AgentHistory {
             summary: self.summarize_agent(&key_state),

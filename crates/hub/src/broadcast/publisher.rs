@@ -127,10 +127,14 @@ impl Broadcast {
         witness: &Witness,
         contested: &KeyEvent,
     ) {
-        let events = witness.read_log(context, contested.agent(), contested.sequence_number());
-        if let Some(event) =
-            events.first().filter(|_| events.len() <= MAX_LATER_EVENT_SPAN as usize)
-        {
+        let max_count = MAX_LATER_EVENT_SPAN as usize;
+        let events = witness.read_log(
+            context,
+            contested.agent(),
+            contested.sequence_number(),
+            max_count + 1,
+        );
+        if let Some(event) = events.first().filter(|_| events.len() <= max_count) {
             self.schedule_rotation(context, event);
         }
     }

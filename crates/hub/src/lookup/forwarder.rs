@@ -102,6 +102,8 @@ impl Lookup {
         self.remove_forward(answer.tag);
         let answered_tip = match &answer.status {
             AnswerStatus::Noticed(notice) => Some(notice.tip),
+            // No one relies on the end of a page, and the next page has the events that follow it.
+            AnswerStatus::Truncated => None,
             _ => answer.events.last().map(KeyEvent::tip),
         };
         if let Some(tip) = answered_tip {

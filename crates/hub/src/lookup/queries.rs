@@ -244,8 +244,7 @@ fn build_answer(
         Some(tip) if witness.contains_tip(context, agent, tip) => tip.sequence_number + 1,
         _ => 0,
     };
-    let mut events = witness.read_log(context, agent, first_sequence_number);
-    events.truncate(request.page_length);
+    let events = witness.read_log(context, agent, first_sequence_number, request.page_length);
     let is_complete = events.last().is_none_or(|event| event.tip() == own_tip);
     Answer { tag, events, status: if is_complete { status } else { AnswerStatus::Truncated } }
 }

@@ -94,8 +94,7 @@ impl Lookup {
         };
         let mut later_events = Vec::new();
         if has_later_events {
-            later_events = witness.read_log(context, agent, last_shown + 1);
-            later_events.truncate(MAX_PAGE_LENGTH);
+            later_events = witness.read_log(context, agent, last_shown + 1, MAX_PAGE_LENGTH);
         }
         let is_current = witness.is_current_in(home);
         let result = SubmissionResult { tag, outcome, tip, is_current, later_events };

@@ -115,14 +115,15 @@ impl Sessions {
         entry: &AgentEntry,
     ) -> Option<Verdict> {
         let Login { agent, tip, proof, .. } = pending.login;
-        let mut events = witness.read_log(context, agent, tip.sequence_number).into_iter();
+        let mut events =
+            witness.read_log(context, agent, tip.sequence_number, 1 + MAX_EVENT_COUNT).into_iter();
         if events.next().is_some_and(|event| event.signing_key() == proof.signing_key) {
             self.detect_clone(context, pending, entry, CloneKey::Revoked)?;
         }
         let is_superseded = self.get_last_attachment(entry).is_some_and(|last| {
             last.process_id != pending.process_id && last.sequence_number > tip.sequence_number
         });
-        let events = events.take(MAX_EVENT_COUNT).collect();
+        let events = events.collect();
         Some(Verdict::StaleLog { events, hub_tip: entry.key_state.tip, is_superseded })
     }
 
@@ -180,8 +181,8 @@ impl Sessions {
                     Freshness::Unconfirmed => Verdict::Unconfirmed,
                     Freshness::Current if has_left => {
                         require_witnessed_tip(context, witness, pending)?;
-                        let mut events = witness.read_log(context, agent, first_receipt);
-                        events.truncate(MAX_EVENT_COUNT);
+                        let events =
+                            witness.read_log(context, agent, first_receipt, MAX_EVENT_COUNT);
                         Verdict::Released { events }
                     }
                     Freshness::Current => {

@@ -167,11 +167,19 @@ impl Witness {
         self.own.role.get_notice(context, agent).cloned()
     }
 
-    /// Returns the events from sequence number `from` on, up to about `TARGET_BATCH_BYTES`. At the
-    /// home hub, witnessed events carry its KERI receipt.
-    pub fn read_log(&self, context: &Context, agent: AgentId, from: u32) -> Vec<KeyEvent> {
+    /// Returns at most `limit` events from sequence number `from` on. At the home hub,
+    /// witnessed events carry its KERI receipt.
+    pub fn read_log(
+        &self,
+        context: &Context,
+        agent: AgentId,
+        from: u32,
+        limit: usize,
+    ) -> Vec<KeyEvent> {
         let replica = self.find_agent(context, agent).map(|(replica, _)| replica);
-        replica.map(|replica| replica.read_log(&context.io.store, agent, from)).unwrap_or_default()
+        replica
+            .map(|replica| replica.read_log(&context.io.store, agent, from, limit))
+            .unwrap_or_default()
     }
 
     /// Whether the stored log has exactly this event, at its tip or earlier.

@@ -42,9 +42,6 @@ const REGISTRATIONS: Table<(OwnerTag, AgentId), ()> = Table::new(14, "registrati
 /// The agents that a group of this hub holds although their inception names another home hub.
 const MOVED_AGENTS: Table<AgentId, ()> = Table::new(15, "moved_agents");
 
-/// An event with its attachments takes under 512 bytes, so a page fits `TARGET_BATCH_BYTES`.
-const EVENTS_PER_PAGE: usize = 512;
-
 /// What a group stores about an agent besides its events.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgentEntry {
@@ -197,10 +194,16 @@ impl Replica {
         rows.into_iter().map(|((_, agent), ())| agent).collect()
     }
 
-    /// Returns one page of events from sequence number `from` on.
-    pub fn read_log(&self, store: &Store, agent: AgentId, from: u32) -> Vec<KeyEvent> {
+    /// Returns at most `limit` events from sequence number `from` on.
+    pub fn read_log(
+        &self,
+        store: &Store,
+        agent: AgentId,
+        from: u32,
+        limit: usize,
+    ) -> Vec<KeyEvent> {
         let range = (self.row.number, agent, from)..=(self.row.number, agent, u32::MAX);
-        store.scan(&EVENTS, range, EVENTS_PER_PAGE).into_iter().map(|(_, event)| event).collect()
+        store.scan(&EVENTS, range, limit).into_iter().map(|(_, event)| event).collect()
     }
 
     pub fn contains_tip(&self, store: &Store, entry: &AgentEntry, tip: Tip) -> bool {

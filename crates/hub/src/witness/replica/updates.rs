@@ -10,6 +10,9 @@ use zoweave_runtime::Store;
 use super::{AgentEntry, Replica};
 use crate::witness::evidence;
 
+/// An event with its attachments takes under 512 bytes, so a page fits `TARGET_BATCH_BYTES`.
+const EVENTS_PER_PAGE: usize = 512;
+
 pub(in crate::witness) struct UpdateBatch<'a> {
     store: &'a Store,
     replica: &'a Replica,
@@ -78,7 +81,7 @@ impl<'a> UpdateBatch<'a> {
             // This is the usual case, and a point read is cheaper than a scan.
             update.events.extend(self.replica.get_event(self.store, agent, from));
         } else if from < tip.sequence_number && !self.is_full() {
-            update.events = self.replica.read_log(self.store, agent, from);
+            update.events = self.replica.read_log(self.store, agent, from, EVENTS_PER_PAGE);
         }
         self.size_bytes += codec::compute_encoded_size(&update);
         self.updates.push(update);

@@ -173,9 +173,8 @@ fn long_log_is_replicated_in_pages_and_every_event_gets_a_receipt() {
     for hub in ALL_HUBS {
         assert_eq!(network.get_stored_tip(hub, agent.id), Some(agent.tip()));
     }
-    let log = network.run_step(0, |witness, context| {
-        [0, 512].map(|from| witness.read_log(context, agent.id, from)).concat()
-    });
+    let log =
+        network.run_step(0, |witness, context| witness.read_log(context, agent.id, 0, usize::MAX));
     assert_eq!(log.len(), agent.log.len());
     assert!(log.iter().all(KeyEvent::verify_receipt));
     assert_eq!(network.get_agent_status(agent.id), AgentStatus::Retired);

@@ -227,3 +227,23 @@ fn oversized_or_unexpected_lookup_frames_get_an_error() {
         simulation.wait_for_frame(link, |frame| matches!(frame, Frame::Error(_)).then_some(()));
     }
 }
+
+#[test]
+fn first_contact_transfers_a_log_of_recent_rotations_once() {
+    const ROTATION_COUNT: usize = 2 * MAX_PAGE_LENGTH;
+    let (mut simulation, alice, bob) = start_federation();
+    for _ in 0..ROTATION_COUNT {
+        simulation.rotate_agent(&alice, Default::default());
+    }
+    simulation.run_for(SECOND);
+    let event_count = sum_frames(&mut simulation, |receiver, frame| match frame {
+        Frame::Lookup(LookupFrame::Answer(answers)) if receiver == Host::Node(1) => {
+            answers.iter().map(|answer| answer.events.len()).sum()
+        }
+        _ => 0,
+    });
+
+    exchange_message(&mut simulation, &alice, &bob);
+
+    assert_eq!(event_count.get(), 1 + ROTATION_COUNT);
+}
