@@ -15,6 +15,7 @@ mod logins;
 mod nodes;
 mod probes;
 mod registrations;
+mod rotation_grants;
 mod verdict;
 mod waiting_mail;
 
@@ -34,6 +35,7 @@ pub use self::limits::SessionLimits;
 use self::login_turns::LoginTurns;
 use self::nodes::{Admission, NodeLink};
 use self::registrations::ListRequest;
+use self::rotation_grants::RotationGrants;
 use self::waiting_mail::WaitingMail;
 use crate::witness::Witness;
 use crate::{Context, Event};
@@ -50,6 +52,7 @@ pub struct Sessions {
     nodes: HashMap<LinkId, NodeLink>,
     sessions: HashMap<AgentId, Session>,
     limiter: Limiter,
+    rotation_grants: RotationGrants,
     unverified_logins: VecDeque<PendingLogin>,
     /// Verified logins without a verdict, at most one per link.
     waiting_logins: HashMap<AgentId, Vec<PendingLogin>>,
@@ -125,7 +128,13 @@ impl Sessions {
             _ if !self.nodes.contains_key(&link) => {
                 context.reject_link(link, "a node must present an invitation first")
             }
-            SessionFrame::Login(logins) => self.enqueue_logins(context, link, logins),
+            SessionFrame::Login(logins) => {
+                self.rotation_grants.close_grant(self.nodes[&link].process_id);
+                self.enqueue_logins(context, link, logins);
+            }
+            SessionFrame::RequestRotations { rotation_count } => {
+                self.rotation_grants.add_request(link, rotation_count as usize)
+            }
             SessionFrame::ReportVersions { mut versions, needs_confirmation } => {
                 versions.retain(|&(agent, version)| self.record_version(link, agent, version));
                 if needs_confirmation {
@@ -160,6 +169,7 @@ impl Sessions {
             | SessionFrame::ClonesDetected(_)
             | SessionFrame::MailWaiting(_)
             | SessionFrame::LoginTurn
+            | SessionFrame::GrantRotations { .. }
             | SessionFrame::Left
             | SessionFrame::Registrations { .. } => {
                 context.reject_link(link, "only a hub may send this session frame")
@@ -243,6 +253,7 @@ impl Sessions {
         }
         self.send_probes(context);
         self.outgoing.send_frames(context);
+        self.grant_rotations(context, witness);
     }
 
     pub(crate) fn next_timeout(&self, witness: &Witness) -> Option<Instant> {
@@ -250,15 +261,19 @@ impl Sessions {
         self.has_batch_work(witness)
             .then_some(next_batch_at)
             .into_iter()
+            .chain(self.compute_next_grant_time(witness))
             .chain(self.timers.next())
             .chain(self.login_turns.next_turn_time().filter(|_| self.may_grant_turn(witness)))
             .min()
     }
 
     fn may_grant_turn(&self, witness: &Witness) -> bool {
-        let login_count =
-            self.unverified_logins.len() + self.due_agents.len() + witness.count_proposals();
-        witness.is_current_for_all() && login_count < MAX_UNANSWERED_LOGIN_COUNT
+        witness.is_current_for_all()
+            && self.count_unanswered_logins(witness) < MAX_UNANSWERED_LOGIN_COUNT
+    }
+
+    fn count_unanswered_logins(&self, witness: &Witness) -> usize {
+        self.unverified_logins.len() + self.due_agents.len() + witness.count_proposals()
     }
 
     fn has_batch_work(&self, witness: &Witness) -> bool {

@@ -166,6 +166,7 @@ impl Sessions {
         self.login_turns.remove_link(link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
+        self.rotation_grants.remove_link(link);
         node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));
         if !self.waiting_logins.is_empty() {
             self.timers

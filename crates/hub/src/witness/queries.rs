@@ -1,6 +1,7 @@
 //! What the other components read from the witness.
 
 use std::ops::Bound;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
@@ -78,6 +79,16 @@ impl Witness {
     /// Counts the entries that wait for a round or are in one.
     pub fn count_proposals(&self) -> usize {
         self.own.role.count_proposals()
+    }
+
+    /// The duration of this process's fastest round.
+    pub fn min_round_duration(&self) -> Duration {
+        self.own.role.progress.min_duration()
+    }
+
+    /// Whether entries wait, and no round has completed for a second longer than the fastest took.
+    pub fn is_stalled(&self) -> bool {
+        self.own.role.progress.is_stalled()
     }
 
     /// Lists the hub's own group, and then the others by home hub.

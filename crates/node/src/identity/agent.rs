@@ -13,6 +13,7 @@ use zoweave_protocol::{
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{LinkId, Store};
 
+use super::rotation_queue::GrantState;
 use super::tables;
 use crate::keyring::Change;
 use crate::links::SlotId;
@@ -127,6 +128,7 @@ pub(super) struct PendingRotation {
     pub prepared_sequence_number: Option<u32>,
     /// From this time on the rotation goes through the cosigners if the agent is not attached.
     pub bypass_hub_at: Option<Instant>,
+    pub grant_state: GrantState,
 }
 
 /// What an attached agent needs in order to send.
@@ -257,10 +259,6 @@ impl Agent {
     pub(super) fn admit_forced_rotation(&mut self, now: Instant) -> bool {
         self.is_taking_over()
             || self.forced_rotations.try_take(FORCED_ROTATION_RATE, now, FORCED_ROTATION_COST)
-    }
-
-    pub(super) fn is_logging_in(&self) -> bool {
-        matches!(self.session, Session::LoggingIn { .. })
     }
 
     pub(super) fn has_urgent_rotation(&self) -> bool {

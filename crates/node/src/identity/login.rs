@@ -212,7 +212,6 @@ impl Identity {
         }
         context.emit(Event::AgentAttached { agent: id });
         agent.confirm_version(context, agent.version);
-        self.record_rotation_answer(id, context.io.now.monotonic);
         self.check_waiters(context, id);
     }
 }

@@ -17,7 +17,7 @@ mod planner;
 mod reattachment;
 mod recovery;
 mod rotation;
-mod rotation_window;
+mod rotation_queue;
 mod secrets;
 mod status;
 mod tables;
@@ -43,7 +43,7 @@ use self::creation::Creation;
 use self::departure::PendingMove;
 use self::discovery::Discovery;
 use self::reattachment::Reattachment;
-use self::rotation_window::RotationWindow;
+use self::rotation_queue::RotationQueue;
 use self::secrets::Secrets;
 pub use self::tables::{StoredKeys, read_log, read_stored_keys};
 use self::waiters::Waiters;
@@ -70,7 +70,7 @@ pub struct Identity {
     pending_moves: Vec<PendingMove>,
     discovery: Discovery,
     waiters: Waiters,
-    rotation_window: RotationWindow,
+    rotation_queues: HashMap<HubId, RotationQueue>,
     reattachments: HashMap<HubId, Reattachment>,
     /// The agents whose next action must be planned. An agent may be in it more than once.
     due_agents: VecDeque<AgentId>,
@@ -98,7 +98,6 @@ enum Timer {
     Request(RequestId),
     Reattach(HubId),
     Discovery,
-    RotationWindow,
     RefreshNotices,
     DeleteOldKeys,
     Stop,
@@ -195,7 +194,7 @@ impl Identity {
             creations: VecDeque::new(),
             discovery: Discovery::default(),
             waiters: Waiters::default(),
-            rotation_window: RotationWindow::default(),
+            rotation_queues: HashMap::default(),
             reattachments: HashMap::default(),
             due_agents: VecDeque::new(),
             pending_moves: Vec::new(),
@@ -259,7 +258,11 @@ impl Identity {
             SessionFrame::Registrations { owner_tag, agents, next } => {
                 self.handle_registrations(context, link, owner_tag, agents, next);
             }
+            SessionFrame::GrantRotations { max_count } => {
+                self.handle_rotation_grant(context, link, max_count)
+            }
             SessionFrame::Join { .. }
+            | SessionFrame::RequestRotations { .. }
             | SessionFrame::Login(_)
             | SessionFrame::ReportVersions { .. }
             | SessionFrame::RefreshNotices(_)
@@ -316,6 +319,7 @@ impl Identity {
             self.create_agents(context);
             self.run_due_agents(context);
         }
+        self.request_rotation_grants(context);
         self.links.flush(context);
         self.cosigners.flush(context, &self.agents);
         self.secrets.unload();
@@ -406,7 +410,6 @@ impl Identity {
             Timer::Request(request) => self.finish_request(context, request),
             Timer::Reattach(hub) => self.request_login_turn(context, hub),
             Timer::Discovery => self.discover_agents(context),
-            Timer::RotationWindow => self.review_rotation_window(context.io.now.monotonic),
             Timer::RefreshNotices => self.refresh_notices(context),
             Timer::DeleteOldKeys => {
                 let has_more =

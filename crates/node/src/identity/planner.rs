@@ -77,8 +77,7 @@ impl Identity {
         if agent.is_attached()
             || (is_bypassing_hub && mutation::is_removed(Rule::DetachedRotationIsRecovery))
         {
-            let is_admitted =
-                agent.has_urgent_rotation() || self.admit_rotation(id, context.io.now.monotonic);
+            let is_admitted = agent.has_urgent_rotation() || self.admit_rotation(id);
             return is_admitted.then_some(Action::Rotate(job));
         }
         if is_bypassing_hub && agent.may_sign {

@@ -15,6 +15,7 @@ use zoweave_protocol::{
 };
 
 use super::agent::{Departure, build_registration};
+use super::rotation_queue::GrantState;
 use super::{Identity, RecoveryCause, Timer, tables};
 use crate::keyring::{Change, JournalEntry};
 use crate::{Context, Event};
@@ -236,6 +237,7 @@ impl Identity {
         if rotation.change.is_none_or(|change| agent.has_made_change(change)) {
             return;
         }
+        rotation.grant_state = GrantState::Granted;
         rotation.prepared_sequence_number =
             job.change.is_none().then_some(agent.tip().sequence_number);
         if agent.rotation.insert(rotation).bypass_hub_at.is_some() {

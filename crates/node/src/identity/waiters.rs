@@ -64,7 +64,7 @@ impl Identity {
             }
             waiting.items.push(item);
         }
-        // Even without a wait, the reply follows the step that signs the first batch.
+        // Even without a wait, the reply follows the step that signs what needs no grant.
         let delay = if waiting.open_count == 0 {
             Duration::ZERO
         } else {

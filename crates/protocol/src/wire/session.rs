@@ -76,6 +76,14 @@ pub enum SessionFrame {
         agents: Vec<RegisteredAgent>,
         next: Option<AgentId>,
     },
+    /// Node to hub: about this many routine rotations wait to be signed.
+    RequestRotations {
+        rotation_count: u32,
+    },
+    /// Hub to node: the node may sign this many. The hub repeats it until the request is covered.
+    GrantRotations {
+        max_count: u32,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -6,6 +6,7 @@
 //! it has caught up. It is current once it has caught up on all.
 
 mod alerts;
+mod progress;
 mod round;
 mod rounds;
 
@@ -16,6 +17,7 @@ use zoweave_protocol::wire::group::{GroupBody, GroupCounters, GroupReply};
 use zoweave_protocol::{AgentId, HubId, Instant, Notice};
 
 use self::alerts::Alerts;
+use self::progress::RoundProgress;
 use self::rounds::{NO_EVENTS, Rounds};
 use super::budget::Budget;
 use super::catch_up::Quorum;
@@ -41,6 +43,7 @@ pub(super) struct Home {
     /// Only in memory, so that a restore cannot bring back a notice for an old tip.
     notices: HashMap<AgentId, Notice>,
     alerts: Alerts,
+    pub progress: RoundProgress,
 }
 
 impl Home {
@@ -55,6 +58,7 @@ impl Home {
             rounds: Rounds::default(),
             notices: HashMap::default(),
             alerts: Alerts::new(context),
+            progress: RoundProgress::default(),
         }
     }
 
@@ -142,6 +146,7 @@ impl Home {
         let round = self.rounds.get_round(round_id);
         let latency = context.io.now.monotonic.duration_since(round.started_at);
         context.measurements.timing.round_latency.record_duration(latency);
+        self.progress.record_completion(latency);
         let (mut witnessed, mut notified) = (EntrySet::default(), EntrySet::default());
         let mut receipted_entries = Vec::new();
         for index in approved.iter() {
@@ -310,14 +315,20 @@ impl Role for Home {
             self.rounds.start_empty_round(context, replica);
         }
         self.alerts.flush(context, replica, budget, self.is_current);
+        self.progress.detect_stall(context.io.now.monotonic, self.count_proposals() > 0);
     }
 
     fn next_timeout(&self) -> Option<Instant> {
         let next_round = self.rounds.next_start_time().filter(|_| self.has_start_number);
-        [next_round, self.rounds.next_deadline(), self.alerts.next_timeout()]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            next_round,
+            self.rounds.next_deadline(),
+            self.alerts.next_timeout(),
+            self.progress.next_timeout(),
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }
 

@@ -4,6 +4,11 @@ use std::num::NonZeroUsize;
 
 use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply};
 
+use zoweave_protocol::Frame;
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_runtime::RequestId;
+use zoweave_sim::FrameAction;
+
 use super::*;
 
 const IDLE_AGENT_COUNT: usize = 160;
@@ -64,7 +69,7 @@ fn routine_rotations_wait_for_a_slow_hub_while_their_agents_stay_attached() {
     let request = RotateAgentsRequest { agents, ..Default::default() };
     let rotation = simulation.submit_command(0, IdentityCommand::Rotate { request, wait: WAIT });
     simulation.run_for(SECOND);
-    assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 2 - 4);
+    assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 1);
 
     let emergency = RotateRequest { emergency: true, replace_secret: Some(false) };
     simulation.submit_rotation(&compromised, emergency);
@@ -76,4 +81,61 @@ fn routine_rotations_wait_for_a_slow_hub_while_their_agents_stay_attached() {
     let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
     assert_eq!(status.rotating_agent_count, 0);
     assert!(list_agents(&mut simulation, 0).iter().all(|agent| agent.tip.sequence_number == 1));
+}
+
+fn submit_rotation_of_all(simulation: &mut Simulation) -> RequestId {
+    let request = RotateAgentsRequest { all: true, ..Default::default() };
+    simulation.submit_command(0, IdentityCommand::Rotate { request, wait: WAIT })
+}
+
+#[test]
+fn bulk_rotation_detaches_few_agents_and_lets_another_node_pass() {
+    const AGENT_COUNT: usize = 1500;
+    let mut simulation = Simulation::start(Options { node_hubs: vec![0, 0], ..Options::default() });
+    create_agents(&mut simulation, AGENT_COUNT);
+    let neighbor = simulation.create_agent(1, "neighbor");
+    simulation.rotate_agent(&neighbor, RotateRequest::default());
+
+    let bulk_rotation = submit_rotation_of_all(&mut simulation);
+    simulation.run_for(SECOND / 200);
+    simulation.rotate_agent(&neighbor, RotateRequest::default());
+
+    assert!(!simulation.is_request_finished(bulk_rotation));
+    while !simulation.is_request_finished(bulk_rotation) {
+        assert!(count_attached_agents(&mut simulation) > AGENT_COUNT / 3);
+        simulation.run_for(SECOND / 1000);
+    }
+    assert_eq!(count_attached_agents(&mut simulation), AGENT_COUNT);
+}
+
+#[test]
+fn rotations_whose_grant_was_lost_are_requested_again_on_the_next_link() {
+    let mut simulation = Simulation::start(Options::default());
+    create_agents(&mut simulation, 10);
+    simulation.set_frame_filter(|_, _, frame| match frame {
+        Frame::Session(SessionFrame::GrantRotations { .. }) => FrameAction::Drop,
+        _ => FrameAction::Deliver,
+    });
+    let rotation = submit_rotation_of_all(&mut simulation);
+    simulation.run_for(SECOND);
+    assert!(!simulation.is_request_finished(rotation));
+
+    simulation.clear_frame_filter();
+    simulation.restart_host(HUB, StopKind::Kill);
+
+    simulation.wait_for_reply(rotation);
+    assert!(list_agents(&mut simulation, 0).iter().all(|agent| agent.tip.sequence_number == 1));
+}
+
+#[test]
+fn node_that_never_uses_its_grants_blocks_no_other() {
+    let mut simulation = Simulation::start(Options { node_hubs: vec![0, 0], ..Options::default() });
+    create_agents(&mut simulation, 10);
+    let request = SessionFrame::RequestRotations { rotation_count: u32::MAX };
+    simulation.inject_frame(Host::Node(1), HUB, request);
+    simulation.run_for(SECOND);
+
+    let rotation = submit_rotation_of_all(&mut simulation);
+
+    assert!(simulation.run_until(SECOND, |simulation| simulation.is_request_finished(rotation)));
 }

@@ -1,0 +1,137 @@
+//! Flow control for routine rotations.
+//!
+//! Nodes ask before they sign, and the hub grants their requests in turn while its window has room.
+//! However many nodes rotate, messages and emergency rotations thus wait behind a bounded amount of
+//! work. journal/rotation-path.md has the measurements.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::{Instant, ProcessId};
+use zoweave_runtime::LinkId;
+
+use super::Sessions;
+use crate::Context;
+use crate::witness::Witness;
+
+/// The hub grants nothing while this many logins are granted or unanswered.
+const MIN_WINDOW: usize = 512;
+/// The window grows with the duration of the fastest round, so that distant cosigners allow this rate.
+const ROTATIONS_PER_MILLISECOND: usize = 8;
+/// Each grant costs its node two syncs. When many nodes ask, this interval makes their batches grow.
+const GRANT_INTERVAL: Duration = Duration::from_millis(5);
+/// A busy hub has few steps, and makes at most this many grants in each.
+const MAX_BURST_LENGTH: u32 = 16;
+/// A grant counts towards the window until its logins arrive, or for this long. So a distant node
+/// can have several grants in flight, and a dead one blocks nobody.
+const GRANT_TIMEOUT: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct RotationGrants {
+    /// The links that wait, oldest first.
+    queue: VecDeque<LinkId>,
+    /// The rotations that each link in `queue` has yet to be granted.
+    requested_counts: HashMap<LinkId, usize>,
+    /// Oldest first.
+    open_grants: VecDeque<Grant>,
+    next_grant_at: Instant,
+}
+
+struct Grant {
+    process_id: ProcessId,
+    expected_count: usize,
+    expires_at: Instant,
+}
+
+impl RotationGrants {
+    /// A further request on `link` replaces the earlier one, and keeps its position.
+    pub fn add_request(&mut self, link: LinkId, rotation_count: usize) {
+        if self.requested_counts.insert(link, rotation_count).is_none() {
+            self.queue.push_back(link);
+        }
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        if self.requested_counts.swap_remove(&link).is_some() {
+            self.queue.retain(|queued| *queued != link);
+        }
+    }
+
+    /// Takes a frame of logins from `process_id` as the answer to its oldest grant.
+    pub fn close_grant(&mut self, process_id: ProcessId) {
+        if let Some(index) =
+            self.open_grants.iter().position(|grant| grant.process_id == process_id)
+        {
+            self.open_grants.remove(index);
+        }
+    }
+
+    /// Returns the link that has waited longest, and up to `max_count` of its requested rotations.
+    fn pop_request(&mut self, max_count: usize) -> Option<(LinkId, usize)> {
+        let link = self.queue.pop_front()?;
+        let requested_count = self.requested_counts.swap_remove(&link)?;
+        if requested_count > max_count {
+            self.add_request(link, requested_count - max_count);
+        }
+        Some((link, requested_count.min(max_count)))
+    }
+
+    fn open_grant(&mut self, now: Instant, process_id: ProcessId, expected_count: usize) {
+        self.open_grants.push_back(Grant {
+            process_id,
+            expected_count,
+            expires_at: now + GRANT_TIMEOUT,
+        });
+        let burst_start = now - GRANT_INTERVAL * (MAX_BURST_LENGTH - 1);
+        self.next_grant_at = self.next_grant_at.clamp(burst_start, now) + GRANT_INTERVAL;
+    }
+}
+
+impl Sessions {
+    pub(super) fn grant_rotations(&mut self, context: &mut Context, witness: &Witness) {
+        let now = context.io.now.monotonic;
+        while self
+            .rotation_grants
+            .open_grants
+            .pop_front_if(|grant| grant.expires_at <= now)
+            .is_some()
+        {}
+        // One node can sign half of the window while the group witnesses the other half.
+        let max_count = compute_window(witness) / 2;
+        while self.compute_next_grant_time(witness).is_some_and(|time| time <= now)
+            && let Some((link, expected_count)) = self.rotation_grants.pop_request(max_count)
+        {
+            self.rotation_grants.open_grant(now, self.nodes[&link].process_id, expected_count);
+            context
+                .io
+                .send_early(link, SessionFrame::GrantRotations { max_count: max_count as u32 });
+        }
+    }
+
+    /// Returns `None` if no link waits, or if the grant must wait for the group.
+    pub(super) fn compute_next_grant_time(&self, witness: &Witness) -> Option<Instant> {
+        let RotationGrants { queue, open_grants, next_grant_at, .. } = &self.rotation_grants;
+        let free_count =
+            compute_window(witness).saturating_sub(self.count_unanswered_logins(witness));
+        if queue.is_empty()
+            || free_count == 0
+            || !witness.is_current_for_all()
+            || witness.is_stalled()
+        {
+            return None;
+        }
+        if open_grants.iter().map(|grant| grant.expected_count).sum::<usize>() >= free_count {
+            return open_grants.front().map(|grant| grant.expires_at);
+        }
+        // Waiting cannot enlarge the batch of a caller that makes one rotation at a time.
+        let is_sequential =
+            queue.len() == 1 && open_grants.is_empty() && witness.count_proposals() == 0;
+        Some(if is_sequential { Instant::default() } else { *next_grant_at })
+    }
+}
+
+fn compute_window(witness: &Witness) -> usize {
+    MIN_WINDOW + ROTATIONS_PER_MILLISECOND * witness.min_round_duration().as_millis() as usize
+}
