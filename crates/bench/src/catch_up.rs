@@ -1,5 +1,7 @@
-//! The time from a restored hub's start to its first notice, by the size of what it lost.
+//! The time from a restored hub's start to its first notice and until it is current, by
+//! the size of what it lost.
 
+use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
@@ -22,26 +24,35 @@ pub async fn measure_catch_up(
     results: &mut Results,
 ) -> Result<()> {
     let (_, history) = record_scenario(binary, &CATCH_UP.parse()?).await?;
-    let starts = list_restarts(&history);
+    let starts = list_hub_changes(&history, &Change::Started);
     ensure!(starts.len() == RESTORES.len(), "hub 0 was restarted {} times", starts.len());
     for (index, (log_count, round_trip_ms)) in RESTORES.into_iter().enumerate() {
         let end = starts.get(index + 1).copied().unwrap_or(Time::MAX);
-        let duration = find_first_notice(&history, starts[index]..end)
-            .map_or(f64::INFINITY, |time| (time - starts[index]) as f64 / MILLISECOND as f64);
-        results.add_comparison(
-            &format!("Catch-up, {log_count} logs, round trip {round_trip_ms} ms: ms to a notice"),
-            duration,
-            "roofline",
-            costs.estimate_catch_up_ms(log_count, round_trip_ms.into()),
-        );
+        let duration =
+            convert_delay(starts[index], find_first_notice(&history, starts[index]..end));
+        let name = format!("Catch-up, {log_count} logs, round trip {round_trip_ms} ms");
+        for (goal, duration, event_count) in [
+            ("to a notice", duration, log_count.min(1)),
+            ("until current", measure_catch_up_ms(&history, starts[index]..end), log_count),
+        ] {
+            let roofline = costs.estimate_catch_up_ms(event_count, round_trip_ms.into());
+            results.add_comparison(&format!("{name}: ms {goal}"), duration, "roofline", roofline);
+        }
     }
     Ok(())
 }
 
-fn list_restarts(history: &History) -> Vec<Time> {
+/// Returns how long hub 0 took to become current after its start at `period.start`.
+pub fn measure_catch_up_ms(history: &History, period: Range<Time>) -> f64 {
+    let mut times = list_hub_changes(history, &Change::Current).into_iter();
+    convert_delay(period.start, times.find(|time| period.contains(time)))
+}
+
+/// Lists the times of hub 0's `change` after the setup.
+pub fn list_hub_changes(history: &History, change: &Change) -> Vec<Time> {
     let times = history.records().filter_map(|record| match record {
         Record::Process(record)
-            if record.process == ProcessKey::Hub(0) && record.change == Change::Started =>
+            if record.process == ProcessKey::Hub(0) && record.change == *change =>
         {
             Some(record.time)
         }
@@ -50,7 +61,11 @@ fn list_restarts(history: &History) -> Vec<Time> {
     times.filter(|time| *time > 0).collect()
 }
 
-fn find_first_notice(history: &History, period: std::ops::Range<Time>) -> Option<Time> {
+fn convert_delay(start: Time, end: Option<Time>) -> f64 {
+    end.map_or(f64::INFINITY, |end| (end - start) as f64 / MILLISECOND as f64)
+}
+
+fn find_first_notice(history: &History, period: Range<Time>) -> Option<Time> {
     let times = history.records().filter_map(|record| match record {
         Record::Lookup(lookup)
             if lookup.hub == 0 && matches!(lookup.answer, LookupAnswer::Notice(_)) =>

@@ -4,9 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use toml::Table;
+use zoweave_lab::history::{Change, History, Time};
 use zoweave_lab::report::Report;
 
-use crate::lab::{read_percentile, run_scenario};
+use crate::catch_up::{list_hub_changes, measure_catch_up_ms};
+use crate::lab::{read_percentile, record_scenario, run_scenario};
 use crate::results::Results;
 use crate::roofline::Primitives;
 
@@ -25,11 +27,11 @@ pub async fn measure_restore(
     results: &mut Results,
 ) -> Result<()> {
     let scenario = HUB_RESTORE.parse()?;
-    let report = run_scenario(binary, &scenario).await?;
+    let run @ (report, _) = &record_scenario(binary, &scenario).await?;
     add_recovery(
         results,
         "Restore, 8000 agents on 8000 links",
-        &report,
+        run,
         costs.estimate_restore_ms(8_000, 8_000),
     );
     let memory_bytes: u64 = report.resources.values().map(|totals| totals.peak_memory_bytes).sum();
@@ -37,7 +39,7 @@ pub async fn measure_restore(
         "Restore: peak memory of all processes, GiB",
         memory_bytes as f64 / f64::from(1 << 30),
     );
-    compare_unaffected_traffic(binary, results, "Restore", scenario, &report).await
+    compare_unaffected_traffic(binary, results, "Restore", scenario, report).await
 }
 
 pub async fn measure_restore_with_shared_links(
@@ -46,13 +48,9 @@ pub async fn measure_restore_with_shared_links(
     results: &mut Results,
     agent_count: u32,
 ) -> Result<()> {
-    let mut scenario = build_restore_with_shared_links(agent_count)?;
-    // As many agents rotate after the backup as on the hub of 8,000. `catch-up` covers 100,000.
-    (scenario["event"][1]["agents"].as_table_mut().context("the second event has no agents")?)
-        .insert("count".to_owned(), 8_000.into());
-    let report = run_scenario(binary, &scenario).await?;
+    let run = record_scenario(binary, &build_restore_with_shared_links(agent_count)?).await?;
     let name = format!("Restore, {agent_count} agents, one link per node");
-    add_recovery(results, &name, &report, costs.estimate_restore_ms(agent_count, 0));
+    add_recovery(results, &name, &run, costs.estimate_restore_ms(agent_count, 0));
     Ok(())
 }
 
@@ -79,25 +77,25 @@ pub async fn measure_without_background(
     costs: &Primitives,
     results: &mut Results,
 ) -> Result<()> {
-    let mut reports = Vec::new();
+    let mut runs = Vec::new();
     for text in [HUB_RESTORE, EMERGENCY_ROTATIONS] {
         let mut scenario = text.parse()?;
         remove_traffic(&mut scenario, "background")?;
         remove_topology_key(&mut scenario, "history_length")?;
-        reports.push(run_scenario(binary, &scenario).await?);
+        runs.push(record_scenario(binary, &scenario).await?);
     }
     let name = "Restore, 8000 links, no background traffic";
-    add_recovery(results, name, &reports[0], costs.estimate_restore_ms(8_000, 8_000));
+    add_recovery(results, name, &runs[0], costs.estimate_restore_ms(8_000, 8_000));
     results.add_comparison(
         "Emergency rotations, no background traffic: `revocation_ms.p99`",
-        read_percentile(reports[1].revocation_ms.p99),
+        read_percentile(runs[1].0.revocation_ms.p99),
         "roofline",
         costs.estimate_revocation_ms(),
     );
     Ok(())
 }
 
-/// All 100,000 agents rotate within 20 s, which leaves no cores for the background traffic.
+/// The large hub without the background traffic, of which three quarters would pass through it.
 pub async fn measure_restore_of_rotated_hub(
     binary: &Path,
     costs: &Primitives,
@@ -105,9 +103,9 @@ pub async fn measure_restore_of_rotated_hub(
 ) -> Result<()> {
     let mut scenario = build_restore_with_shared_links(100_000)?;
     remove_traffic(&mut scenario, "background")?;
-    let report = run_scenario(binary, &scenario).await?;
+    let run = record_scenario(binary, &scenario).await?;
     let name = "Restore, 100000 rotated agents, no background traffic";
-    add_recovery(results, name, &report, costs.estimate_restore_ms(100_000, 0));
+    add_recovery(results, name, &run, costs.estimate_restore_ms(100_000, 0));
     Ok(())
 }
 
@@ -167,7 +165,12 @@ fn remove_topology_key(scenario: &mut Table, key: &str) -> Result<()> {
     Ok(())
 }
 
-fn add_recovery(results: &mut Results, name: &str, report: &Report, roofline_ms: f64) {
+fn add_recovery(
+    results: &mut Results,
+    name: &str,
+    (report, history): &(Report, History),
+    roofline_ms: f64,
+) {
     let (recovery, notices) = (report.recovery_ms.p99, report.notice_recovery_ms.max);
     results.add_comparison(
         &format!("{name}: `recovery_ms.p99`"),
@@ -176,6 +179,10 @@ fn add_recovery(results: &mut Results, name: &str, report: &Report, roofline_ms:
         roofline_ms,
     );
     results.add_sample(&format!("{name}: `notice_recovery_ms.max`"), read_percentile(notices));
+    for start in list_hub_changes(history, &Change::Started) {
+        let duration = measure_catch_up_ms(history, start..Time::MAX);
+        results.add_sample(&format!("{name}: ms until current for all agents"), duration);
+    }
 }
 
 /// Runs `scenario` again without its events, and compares the traffic that they should not affect.

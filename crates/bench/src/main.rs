@@ -53,9 +53,9 @@ enum Benchmark {
     Restore,
     /// The same with one link per node
     RestoreSharedLinks,
-    /// The same with 100,000 agents, of which 8,000 have rotated
+    /// The same with 100,000 agents
     RestoreLargeHub,
-    /// The same after all 100,000 have rotated, without the background traffic
+    /// The same without the background traffic
     RestoreRotatedHub,
     /// A hub with 100,000 agents has lost 0, 300 or 100,000 rotations
     CatchUp,

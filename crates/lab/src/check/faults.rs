@@ -133,7 +133,11 @@ impl ProcessFaults {
                 }
                 Change::Corrupted => faults.corruption_times.push(time),
                 Change::Skewed { offset } => faults.clock_steps.push((time, offset)),
-                Change::Started | Change::Ready | Change::Resumed | Change::Reconnected => {}
+                Change::Started
+                | Change::Ready
+                | Change::Current
+                | Change::Resumed
+                | Change::Reconnected => {}
             }
         }
         faults.impaired.add_all(&faults.not_running);

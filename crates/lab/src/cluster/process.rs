@@ -23,6 +23,7 @@ use crate::plan::random::PlanRng;
 
 pub(super) const CLOCK_OFFSET_FILE: &str = "clock-offset";
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(25);
 /// A process that exits by itself is started again, as a service manager would, so the run can drain.
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// A crash on damaged data is not a refusal to run.
@@ -286,5 +287,16 @@ impl Process {
                 self.recorder.record_change(self.key, Change::Ready);
             }
         });
+        if matches!(self.key, ProcessKey::Hub(_)) && self.get_state().rollback_count > 0 {
+            self.wait_for_catch_up().await;
+        }
+    }
+
+    async fn wait_for_catch_up(&self) {
+        let is_current = |status: serde_json::Value| status["state"] == "current";
+        while !self.client.get("/v1/status").await.is_ok_and(is_current) {
+            tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
+        }
+        self.recorder.record_change(self.key, Change::Current);
     }
 }

@@ -147,6 +147,8 @@ pub enum Change {
     Started,
     /// The process answers on its HTTP port.
     Ready,
+    /// A hub that was restored or wiped has caught up on all its agents.
+    Current,
     Paused,
     Resumed,
     Disconnected,
