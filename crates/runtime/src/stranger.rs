@@ -19,6 +19,9 @@ const REPLY_TIMEOUT: Duration = MAX_NOTICE_WAIT.saturating_add(Duration::from_se
 /// The pause before a rate-limited page is requested again.
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(100);
 
+/// The answers to one frame take at most about 2 MiB, and a hub queues 8 MiB for a stranger.
+pub const MAX_PIPELINED_QUERY_COUNT: usize = 3 * MAX_QUERY_COUNT;
+
 /// A link to one hub.
 pub struct StrangerClient {
     link: ClientLink,
@@ -121,11 +124,13 @@ impl StrangerClient {
     /// Returns the hub's unverified answers in the order of `queries`, whose tags are ignored.
     pub async fn send_queries(&mut self, queries: &[Query]) -> Result<Vec<Answer>, StrangerError> {
         let mut answers = Vec::with_capacity(queries.len());
-        for batch in queries.chunks(MAX_QUERY_COUNT) {
+        for batch in queries.chunks(MAX_PIPELINED_QUERY_COUNT) {
             let tags = self.next_tag..self.next_tag + batch.len() as u64;
             self.next_tag = tags.end;
             let tagged = batch.iter().zip(tags.clone()).map(|(query, tag)| Query { tag, ..*query });
-            self.link.send(LookupFrame::Query(tagged.collect()));
+            for frame_queries in Vec::from_iter(tagged).chunks(MAX_QUERY_COUNT) {
+                self.link.send(LookupFrame::Query(frame_queries.to_vec()));
+            }
             let expected_count = answers.len() + batch.len();
             self.receive_until(|frame| {
                 let LookupFrame::Answer(received) = frame else { return None };

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 
 use zoweave_protocol::key_log::{MergeOutcome, merge_events};
-use zoweave_protocol::wire::lookup::{Answer, AnswerStatus, MAX_QUERY_COUNT, Query, QueryMode};
+use zoweave_protocol::wire::lookup::{Answer, AnswerStatus, Query, QueryMode};
 use zoweave_protocol::{KeyEvent, KeyState, Notice, NoticeVerifier};
-use zoweave_runtime::stranger::{StrangerClient, StrangerError};
+use zoweave_runtime::stranger::{MAX_PIPELINED_QUERY_COUNT, StrangerClient, StrangerError};
 
 use super::Context;
 use crate::history::{Lookup, LookupAnswer};
@@ -54,7 +54,7 @@ impl<'a> HubLookup<'a> {
         }
         let (recorder, hub) = (&self.context.recorder, self.hub);
         let mut results = Vec::new();
-        for agents in agents.chunks(MAX_QUERY_COUNT) {
+        for agents in agents.chunks(MAX_PIPELINED_QUERY_COUNT) {
             let asked = recorder.now();
             let Ok(answers) = self.send_queries(agents).await else { break };
             let time = recorder.now();
