@@ -75,7 +75,7 @@ impl CatchUp {
     pub fn handle_group_change(&mut self) {
         self.merged = [(self.member, self.state().min(MemberState::Transitioning))].into();
         self.pulls.clear();
-        self.claims.clear();
+        self.claims = Claims::new();
         self.agent_reads = AgentReads::default();
         self.subscribers.clear();
     }
@@ -166,7 +166,7 @@ impl CatchUp {
 
     /// Lets other peers supply the buckets that a slow peer was asked for.
     pub fn expire_claims(&mut self, now: Instant) {
-        self.claims.retain(|_, expires_at| *expires_at > now);
+        while self.claims.pop_due(now).is_some() {}
     }
 
     /// Taking turns spreads the fetches over the peers.
@@ -209,7 +209,7 @@ impl CatchUp {
     }
 
     pub fn next_claim_expiry(&self) -> Option<Instant> {
-        self.claims.values().min().copied()
+        self.claims.next()
     }
 
     pub fn next_timeout(&self) -> Instant {

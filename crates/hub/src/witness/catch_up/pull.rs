@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use zoweave_protocol::wire::group::{Bucket, BucketSummary, Fetch, GroupRequest, MemberState};
 use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_runtime::Timers;
 
 use crate::Context;
 use crate::witness::budget::Budget;
@@ -24,7 +25,7 @@ const REQUEST_WINDOW: usize = 16;
 const MIN_CLAIM_DURATION: Duration = Duration::from_millis(200);
 
 /// The buckets that some pull is fetching, and when other pulls stop waiting for it.
-pub(super) type Claims = BTreeMap<Bucket, Instant>;
+pub(super) type Claims = Timers<Bucket>;
 
 pub(super) struct Pull {
     peer: HubId,
@@ -116,7 +117,7 @@ impl Pull {
             && !budget.is_exhausted()
             && let Some((&bucket, &summary)) =
                 (self.pending_buckets.range((start, Bound::Unbounded)))
-                    .find(|(bucket, _)| !claims.contains_key(bucket))
+                    .find(|(bucket, _)| !claims.contains(bucket))
         {
             start = Bound::Excluded(bucket);
             self.pending_buckets.remove(&bucket);
@@ -149,7 +150,7 @@ impl Pull {
         let Some(mut buckets) = self.fetches.remove(&request_id) else { return };
         self.progress_at = context.io.now.monotonic;
         for bucket in &buckets {
-            claims.remove(bucket);
+            claims.cancel(bucket);
         }
         if let Some(first_agent) = next_agent {
             buckets.retain(|bucket| *bucket >= Bucket::from_agent(first_agent));
@@ -163,7 +164,7 @@ impl Pull {
 
     pub fn release_claims(&self, claims: &mut Claims) {
         for bucket in self.fetches.values().flatten() {
-            claims.remove(bucket);
+            claims.cancel(bucket);
         }
     }
 
@@ -181,7 +182,7 @@ impl Pull {
         }
         self.last_request_id += 1;
         self.fetches.insert(self.last_request_id, fetch.buckets.clone());
-        claims.extend(fetch.buckets.iter().map(|&bucket| (bucket, now + self.claim_duration)));
+        fetch.buckets.iter().for_each(|&bucket| claims.set(bucket, now + self.claim_duration));
         let request = GroupRequest::Fetch(fetch);
         send_request(context, &replica.group, self.peer, self.last_request_id, request);
     }
