@@ -80,11 +80,13 @@ impl Outbox {
         let StreamKey { agent, recipient, .. } = *stream_key;
         let stream = self.streams.get(stream_key);
         let Some(stream) = stream.filter(|stream| !stream.is_delayed) else { return 0 };
+        // The lookup does not wait for the attach.
+        let resolution = services.pins.resolve_peer(services.context, recipient, stream.hub);
         if !services.is_active(agent) {
             services.identity.prioritize_attach(agent);
             return 0;
         }
-        let peer = match services.pins.resolve_peer(services.context, recipient, stream.hub) {
+        let peer = match resolution {
             Resolution::Pending => return 0,
             Resolution::Ready(peer) => Ok(peer),
             Resolution::Failed(ResolveError::Duplicitous) => Err(FailureReason::Duplicitous),
