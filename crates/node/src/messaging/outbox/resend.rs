@@ -23,6 +23,9 @@ use crate::messaging::transport::Transmitter;
 const MIN_RESEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// A recipient that is absent for a day costs each of its streams a few hundred probes.
 const MAX_RESEND_TIMEOUT: Duration = Duration::from_mins(5);
+/// A stream that could not transmit for this long starts with a resend timeout of 8 s.
+const MIN_OUTAGE: Duration = Duration::from_secs(1);
+const TIMEOUT_COUNT_AFTER_OUTAGE: u32 = 2;
 /// Lets the rejections of one batch arrive before the resend.
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(5);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
@@ -220,6 +223,14 @@ impl Outbox {
 impl Stream {
     pub(super) fn compute_resend_timeout(&self) -> Duration {
         compute_backoff(MIN_RESEND_TIMEOUT, MAX_RESEND_TIMEOUT, self.timeout_count)
+    }
+
+    /// The path that made the stream wait now has a backlog, to which early probes would add.
+    pub(super) fn extend_timeout_after_wait(&mut self, now: Instant) {
+        let wait = self.waiting_since.take().map(|since| now.duration_since(since));
+        if wait >= Some(MIN_OUTAGE) {
+            self.timeout_count = self.timeout_count.max(TIMEOUT_COUNT_AFTER_OUTAGE);
+        }
     }
 
     fn remove_probe(&mut self, id: MessageId) -> bool {

@@ -57,6 +57,8 @@ pub(super) struct Stream {
     pub notice_issued_at: Option<Timestamp>,
     /// The last receipt of an outcome, or else the first transmission since the last rewind.
     pub progressed_at: Option<Instant>,
+    /// Since when the stream has awaited an attach or a lookup for its first transmission.
+    pub waiting_since: Option<Instant>,
     /// Timeouts and delayed resends since the last receipt of an outcome. Each doubles its interval.
     pub timeout_count: u32,
     pub delay_count: u32,

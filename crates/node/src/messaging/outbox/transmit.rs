@@ -78,8 +78,11 @@ impl Outbox {
         lane: Lane,
     ) -> usize {
         let StreamKey { agent, recipient, .. } = *stream_key;
-        let stream = self.streams.get(stream_key);
+        let stream = self.streams.get_mut(stream_key);
         let Some(stream) = stream.filter(|stream| !stream.is_delayed) else { return 0 };
+        if stream.progressed_at.is_none() {
+            stream.waiting_since.get_or_insert(services.now().monotonic);
+        }
         // The lookup does not wait for the attach.
         let resolution = services.pins.resolve_peer(services.context, recipient, stream.hub);
         if !services.is_active(agent) {
@@ -189,6 +192,7 @@ impl Outbox {
         if stream.progressed_at.is_none() {
             let now = services.now().monotonic;
             (stream.progressed_at, stream.first_transfer) = (Some(now), Some(transfer));
+            stream.extend_timeout_after_wait(now);
             self.resend_timers.set(stream_key, now + stream.compute_resend_timeout());
         }
     }
