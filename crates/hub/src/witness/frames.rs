@@ -40,6 +40,8 @@ pub(super) struct Requester {
 
 #[derive(Default)]
 pub(super) struct FrameQueue {
+    /// These are cheap and complete rounds, so they go first.
+    cosignatures: VecDeque<InboundFrame>,
     frames: VecDeque<InboundFrame>,
     /// The fetches of pulls and their replies, which all other frames overtake.
     pull_frames: VecDeque<InboundFrame>,
@@ -108,12 +110,14 @@ impl FrameQueue {
         match inbound.frame.body {
             GroupBody::Request(GroupRequest::Fetch(_))
             | GroupBody::Reply(GroupReply::Fetched { .. }) => self.pull_frames.push_back(inbound),
+            GroupBody::Reply(GroupReply::Cosigned { .. }) => self.cosignatures.push_back(inbound),
             _ => self.frames.push_back(inbound),
         }
     }
 
     pub fn pop(&mut self) -> Option<InboundFrame> {
-        self.frames.pop_front().inspect(|inbound| self.release_bytes(inbound))
+        let inbound = self.cosignatures.pop_front().or_else(|| self.frames.pop_front());
+        inbound.inspect(|inbound| self.release_bytes(inbound))
     }
 
     /// Workers verify the following replies while the caller merges this one.
@@ -131,7 +135,7 @@ impl FrameQueue {
     }
 
     pub fn has_frames(&self) -> bool {
-        !self.frames.is_empty()
+        !self.cosignatures.is_empty() || !self.frames.is_empty()
     }
 
     pub fn has_pull_frames(&self) -> bool {

@@ -310,6 +310,16 @@ impl<R: Role + ?Sized> Member<R> {
         Download { peer, purpose, agents, .. }: Download,
         updates: &[AgentUpdate],
     ) {
+        // Usually every cosigner answers an agent read alike, and only the first reply is new.
+        let updates = &Vec::from_iter(
+            updates
+                .iter()
+                .filter(|update| {
+                    purpose != Purpose::AgentRead
+                        || !self.replica.contains_update(&context.io.store, update)
+                })
+                .cloned(),
+        );
         budget.charge_updates(updates);
         let proofs = self.replica.verify_record_proofs(updates);
         let missing_logs = self.replica.merge_updates(context, updates, proofs, purpose.into());

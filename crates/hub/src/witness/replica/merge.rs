@@ -73,6 +73,16 @@ impl Replica {
         missing_logs
     }
 
+    /// Whether the replica has the tip of `update`, and its record and marker or later ones.
+    pub fn contains_update(&self, store: &Store, update: &AgentUpdate) -> bool {
+        self.borrow_entry(store, update.agent).is_some_and(|entry| {
+            update.evidence.is_none()
+                && entry.key_state.tip == update.tip
+                && entry.login_marker >= update.login_marker
+                && !entry.record.clone().merge(&update.record)
+        })
+    }
+
     /// If this replica holds `agent`, merges the log that another group of this hub holds for it.
     pub fn copy_log(
         &mut self,
