@@ -285,6 +285,7 @@ impl<R: Role + ?Sized> Member<R> {
                 self.catch_up.handle_fetched(
                     context,
                     &mut self.replica,
+                    budget,
                     peer,
                     request_id,
                     *next_agent,

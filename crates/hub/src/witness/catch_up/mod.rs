@@ -155,12 +155,13 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
+        budget: &mut Budget,
         peer: HubId,
         request_id: u64,
         next_agent: Option<AgentId>,
     ) {
         if let Some(pull) = self.pulls.get_mut(&peer) {
-            pull.handle_fetched(context, replica, &mut self.claims, request_id, next_agent);
+            pull.handle_fetched(context, replica, &mut self.claims, budget, request_id, next_agent);
         }
     }
 

@@ -124,8 +124,7 @@ impl Pull {
             if replica.matches_bucket(&summary) {
                 continue;
             }
-            let known = replica.summarize_bucket(&mut context.io.store, bucket);
-            budget.charge_rows(1 + known.len());
+            let known = replica.summarize_bucket(&mut context.io.store, budget, bucket);
             if !replica.matches_bucket(&summary) {
                 agent_count += known.len().max(summary.agent_count as usize).max(1);
                 fetch.buckets.push(bucket);
@@ -144,6 +143,7 @@ impl Pull {
         context: &mut Context,
         replica: &mut Replica,
         claims: &mut Claims,
+        budget: &mut Budget,
         request_id: u64,
         next_agent: Option<AgentId>,
     ) {
@@ -155,7 +155,7 @@ impl Pull {
         if let Some(first_agent) = next_agent {
             buckets.retain(|bucket| *bucket >= Bucket::from_agent(first_agent));
             let known = (buckets.iter())
-                .flat_map(|&bucket| replica.summarize_bucket(&mut context.io.store, bucket))
+                .flat_map(|&bucket| replica.summarize_bucket(&mut context.io.store, budget, bucket))
                 .filter(|known| known.agent >= first_agent)
                 .collect();
             self.send_fetch(context, replica, claims, Fetch { buckets, first_agent, known });

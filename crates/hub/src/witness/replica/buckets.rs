@@ -73,10 +73,31 @@ impl Replica {
         self.list_entries(store, Bound::Included(lowest), highest, usize::MAX).collect()
     }
 
+    /// As [`Self::rehash_bucket`], for a bucket that is about to be summarized repeatedly.
+    pub fn summarize_bucket(
+        &mut self,
+        store: &mut Store,
+        budget: &mut Budget,
+        bucket: Bucket,
+    ) -> Vec<AgentSummary> {
+        let agents = self.rehash_bucket(store, budget, bucket);
+        self.cache.summaries.entry(bucket).or_insert_with(|| agents.clone());
+        agents
+    }
+
     /// Summarizes the entries of `bucket`, and brings its fingerprint up to date.
-    pub fn summarize_bucket(&mut self, store: &mut Store, bucket: Bucket) -> Vec<AgentSummary> {
-        let agents: Vec<AgentSummary> =
-            self.list_bucket_entries(store, bucket).iter().map(AgentEntry::summarize).collect();
+    fn rehash_bucket(
+        &mut self,
+        store: &mut Store,
+        budget: &mut Budget,
+        bucket: Bucket,
+    ) -> Vec<AgentSummary> {
+        budget.charge_rows(1);
+        let agents = self.cache.summaries.get(&bucket).cloned().unwrap_or_else(|| {
+            let entries = self.list_bucket_entries(store, bucket);
+            budget.charge_rows(entries.len());
+            entries.iter().map(AgentEntry::summarize).collect()
+        });
         if self.buckets.dirty.remove(&bucket) {
             let fingerprints: Vec<_> = agents.iter().map(|agent| agent.fingerprint).collect();
             let fingerprint = Some(truncate_digest(fingerprints.as_flattened()));
@@ -96,7 +117,7 @@ impl Replica {
             if budget.is_exhausted() {
                 return false;
             }
-            budget.charge_rows(1 + self.summarize_bucket(store, bucket).len());
+            self.rehash_bucket(store, budget, bucket);
         }
         self.buckets.rehash_cursor = Bucket(0);
         true

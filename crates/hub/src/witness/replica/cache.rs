@@ -6,6 +6,7 @@
 
 use zoweave_protocol::AgentId;
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::group::{AgentSummary, Bucket};
 
 use super::AgentEntry;
 
@@ -13,23 +14,37 @@ use super::AgentEntry;
 const MAX_ENTRY_COUNT: usize = 131_072;
 
 #[derive(Default)]
-pub(super) struct EntryCache(HashMap<AgentId, Box<AgentEntry>>);
+pub(super) struct EntryCache {
+    entries: HashMap<AgentId, Box<AgentEntry>>,
+    /// All agents of each bucket that a pull has listed, in ascending order. The pulls from five
+    /// peers list a bucket up to five times.
+    pub summaries: HashMap<Bucket, Vec<AgentSummary>>,
+}
 
 impl EntryCache {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.entries.is_empty() && self.summaries.is_empty()
     }
 
     pub fn get_entry(&self, agent: AgentId) -> Option<&AgentEntry> {
-        self.0.get(&agent).map(Box::as_ref)
+        self.entries.get(&agent).map(Box::as_ref)
+    }
+
+    pub fn update_summary(&mut self, entry: &AgentEntry) {
+        let agent = entry.key_state.agent;
+        let Some(summaries) = self.summaries.get_mut(&Bucket::from_agent(agent)) else { return };
+        match summaries.binary_search_by_key(&agent, |summary| summary.agent) {
+            Ok(index) => summaries[index] = entry.summarize(),
+            Err(index) => summaries.insert(index, entry.summarize()),
+        }
     }
 
     pub fn put_entry(&mut self, entry: &AgentEntry) {
         let agent = entry.key_state.agent;
-        if let Some(cached) = self.0.get_mut(&agent) {
+        if let Some(cached) = self.entries.get_mut(&agent) {
             cached.as_mut().clone_from(entry);
-        } else if self.0.len() < MAX_ENTRY_COUNT {
-            self.0.insert(agent, Box::new(entry.clone()));
+        } else if self.entries.len() < MAX_ENTRY_COUNT {
+            self.entries.insert(agent, Box::new(entry.clone()));
         }
     }
 }

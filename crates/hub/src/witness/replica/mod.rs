@@ -279,6 +279,7 @@ impl Replica {
             return;
         }
         self.write_entry(store, entry);
+        self.cache.update_summary(entry);
         self.invalidate_bucket(store, entry.key_state.agent, stored.is_none());
         let was_resident = stored.is_some_and(|stored| stored.is_resident_at(self.group.home));
         if was_resident != entry.is_resident_at(self.group.home) {
