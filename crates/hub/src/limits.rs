@@ -31,6 +31,8 @@ pub enum Limit {
     BroadcastShare,
     /// The stored bulletins of one origin.
     BroadcastQuota,
+    /// The stored logs of a group that this hub cosigns for.
+    GroupBytes,
 }
 
 #[derive(Default)]
@@ -42,13 +44,14 @@ pub(crate) struct LimitState {
 }
 
 impl Limit {
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Agents,
         Self::Rotations,
         Self::Links,
         Self::Reads,
         Self::BroadcastShare,
         Self::BroadcastQuota,
+        Self::GroupBytes,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -59,6 +62,7 @@ impl Limit {
             Self::Reads => "reads",
             Self::BroadcastShare => "broadcast_share",
             Self::BroadcastQuota => "broadcast_quota",
+            Self::GroupBytes => "group_bytes",
         }
     }
 }

@@ -41,6 +41,8 @@ pub struct Quotas {
     pub peer_bytes: ByteSize,
     pub mailbox_messages: u64,
     pub mailbox_bytes: ByteSize,
+    /// The key logs of each group that the hub cosigns for, unless more than that is free.
+    pub group_bytes: ByteSize,
 }
 
 impl Default for Quotas {
@@ -53,6 +55,7 @@ impl Default for Quotas {
             peer_bytes: ByteSize::gib(8),
             mailbox_messages: 4_500_000,
             mailbox_bytes: ByteSize::gib(12),
+            group_bytes: ByteSize::gib(1),
         }
     }
 }

@@ -5,6 +5,7 @@ use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupReq
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
 
 use super::GroupStatus;
+use super::admission::admit_frame;
 use super::budget::Budget;
 use super::catch_up::{self, CatchUp, Quorum};
 use super::downloads::{Download, Downloads, Purpose};
@@ -231,9 +232,18 @@ impl<R: Role + ?Sized> Member<R> {
         }
     }
 
-    fn process_frame(&mut self, context: &mut Context, budget: &mut Budget, inbound: InboundFrame) {
-        let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
+    fn process_frame(
+        &mut self,
+        context: &mut Context,
+        budget: &mut Budget,
+        mut inbound: InboundFrame,
+    ) {
         budget.charge_rows(1);
+        let state = self.catch_up.state();
+        if !admit_frame(context, &mut self.replica, state, &mut inbound.frame.body) {
+            return;
+        }
+        let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
         match &inbound.frame.body {
             body if !is_within_limits(body) => {
                 context.reject_link(

@@ -12,6 +12,7 @@
 //! The replicated state only grows ([`replica`]), so it can be merged from anyone in any order.
 //! docs/protocol/groups.md specifies the rules.
 
+mod admission;
 mod announcements;
 mod budget;
 mod catch_up;

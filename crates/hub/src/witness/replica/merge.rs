@@ -6,7 +6,7 @@ use zoweave_protocol::key_log::{self, Evidence, KeyEvent, Merge, MergeOutcome};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::RecordProofs;
 use zoweave_protocol::wire::group::AgentUpdate;
-use zoweave_protocol::{AgentId, AgentRecord, Tip};
+use zoweave_protocol::{AgentId, AgentRecord, Tip, codec};
 use zoweave_runtime::Store;
 
 use super::{AgentEntry, LogChange, MOVED_AGENTS, Replica, UpdateBatch};
@@ -22,13 +22,16 @@ pub(in crate::witness) struct IncomingLog<'a> {
 
 impl Replica {
     /// Merges logs from outside the group. An outcome is `None` if the replica does not hold the
-    /// agent and may not create it.
+    /// agent and may not create it, or is over its quota.
     pub fn merge_logs(
         &mut self,
         context: &mut Context,
         logs: &[IncomingLog],
     ) -> Vec<Option<MergeOutcome>> {
         let mut outcomes = vec![None; logs.len()];
+        if self.is_over_quota(context) {
+            return outcomes;
+        }
         self.merge_batch(context, logs, LogSource::Local, |_, _, index, _, outcome| {
             outcomes[index] = Some(outcome);
         });
@@ -121,6 +124,8 @@ impl Replica {
                 return tracing::warn!(%agent, %error, "a group member sent invalid evidence");
             }
             evidence::store_evidence(context, evidence.clone());
+            let byte_count = codec::compute_encoded_size(evidence) as u64;
+            self.add_stored_bytes(&mut context.io.store, byte_count);
         }
         self.mark_duplicitous(&mut context.io.store, agent);
         // Without an entry, this replica's bucket would differ from the sender's for ever.

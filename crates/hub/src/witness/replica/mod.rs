@@ -42,6 +42,11 @@ const REGISTRATIONS: Table<(OwnerTag, AgentId), ()> = Table::new(14, "registrati
 /// The agents that a group of this hub holds although their inception names another home hub.
 const MOVED_AGENTS: Table<AgentId, ()> = Table::new(15, "moved_agents");
 
+/// The estimated size of an event's row, and of an entry's.
+const ROW_BYTES: u64 = 512;
+/// The estimate is saved each time it has grown by this much, so most rotations write no extra row.
+const SIZE_SAVE_INTERVAL_BYTES: u64 = 1 << 20;
+
 /// What a group stores about an agent besides its events.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AgentEntry {
@@ -76,6 +81,8 @@ struct GroupRow {
     number: GroupNumber,
     counters: GroupCounters,
     resident_count: u64,
+    /// An estimate of the size of the entries, events and evidence.
+    stored_bytes: u64,
 }
 
 /// The logs that got new events or attachments, or turned out to be duplicitous.
@@ -98,7 +105,12 @@ impl Replica {
         let row = store.get(&GROUPS, &group.home).unwrap_or_else(|| {
             let rows = store.scan(&GROUPS, .., GroupNumber::MAX.into());
             let number = rows.iter().map(|(_, row)| row.number + 1).max().unwrap_or(0);
-            let row = GroupRow { number, counters: GroupCounters::default(), resident_count: 0 };
+            let row = GroupRow {
+                number,
+                counters: GroupCounters::default(),
+                resident_count: 0,
+                stored_bytes: 0,
+            };
             store.put(&GROUPS, &group.home, &row);
             row
         });
@@ -126,6 +138,13 @@ impl Replica {
     /// How many agents have their home in the group, and are neither retired nor duplicitous.
     pub fn resident_count(&self) -> u64 {
         self.row.resident_count
+    }
+
+    /// Whether a group that this hub cosigns for has used its share of the disk: half of what the
+    /// others leave free, and at least `group_bytes`.
+    pub fn is_over_quota(&self, context: &Context) -> bool {
+        let quota_bytes = context.io.usable_disk_bytes.max(context.config.quotas.group_bytes.0);
+        self.row.stored_bytes > quota_bytes && self.group.home != context.hub_id
     }
 
     /// Whether `t` cosigners are known to have caught up since the group's last change.
@@ -273,6 +292,14 @@ impl Replica {
         self.cache.put_entry(entry);
     }
 
+    fn add_stored_bytes(&mut self, store: &mut Store, byte_count: u64) {
+        let unsaved_bytes = self.row.stored_bytes % SIZE_SAVE_INTERVAL_BYTES + byte_count;
+        self.row.stored_bytes += byte_count;
+        if unsaved_bytes >= SIZE_SAVE_INTERVAL_BYTES {
+            store.put(&GROUPS, &self.group.home, &self.row);
+        }
+    }
+
     /// Stores `entry` if it differs from `stored`, the agent's entry in the store.
     fn put_entry(&mut self, store: &mut Store, stored: Option<&AgentEntry>, entry: &AgentEntry) {
         if stored == Some(entry) {
@@ -281,6 +308,9 @@ impl Replica {
         self.write_entry(store, entry);
         self.cache.update_summary(entry);
         self.invalidate_bucket(store, entry.key_state.agent, stored.is_none());
+        let stored_row_count = stored.map_or(0, |stored| 1 + stored.log_length());
+        let new_row_count = 1 + entry.log_length() - stored_row_count;
+        self.add_stored_bytes(store, ROW_BYTES * u64::from(new_row_count));
         let was_resident = stored.is_some_and(|stored| stored.is_resident_at(self.group.home));
         if was_resident != entry.is_resident_at(self.group.home) {
             self.row.resident_count =

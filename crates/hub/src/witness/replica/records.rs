@@ -81,8 +81,9 @@ impl Replica {
         if self.home_key.is_some() {
             self.apply_own_record(store, entry, &update.record, update.login_marker);
         } else if !entry.is_duplicitous
-            && (update.record.rank(), update.login_marker)
-                > (entry.record.rank(), entry.login_marker)
+            && (entry.record_proof.is_none()
+                || (update.record.rank(), update.login_marker)
+                    > (entry.record.rank(), entry.login_marker))
         {
             entry.record.clone_from(&update.record);
             entry.login_marker = update.login_marker;

@@ -2,7 +2,6 @@
 
 use zoweave_client::types::RotateRequest;
 use zoweave_hub::broadcast::BroadcastStatus;
-use zoweave_hub::{Command, Reply};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
@@ -12,10 +11,7 @@ use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 use super::support::*;
 
 pub(super) fn get_status(simulation: &mut Simulation, hub: usize) -> BroadcastStatus {
-    let Reply::Status(status) = simulation.call_hub(hub, Command::GetStatus) else {
-        panic!("hub {hub} returned no status");
-    };
-    status.broadcast
+    get_hub_status(simulation, hub).broadcast
 }
 
 #[track_caller]

@@ -104,8 +104,8 @@ fn cosigners_distinguish_invitations_without_the_home_hub() {
 #[test]
 fn hub_with_many_flooding_invitations_displaces_no_other_group() {
     let (mut simulation, _, bob) = start_with_small_quota();
-    // All cosigners of Dave's hub publish for the flooders too.
-    let [carol, dave] = [COSIGNER_HUB, HUB_COUNT - 1].map(|hub| invite_agent(&mut simulation, hub));
+    let dave_hub = find_cosigned_hub(&simulation, COSIGNER_HUB);
+    let [carol, dave] = [COSIGNER_HUB, dave_hub].map(|hub| invite_agent(&mut simulation, hub));
     for agent in [&carol, &dave] {
         exchange_message(&mut simulation, agent, &bob);
     }
@@ -119,13 +119,21 @@ fn hub_with_many_flooding_invitations_displaces_no_other_group() {
             FLOOD_ROTATION_COUNT / 8,
         );
     }
-    simulation.stop_host(Host::Hub(HUB_COUNT - 1), StopKind::Kill);
+    let mut event = copy_keys(&mut simulation, &dave, dave_hub).log.remove(0);
+    simulation.stop_host(Host::Hub(dave_hub), StopKind::Kill);
 
     // No cosigner publishes this early for a connected home hub.
     simulation.submit_rotation(&carol, RotateRequest::default());
     assert!(simulation.run_until(SECOND / 3, |simulation| has_pin(simulation, 1, &carol, 1)));
-    for _ in 0..2 {
-        assert!(is_rotation_pushed(&mut simulation, &dave, RotateRequest::emergency(false)));
+    for sequence_number in 1..=2 {
+        event = build_rotation(&simulation, &dave, &event, RotationKind::Ordinary);
+        simulation.show_events(COSIGNER_HUB, vec![event.clone()]);
+        assert!(simulation.run_until(SECOND, |simulation| has_pin(
+            simulation,
+            1,
+            &dave,
+            sequence_number
+        )));
     }
 }
 

@@ -7,6 +7,7 @@ mod directory;
 mod distant_hubs;
 mod duplicity;
 mod forged_records;
+mod group_limits;
 mod invitation_limits;
 mod lookup;
 mod revocation;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use zoweave_client::types::{EventData, RotateRequest};
 use zoweave_hub::limits::Limit;
+use zoweave_hub::status::HubStatus;
 use zoweave_hub::{Command, Reply};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::content::MessageContent;
@@ -59,11 +60,25 @@ pub fn set_rotation_quota(simulation: &mut Simulation, quota_bytes: u64) {
     }
 }
 
-pub fn count_refusals(simulation: &mut Simulation, hub: usize, limit: Limit) -> u64 {
+pub fn get_hub_status(simulation: &mut Simulation, hub: usize) -> Box<HubStatus> {
     let Reply::Status(status) = simulation.call_hub(hub, Command::GetStatus) else {
         panic!("hub {hub} returned no status");
     };
-    status.refusal_counts.get(&limit).copied().unwrap_or(0)
+    status
+}
+
+pub fn count_refusals(simulation: &mut Simulation, hub: usize, limit: Limit) -> u64 {
+    get_hub_status(simulation, hub).refusal_counts.get(&limit).copied().unwrap_or(0)
+}
+
+/// Returns a hub without a node that `cosigner` cosigns for.
+pub fn find_cosigned_hub(simulation: &Simulation, cosigner: usize) -> usize {
+    let mut hubs = (0..HUB_COUNT).filter(|hub| ![ALICE_HUB, BOB_HUB].contains(hub));
+    let has_cosigner = |hub: &usize| {
+        let group = simulation.federation().get_group(simulation.hub_id(*hub)).unwrap();
+        group.cosigners.contains(&simulation.hub_id(cosigner))
+    };
+    hubs.find(has_cosigner).unwrap()
 }
 
 /// Makes each agent's node pin the other agent.

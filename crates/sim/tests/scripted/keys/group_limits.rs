@@ -1,0 +1,96 @@
+//! What the members of a group can make each other store.
+
+use zoweave_hub::limits::Limit;
+use zoweave_protocol::key_log::RotationKind;
+use zoweave_protocol::wire::GroupFrame;
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply};
+use zoweave_protocol::wire::lookup::SubmissionOutcome;
+use zoweave_protocol::{Frame, RotationSecret};
+use zoweave_sim::{FrameAction, Host, StopKind};
+
+use super::support::*;
+
+#[test]
+fn cosigner_cannot_add_logs_or_forks_to_the_group() {
+    let (mut simulation, alice, _) = start_federation();
+    let home = simulation.hub_id(ALICE_HUB);
+    let inception = RotationSecret::from_bytes([9; 32]).build_inception("uninvited", home);
+    let alice_inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let rotation = build_rotation(&simulation, &alice, &alice_inception, RotationKind::Ordinary);
+    simulation.stop_host(Host::Node(0), StopKind::Graceful);
+    let evidence = build_foreign_evidence(home, 1);
+    let fork_update = AgentUpdate::new(evidence.agent(), inception.tip());
+    let mut updates = Vec::from([rotation, inception].map(|event| AgentUpdate {
+        events: vec![event.clone()],
+        ..AgentUpdate::new(event.agent(), event.tip())
+    }));
+    updates.push(AgentUpdate { evidence: Some(evidence), ..fork_update });
+
+    for member in [2, ALICE_HUB] {
+        let (body, sender) =
+            (GroupBody::Reply(GroupReply::Corrections(updates.clone())), Host::Hub(1));
+        let frame = GroupFrame { home, federation_version: 1, request_id: 0, body };
+        simulation.inject_frame(sender, Host::Hub(member), frame);
+        simulation.run_for(SECOND);
+
+        let log_lengths = updates
+            .iter()
+            .map(|update| simulation.query_log(member, ALICE_HUB, update.agent).events.len());
+        assert_eq!(Vec::from_iter(log_lengths), [2, 0, 0], "hub {member}");
+    }
+    assert_eq!(simulation.history().list_alerts(), []);
+}
+
+#[test]
+fn cosigner_stops_serving_only_the_group_that_is_over_its_quota() {
+    const COSIGNER: usize = 1;
+    let (mut simulation, alice, _) = start_federation();
+    // An agent and its inception take 1 KiB.
+    simulation.hub_config_mut(COSIGNER).quotas.group_bytes.0 = 2 << 10;
+    simulation.restart_host(Host::Hub(COSIGNER), StopKind::Graceful);
+    simulation.set_disk_full(Host::Hub(COSIGNER), true);
+    let other_hub = find_cosigned_hub(&simulation, COSIGNER);
+    let other_node = simulation.add_node(other_hub);
+    simulation.start_stopped_hosts();
+    simulation.run_for(SECOND);
+
+    let [.., excess] = ["second", "third", "fourth"].map(|name| simulation.create_agent(0, name));
+    let other = simulation.create_agent(other_node, "other");
+    simulation.run_for(SECOND);
+
+    assert!(simulation.query_log(COSIGNER, ALICE_HUB, excess.id).events.is_empty());
+    assert_eq!(simulation.query_log(COSIGNER, other_hub, other.id).events.len(), 1);
+    assert!(count_refusals(&mut simulation, COSIGNER, Limit::GroupBytes) > 0);
+
+    // It refuses a rotation, so it must not sign the earlier tip either.
+    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let rotation = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
+    assert_eq!(
+        simulation.show_events(COSIGNER, vec![rotation]).outcome,
+        SubmissionOutcome::Unknown
+    );
+    simulation.set_frame_filter(|sender, receiver, frame| {
+        let is_cosignature = matches!(
+            frame,
+            Frame::Group(GroupFrame { body: GroupBody::Reply(GroupReply::Cosigned { .. }), .. })
+        );
+        assert!(
+            !is_cosignature || (sender, receiver) != (Host::Hub(COSIGNER), Host::Hub(ALICE_HUB))
+        );
+        FrameAction::Deliver
+    });
+    simulation.restart_host(Host::Node(0), StopKind::Graceful);
+    simulation.run_for(SECOND);
+
+    // A catch-up that the quota cuts short does not count.
+    simulation.restart_host(Host::Hub(COSIGNER), StopKind::Graceful);
+    simulation.clear_frame_filter();
+    for is_disk_full in [true, false] {
+        simulation.set_disk_full(Host::Hub(COSIGNER), is_disk_full);
+        simulation.run_for(30 * SECOND);
+        let status = get_hub_status(&mut simulation, COSIGNER);
+        let group = status.groups.iter().find(|group| group.home == simulation.hub_id(ALICE_HUB));
+        assert_eq!(group.unwrap().is_current, !is_disk_full);
+    }
+    assert_eq!(simulation.query_log(COSIGNER, ALICE_HUB, excess.id).events.len(), 1);
+}
