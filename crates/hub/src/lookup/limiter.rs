@@ -17,7 +17,7 @@ const STRANGER_RATE: Rate = Rate { tokens_per_second: 10_000, burst_tokens: 30_0
 const ALL_STRANGERS_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 75_000 };
 /// A node with 10,000 agents resolves a new peer for each at once.
 const NODE_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 100_000 };
-const INVITATION_RATE: Rate = Rate { tokens_per_second: 50_000, burst_tokens: 1_000_000 };
+const INVITATION_RATE: Rate = Rate { tokens_per_second: 50_000, burst_tokens: 300_000 };
 const HUB_RATE: Rate = Rate { tokens_per_second: 100_000, burst_tokens: 400_000 };
 /// In events. A node with 10,000 agents shows an emergency rotation of each at once.
 const SHOW_RATE: Rate = Rate { tokens_per_second: 5_000, burst_tokens: 50_000 };

@@ -197,6 +197,24 @@ fn flood_of_unknown_identifiers_is_limited_and_stores_nothing() {
 }
 
 #[test]
+fn links_of_one_invitation_share_a_lookup_budget() {
+    let (mut simulation, alice, bob) = start_federation();
+    let invitation = simulation.create_invitation(ALICE_HUB);
+    let links = [(); 4].map(|()| join_hub(&mut simulation, invitation.clone()).unwrap());
+    let queries = vec![build_query(&simulation, AgentId::MIN, None); MAX_QUERY_COUNT];
+    // Each link stays within its own burst.
+    for &link in links.iter().cycle().take(4 * 80_000 / MAX_QUERY_COUNT) {
+        simulation.send_frame(link, LookupFrame::Query(queries.clone()));
+    }
+    simulation.run_for(SECOND / 100);
+
+    let frames = links.map(|link| simulation.take_frames(link)).concat();
+    assert!(frames.iter().any(|frame| matches!(frame, Frame::Lookup(LookupFrame::Answer(answers))
+        if answers[0].status == AnswerStatus::RateLimited)));
+    exchange_message(&mut simulation, &alice, &bob);
+}
+
+#[test]
 fn invalid_shown_event_changes_nothing() {
     let (mut simulation, alice, _) = start_federation();
     let log = copy_keys(&mut simulation, &alice, ALICE_HUB).log;
