@@ -1,7 +1,11 @@
 //! Hash collections whose iteration order does not depend on the hash seed, so that a simulation
 //! replays exactly. Remove entries with `swap_remove`, which takes constant time.
 
+use std::time::Duration;
+
 pub use indexmap::map::Entry;
+
+use crate::Instant;
 
 pub type HashMap<K, V> = indexmap::IndexMap<K, V, foldhash::fast::RandomState>;
 pub type HashSet<T> = indexmap::IndexSet<T, foldhash::fast::RandomState>;
@@ -14,12 +18,14 @@ pub struct Cache<K, V> {
     generation_capacity: usize,
     newer: HashMap<K, V>,
     older: HashMap<K, V>,
+    next_eviction_at: Instant,
 }
 
 impl<K: std::hash::Hash + Eq, V> Cache<K, V> {
     pub fn new(capacity: usize) -> Self {
         let generation_capacity = capacity.div_ceil(2);
-        Self { generation_capacity, newer: HashMap::default(), older: HashMap::default() }
+        let (newer, older, next_eviction_at) = Default::default();
+        Self { generation_capacity, newer, older, next_eviction_at }
     }
 
     pub fn get(&mut self, key: &K) -> Option<&V> {
@@ -38,14 +44,22 @@ impl<K: std::hash::Hash + Eq, V> Cache<K, V> {
         self.newer.insert(key, value);
     }
 
-    /// Evicts the entries that were not used since the previous generation began.
-    pub fn advance_generation(&mut self) {
-        self.older = std::mem::take(&mut self.newer);
+    /// Called regularly, it evicts each entry after one to two times `interval` without use. Without
+    /// it, a cache whose keys become obsolete grows until it is full.
+    pub fn evict_unused(&mut self, now: Instant, interval: Duration) {
+        if self.next_eviction_at <= now {
+            self.next_eviction_at = now + interval;
+            self.advance_generation();
+        }
     }
 
     pub fn remove(&mut self, key: &K) {
         self.newer.swap_remove(key);
         self.older.swap_remove(key);
+    }
+
+    fn advance_generation(&mut self) {
+        self.older = std::mem::take(&mut self.newer);
     }
 }
 
@@ -54,13 +68,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn new_generation_evicts_only_the_entries_that_the_previous_one_did_not_use() {
-        let mut cache = Cache::new(100);
+    fn entry_is_evicted_only_after_a_whole_interval_without_use() {
+        let (mut cache, interval) = (Cache::new(100), Duration::from_secs(10));
         cache.insert("used", 1);
         cache.insert("unused", 2);
-        cache.advance_generation();
+        for age in [Duration::ZERO, interval / 2] {
+            cache.evict_unused(Instant(0) + age, interval);
+        }
         assert_eq!(cache.get(&"used"), Some(&1));
-        cache.advance_generation();
+        cache.evict_unused(Instant(0) + interval, interval);
         assert_eq!(cache.get(&"used"), Some(&1));
         assert_eq!(cache.get(&"unused"), None);
     }

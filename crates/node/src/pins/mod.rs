@@ -98,6 +98,9 @@ impl Pins {
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context) {
+        let (now, settings) = (context.io.now.monotonic, &context.config.settings);
+        context.notice_verifier.evict_unused_certificates(now, settings);
+        self.table.evict_unused_pins(now, settings);
         self.handle_lookup_timeouts(context);
         self.watch_list.flush(context);
         if let Some(link) = self.watch_list.get_synchronized_link() {

@@ -5,7 +5,9 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashSet};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
-use zoweave_protocol::{AgentId, Digest, Evidence, KeyEvent, KeyState, Timestamp, Tip};
+use zoweave_protocol::{
+    AgentId, Digest, Evidence, Instant, KeyEvent, KeyState, Settings, Timestamp, Tip,
+};
 use zoweave_runtime::{Io, Store, Table};
 
 use crate::Reply;
@@ -108,6 +110,11 @@ impl PinTable {
             None => {}
         }
         IndexChange::Moved
+    }
+
+    /// The pins stay in the store. By their next use, their [`KnownNotice`] has been replaced.
+    pub fn evict_unused_pins(&mut self, now: Instant, settings: &Settings) {
+        self.cache.evict_unused(now, settings.notice_refresh_interval());
     }
 
     pub fn is_duplicitous(&self, agent: AgentId) -> bool {

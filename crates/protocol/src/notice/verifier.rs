@@ -9,7 +9,7 @@ use super::merkle::verify_proof;
 use super::{Notice, RoundCertificate};
 use crate::collections::Cache;
 use crate::federation::SigningGroup;
-use crate::{AgentId, Federation, HubId, Settings, Timestamp, Tip};
+use crate::{AgentId, Federation, HubId, Instant, Settings, Timestamp, Tip};
 
 /// A cached certificate takes about 550 bytes, so a full cache takes about 2 MiB.
 const CERTIFICATE_CACHE_CAPACITY: usize = 4096;
@@ -106,6 +106,11 @@ impl NoticeVerifier {
         verify_certificate(&notice.certificate, group)?;
         self.certificates.insert(notice.certificate.clone(), notice.certificate.clone());
         Ok(notice.certificate.clone())
+    }
+
+    /// Forgets the certificates that no notice has used since their agents' last renewal.
+    pub fn evict_unused_certificates(&mut self, now: Instant, settings: &Settings) {
+        self.certificates.evict_unused(now, settings.notice_refresh_interval());
     }
 }
 

@@ -32,7 +32,6 @@ pub struct Opener {
     transport_keys: Cache<Digest, TransportKey>,
     valid_delegations: Cache<SignatureCheck, ()>,
     valid_roots: Cache<SignatureCheck, ()>,
-    next_eviction_at: Instant,
 }
 
 /// The envelopes of one tree arrive close together, so few roots are worth keeping.
@@ -53,7 +52,6 @@ impl Default for Opener {
             transport_keys: Cache::new(CACHE_CAPACITY),
             valid_delegations: Cache::new(CACHE_CAPACITY),
             valid_roots: Cache::new(ROOT_CACHE_CAPACITY),
-            next_eviction_at: Instant::default(),
         }
     }
 }
@@ -61,11 +59,8 @@ impl Default for Opener {
 impl Opener {
     /// Forgets the keys that were unused for five to ten minutes.
     pub fn evict_unused_keys(&mut self, now: Instant) {
-        if self.next_eviction_at <= now {
-            self.next_eviction_at = now + EVICTION_INTERVAL;
-            self.transport_keys.advance_generation();
-            self.valid_delegations.advance_generation();
-        }
+        self.transport_keys.evict_unused(now, EVICTION_INTERVAL);
+        self.valid_delegations.evict_unused(now, EVICTION_INTERVAL);
     }
 
     /// Returns each envelope's authenticated content, in order.

@@ -9,3 +9,4 @@ mod limits;
 mod links;
 mod messaging;
 mod relay;
+mod steady_state;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use zoweave_protocol::collections::Cache;
-use zoweave_protocol::{AgentId, Credentials, Timestamp, Tip};
+use zoweave_protocol::{AgentId, Credentials, Instant, Settings, Timestamp, Tip};
 use zoweave_runtime::Store;
 
 use crate::identity::{Attached, Identity};
@@ -37,6 +37,11 @@ impl Default for CredentialCache {
 impl CredentialCache {
     pub fn record_peer_pin(&mut self, agent: AgentId, peer: AgentId, sequence_number: u32) {
         self.peer_sequence_numbers.insert((agent, peer), sequence_number);
+    }
+
+    pub fn evict_unused_entries(&mut self, now: Instant, settings: &Settings) {
+        self.encodings.evict_unused(now, settings.notice_refresh_interval());
+        self.peer_sequence_numbers.evict_unused(now, settings.notice_ttl);
     }
 
     /// Returns the notice, with key events unless `peer` is known to hold the agent's tip.

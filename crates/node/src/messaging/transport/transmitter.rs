@@ -110,6 +110,7 @@ impl Transmitter {
             return;
         }
         let (io, identity) = (&mut *services.context.io, &*services.identity);
+        self.credentials.evict_unused_entries(io.now.monotonic, &services.context.config.settings);
         let requests = self.queued.iter_mut().map(|(_, transmission)| {
             let EnvelopeKey { sender: agent, recipient, message_id, kind } = transmission.key;
             let peer = &transmission.peer;

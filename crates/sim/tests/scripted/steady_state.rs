@@ -1,0 +1,46 @@
+//! Under constant load among the same agents, no process's memory or store keeps growing.
+
+use std::time::Duration;
+
+use zoweave_protocol::Settings;
+use zoweave_protocol::settings::SettingOverrides;
+use zoweave_sim::{Host, Options, Simulation, StopKind};
+
+const SEND_INTERVAL: Duration = Duration::from_secs(2);
+/// Exceeds the longest retention, which is that of outcomes.
+const WARM_UP_TIME: Duration = Duration::from_mins(12);
+
+/// Returns the bytes on the heap and in the store of each process after `duration`.
+fn measure_usage(duration: Duration) -> Vec<(Host, [u64; 2])> {
+    // Each message then has a new notice.
+    let ttl = Some(6 * SEND_INTERVAL);
+    let overrides = SettingOverrides { notice_ttl: ttl, message_ttl: ttl, ..Default::default() };
+    let settings = Settings::new(overrides).unwrap();
+    let options = Options { hub_count: 2, node_hubs: vec![0, 1], settings, ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    let end_time = simulation.now() + duration;
+    while simulation.now() < end_time {
+        let message = simulation.send_message(&alice, &bob, "hello");
+        simulation.assert_delivered(message);
+        simulation.run_for(SEND_INTERVAL);
+    }
+    let hosts = simulation.hosts();
+    let measure_host = |host| {
+        let backup = simulation.take_backup(host);
+        let rows = backup.snapshot.rows().iter();
+        let stored_bytes = rows.map(|(key, value)| (key.len() + value.len()) as u64).sum();
+        let stop = allocation_counter::measure(|| simulation.stop_host(host, StopKind::PowerLoss));
+        (host, [u64::try_from(-stop.bytes_current).unwrap(), stored_bytes])
+    };
+    hosts.map(measure_host).collect()
+}
+
+#[test]
+fn memory_and_store_do_not_grow_after_the_warm_up() {
+    let [early, late] = [WARM_UP_TIME, 2 * WARM_UP_TIME].map(measure_usage);
+    for ((host, early), (_, late)) in early.into_iter().zip(late) {
+        let has_grown = early.into_iter().zip(late).any(|(early, late)| late > early + early / 10);
+        assert!(!has_grown, "{host:?}: early={early:?}, late={late:?}");
+    }
+}
