@@ -16,7 +16,7 @@ use crate::{Host, Observation};
 
 // These have the values of the real driver.
 const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
-const LAZY_SYNC_DELAY: Duration = Duration::from_millis(100);
+const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A machine whose timeout is already due after this many steps in a row is in a busy loop.
