@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
+use tokio::runtime::Runtime;
 use zoweave_lab::check::{ExternalFaults, check_history};
 use zoweave_lab::cluster::{Workspace, find_binary};
 use zoweave_lab::history::History;
 use zoweave_lab::hosts::Hosts;
 use zoweave_lab::plan::{NodePlacement, Placement, Plan};
 use zoweave_lab::report::{Report, Summary, render_html};
-use zoweave_lab::run::{run_locally, run_on_host};
+use zoweave_lab::run::{build_runtime, run_locally, run_on_host};
 use zoweave_lab::scenario::Scenario;
 use zoweave_protocol::Timestamp;
 use zoweave_runtime::files::read_text;
@@ -107,25 +108,23 @@ struct HostArguments {
     base_port: u16,
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     raise_descriptor_limit();
     let result = match Command::parse() {
-        Command::Run(arguments) => run_scenario(arguments).await,
-        Command::Check(arguments) => check_histories(arguments).await,
+        Command::Run(arguments) => run_scenario(arguments),
+        Command::Check(arguments) => check_histories(arguments),
         Command::Merge(arguments) => merge_summaries(&arguments),
     };
     match result {
         Ok(passed) => ExitCode::from(u8::from(!passed)),
         Err(error) => {
             eprintln!("error: {error:#}");
-            // Returning would wait for the traffic threads of an interrupted run.
-            std::process::exit(2)
+            ExitCode::from(2)
         }
     }
 }
 
-async fn run_scenario(arguments: RunArguments) -> Result<bool> {
+fn run_scenario(arguments: RunArguments) -> Result<bool> {
     let HostArguments { hosts, base_port } = arguments.network;
     ensure!(hosts.is_empty() == arguments.host_index.is_none(), "--hosts needs --host-index");
     let placement =
@@ -148,10 +147,15 @@ async fn run_scenario(arguments: RunArguments) -> Result<bool> {
         run_locally(plan.clone(), &workspace, &history_path).await?;
         read_histories(std::slice::from_ref(&history_path)).map(Some)
     };
-    let result = tokio::select! {
-        result = run => result,
-        () = listen_for_stop_signal()? => Err(anyhow::anyhow!("interrupted")),
-    };
+    let runtime = build_runtime(&plan, arguments.host_index.unwrap_or(0))?;
+    let result = runtime.block_on(async {
+        tokio::select! {
+            result = run => result,
+            () = listen_for_stop_signal()? => Err(anyhow::anyhow!("interrupted")),
+        }
+    });
+    // Dropping it would wait for the traffic threads of an interrupted run.
+    std::mem::forget(runtime);
     workspace.clean_up();
     let Some(history) = result? else {
         eprintln!("wrote {}; run `zoweave-lab check` for the verdict", history_path.display());
@@ -174,7 +178,7 @@ fn load_plan(path: &Path, placement: Placement) -> Result<Plan> {
     plan.with_context(|| format!("invalid scenario {}", path.display()))
 }
 
-async fn check_histories(arguments: CheckArguments) -> Result<bool> {
+fn check_histories(arguments: CheckArguments) -> Result<bool> {
     let mut history = read_histories(&arguments.histories)?;
     let plan = history.build_plan()?;
     let faults = match &arguments.faults {
@@ -191,7 +195,7 @@ async fn check_histories(arguments: CheckArguments) -> Result<bool> {
     ensure!(arguments.histories.len() == 1, "--summary takes only this host's history");
     ensure!(hosts.len() == host_count as usize, "--hosts must list the run's {host_count} hosts");
     let hosts = Hosts::new(hosts, history.get_start()?.host, base_port)?;
-    hosts.exchange_records(&mut history, &plan.topology, &faults).await?;
+    Runtime::new()?.block_on(hosts.exchange_records(&mut history, &plan.topology, &faults))?;
     let summary = check_history(&history, &plan, &faults, Some(hosts.index))?;
     write_file(&summary_path, &serde_json::to_string(&summary)?)?;
     for finding in &summary.findings {

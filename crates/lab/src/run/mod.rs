@@ -20,6 +20,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, anyhow};
 use futures_util::future::join_all;
 use rayon::prelude::*;
+use tokio::runtime::Runtime;
 use tokio::task::block_in_place;
 use zoweave_protocol::Timestamp;
 
@@ -36,7 +37,7 @@ use crate::history::{
     Time, read_wall_clock,
 };
 use crate::hosts::Hosts;
-use crate::plan::Plan;
+use crate::plan::{Plan, ProcessKey};
 use crate::scenario::Action;
 
 /// The time per node between the end of setup and time 0, in which the applications connect.
@@ -47,6 +48,25 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLING_INTERVAL_PER_PROCESS: Time = 10 * MILLISECOND;
 /// Keeps this host's hubs up while the other hosts make their final observations.
 const LINGER_TIME: Duration = Duration::from_secs(5);
+/// With this many cores, further threads only add latency. journal/fleet-runs.md has the measurements.
+const LARGE_CORE_COUNT: usize = 8;
+/// Each thread that runs out of tasks searches all the others.
+const MAX_APPLICATION_THREAD_COUNT: usize = 64;
+
+/// Builds a runtime that, on a small machine, has a thread for each node's application.
+///
+/// The kernel shares saturated cores equally among threads. With one thread per core, the applications
+/// of 60 nodes on 2 cores would together get the CPU time of two, and would miss their leases.
+pub fn build_runtime(plan: &Plan, host: u32) -> std::io::Result<Runtime> {
+    let processes = plan.topology.list_processes(host);
+    let node_count = processes.filter(|process| matches!(process, ProcessKey::Node(_))).count();
+    let core_count = std::thread::available_parallelism()?.get();
+    let thread_count = match core_count {
+        ..LARGE_CORE_COUNT => node_count.clamp(core_count, MAX_APPLICATION_THREAD_COUNT),
+        _ => core_count,
+    };
+    tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
+}
 
 /// Runs the whole plan on this host.
 pub async fn run_locally(
