@@ -49,7 +49,11 @@ impl Clock {
         self.origin + deadline.duration_since(Instant(0))
     }
 
+    pub fn read_monotonic_time(&self) -> Instant {
+        Instant(0) + self.origin.elapsed()
+    }
+
     fn read_system_time(&self) -> Now {
-        Now { monotonic: Instant(0) + self.origin.elapsed(), wall: SystemTime::now().into() }
+        Now { monotonic: self.read_monotonic_time(), wall: SystemTime::now().into() }
     }
 }

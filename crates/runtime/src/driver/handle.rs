@@ -115,6 +115,10 @@ impl<C, R> Requests<C, R> {
         self.handle.clone()
     }
 
+    pub fn has_request(&self) -> bool {
+        !(self.received_commands.is_empty() && self.commands.is_empty())
+    }
+
     pub async fn wait_for_request(&mut self) {
         if self.received_commands.is_empty() && self.received_cancellations.is_empty() {
             tokio::select! {

@@ -7,6 +7,7 @@ mod clock;
 mod disk_space;
 mod handle;
 
+use std::future::pending;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -14,7 +15,8 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
+use tokio::task::JoinSet;
 use zoweave_protocol::{Instant, SigningKey};
 
 use self::clock::Clock;
@@ -82,6 +84,8 @@ pub struct Driver<M: Machine> {
     inputs: Vec<Input<M::Command>>,
     /// Whether the writer waits for disk space.
     is_writer_blocked: bool,
+    /// The machine's timeout, which only a step changes.
+    machine_deadline: Option<Instant>,
     maintenance_deadline: Instant,
     sync_deadline: Option<Instant>,
     last_commit: CommitNumber,
@@ -111,6 +115,7 @@ impl<M: Machine> Driver<M> {
             suspension_threshold: options.suspension_threshold,
             inputs: Vec::new(),
             is_writer_blocked: false,
+            machine_deadline: None,
             maintenance_deadline: Instant(0),
             sync_deadline: None,
             last_commit: 0,
@@ -125,7 +130,25 @@ impl<M: Machine> Driver<M> {
     }
 
     /// Runs until `stop_signal` completes and the machine has stopped, or until the store fails.
-    pub async fn run(mut self, stop_signal: impl Future<Output = ()>) -> Result<(), StoreError> {
+    pub async fn run(self, stop_signal: impl Future<Output = ()>) -> Result<(), StoreError>
+    where
+        M: Machine<Config: Send, Command: Send, Reply: Send> + Send + 'static,
+    {
+        let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+        // Waking a task costs no system call, whereas waking the runtime's main future does.
+        let mut task = JoinSet::from_iter([self.run_and_stop(stop_receiver.map(drop))]);
+        let forward_signal = stop_signal.map(|()| drop(stop_sender)).then(|()| pending());
+        let result = tokio::select! {
+            Some(result) = task.join_next() => result,
+            result = forward_signal => result,
+        };
+        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+    }
+
+    async fn run_and_stop(
+        mut self,
+        stop_signal: impl Future<Output = ()>,
+    ) -> Result<(), StoreError> {
         tokio::select! {
             result = self.run_until_stopped() => result?,
             () = stop_signal => {
@@ -151,7 +174,7 @@ impl<M: Machine> Driver<M> {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
             self.restart_if_suspended()?;
-            if self.release_durable_outputs()? {
+            if self.release_durable_outputs()? && self.has_work() {
                 // Released outputs leave before the next step, which may be long.
                 tokio::task::yield_now().await;
                 self.restart_if_suspended()?;
@@ -160,20 +183,27 @@ impl<M: Machine> Driver<M> {
             if self.runner.is_stopped() {
                 return Ok(());
             }
-            let deadline = self.clock.convert_deadline(self.compute_deadline());
-            if deadline <= tokio::time::Instant::now()
-                || self.wait_for_input().now_or_never().is_some()
-            {
+            if self.has_work() {
                 // Link and HTTP tasks share this thread.
                 tokio::task::yield_now().await;
                 continue;
             }
-            timer.as_mut().reset(deadline);
+            let deadline = self.clock.convert_deadline(self.compute_deadline());
+            if timer.deadline() != deadline {
+                timer.as_mut().reset(deadline);
+            }
             tokio::select! {
                 () = self.wait_for_input() => {}
                 () = &mut timer => {}
             }
         }
+    }
+
+    fn has_work(&self) -> bool {
+        let has_input = self.network.has_event() || self.requests.has_request();
+        (has_input && self.writer.has_capacity())
+            || self.listener.as_ref().is_some_and(LinkListener::has_connection)
+            || self.compute_deadline() <= self.clock.read_monotonic_time()
     }
 
     async fn wait_for_input(&mut self) {
@@ -188,7 +218,7 @@ impl<M: Machine> Driver<M> {
     }
 
     fn compute_deadline(&self) -> Instant {
-        let machine_deadline = self.runner.next_timeout().filter(|_| self.writer.has_capacity());
+        let machine_deadline = self.machine_deadline.filter(|_| self.writer.has_capacity());
         let deadlines = [machine_deadline, self.sync_deadline];
         deadlines.into_iter().flatten().fold(self.maintenance_deadline, Instant::min)
     }
@@ -255,6 +285,7 @@ impl<M: Machine> Driver<M> {
             self.timed_commit.get_or_insert_with(|| (self.last_commit, std::time::Instant::now()));
             self.sync_deadline = None;
         }
+        self.machine_deadline = self.runner.next_timeout();
         self.perform_outputs(step.outputs);
         self.network.finish_step();
         Ok(())

@@ -64,6 +64,10 @@ impl LinkListener {
         }
     }
 
+    pub fn has_connection(&self) -> bool {
+        self.accepted.is_some()
+    }
+
     pub fn try_accept(&mut self) -> Option<Origin> {
         tokio::task::unconstrained(self.wait_for_connection()).now_or_never();
         Some(Origin::Accepted { socket: self.accepted.take()?, config: self.config.clone() })

@@ -187,6 +187,10 @@ impl Network {
         self.unauthenticated_links.clear();
     }
 
+    pub fn has_event(&self) -> bool {
+        !self.events.is_empty()
+    }
+
     pub async fn wait_for_event(&self) {
         self.events.wait_for_event().await;
     }

@@ -175,7 +175,7 @@ impl EventQueue {
         events
     }
 
-    fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         let lanes = self.lock();
         [&lanes.control, &lanes.bulk, &lanes.throttled].iter().all(|events| events.is_empty())
             && lanes.unmeasured_bytes < BUFFER_CHECK_BYTES
