@@ -2,16 +2,18 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::Instant;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::relay::{RelayFrame, TransferAck};
-use zoweave_runtime::{Io, LinkId};
+use zoweave_protocol::{Envelope, EnvelopeKind, Instant};
+use zoweave_runtime::{Io, LinkId, Timers};
 
 use super::transmitter::TransferId;
 use crate::Reply;
 
-/// How long a deferred acknowledgement waits for a transfer that it can accompany.
-const MAX_DELAY: Duration = Duration::from_millis(250);
+/// How long a message's acknowledgement waits for a transfer that it can accompany.
+const MAX_MESSAGE_DELAY: Duration = Duration::from_millis(250);
+/// No transfer follows a receipt, and no application asks about its state.
+const MAX_RECEIPT_DELAY: Duration = Duration::from_secs(10);
 /// How much of a node's window the deferred acknowledgements may occupy.
 const MAX_DEFERRED_BYTES: usize = 256 << 10;
 
@@ -21,7 +23,7 @@ pub(super) struct Acknowledger {
     early: HashMap<LinkId, Vec<TransferAck>>,
     durable: HashMap<LinkId, Vec<TransferAck>>,
     deferred: HashMap<LinkId, DeferredAcks>,
-    deferred_until: Option<Instant>,
+    deadlines: Timers<LinkId>,
 }
 
 #[derive(Default)]
@@ -44,16 +46,15 @@ impl Acknowledger {
 
     /// Answers `source` together with the link's next transfer. A success only frees a node's
     /// window, which is not worth waking the node.
-    pub fn defer_acknowledgement(
-        &mut self,
-        now: Instant,
-        source: TransferId,
-        envelope_bytes: usize,
-    ) {
+    pub fn defer_acknowledgement(&mut self, now: Instant, source: TransferId, envelope: &Envelope) {
         let deferred = self.deferred.entry(source.link).or_default();
         deferred.acks.push(TransferAck { tag: source.tag, result: Ok(()), is_congested: false });
-        deferred.envelope_bytes += envelope_bytes;
-        self.deferred_until.get_or_insert(now + MAX_DELAY);
+        deferred.envelope_bytes += envelope.size_bytes();
+        let max_delay = match envelope.header.kind {
+            EnvelopeKind::Message => MAX_MESSAGE_DELAY,
+            EnvelopeKind::Receipt => MAX_RECEIPT_DELAY,
+        };
+        self.deadlines.set_if_earlier(source.link, now + max_delay);
         if deferred.envelope_bytes >= MAX_DEFERRED_BYTES {
             self.release_deferred(source.link);
         }
@@ -61,6 +62,7 @@ impl Acknowledger {
 
     pub fn release_deferred(&mut self, link: LinkId) {
         if let Some(deferred) = self.deferred.swap_remove(&link) {
+            self.deadlines.cancel(&link);
             self.early.entry(link).or_default().extend(deferred.acks);
         }
     }
@@ -70,12 +72,8 @@ impl Acknowledger {
     }
 
     pub fn flush(&mut self, io: &mut Io<Reply>) {
-        let is_due =
-            |deadline: &mut Instant| *deadline <= io.now.monotonic || self.deferred.is_empty();
-        if self.deferred_until.take_if(is_due).is_some() {
-            for (link, deferred) in self.deferred.drain(..) {
-                io.send_early(link, RelayFrame::Acknowledge(deferred.acks));
-            }
+        while let Some(link) = self.deadlines.pop_due(io.now.monotonic) {
+            self.release_deferred(link);
         }
         for (link, acks) in self.early.drain(..) {
             io.send_early(link, RelayFrame::Acknowledge(acks));
@@ -86,6 +84,6 @@ impl Acknowledger {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.deferred_until
+        self.deadlines.next()
     }
 }

@@ -136,7 +136,7 @@ impl Relay {
             let is_from_node = context.links.get_role(source.link) == Some(LinkRole::Node);
             if result.is_ok() && !is_congested && is_from_node {
                 let now = context.io.now.monotonic;
-                return self.acknowledger.defer_acknowledgement(now, source, envelope.size_bytes());
+                return self.acknowledger.defer_acknowledgement(now, source, &envelope);
             }
             let ack = TransferAck { tag: source.tag, result, is_congested };
             return self.acknowledger.acknowledge_early(source.link, ack);

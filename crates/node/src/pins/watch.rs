@@ -286,9 +286,7 @@ fn send_entries(
     loop {
         let entries = remaining.by_ref().take(MAX_WATCH_ENTRY_COUNT).collect();
         let is_last = remaining.peek().is_none();
-        context
-            .io
-            .send_early(link, BroadcastFrame::Watch { entries, tag: tag.filter(|_| is_last) });
+        context.io.send(link, BroadcastFrame::Watch { entries, tag: tag.filter(|_| is_last) });
         if is_last {
             return;
         }
