@@ -2,25 +2,54 @@
 
 use std::collections::VecDeque;
 
-use crate::retry::{POLL_WAIT_MS, retry_call};
-use crate::types::{Event, EventsRequest};
-use crate::{Client, Result};
+use futures_util::TryStreamExt;
+use hyper::body::Incoming;
+use hyper::{Method, StatusCode};
+use sse_stream::{Sse, SseStream};
+
+use crate::retry::{Backoff, retry_call};
+use crate::transport::{RESPONSE_TIMEOUT, apply_timeout, parse_json};
+use crate::types::{Event, EventsRequest, EventsResponse};
+use crate::{Client, Error, Result};
 
 /// Reconnects by itself. Lost events appear as [`EventData::Gap`](crate::types::EventData::Gap).
 pub struct EventStream {
     client: Client,
     request: EventsRequest,
+    connection: Option<EventConnection>,
     buffered: VecDeque<Event>,
+}
+
+/// One connection with server-sent events. Unlike a poll, it needs no request per response.
+pub struct EventConnection {
+    client: Client,
+    frames: SseStream<Incoming>,
+    /// The events that precede the next cursor.
+    events: Vec<Event>,
 }
 
 impl Client {
     /// Returns the stored alerts and every event after this call, or those after `request.cursor`.
     pub async fn follow_events(&self, request: EventsRequest) -> Result<EventStream> {
-        let request = EventsRequest { wait_ms: 0, ..request };
-        let mut stream = EventStream { client: self.clone(), request, buffered: VecDeque::new() };
-        stream.fetch_events().await?;
-        stream.request.wait_ms = POLL_WAIT_MS;
+        let (client, buffered) = (self.clone(), VecDeque::new());
+        let mut stream = EventStream { client, request, connection: None, buffered };
+        while !stream.fetch_events().await? {}
         Ok(stream)
+    }
+
+    /// As [`Client::follow_events`], for a caller that handles reconnection itself.
+    pub async fn connect_to_events(&self, request: &EventsRequest) -> Result<EventConnection> {
+        let types = Vec::from_iter(request.types.iter().map(ToString::to_string));
+        let parameters = [
+            ("types", (!types.is_empty()).then(|| types.join(","))),
+            ("agent", request.agent.as_ref().map(ToString::to_string)),
+            ("cursor", request.cursor.clone()),
+        ];
+        let query = serde_urlencoded::to_string(parameters).expect("strings are encodable");
+        let path = format!("/v1/events?{query}");
+        let response = self.fetch_response(Method::GET, &path, Vec::new());
+        let frames = SseStream::new(apply_timeout(RESPONSE_TIMEOUT, response).await?.into_body());
+        Ok(EventConnection { client: self.clone(), frames, events: Vec::new() })
     }
 }
 
@@ -35,10 +64,46 @@ impl EventStream {
         }
     }
 
-    async fn fetch_events(&mut self) -> Result<()> {
-        let response = retry_call(|| self.client.poll_events(&self.request)).await?;
-        self.request.cursor = Some(response.cursor);
-        self.buffered = response.events.into();
-        Ok(())
+    /// Returns false if the connection was lost instead.
+    async fn fetch_events(&mut self) -> Result<bool> {
+        let Self { client, request, connection, buffered } = self;
+        let open_connection = match connection {
+            Some(connection) => connection,
+            None => connection.insert(retry_call(|| client.connect_to_events(request)).await?),
+        };
+        match open_connection.receive_events().await {
+            Ok(response) => {
+                (request.cursor, *buffered) = (Some(response.cursor), response.events.into());
+                Ok(true)
+            }
+            Err(error) => {
+                *connection = None;
+                Backoff::default().sleep().await;
+                if error.is_transient() { Ok(false) } else { Err(error) }
+            }
+        }
+    }
+}
+
+impl EventConnection {
+    /// Cancel safe. The first response comes at once, and an idle node sends empty ones.
+    pub async fn receive_events(&mut self) -> Result<EventsResponse> {
+        apply_timeout(RESPONSE_TIMEOUT, self.read_until_cursor()).await
+    }
+
+    async fn read_until_cursor(&mut self) -> Result<EventsResponse> {
+        let convert_error = |error| self.client.convert_error(&error, false);
+        while let Some(Sse { data, id, .. }) =
+            self.frames.try_next().await.map_err(convert_error)?
+        {
+            if let Some(data) = data {
+                self.events.push(parse_json(StatusCode::OK, data.as_bytes())?);
+            }
+            if let Some(cursor) = id {
+                return Ok(EventsResponse { events: std::mem::take(&mut self.events), cursor });
+            }
+        }
+        let (url, cause) = (self.client.url().into(), "the event stream ended".into());
+        Err(Error::Transport { url, cause })
     }
 }

@@ -21,7 +21,7 @@ pub use body::collect_body;
 pub use calls::to_milliseconds;
 pub use consumer::{Consumer, ConsumerOptions, Delivery};
 pub use error::{Error, Result};
-pub use events::EventStream;
+pub use events::{EventConnection, EventStream};
 pub use server::{HandlerError, Server, ServerBuilder};
 pub use task::Task;
 pub use transport::Client;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
+use hyper::body::Incoming;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
-use hyper::{Method, Request, StatusCode, Uri};
+use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Serialize;
@@ -17,7 +18,7 @@ use crate::types::{ErrorResponse, ROTATION_SECRET_HEADER};
 use crate::{Error, Result, collect_body};
 
 /// How long a call may take beyond its `wait_ms`. It exceeds each wait that the node sets itself.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
+pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Below the node's idle timeout, so that a request rarely meets a connection that is closing.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -102,6 +103,18 @@ impl Client {
         body: Vec<u8>,
         wait_ms: u64,
     ) -> Result<T> {
+        let timeout = RESPONSE_TIMEOUT + Duration::from_millis(wait_ms);
+        let call = async { self.read_json(self.fetch_response(method, path, body).await?).await };
+        apply_timeout(timeout, call).await
+    }
+
+    /// Returns a successful response, with its body unread.
+    pub(crate) async fn fetch_response(
+        &self,
+        method: Method,
+        path: &str,
+        body: Vec<u8>,
+    ) -> Result<Response<Incoming>> {
         let mut builder = Request::builder();
         if let (Some(secrets), &Method::POST) = (&self.0.rotation_secrets, &method) {
             builder = builder.header(ROTATION_SECRET_HEADER, secrets);
@@ -113,34 +126,44 @@ impl Client {
             .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
             .body(Full::from(body))
             .map_err(|error| Error::Configuration(format!("path {path:?}: {error}")))?;
-        let timeout = RESPONSE_TIMEOUT + Duration::from_millis(wait_ms);
-        let response = tokio::time::timeout(timeout, self.fetch_response(request)).await;
-        let (status, body) = response.map_err(|_| Error::Timeout { timeout })??;
-        let result = if status.is_success() {
-            serde_json::from_slice(&body).map(Ok)
-        } else {
-            serde_json::from_slice(&body).map(|ErrorResponse { error }| Err(Error::Api(error)))
-        };
-        result.map_err(|error| Error::InvalidResponse {
-            status: status.as_u16(),
-            cause: error.to_string(),
-        })?
-    }
-
-    async fn fetch_response(&self, request: Request<Full<Bytes>>) -> Result<(StatusCode, Bytes)> {
         let response = self.0.pool.request(request).await;
         let response = response.map_err(|error| self.convert_error(&error, error.is_connect()))?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        Err(Error::Api(self.read_json::<ErrorResponse>(response).await?.error))
+    }
+
+    async fn read_json<T: DeserializeOwned>(&self, response: Response<Incoming>) -> Result<T> {
         let status = response.status();
         let body =
             collect_body(response).await.map_err(|error| self.convert_error(&error, false))?;
-        Ok((status, body))
+        parse_json(status, &body)
     }
 
-    fn convert_error(&self, mut error: &dyn std::error::Error, is_connect: bool) -> Error {
+    pub(crate) fn convert_error(
+        &self,
+        mut error: &dyn std::error::Error,
+        is_connect: bool,
+    ) -> Error {
         while let Some(source) = error.source() {
             error = source;
         }
         let (url, cause) = (self.0.url.clone(), error.to_string());
         if is_connect { Error::Connect { url, cause } } else { Error::Transport { url, cause } }
     }
+}
+
+pub(crate) async fn apply_timeout<T>(
+    timeout: Duration,
+    call: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    tokio::time::timeout(timeout, call).await.map_err(|_| Error::Timeout { timeout })?
+}
+
+pub(crate) fn parse_json<T: DeserializeOwned>(status: StatusCode, body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).map_err(|error| Error::InvalidResponse {
+        status: status.as_u16(),
+        cause: error.to_string(),
+    })
 }

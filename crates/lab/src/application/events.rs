@@ -1,5 +1,6 @@
 //! Follows a node's events, and queries the node after a gap in them.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use zoweave_client::types::{
 };
 use zoweave_protocol::{FailureReason, TaskState};
 
-use super::{Application, LONG_POLL_MILLISECONDS, TaskSide};
+use super::{Application, TaskSide};
 use crate::cluster::{format_agent_name, parse_agent_name};
 use crate::history::{self, Pin, Record, Rejection, TaskEnd};
 use crate::run::parse_forgery_id;
@@ -19,18 +20,21 @@ impl Application {
     pub(super) async fn follow_events(self: Arc<Self>) {
         use EventType::{Alert, EnvelopeRejected, Outcome, PinAdvanced, Recovery, Task};
         let types = vec![Outcome, Task, PinAdvanced, EnvelopeRejected, Recovery, Alert];
-        let mut request =
-            EventsRequest { types, wait_ms: LONG_POLL_MILLISECONDS, ..Default::default() };
+        let mut request = EventsRequest { types, ..Default::default() };
         loop {
-            match self.process.client.poll_events(&request).await {
-                Ok(response) => {
-                    if request.cursor.replace(response.cursor).is_none() {
-                        self.reconciliation.notify_one();
-                    }
-                    self.record_events(response.events);
-                }
-                Err(_) => self.wait_before_retry().await,
+            let Err(_) = self.read_events(&mut request).await;
+            self.wait_before_retry().await;
+        }
+    }
+
+    async fn read_events(&self, request: &mut EventsRequest) -> zoweave_client::Result<Infallible> {
+        let mut connection = self.process.client.connect_to_events(request).await?;
+        loop {
+            let response = connection.receive_events().await?;
+            if request.cursor.replace(response.cursor).is_none() {
+                self.reconciliation.notify_one();
             }
+            self.record_events(response.events);
         }
     }
 

@@ -2,9 +2,11 @@
 
 use std::convert::Infallible;
 
+use axum::body::Body;
 use axum::http::HeaderMap;
-use axum::response::sse::{self, Sse};
-use futures_util::{Stream, StreamExt, stream};
+use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
+use axum::response::IntoResponse;
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde::de::value::StrDeserializer;
 use utoipa::IntoParams;
@@ -62,7 +64,7 @@ async fn stream_events(
     caller: Caller,
     headers: HeaderMap,
     Query(query): Query<StreamQuery>,
-) -> Result<Sse<impl Stream<Item = Result<sse::Event, Infallible>>>, HttpError> {
+) -> Result<impl IntoResponse, HttpError> {
     let last_event_id = headers
         .get("last-event-id")
         .map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
@@ -85,7 +87,8 @@ async fn stream_events(
         Some((response, (caller, request)))
     });
     let responses = stream::iter([first_response]).chain(later_responses);
-    Ok(Sse::new(responses.flat_map(|response| stream::iter(encode_response(response))).map(Ok)))
+    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
+    Ok((headers, Body::from_stream(responses.map(encode_response))))
 }
 
 fn parse_types(text: &str) -> Result<Vec<EventType>, ApiError> {
@@ -96,12 +99,14 @@ fn parse_types(text: &str) -> Result<Vec<EventType>, ApiError> {
 }
 
 /// Only the last event carries the cursor, so a reader that is cut off within a response gets the
-/// whole response again.
-fn encode_response(response: EventsResponse) -> Vec<sse::Event> {
-    let encode_event =
-        |event| sse::Event::default().json_data(event).expect("events are serializable");
-    let mut events: Vec<_> = response.events.into_iter().map(encode_event).collect();
-    let last_event = events.pop().unwrap_or_default().id(response.cursor);
-    events.push(last_event);
-    events
+/// whole response again. All events share one chunk, since each chunk wakes the reader.
+fn encode_response(response: EventsResponse) -> Result<Vec<u8>, Infallible> {
+    let mut chunk = Vec::new();
+    for event in &response.events {
+        chunk.extend_from_slice(if chunk.is_empty() { b"data: " } else { b"\ndata: " });
+        serde_json::to_writer(&mut chunk, event).expect("events are serializable");
+        chunk.push(b'\n');
+    }
+    chunk.extend_from_slice(format!("id: {}\n\n", response.cursor).as_bytes());
+    Ok(chunk)
 }
