@@ -31,6 +31,7 @@ define_rules! {
     ColdStartNumberNeverRepeats,
     LoginMarkerReplicatesWithLog,
     MembersVerifyRecords,
+    ClaimRechecksKey,
     HubConfirmsClaim,
     FenceRejectsRedelivery,
     ClearCopyNeverFollowsAnother,

@@ -2,6 +2,7 @@
 
 use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::{Disposition, Rejection, TaskPart};
+use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason, MessageId, Name, TaskState};
 use zoweave_runtime::Store;
 
@@ -137,6 +138,7 @@ pub(super) fn has_revoked_key(
 ) -> bool {
     message.dead_letter_reason.is_none()
         && services.pins.check_tip(services.context, key.sender, message.copy.sender_tip).is_err()
+        && !mutation::is_removed(Rule::ClaimRechecksKey)
 }
 
 pub(super) fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {

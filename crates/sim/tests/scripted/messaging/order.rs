@@ -1,6 +1,7 @@
 //! Messages from one agent to one queue are offered in the order sent.
 
 use zoweave_client::types::RotateRequest;
+use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
@@ -41,6 +42,22 @@ fn backlog_in_the_inbox_is_sealed_again_after_the_sender_rotates() {
     assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
     let handled = simulation.history().list_handled_messages(1);
     assert!(handled.iter().all(|message| message.sender_tip == tip));
+}
+
+#[test]
+fn key_that_is_revoked_between_arrival_and_claim_is_rejected() {
+    assert_rule_is_needed(Rule::ClaimRechecksKey, || {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+        simulation.send_message(&alice, &bob, "queued");
+        simulation.run_for(SETTLE_TIME);
+        hold_transfers(&mut simulation, BOB_NODE);
+        simulation.rotate_agent(&alice, RotateRequest::emergency(false));
+        simulation.run_for(SETTLE_TIME);
+        simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+        simulation.run_for(SETTLE_TIME);
+        simulation.check_promises().is_ok()
+    });
 }
 
 #[test]
