@@ -1,7 +1,7 @@
 //! Catches up on single agents ahead of the pulls, so that the time until a restored hub serves an
 //! agent does not grow with what it has lost for the others.
 //!
-//! The quorum argument holds for each agent by itself: any `r` current cosigners include one that
+//! The quorum argument holds for each agent by itself: any `t` current cosigners include one that
 //! stores each witnessed fact about it. A cosigner counts only on a link on which it has reported
 //! that it is current, and a link never spans its restart. A read that fails is left to the pulls.
 //! journal/catch-up-per-agent.md has the measurements.
@@ -67,7 +67,7 @@ impl AgentReads {
     pub fn record_merge(&mut self, replica: &Replica, cosigner: HubId, agent: AgentId) {
         let read_quorum = match mutation::is_removed(Rule::AgentReadNeedsQuorum) {
             true => 1,
-            false => replica.read_quorum(),
+            false => replica.group.threshold().max(replica.read_quorum()),
         };
         if let Some(cosigners) = self.agents.get_mut(&agent)
             && !cosigners.contains(&cosigner)

@@ -2,6 +2,9 @@
 //!
 //! Every witnessed fact is stored by the home hub and `t` of the `m` cosigners, and a current member
 //! has lost nothing that it signed. Any `r = m - t + 1` cosigners include one of those `t`.
+//!
+//! The home hub also hears from `t` cosigners, as its first round must anyway. If `m` is even, two of
+//! those store each fact, so a dishonest one cannot hide it.
 
 use std::collections::BTreeMap;
 
@@ -35,7 +38,10 @@ pub(super) fn find_quorum(
         false => group.cosigners.iter().filter(|cosigner| is_current(cosigner)).count(),
     };
     let rule = if member == group.home { Rule::HomeHubCatchesUp } else { Rule::CosignerCatchesUp };
-    if current_count >= read_quorum || mutation::is_removed(rule) {
+    let min_merged_count = if member == group.home { group.threshold() } else { 0 };
+    if (current_count >= read_quorum && merged_count >= min_merged_count)
+        || mutation::is_removed(rule)
+    {
         return Some(Quorum::Complete);
     }
     match (member == group.home, is_current(&group.home)) {
@@ -89,8 +95,10 @@ mod tests {
             ("CTC---", None),
             ("TCCrrr", None),
             ("TCCC--", Some(Complete)),
-            ("*CC--", Some(Complete)),
-            ("*C-", Some(Complete)),
+            ("*CC--", None),
+            ("*CCr-", Some(Complete)),
+            ("*C-", None),
+            ("*Cr", Some(Complete)),
             ("*r-", None),
             ("C*-", None),
             ("C*r", Some(Complete)),

@@ -196,3 +196,17 @@ fn background_reconciliation_repairs_a_missed_round_and_is_cheap_when_idle() {
     let bytes_per_second = network.hubs[0].transferred_bytes / 1000;
     assert!(bytes_per_second < 100, "an idle hub transfers {bytes_per_second} B/s");
 }
+
+/// With 2 cosigners, `r` is 1. The first to answer could otherwise hide a record by omitting it.
+#[test]
+fn restored_home_hub_of_three_hubs_hears_from_both_cosigners() {
+    let mut network = Network::start_federation(3);
+    let agent = network.create_agents(1).remove(0);
+    network.hold_frames(|sender, _, body| {
+        sender == 2 && matches!(body, GroupBody::Reply(GroupReply::Summary(_)))
+    });
+    network.restore_hubs(&[0], &[Snapshot::default()]);
+    assert_eq!(network.request_notice_tip(agent.id), None);
+    network.release_frames();
+    assert_eq!(network.request_notice_tip(agent.id), Some(agent.tip()));
+}
