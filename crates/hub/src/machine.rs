@@ -12,7 +12,7 @@ use crate::lookup::Lookup;
 use crate::relay::{Relay, Routes, list_mailbox_usage};
 use crate::sessions::Sessions;
 use crate::status::{HubStatus, describe_peers};
-use crate::witness::Witness;
+use crate::witness::{Witness, WitnessStatus};
 use crate::{Command, Context, Event, HubConfig, Reply};
 
 /// Witnesses key logs, answers lookups and relays envelopes. [`Machine`] gives the call order.
@@ -30,6 +30,13 @@ struct Components {
     relay: Relay,
     federation: FederationUpdates,
     directory: Directory,
+}
+
+impl Hub {
+    /// Whether the hub has caught up on all of its agents.
+    pub fn is_current(&self) -> bool {
+        self.components.witness.status() == WitnessStatus::Current
+    }
 }
 
 impl Machine for Hub {

@@ -89,7 +89,8 @@ fn inspect_group_frame(hub: usize, frame: &GroupFrame, mut record: impl FnMut(Ob
                 let (agent, sequence_number) = (update.agent, update.tip.sequence_number);
                 record(Observation::TipProposed { hub, agent, sequence_number });
             }
-            true
+            // A home hub serves single agents before it has caught up on all.
+            false
         }
         GroupBody::Reply(GroupReply::Cosigned { .. } | GroupReply::CaughtUp) => true,
         GroupBody::Reply(GroupReply::Summary(summary)) => summary.state.is_current(),

@@ -96,9 +96,9 @@ impl World {
     pub fn send_frame(&mut self, host: Host, link: LinkId, frame: Frame) {
         let Some(path) = self.network.get_path(host, link) else { return };
         self.print_trace(format_args!("{host:?} -> {:?} link {link}: {frame:?}", path.receiver));
-        self.monitor.inspect_frame(path, &frame, |observation| {
-            self.history.append_record(self.now, observation)
-        });
+        let mut observations = Vec::new();
+        self.monitor.inspect_frame(path, &frame, |observation| observations.push(observation));
+        observations.into_iter().for_each(|observation| self.record_observation(observation));
         let arrival = self.draw_deadline(|timing| &timing.link_latency);
         let bulk_delay = self.rng.random_range(self.timing.bulk_delay.clone());
         self.network.send_frame(host, link, frame, arrival, bulk_delay);

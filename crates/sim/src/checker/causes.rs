@@ -82,14 +82,8 @@ impl CauseCheck {
             Blocked | Rejected => false,
             _ if message.task.is_none() => false,
             Conflict => model.is_cloned(sender.id) || model.may_be_forked(sender.id),
-            Restored => model.may_have_recovered_since(
-                sender.id,
-                task_request.map_or(0, |request| request.min_fence_index),
-            ),
-            // The task can hold a sequence number from before any earlier recovery.
-            PeerRestored => {
-                message.recipient.is_none_or(|agent| model.may_have_recovered_since(agent, 0))
-            }
+            Restored => model.may_have_recovered(sender.id),
+            PeerRestored => message.recipient.is_none_or(|agent| model.may_have_recovered(agent)),
             DeadlineExceeded => self.has_cause(model, message, Expired, now),
             TaskEnded => {
                 message.task.is_some_and(|task| self.closed_tasks.contains(&task))
@@ -101,7 +95,7 @@ impl CauseCheck {
     }
 
     fn may_have_lost_claim(&self, model: &Model, agent: AgentId) -> bool {
-        model.may_have_recovered_since(agent, 0)
+        model.may_have_recovered(agent)
             || model.list_nodes(agent).iter().any(|node| self.interrupted_nodes.contains(node))
     }
 }

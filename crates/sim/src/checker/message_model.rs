@@ -22,8 +22,6 @@ pub(super) struct Message<'a> {
     pub request: &'a MessageRequest,
     pub task: Option<TaskId>,
     pub creation_index: usize,
-    /// At the creation, the earlier of the two agents' first attaches with their current fences.
-    pub min_fence_index: usize,
     pub created_at: Instant,
     pub submitted_at: Instant,
 }
@@ -33,7 +31,6 @@ impl<'a> MessageModel<'a> {
         &mut self,
         creation_index: usize,
         &Record { time, ref observation }: &'a Record,
-        get_fence_index: impl Fn(AgentId) -> usize,
     ) {
         match *observation {
             Observation::MessageCreated { message: index, id, ref sender, ref request } => {
@@ -54,8 +51,6 @@ impl<'a> MessageModel<'a> {
                     request,
                     task,
                     creation_index,
-                    min_fence_index: get_fence_index(sender.id)
-                        .min(recipient.map_or(0, get_fence_index)),
                     created_at: time,
                     submitted_at: time,
                 };

@@ -58,8 +58,8 @@ struct AgentModel {
     /// For each hub, the agent's latest attach there, or else its first login.
     home_hubs: BTreeMap<HubId, usize>,
     attach_index: usize,
-    /// The latest command or alert that calls for a recovery.
-    recovery_cause_index: usize,
+    /// Whether a command or an alert has called for a recovery.
+    has_recovery_cause: bool,
     /// Whether a second process has had the rotation secret.
     has_shared_secret: bool,
     is_retiring: bool,
@@ -97,11 +97,7 @@ impl<'a> Model<'a> {
     pub fn apply_record(&mut self, record @ &Record { time, ref observation }: &'a Record) {
         let index = self.index;
         self.index += 1;
-        self.messages.apply_record(index, record, |agent| {
-            let node = self.agents.get(&agent).map(|agent| agent.node);
-            let attach = node.and_then(|node| self.attaches.get(&(node, agent)));
-            attach.map_or(0, |attach| attach.fence_index)
-        });
+        self.messages.apply_record(index, record);
         match *observation {
             Observation::Started { host } => {
                 let host = self.hosts.entry(host).or_default();
@@ -140,13 +136,13 @@ impl<'a> Model<'a> {
                 self.mark_unprotected_agents();
             }
             Observation::OperatorActed { node, ref names, action } => {
-                self.apply_operator_action(self.get_original(node), names, action, index);
+                self.apply_operator_action(self.get_original(node), names, action);
             }
             Observation::Alert {
                 alert: Alert { kind: AlertKind::Unconfirmed, agent: Some(agent), .. },
                 ..
             } => {
-                self.agents.entry(agent).or_default().recovery_cause_index = index;
+                self.agents.entry(agent).or_default().has_recovery_cause = true;
             }
             Observation::AgentCreated { ref agent } => {
                 let node = self.get_original(agent.node);
@@ -228,11 +224,13 @@ impl<'a> Model<'a> {
         host.restore_index.max(host.cloned_backup_index) > index
     }
 
-    /// Whether a fault or an operator has given the agent cause to recover after `index`.
-    pub fn may_have_recovered_since(&self, agent: AgentId, index: usize) -> bool {
-        self.agents.get(&agent).is_some_and(|agent| agent.recovery_cause_index > index)
-            || self.has_diverged_since(agent, index)
+    /// Whether a fault or an operator has given the agent cause to recover. A move away from a
+    /// removed hub counts as a recovery.
+    pub fn may_have_recovered(&self, agent: AgentId) -> bool {
+        self.agents.get(&agent).is_some_and(|agent| agent.has_recovery_cause)
+            || self.has_diverged_since(agent, 0)
             || self.may_be_forked(agent)
+            || self.has_removed_home(agent)
     }
 
     pub fn may_be_forked(&self, agent: AgentId) -> bool {
@@ -276,19 +274,13 @@ impl<'a> Model<'a> {
         }
     }
 
-    fn apply_operator_action(
-        &mut self,
-        node: usize,
-        names: &[Name],
-        action: OperatorAction,
-        index: usize,
-    ) {
+    fn apply_operator_action(&mut self, node: usize, names: &[Name], action: OperatorAction) {
         for (&(_, name), &id) in self.names.range((node, "")..(node + 1, "")) {
             if names.is_empty() || names.iter().any(|selected| **selected == *name) {
                 let agent = self.agents.entry(id).or_default();
                 match action {
                     OperatorAction::Retirement => agent.is_retiring = true,
-                    OperatorAction::PossibleRecovery => agent.recovery_cause_index = index,
+                    OperatorAction::PossibleRecovery => agent.has_recovery_cause = true,
                 }
             }
         }

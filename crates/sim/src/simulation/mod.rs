@@ -307,7 +307,15 @@ impl Simulation {
     ) -> T {
         match host {
             Host::Hub(hub) => {
+                let is_current = |process: &Process<Hub>| {
+                    process.runner().is_some_and(|runner| runner.machine().is_current())
+                };
+                let was_current = is_current(&self.hubs[hub]);
                 let result = action(&mut self.hubs[hub], &mut self.world);
+                if !was_current && is_current(&self.hubs[hub]) {
+                    let home = self.hub_id(hub);
+                    self.world.record_observation(Observation::CaughtUp { hub, home });
+                }
                 self.hub_replies.extend(self.hubs[hub].replies.drain(..));
                 result
             }
