@@ -109,6 +109,7 @@ impl Inbox {
             copy,
             state: State::AwaitingCopy,
             position: None,
+            predecessor,
             successors: Vec::new(),
             task_context,
             recipient_sequence_number,
@@ -140,6 +141,7 @@ impl Inbox {
         }
 
         let predecessor = accepted.content.predecessor;
+        message.predecessor = predecessor;
         let (mut copy, body) = split_accepted_message(services, accepted);
         copy.expires_at = copy.expires_at.max(message.copy.expires_at);
         let is_changed =

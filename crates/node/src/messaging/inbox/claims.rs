@@ -1,4 +1,4 @@
-//! Claims ready messages for a consumer, after checking their sender's key, expiry and task again.
+//! Claims ready messages for a consumer, after checking their sender's key, order, expiry and task again.
 
 use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::{Disposition, Rejection, TaskPart};
@@ -98,6 +98,9 @@ impl Inbox {
             return self.set_state(services.store_mut(), key, &mut message, State::AwaitingCopy);
         }
         if message.dead_letter_reason.is_none() {
+            if self.wait_for_released_predecessor(services, key, &mut message) {
+                return;
+            }
             let result = if expires_at <= services.now().wall {
                 Err(FailureReason::Expired)
             } else {

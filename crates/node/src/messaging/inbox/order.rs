@@ -38,6 +38,23 @@ impl Inbox {
         self.set_state(services.store_mut(), key, message, state);
     }
 
+    /// Makes a ready message wait again if its predecessor's claim was released, and the predecessor
+    /// now waits itself. Returns whether that is so.
+    pub(super) fn wait_for_released_predecessor(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+    ) -> bool {
+        let is_blocked = (message.predecessor.filter(|id| *id != key.id))
+            .and_then(|id| self.get_unfinished(services.store(), key.with_id(id)))
+            .is_some_and(|predecessor| predecessor.blocks_successors());
+        if is_blocked {
+            self.enqueue_message(services, key, message, message.predecessor);
+        }
+        is_blocked
+    }
+
     /// Makes the `successors` of the message `key` wait for `predecessor` instead.
     pub(super) fn unblock_successors(
         &mut self,
@@ -75,7 +92,7 @@ impl Inbox {
             let Some(id) = predecessor.filter(|id| *id != key.id) else { return State::Ready };
             let predecessor_key = key.with_id(id);
             if let Some(mut message) = self.get_unfinished(store, predecessor_key) {
-                if message.is_claimed() || message.dead_letter_reason.is_some() {
+                if !message.blocks_successors() {
                     return State::Ready;
                 }
                 if !message.successors.contains(&key.id) {

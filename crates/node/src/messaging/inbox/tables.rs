@@ -36,6 +36,8 @@ pub(super) struct InboxMessage {
     /// The position in its queue. It is assigned when the message first becomes ready, so it is
     /// above that of the predecessor, and senders take turns.
     pub position: Option<u64>,
+    /// As the latest copy names it.
+    pub predecessor: Option<MessageId>,
     /// The messages that are blocked on this one.
     pub successors: Vec<MessageId>,
     /// Present once the message has had its effect on its task.
@@ -130,6 +132,10 @@ impl Key for InboxKey {
 }
 
 impl InboxMessage {
+    pub fn blocks_successors(&self) -> bool {
+        !self.is_claimed() && self.dead_letter_reason.is_none()
+    }
+
     pub fn is_claimed(&self) -> bool {
         matches!(self.state, State::Claimed { .. })
     }

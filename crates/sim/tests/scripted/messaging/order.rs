@@ -180,3 +180,50 @@ fn large_message_delays_only_its_own_pair_of_agents_on_each_link() {
         delayed.into_iter().for_each(|message| simulation.assert_delivered(message));
     }
 }
+
+#[test]
+fn late_copy_that_names_an_expired_predecessor_is_not_overtaken() {
+    let (mut simulation, alice, bob) = start_pair();
+    let (transfer_sender, transfers) = std::sync::mpsc::channel();
+    intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, move |_, transfer| {
+        transfer_sender.send(transfer.clone()).unwrap();
+    });
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_path_blocked(BOB_NODE, BOB_HUB, true);
+    send_with_ttl(&mut simulation, &alice, &bob, SETTLE_TIME);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 2);
+    simulation.run_for(SETTLE_TIME);
+    simulation.pause_host(ALICE_NODE);
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_| true);
+    // The detach returns all three unconfirmed claims to the queue.
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    simulation.cut_links(BOB_NODE, BOB_HUB);
+    simulation.heal_partitions();
+    simulation.run_for(4 * SETTLE_TIME);
+
+    simulation.clear_frame_filter();
+    let late_copy = transfers.try_iter().nth(1).unwrap();
+    simulation.inject_frame(BOB_HUB, BOB_NODE, RelayFrame::Transfer(vec![late_copy]));
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+    simulation.run_for(SETTLE_TIME);
+    simulation.resume_host(ALICE_NODE);
+
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+}
+
+#[test]
+fn claim_that_is_released_for_its_revoked_key_is_not_overtaken() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_path_blocked(BOB_NODE, BOB_HUB, true);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 2);
+    simulation.run_for(SETTLE_TIME);
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |index| index == 0);
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.heal_partitions();
+
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(5));
+}
