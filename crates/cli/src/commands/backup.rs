@@ -68,7 +68,7 @@ impl BackupArguments {
         ensure!(!self.backup.try_exists()?, "{backup} already exists; name a new directory");
         let manifest = Manifest { owner, created_at: SystemTime::now().into() };
         let staging = create_staging_directory(&self.backup)?;
-        disk::copy_store(data_directory, staging.path())?;
+        disk::copy_store(data_directory, staging.path(), disk::CopySource::DataDirectory)?;
         files::replace_file(&staging.path().join(MANIFEST_FILE), &serde_json::to_vec(&manifest)?)?;
         files::rename_durably(staging.path(), &self.backup)?;
 
@@ -95,8 +95,9 @@ impl RestoreArguments {
 
         let staging = create_staging_directory(&data_directory)?;
         if let Some(backup) = &self.backup {
-            (check_owner(backup, owner)
-                .and_then(|()| Ok(disk::copy_store(backup, staging.path())?)))
+            (check_owner(backup, owner).and_then(|()| {
+                Ok(disk::copy_store(backup, staging.path(), disk::CopySource::Backup)?)
+            }))
             .with_context(|| format!("cannot restore {}; nothing was changed", backup.display()))?;
         }
         let suffix = format!("replaced-{}", Timestamp::from(SystemTime::now())).replace(':', "");

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use zoweave_protocol::Digest;
-use zoweave_runtime::store::disk::copy_store;
+use zoweave_runtime::store::disk::{CopySource, copy_store};
 
 use crate::tables::Tables;
 
@@ -67,7 +67,7 @@ async fn measure_case(case: &str, directory: &Path) -> Result<()> {
         "steady-16MiB" => run_steady(directory, &mut commits, 1, 16 << 20, 2).await?,
         "fill" => fill_backlog(directory, &mut commits).await?,
         "start" => std::mem::forget(Tables::open(directory)?),
-        "backup" => copy_store(directory, tempfile::tempdir()?.path())?,
+        "backup" => copy_store(directory, tempfile::tempdir()?.path(), CopySource::DataDirectory)?,
         "drain" => drain_backlog(directory, &mut commits).await?,
         "outcomes" => record_outcomes(directory, &mut commits).await?,
         _ => return Err(format!("unknown case {case}").into()),

@@ -100,6 +100,10 @@ pub(crate) struct KeyRange {
 }
 
 impl KeyRange {
+    pub fn all_tables() -> Self {
+        Self { start: vec![0], end: vec![u8::MAX] }
+    }
+
     pub fn as_bounds(&self) -> (Bound<&[u8]>, Bound<&[u8]>) {
         (Bound::Included(&self.start), Bound::Excluded(&self.end))
     }

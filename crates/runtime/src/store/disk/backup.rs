@@ -2,24 +2,39 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::mpsc::{SyncSender, sync_channel};
 
-use super::compaction::{Compaction, write_memtable};
+use super::compaction::write_memtable;
 use super::directory::DataDirectory;
+use super::encoding::{decode_bytes, encode_length};
+use super::merge::MergedCursor;
 use super::recovery::RecoveredLog;
+use super::run::{NewRun, RunWriter, Value};
 use super::segment::SegmentWriter;
 use super::tree::Tree;
-use crate::store::StoreError;
+use super::tree_reader::TreeReader;
+use crate::store::{Direction, KeyRange, StoreError};
 
 /// A running process can delete a segment or reuse a log file while they are being opened. That
 /// looks like damage, so the attempt is repeated. Real damage fails every attempt.
 const MAX_SNAPSHOT_ATTEMPTS: usize = 20;
 /// A large copy would otherwise evict the running process's data from the page cache.
 const MAX_CACHED_BYTES: u64 = 256 << 20;
+/// The reading thread is at most this many batches of this size ahead, which covers a sync.
+const MAX_QUEUED_BATCH_COUNT: usize = 16;
+const BATCH_BYTES: usize = 1 << 20;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CopySource {
+    /// A process may need its pages in the page cache.
+    DataDirectory,
+    /// It is read once. Dropping its pages lets the kernel reuse them for the rest of the copy.
+    Backup,
+}
 
 /// Writes the store in `source`, as of one commit, to the empty directory `target`, and verifies
 /// every checksum. It only reads `source`, and needs no cooperation from a process that has it open.
-pub fn copy_store(source: &Path, target: &Path) -> Result<(), StoreError> {
+pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), StoreError> {
     let (source, target) = (DataDirectory(source.into()), DataDirectory(target.into()));
     if source.read_format_version()?.is_none() {
         return Err(StoreError::NotFound { directory: source.0 });
@@ -31,8 +46,7 @@ pub fn copy_store(source: &Path, target: &Path) -> Result<(), StoreError> {
     let (tree, RecoveredLog { previous, current, .. }) = snapshot?;
     let mut segment = SegmentWriter::create(&target, 0)?;
     segment.max_cached_bytes = MAX_CACHED_BYTES;
-    let merged_run =
-        Compaction::new_full_copy(Arc::new(tree)).merge_runs(segment, &AtomicBool::new(false))?;
+    let merged_run = copy_runs(tree, segment, kind)?;
     let mut copy = Tree::default();
     copy.replace_runs(0..0, merged_run);
     for (number, contents) in (1..).zip(previous.into_iter().chain([current])) {
@@ -48,4 +62,46 @@ fn take_snapshot(directory: &DataDirectory) -> Result<(Tree, RecoveredLog), Stor
     let tree = Tree::load(directory)?;
     let log = RecoveredLog::read(directory, tree.generation)?;
     Ok((tree, log))
+}
+
+/// Merges all runs into one that needs no other segment. One thread reads while another writes.
+fn copy_runs(
+    tree: Tree,
+    segment: SegmentWriter,
+    kind: CopySource,
+) -> Result<Option<NewRun>, StoreError> {
+    let (sender, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
+    let reader = std::thread::Builder::new().spawn(move || read_rows(tree, kind, sender))?;
+    let mut writer = RunWriter::new(segment);
+    for batch in batches {
+        let fields = &mut batch.as_slice();
+        while let Some((key, value)) = decode_bytes(fields).zip(decode_bytes(fields)) {
+            writer.push_value(key, value)?;
+        }
+    }
+    reader.join().expect("reading rows does not panic")?;
+    writer.finish()
+}
+
+/// Sends the rows in key order, as keys and values with length prefixes.
+fn read_rows(tree: Tree, kind: CopySource, batches: SyncSender<Vec<u8>>) -> Result<(), StoreError> {
+    let (reader, range) = (TreeReader::new_sequential(Arc::new(tree)), KeyRange::all_tables());
+    let cursors = reader.open_cursors(&range, Direction::Ascending);
+    let mut cursor = MergedCursor::new(cursors, Direction::Ascending)?;
+    let send_batch = |batch| batches.send(batch).map_err(std::io::Error::other);
+    let mut batch = Vec::new();
+    while let Some((key, value)) = cursor.read_row()? {
+        let Some(bytes) = reader.load_value(value)? else { continue };
+        for field in [key, &bytes] {
+            encode_length(field, &mut batch);
+            batch.extend_from_slice(field);
+        }
+        if batch.len() >= BATCH_BYTES {
+            send_batch(std::mem::replace(&mut batch, Vec::with_capacity(2 * BATCH_BYTES)))?;
+            if let (CopySource::Backup, Value::External(pointer)) = (kind, value) {
+                reader.tree.segments[&pointer.segment].evict_before(pointer)?;
+            }
+        }
+    }
+    Ok(send_batch(batch)?)
 }

@@ -85,19 +85,13 @@ impl Compaction {
         Self { copied_segments: segments.map(|(number, _)| number).collect(), tree, run_count }
     }
 
-    /// Returns a merge of all runs whose result needs no other segment.
-    pub fn new_full_copy(tree: Arc<Tree>) -> Self {
-        let copied_segments = tree.segments.keys().copied().collect();
-        Self { run_count: tree.runs.len(), tree, copied_segments }
-    }
-
     pub fn merge_runs(
         &self,
         segment: SegmentWriter,
         is_cancelled: &AtomicBool,
     ) -> Result<Option<NewRun>, StoreError> {
         let reader = TreeReader::new_sequential(self.tree.clone());
-        let all_tables = KeyRange { start: vec![0], end: vec![u8::MAX] };
+        let all_tables = KeyRange::all_tables();
         let cursors = reader.open_cursors(&all_tables, Direction::Ascending).take(self.run_count);
         let mut cursor = MergedCursor::new(cursors, Direction::Ascending)?;
         let mut writer = RunWriter::new(segment);

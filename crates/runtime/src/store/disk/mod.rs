@@ -29,7 +29,7 @@ mod writer;
 
 use std::path::Path;
 
-pub use self::backup::copy_store;
+pub use self::backup::{CopySource, copy_store};
 use self::directory::DataDirectory;
 pub use self::directory::FORMAT_VERSION;
 use self::reader::{Reader, SharedLayers};

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::PathBuf;
 
@@ -51,6 +52,11 @@ impl Segment {
             return Err(report_damage(&self.path, &problem));
         }
         Ok(bytes)
+    }
+
+    /// Drops what precedes `pointer` from the page cache.
+    pub fn evict_before(&self, pointer: Pointer) -> std::io::Result<()> {
+        evict_pages(&self.file, 0..pointer.offset)
     }
 }
 
@@ -107,12 +113,7 @@ impl SegmentWriter {
         self.file.flush()?;
         self.synced_length = self.length;
         self.file.get_ref().sync_data()?;
-        #[cfg(target_os = "linux")]
-        if self.length > self.max_cached_bytes {
-            use rustix::fs::{Advice, fadvise};
-            fadvise(self.file.get_ref(), self.max_cached_bytes, None, Advice::DontNeed)?;
-        }
-        Ok(())
+        evict_pages(self.file.get_ref(), self.max_cached_bytes..self.length)
     }
 }
 
@@ -123,4 +124,13 @@ impl Drop for SegmentWriter {
             let _ = std::fs::remove_file(&self.path);
         }
     }
+}
+
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+fn evict_pages(file: &File, range: Range<u64>) -> std::io::Result<()> {
+    #[cfg(target_os = "linux")]
+    if let length @ Some(_) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
+        rustix::fs::fadvise(file, range.start, length, rustix::fs::Advice::DontNeed)?;
+    }
+    Ok(())
 }

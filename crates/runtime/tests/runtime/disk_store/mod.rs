@@ -13,7 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 use zoweave_runtime::store::StoreError;
-use zoweave_runtime::store::disk::{FORMAT_VERSION, Writer, copy_store, open_store};
+use zoweave_runtime::store::disk::{CopySource, FORMAT_VERSION, Writer, copy_store, open_store};
 use zoweave_runtime::{Store, Table};
 
 type RowKey = (u8, u16);
@@ -164,7 +164,7 @@ async fn files_with_rows_are_private_even_in_a_public_directory() {
     fixture.write_row(0, (0, 0), Some(b"private key".into()));
     fixture.append_batch();
     let ((source, _), target) = (fixture.close().await, TempDir::new().unwrap());
-    copy_store(source.path(), target.path()).unwrap();
+    copy_store(source.path(), target.path(), CopySource::Backup).unwrap();
     for entry in target.path().read_dir().unwrap().map(Result::unwrap) {
         if !["FORMAT", "MANIFEST"].iter().any(|name| entry.file_name() == *name) {
             assert_eq!(entry.metadata().unwrap().permissions().mode() & 0o777, 0o600, "{entry:?}");

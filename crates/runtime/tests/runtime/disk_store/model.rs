@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use tempfile::TempDir;
-use zoweave_runtime::store::disk::copy_store;
+use zoweave_runtime::store::disk::{CopySource, copy_store};
 
 use super::{Fixture, RowKey, TABLES, read_all_rows, read_stored_rows};
 
@@ -72,7 +72,7 @@ async fn run_operations(operations: Vec<Operation>) {
             Operation::Restart => fixture = Fixture::open(fixture.close().await),
             Operation::BackUpAndRestore => {
                 let ((source, model), target) = (fixture.close().await, TempDir::new().unwrap());
-                copy_store(source.path(), target.path()).unwrap();
+                copy_store(source.path(), target.path(), CopySource::Backup).unwrap();
                 fixture = Fixture::open((target, model));
             }
         }
@@ -100,7 +100,9 @@ async fn online_copy_equals_the_store_at_some_commit_during_the_copy() {
     let (mut fixture, mut seeds) = (Fixture::new(), 0..);
     for _ in 0..10 {
         let (source, target) = (fixture.directory.path().to_owned(), TempDir::new().unwrap());
-        let copy = std::thread::spawn(move || copy_store(&source, target.path()).map(|()| target));
+        let copy = std::thread::spawn(move || {
+            copy_store(&source, target.path(), CopySource::DataDirectory).map(|()| target)
+        });
         let mut models = vec![fixture.model.clone()];
         fixture.writer.start_checkpoint();
         for seed in seeds.by_ref().take_while(|_| !copy.is_finished()) {
