@@ -71,6 +71,9 @@ pub fn format_optional(value: Option<impl Display>) -> String {
 
 /// Keeps text from another party from controlling the terminal.
 pub fn escape_text(text: &str) -> String {
+    if is_printable_ascii(text) {
+        return text.to_owned();
+    }
     let mut escaped = String::with_capacity(text.len());
     for character in text.chars() {
         if can_control_terminal(character) {
@@ -84,7 +87,7 @@ pub fn escape_text(text: &str) -> String {
 
 /// JSON requires escapes only below U+0020. The other controls can occur only in strings.
 fn escape_json(json: &str) -> String {
-    if json.bytes().all(|byte| matches!(byte, b' '..=b'~')) {
+    if is_printable_ascii(json) {
         return json.to_owned();
     }
     let mut escaped = String::with_capacity(json.len());
@@ -99,6 +102,11 @@ fn escape_json(json: &str) -> String {
         }
     }
     escaped
+}
+
+/// It has no early exit, so that the compiler vectorizes it.
+fn is_printable_ascii(text: &str) -> bool {
+    text.bytes().fold(true, |result, byte| result & matches!(byte, b' '..=b'~'))
 }
 
 /// Includes the line separators and the characters that reorder bidirectional text.

@@ -136,7 +136,10 @@ async fn list_dead_letters(client: &Client, output: Output, filter: Filter) -> R
     let (mut values, mut rows) = (Vec::new(), Vec::new());
     let add_letter = |DeadLetter { reason, failed_at, message }| {
         let DeliveryKey { agent, sender, id } = message.key();
-        values.push(json!({ "id": id, "agent": agent, "sender": sender, "reason": reason, "failed_at": failed_at }));
+        if output.json {
+            values.push(json!({ "id": id, "agent": agent, "sender": sender, "reason": reason, "failed_at": failed_at }));
+            return Ok(());
+        }
         rows.push([
             id.to_string(),
             agent.to_string(),
@@ -158,23 +161,28 @@ impl Filter {
         mut visit: impl FnMut(DeadLetter) -> Result<()>,
     ) -> Result<()> {
         let omit_payloads = matches!(payloads, Payloads::Omitted);
-        let mut query = ListQuery { agent: self.agent, omit_payloads, ..ListQuery::default() };
+        let query = ListQuery { agent: self.agent, omit_payloads, ..ListQuery::default() };
         let selected_ids = BTreeSet::from_iter(self.ids);
         let mut missing_ids = selected_ids.clone();
-        loop {
-            let page = client.list_dead_letters(&query).await?;
+        let spawn_request = |after| {
+            let (client, query) = (client.clone(), ListQuery { after, ..query.clone() });
+            tokio::spawn(async move { client.list_dead_letters(&query).await })
+        };
+        let mut next_request = Some(spawn_request(None));
+        while let Some(request) = next_request {
+            let page = request.await??;
+            next_request = page.next.map(Some).map(spawn_request);
+            // Sends that request, so that the node reads the next page while this one is printed.
+            tokio::task::yield_now().await;
             for letter in page.items {
                 if selected_ids.is_empty() || selected_ids.contains(&letter.message.id) {
                     missing_ids.remove(&letter.message.id);
                     visit(letter)?;
                 }
             }
-            if page.next.is_none() {
-                ensure!(missing_ids.is_empty(), "no dead letter has an id in {missing_ids:?}");
-                return Ok(());
-            }
-            query.after = page.next;
         }
+        ensure!(missing_ids.is_empty(), "no dead letter has an id in {missing_ids:?}");
+        Ok(())
     }
 }
 

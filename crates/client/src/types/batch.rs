@@ -56,7 +56,7 @@ pub struct ListQuery {
     /// The `next` value of the previous page.
     pub after: Option<String>,
     pub limit: usize,
-    /// Returns each dead letter with an empty payload.
+    /// Returns each dead letter with an empty payload and `notice.encoded`, and no reply fields.
     pub omit_payloads: bool,
 }
 

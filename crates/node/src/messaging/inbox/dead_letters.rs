@@ -8,13 +8,13 @@ use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
 use zoweave_client::types::{
     ApiError, BatchResults, DeadLetter, DeliveryKey, ErrorCode, ListQuery, Page,
 };
-use zoweave_protocol::{AgentId, Failure, FailureReason, Payload};
+use zoweave_protocol::{AgentId, Failure, FailureReason};
 use zoweave_runtime::Store;
 
 use super::Inbox;
 use super::poll::build_received_message;
 use super::tables::{
-    BODIES, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredDeadLetter, UNFINISHED,
+    BODIES, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredBody, StoredDeadLetter, UNFINISHED,
 };
 use crate::messaging::paged_scan::PagedScan;
 use crate::messaging::services::Services;
@@ -122,11 +122,14 @@ pub(super) fn list_dead_letters(
     let rows = services.store().scan(&DEAD_LETTERS, (start, Bound::Included(last)), query.limit);
     let (mut items, mut byte_count) = (Vec::new(), 0);
     for (key, StoredDeadLetter { reason, failed_at, message }) in rows {
-        byte_count += message.copy.size_bytes as usize;
-        let Some(mut message) = build_received_message(services, key, &message) else { continue };
-        if query.omit_payloads {
-            message.payload = Payload::default();
-        }
+        let body = if query.omit_payloads {
+            Some(StoredBody::default())
+        } else {
+            services.store().get(&BODIES, &message.body_number)
+        };
+        let message = body.and_then(|body| build_received_message(services, key, &message, body));
+        let Some(message) = message else { continue };
+        byte_count += message.payload.bytes.len();
         items.push(DeadLetter { reason, failed_at, message });
         if items.len() == query.limit || byte_count >= TARGET_RESPONSE_BYTES {
             return Ok(Page {

@@ -171,7 +171,9 @@ impl Inbox {
             }
             if has_failed_task(services, key, &message) {
                 rejected.push((*offer, message));
-            } else if let Some(message) = build_received_message(services, key, &message) {
+            } else if let Some(body) = services.store().get(&BODIES, &message.body_number)
+                && let Some(message) = build_received_message(services, key, &message, body)
+            {
                 byte_count += message.payload.bytes.len();
                 messages.push(message);
             }
@@ -202,8 +204,8 @@ pub(super) fn build_received_message(
     services: &Services,
     key: InboxKey,
     message: &InboxMessage,
+    StoredBody { notice, body }: StoredBody,
 ) -> Option<ReceivedMessage> {
-    let StoredBody { notice, body } = services.store().get(&BODIES, &message.body_number)?;
     let copy = &message.copy;
     Some(ReceivedMessage {
         agent: services.get_agent_name(key.agent)?,

@@ -84,7 +84,7 @@ pub(super) struct Lease {
     pub redeliver: bool,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct StoredBody {
     pub notice: Bytes,
     pub body: MessageBody,
