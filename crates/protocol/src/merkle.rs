@@ -40,12 +40,32 @@ impl DigestTree {
 
 /// Returns the root that `proof` leads to, or `None` if it is longer than `index` has bits.
 pub(crate) fn compute_root(leaf: Digest, index: u8, proof: &[Digest]) -> Option<Digest> {
-    let hash_with_sibling = |node, (height, sibling)| match (index >> height) & 1u8 {
-        0 => hash_parent(&node, sibling),
-        _ => hash_parent(sibling, &node),
-    };
-    (proof.len() <= u8::BITS as usize)
-        .then(|| proof.iter().enumerate().fold(leaf, hash_with_sibling))
+    PathCache::default().compute_root(leaf, index, proof)
+}
+
+/// The children and the parent that were last hashed at each height. The proofs of consecutive
+/// leaves share all but one of them on average.
+#[derive(Default)]
+pub(crate) struct PathCache([Option<([Digest; 2], Digest)>; u8::BITS as usize]);
+
+impl PathCache {
+    /// As [`compute_root`].
+    pub fn compute_root(
+        &mut self,
+        mut node: Digest,
+        index: u8,
+        proof: &[Digest],
+    ) -> Option<Digest> {
+        for (height, &sibling) in proof.iter().enumerate() {
+            let entry = self.0.get_mut(height)?;
+            let children =
+                if (index >> height) & 1 == 0 { [node, sibling] } else { [sibling, node] };
+            entry.take_if(|(cached_children, _)| *cached_children != children);
+            node =
+                entry.get_or_insert_with(|| (children, hash_parent(&children[0], &children[1]))).1;
+        }
+        Some(node)
+    }
 }
 
 fn hash_parent(left: &Digest, right: &Digest) -> Digest {

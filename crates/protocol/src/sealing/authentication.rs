@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::merkle::{self, LEAF_PREFIX};
+use crate::merkle::{LEAF_PREFIX, PathCache};
 use crate::{AgentId, Digest, Domain, EnvelopeHeader, PublicKey, Signature, Tip};
 
 /// Keeps a recipient from testing guesses about the other envelopes whose leaves are in its proof.
@@ -57,10 +57,15 @@ impl SignatureCheck {
 
 impl Authentication {
     /// Returns `None` if the proof is malformed.
-    pub fn build_root_check(&self, leaf: Digest, sender_key: PublicKey) -> Option<SignatureCheck> {
+    pub fn build_root_check(
+        &self,
+        paths: &mut PathCache,
+        leaf: Digest,
+        sender_key: PublicKey,
+    ) -> Option<SignatureCheck> {
         Some(SignatureCheck {
             signer: self.delegation.map_or(sender_key, |delegation| delegation.process_key),
-            value: SignedValue::Root(merkle::compute_root(leaf, self.leaf_index, &self.proof)?),
+            value: SignedValue::Root(paths.compute_root(leaf, self.leaf_index, &self.proof)?),
             signature: self.root_signature,
         })
     }

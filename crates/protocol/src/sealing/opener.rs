@@ -8,6 +8,7 @@ use super::CACHE_CAPACITY;
 use super::authentication::{Authentication, SignatureCheck, hash_leaf};
 use super::transport_key::{TransportKey, WrappedKey};
 use crate::collections::Cache;
+use crate::merkle::PathCache;
 use crate::{DecryptionKey, Digest, Envelope, Instant, PublicKey, codec, parallel};
 
 pub struct OpenRequest {
@@ -32,6 +33,7 @@ pub struct Opener {
     transport_keys: Cache<Digest, TransportKey>,
     valid_delegations: Cache<SignatureCheck, ()>,
     valid_roots: Cache<SignatureCheck, ()>,
+    paths: PathCache,
 }
 
 /// The envelopes of one tree arrive close together, so few roots are worth keeping.
@@ -52,6 +54,7 @@ impl Default for Opener {
             transport_keys: Cache::new(CACHE_CAPACITY),
             valid_delegations: Cache::new(CACHE_CAPACITY),
             valid_roots: Cache::new(ROOT_CACHE_CAPACITY),
+            paths: PathCache::default(),
         }
     }
 }
@@ -73,7 +76,7 @@ impl Opener {
                 )
             });
         let mut results: Vec<_> = std::iter::zip(requests, transport_keys)
-            .map(|(request, key)| decrypt_envelope(request, key))
+            .map(|(request, key)| decrypt_envelope(&mut self.paths, request, key))
             .collect();
         reject_invalid(&mut self.valid_delegations, &mut results, |unverified| {
             unverified.delegation_check
@@ -91,6 +94,7 @@ fn compute_key_id(request: &OpenRequest) -> Digest {
 }
 
 fn decrypt_envelope(
+    paths: &mut PathCache,
     request: OpenRequest,
     transport_key: Option<TransportKey>,
 ) -> Result<Unverified, OpenError> {
@@ -104,7 +108,7 @@ fn decrypt_envelope(
     Ok(Unverified {
         content: plaintext.slice_ref(content),
         root_check: authentication
-            .build_root_check(leaf, request.sender_key)
+            .build_root_check(paths, leaf, request.sender_key)
             .ok_or(OpenError::InvalidSignature)?,
         delegation_check: authentication.build_delegation_check(&header, request.sender_key),
     })
