@@ -16,8 +16,6 @@ use crate::store::{Direction, KeyRange, StoreError, Write};
 
 /// An estimate of the size of one entry in a map that is partly full.
 const ROW_OVERHEAD_BYTES: usize = 112;
-/// Such a value is a payload, which is usually deleted soon.
-const MIN_LARGE_VALUE_BYTES: usize = 64 << 10;
 
 /// `None` hides the row in older layers.
 type Rows = HashMap<Bytes, Option<Bytes>>;
@@ -28,7 +26,6 @@ pub struct Memtable {
     /// Indexed by table number.
     tables: Vec<TableRows>,
     memory_bytes: usize,
-    large_value_bytes: usize,
 }
 
 #[derive(Default)]
@@ -55,10 +52,7 @@ impl Memtable {
             self.tables.resize_with(table_number + 1, TableRows::default);
         }
         self.memory_bytes += key.len() + value.as_ref().map_or(0, Bytes::len);
-        self.large_value_bytes += measure_large_value(&value);
-        let previous = self.tables[table_number].rows.insert(key, value);
-        self.large_value_bytes -= previous.as_ref().map_or(0, measure_large_value);
-        match previous {
+        match self.tables[table_number].rows.insert(key, value) {
             None => self.memory_bytes += ROW_OVERHEAD_BYTES,
             Some(Some(old)) if old.len() > MAX_ARENA_VALUE_BYTES => self.memory_bytes -= old.len(),
             // Other rows usually keep the arena's chunk allocated.
@@ -68,11 +62,6 @@ impl Memtable {
 
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes
-    }
-
-    /// The part of [`Memtable::memory_bytes`] that large values take.
-    pub fn large_value_bytes(&self) -> usize {
-        self.large_value_bytes
     }
 
     pub fn sort_table(&self, table_number: u8) -> Option<SortedRows<'_>> {
@@ -124,8 +113,4 @@ impl<'a, I: Iterator<Item = (&'a [u8], Value<'a>)>> Cursor for MemtableCursor<'a
 
 fn convert_row<'a>((key, value): (&'a Bytes, &'a Option<Bytes>)) -> (&'a [u8], Value<'a>) {
     (key, value.as_deref().map_or(Value::Deleted, Value::Inline))
-}
-
-fn measure_large_value(value: &Option<Bytes>) -> usize {
-    value.as_ref().map(Bytes::len).filter(|length| *length >= MIN_LARGE_VALUE_BYTES).unwrap_or(0)
 }

@@ -20,9 +20,6 @@ use crate::store::{Batch, CommitNumber, StoreError};
 const MAX_MEMTABLE_BYTES: usize = 16 << 20;
 /// A generation ends at this log size, which bounds the replay at the next start.
 const MAX_GENERATION_BYTES: usize = 32 << 20;
-/// Large values up to this size count towards neither limit, so that a message in transit is
-/// delivered and deleted before a checkpoint writes it again.
-const MAX_EXEMPT_BYTES: usize = 64 << 20;
 /// A generation of this size also ends after [`CHECKPOINT_DELAY`], so idle stores stay small.
 const MIN_GENERATION_BYTES: usize = 256 << 10;
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
@@ -181,9 +178,7 @@ impl Writer {
 
     /// Returns whether the current generation has reached `factor` times one of its limits.
     fn exceeds_limits(&self, factor: usize) -> bool {
-        let memtable = &self.layers.lock().active;
-        let exempt_bytes = memtable.large_value_bytes().min(MAX_EXEMPT_BYTES);
-        self.generation_bytes >= factor * MAX_GENERATION_BYTES + exempt_bytes
-            || memtable.memory_bytes() >= factor * MAX_MEMTABLE_BYTES + exempt_bytes
+        self.generation_bytes >= factor * MAX_GENERATION_BYTES
+            || self.layers.lock().active.memory_bytes() >= factor * MAX_MEMTABLE_BYTES
     }
 }
