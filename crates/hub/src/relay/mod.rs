@@ -111,7 +111,7 @@ impl Relay {
                 }
             }
             (RelayFrame::Acknowledge(acks), LinkRole::Node | LinkRole::OutboundHub(_)) => {
-                self.transmitter.record_answers(link, &acks);
+                self.transmitter.record_answer(link);
                 let mut received_at = None;
                 for ack in acks {
                     if let Some(in_flight) =

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::lane::{Lane, LaneSelector, PerLane};
-use zoweave_protocol::wire::relay::{RelayFrame, Transfer, TransferAck, WINDOW_BYTES};
+use zoweave_protocol::wire::relay::{RelayFrame, Transfer, WINDOW_BYTES};
 use zoweave_protocol::{Envelope, Instant};
 use zoweave_runtime::{Io, LinkId};
 
@@ -142,10 +142,9 @@ impl Transmitter {
         !is_silent
     }
 
-    pub fn record_answers(&mut self, link: LinkId, acks: &[TransferAck]) {
+    pub fn record_answer(&mut self, link: LinkId) {
         if let Some(window) = self.windows.get_mut(&link) {
             (window.silent_since, window.is_probed) = (None, false);
-            acks.iter().for_each(|ack| window.lanes.record_answer(ack.tag));
         }
     }
 
@@ -179,6 +178,7 @@ impl Transmitter {
     pub fn remove_transfer(&mut self, id: TransferId) -> Option<InFlight> {
         let window = self.windows.get_mut(&id.link)?;
         let in_flight = window.in_flight.remove(&id.tag)?;
+        window.lanes.record_answer(id.tag);
         window.in_flight_bytes[in_flight.lane] -= in_flight.size_bytes;
         if in_flight.cut_through.is_some() {
             self.cut_through_bytes[in_flight.lane] -= in_flight.size_bytes;
@@ -187,6 +187,7 @@ impl Transmitter {
     }
 
     /// Removes the link's unanswered transfers from the selected queues, in transmission order.
+    /// Later copies may overtake them, which is safe towards a node: one process gets both.
     pub fn remove_transfers(
         &mut self,
         link: LinkId,
