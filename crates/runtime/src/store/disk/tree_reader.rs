@@ -16,14 +16,18 @@ use super::segment::Pointer;
 use super::tree::Tree;
 use crate::store::{Direction, KeyRange, StoreError};
 
-/// About 5 MiB. A miss usually costs a read from the page cache.
+/// About 5 MiB each for data and index blocks. A miss usually costs a read from the page cache.
 const BLOCK_CACHE_CAPACITY: usize = 512;
 /// At most 16 MiB, for 8 million rows. In a larger store a lookup also reads some filters.
 const FILTER_CACHE_CAPACITY: usize = 4096;
 
+type BlockCache = RefCell<Cache<Pointer, Arc<Block>>>;
+
 pub struct TreeReader {
     pub tree: Arc<Tree>,
-    blocks: RefCell<Cache<Pointer, Arc<Block>>>,
+    data_blocks: BlockCache,
+    /// Random reads would evict these from a shared cache, and then need two reads each.
+    index_blocks: BlockCache,
     filters: RefCell<Cache<Pointer, Vec<u8>>>,
 }
 
@@ -45,8 +49,8 @@ impl TreeReader {
     }
 
     fn with_capacities(tree: Arc<Tree>, block_count: usize, filter_count: usize) -> Self {
-        let (blocks, filters) = (Cache::new(block_count), Cache::new(filter_count));
-        Self { tree, blocks: blocks.into(), filters: filters.into() }
+        let [data_blocks, index_blocks] = [block_count; 2].map(|count| Cache::new(count).into());
+        Self { tree, data_blocks, index_blocks, filters: Cache::new(filter_count).into() }
     }
 
     /// Converts the newest value of `key` in the runs from `first_run_index` on.
@@ -62,7 +66,7 @@ impl TreeReader {
             if *partition.first_key > *key || !self.check_filter(partition.filter, hash)? {
                 continue;
             }
-            let index_block = self.read_block(partition.index)?;
+            let index_block = self.read_index_block(partition)?;
             let block = self.read_data_block(&index_block, index_block.find_index(key))?;
             if let Some((found_key, value)) = block.get_entry(block.find_index(key))
                 && found_key == key
@@ -104,11 +108,15 @@ impl TreeReader {
 
     fn read_data_block(&self, index_block: &Block, index: usize) -> Result<Arc<Block>, StoreError> {
         let (_, pointer) = index_block.get_entry(index).unwrap_or_default();
-        self.read_block(codec::decode(pointer)?)
+        self.read_block(&self.data_blocks, codec::decode(pointer)?)
     }
 
-    fn read_block(&self, pointer: Pointer) -> Result<Arc<Block>, StoreError> {
-        let mut blocks = self.blocks.borrow_mut();
+    fn read_index_block(&self, partition: &Partition) -> Result<Arc<Block>, StoreError> {
+        self.read_block(&self.index_blocks, partition.index)
+    }
+
+    fn read_block(&self, cache: &BlockCache, pointer: Pointer) -> Result<Arc<Block>, StoreError> {
+        let mut blocks = cache.borrow_mut();
         if let Some(block) = blocks.get(&pointer) {
             return Ok(block.clone());
         }
@@ -169,7 +177,7 @@ impl Cursor for RunCursor<'_> {
                 let indexes = self.find_indexes(&block);
                 self.data_block = Some((block, indexes));
             } else if let Some(partition) = take_next(&mut self.partitions, self.direction) {
-                let block = self.reader.read_block(partition.index)?;
+                let block = self.reader.read_index_block(partition)?;
                 // The first block whose last key is past the range can also have keys within it.
                 let Range { start, end } = self.find_indexes(&block);
                 let indexes = start..block.entry_count().min(end + 1);
