@@ -255,16 +255,20 @@ impl Archive {
     /// it can be valid. A dishonest origin must not be able to make that appear so, by misdating
     /// its bulletin, by exhausting its quota, or by giving other hubs other versions first.
     pub fn is_covered(&mut self, context: &Context, event: &KeyEvent) -> bool {
-        let (now, max_offset) = (context.io.now.wall, get_retention(context) / 2);
         self.list_versions(event).collect::<Vec<_>>().into_iter().any(|key| {
-            let Entry { id, origin, .. } = self.entries[&key.2];
-            let is_reliable = origin == context.hub_id
-                || (!self.is_using_reserve(origin, Quota::Rotations)
-                    && self.count_versions(event, origin) < MAX_VERSION_COUNT);
-            is_reliable
-                && (now - max_offset..=now + max_offset).contains(&id.issued_at)
+            self.is_covered_by(context, event, self.entries[&key.2].id)
                 && self.read_event(&context.io.store, event.agent(), key).as_ref() == Some(event)
         })
+    }
+
+    /// As [`Self::is_covered`], for the stored bulletin `id`, which is known to contain `event`.
+    pub fn is_covered_by(&self, context: &Context, event: &KeyEvent, id: BulletinId) -> bool {
+        let (now, max_offset) = (context.io.now.wall, get_retention(context) / 2);
+        let origin = self.entries[&self.numbers[&id]].origin;
+        let is_reliable = origin == context.hub_id
+            || (!self.is_using_reserve(origin, Quota::Rotations)
+                && self.count_versions(event, origin) < MAX_VERSION_COUNT);
+        is_reliable && (now - max_offset..=now + max_offset).contains(&id.issued_at)
     }
 
     fn add_entry(&mut self, id: BulletinId, origin: HubId, charged_bytes: u64) -> BulletinNumber {

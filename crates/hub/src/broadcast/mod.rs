@@ -267,7 +267,10 @@ impl Broadcast {
                 context.reject_link(link, format!("bulletin {} does not verify", id.digest));
             } else if self.store_bulletin(context, route, id, &bulletin, &content) {
                 match content {
-                    BulletinContent::Rotations(events) => rotations.extend(events),
+                    BulletinContent::Rotations(mut events) => {
+                        events.retain(|event| !self.cancel_publication(context, event, id));
+                        rotations.extend(events);
+                    }
                     BulletinContent::Evidence(evidence) => {
                         witness.store_evidence(context, evidence);
                     }

@@ -102,6 +102,24 @@ impl Broadcast {
         }
     }
 
+    /// Returns true if this hub has verified `event`, and was waiting for a bulletin such as `id`.
+    pub(super) fn cancel_publication(
+        &mut self,
+        context: &mut Context,
+        event: &KeyEvent,
+        id: BulletinId,
+    ) -> bool {
+        let key = (event.agent(), event.sequence_number());
+        let is_covered = self.publisher.timers.contains(&key)
+            && context.io.store.get(&UNPUBLISHED, &key).as_ref() == Some(event)
+            && self.archive.is_covered_by(context, event, id);
+        if is_covered {
+            self.publisher.timers.cancel(&key);
+            context.io.store.delete(&UNPUBLISHED, &key);
+        }
+        is_covered
+    }
+
     pub(super) fn handle_log_extended(
         &mut self,
         context: &mut Context,
