@@ -23,7 +23,7 @@ use crate::witness::{LogSource, Witness};
 /// pause goes out at once.
 const URGENT_INTERVAL: Duration = Duration::from_millis(10);
 /// The same for routine rotations. Each bulletin costs every hub a signature check and a disk sync.
-const ROUTINE_INTERVAL: Duration = Duration::from_millis(100);
+const ROUTINE_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the first cosigner waits for a connected home hub's bulletin.
 const HOME_TIMEOUT: Duration = Duration::from_millis(500);
 /// A home hub needs longer for a burst, and every hub would pay for the cosigners' copies of it.

@@ -23,6 +23,9 @@ pub(super) const NO_EVENTS: u32 = u32::MAX;
 /// While proposals overlap, rounds that are not full start this far apart. A round costs the group
 /// 50 frames and 6 syncs however small it is. journal/rounds.md has the measurements.
 const ROUND_SPACING: Duration = Duration::from_millis(10);
+/// Under a stream of rotations the spacing grows by this much for each event of the previous round.
+const SPACING_PER_EVENT: Duration = Duration::from_millis(5);
+const MAX_ROUND_SPACING: Duration = Duration::from_millis(40);
 /// At `ROUND_SPACING`, this many rounds cover two round trips of 600 ms.
 const MAX_OPEN_ROUND_COUNT: usize = 128;
 /// Bounds the work that is queued at a cosigner ahead of an emergency rotation.
@@ -40,6 +43,7 @@ pub(super) struct Rounds {
     last_round_id: u64,
     last_started_at: Instant,
     last_entry_count: usize,
+    last_event_count: u32,
     rounds: BTreeMap<u64, Round>,
     /// The agent, round id and index of each open entry.
     open_entries: BTreeSet<(AgentId, u64, u8)>,
@@ -99,7 +103,11 @@ impl Rounds {
         // Waiting cannot enlarge the batch of a caller that makes one proposal at a time.
         let is_sequential = self.rounds.is_empty() && self.last_entry_count <= 1;
         let is_eager = is_sequential || self.queue.len() >= MAX_ROUND_ENTRY_COUNT;
-        let spacing = if is_eager { Duration::ZERO } else { ROUND_SPACING };
+        let spacing = if is_eager {
+            Duration::ZERO
+        } else {
+            (SPACING_PER_EVENT * self.last_event_count).clamp(ROUND_SPACING, MAX_ROUND_SPACING)
+        };
         (has_window && !self.queue.is_empty()).then(|| self.last_started_at + spacing)
     }
 
@@ -232,6 +240,7 @@ impl Rounds {
         self.last_round_id += 1;
         self.last_started_at = context.io.now.monotonic;
         self.last_entry_count = updates.len();
+        self.last_event_count = updates.iter().map(|update| update.events.len() as u32).sum();
         let round_id = self.last_round_id;
         let entries = updates.iter().zip(0..=u8::MAX);
         self.open_entries.extend(entries.map(|(update, index)| (update.agent, round_id, index)));
