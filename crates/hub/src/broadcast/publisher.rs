@@ -40,6 +40,8 @@ pub(super) struct Publisher {
     new_rotations: Vec<KeyEvent>,
     /// Due rotations that wait until the hub is synchronized.
     held_rotations: HashSet<(AgentId, u32)>,
+    /// The rotations that are scheduled only because another version has appeared.
+    contested_rotations: HashSet<(AgentId, u32)>,
     last_published_at: Option<Instant>,
 }
 
@@ -49,6 +51,7 @@ impl Publisher {
             timers: Timers::new(),
             new_rotations: Vec::new(),
             held_rotations: HashSet::default(),
+            contested_rotations: HashSet::default(),
             last_published_at: None,
         };
         for (key, _) in context.io.store.scan(&UNPUBLISHED, .., usize::MAX) {
@@ -94,12 +97,16 @@ impl Publisher {
 
 impl Broadcast {
     /// Has `event`, which the caller has verified, published unless another hub does so in time.
-    pub(crate) fn schedule_rotation(&mut self, context: &mut Context, event: &KeyEvent) {
+    /// Returns false if one has already.
+    pub(crate) fn schedule_rotation(&mut self, context: &mut Context, event: &KeyEvent) -> bool {
         let (key, event) = ((event.agent(), event.sequence_number()), event.without_receipt());
-        if event.sequence_number() > 0 && !self.archive.is_covered(context, &event) {
+        let is_needed = event.sequence_number() > 0 && !self.archive.is_covered(context, &event);
+        if is_needed {
+            self.publisher.contested_rotations.swap_remove(&key);
             context.io.store.put(&UNPUBLISHED, &key, &event);
             self.publisher.new_rotations.push(event);
         }
+        is_needed
     }
 
     /// Returns true if this hub has verified `event`, and was waiting for a bulletin such as `id`.
@@ -146,14 +153,13 @@ impl Broadcast {
         contested: &KeyEvent,
     ) {
         let max_count = MAX_LATER_EVENT_SPAN as usize;
-        let events = witness.read_log(
-            context,
-            contested.agent(),
-            contested.sequence_number(),
-            max_count + 1,
-        );
-        if let Some(event) = events.first().filter(|_| events.len() <= max_count) {
-            self.schedule_rotation(context, event);
+        let key @ (agent, sequence_number) = (contested.agent(), contested.sequence_number());
+        let events = witness.read_log(context, agent, sequence_number, max_count + 1);
+        if let Some(event) = events.first().filter(|_| events.len() <= max_count)
+            && !context.io.store.contains(&UNPUBLISHED, &key)
+            && self.schedule_rotation(context, event)
+        {
+            self.publisher.contested_rotations.insert(key);
         }
     }
 
@@ -212,10 +218,11 @@ impl Broadcast {
             return None;
         }
         context.io.store.delete(&UNPUBLISHED, &key);
+        let is_contested = self.publisher.contested_rotations.swap_remove(&key);
         if is_covered {
             return None;
         }
-        Some((self.shares.admit_event(context, witness, &event)?, event))
+        Some((self.shares.admit_event(context, witness, &event, is_contested)?, event))
     }
 
     fn publish_content(&mut self, context: &mut Context, content: BulletinContent) {

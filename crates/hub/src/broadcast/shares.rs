@@ -54,6 +54,8 @@ enum Content {
     EmergencyRotations,
     /// It has its own quota, and so its own pools.
     Evidence,
+    /// Any hub can make a group publish these again, so they must not use up another account.
+    ContestedRotations,
 }
 
 /// The bytes published within the retention.
@@ -80,8 +82,10 @@ impl Shares {
         context: &mut Context,
         witness: &Witness,
         event: &KeyEvent,
+        is_contested: bool,
     ) -> Option<Account> {
         let content = match event.claims_reason(RotationReason::Emergency) {
+            _ if is_contested => Content::ContestedRotations,
             true => Content::EmergencyRotations,
             false => Content::OrdinaryRotations,
         };
@@ -186,6 +190,7 @@ impl Account {
             Content::OrdinaryRotations => "ordinary rotations",
             Content::EmergencyRotations => "emergency rotations",
             Content::Evidence => "evidence",
+            Content::ContestedRotations => "contested rotations",
         };
         let hub = context.federation.format_hub_name(self.pool.unwrap_or(context.hub_id));
         let party = match (self.invitation, self.pool) {

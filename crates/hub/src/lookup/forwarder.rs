@@ -150,7 +150,9 @@ impl Lookup {
                     if self.limiter.admit_fallback(context, events.len())
                         && KeyState::from_log(&events).is_ok()
                     {
-                        events.iter().for_each(|event| broadcast.schedule_rotation(context, event));
+                        for event in &events {
+                            broadcast.schedule_rotation(context, event);
+                        }
                     }
                     let result =
                         SubmissionResult::from_outcome(tag, SubmissionOutcome::Unreachable);

@@ -2,6 +2,7 @@
 
 use zoweave_client::types::{AgentState, RotateRequest};
 use zoweave_hub::{Command, Reply};
+use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::{AgentId, AlertKind, Settings};
@@ -47,6 +48,12 @@ fn exhaust_shares(simulation: &mut Simulation, agent: &Agent) {
     for request in [RotateRequest::default(), RotateRequest::emergency(false)] {
         flood_rotations(simulation, agent, &request, FLOOD_ROTATION_COUNT);
     }
+}
+
+fn expire_rotations(simulation: &mut Simulation) {
+    let retention_ms = (2 * Settings::default().notice_ttl).as_millis() as i64;
+    simulation.hosts().for_each(|host| simulation.set_clock_offset(host, retention_ms));
+    simulation.run_for(61 * SECOND);
 }
 
 /// Rotates `agent`, and returns whether Bob's node learns of it within 2 s.
@@ -149,9 +156,7 @@ fn used_share_spares_emergencies_survives_a_crash_and_expires() {
     assert!(!is_rotation_pushed(&mut simulation, &alice, RotateRequest::default()));
     assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::emergency(false)));
 
-    let retention_ms = (2 * Settings::default().notice_ttl).as_millis() as i64;
-    simulation.hosts().for_each(|host| simulation.set_clock_offset(host, retention_ms));
-    simulation.run_for(61 * SECOND);
+    expire_rotations(&mut simulation);
     assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::default()));
 }
 
@@ -213,4 +218,28 @@ fn invitation_that_forks_its_agents_displaces_no_other_evidence() {
 
     assert!(!has_evidence(&mut simulation, agents[19].id));
     assert!(has_evidence(&mut simulation, agents[20].id));
+}
+
+#[test]
+fn hub_that_contests_old_events_does_not_use_up_their_invitations_share() {
+    let (mut simulation, alice, _) = start_with_small_quota();
+    let mut logs = Vec::new();
+    for index in 0..4 {
+        let agent = simulation.create_agent(0, &format!("agent{index}"));
+        flood_rotations(&mut simulation, &agent, &RotateRequest::default(), 15);
+        logs.push(copy_keys(&mut simulation, &agent, ALICE_HUB).log.split_off(1));
+    }
+    expire_rotations(&mut simulation);
+
+    let link = connect_as_hub(&mut simulation, OTHER_HUB, ALICE_HUB);
+    let issued_at = simulation.wall_time() + 2 * Settings::default().notice_ttl;
+    for (log, variant) in logs.iter().flat_map(|log| [(log, 1), (log, 2)]) {
+        let versions = log.iter().map(|event| corrupt_event(event, variant));
+        let content = BulletinContent::Rotations(versions.collect());
+        let bulletin = Bulletin::sign(&content, issued_at, simulation.hub_key(OTHER_HUB));
+        simulation.send_frame(link, BroadcastFrame::Publish(vec![bulletin.into()]));
+    }
+    simulation.run_for(5 * SECOND);
+
+    assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::default()));
 }
