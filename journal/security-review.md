@@ -54,15 +54,14 @@ The removal now lifts the bound too.
 
 ## Not fixed
 
+Four findings about the broadcast quota, a group's logs, an invitation's requests and MCP calls were fixed later
+([limits.md](limits.md)).
+
 | Finding | What a fix needs |
 |---|---|
-| With the default rate limits, one invitation can use up the broadcast quota of its hub and its cosigners. Their agents' revocations then take up to `notice_ttl`. This is the most serious one left. | A share of the quota per invitation that cosigners can check. They do not know invitations. |
 | Records and counters are unsigned, so one cosigner can hide a restore, force recoveries or hide an agent from discovery. | The home hub's signature on each record, verified during catch-up. |
-| A group member can create any number of logs at the others. | A quota per group, which must be equal at all members. |
-| An invitation's links, watch requests and agent listings have no rate limit. | Buffer and CPU accounts per invitation. |
 | A sender can fill an inbox for up to 7 days, and its log is pinned before the block list is read. | Inbox accounts per sender, and expiry of pins. |
 | A node does not verify the notice in its own attach verdict, so a home hub can fake `witnessed`. Peers verify it, and an emergency rotation goes to the cosigners anyway. | Four signature checks per round on the recovery path. |
-| The MCP specification asks servers to rate-limit tools. Only the node's backpressure does. | A default rate that suits agents without a user. |
 
 The API reads a token file on each request. That stays: it is why a revocation needs no signal and survives a restore,
 and a token's name cannot leave its directory.
