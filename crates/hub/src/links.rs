@@ -118,11 +118,6 @@ impl Links {
         }
     }
 
-    /// Returns whether `hub` has sent its hello on the open outbound link.
-    pub fn has_hello(&self, hub: HubId) -> bool {
-        self.peers.get(&hub).is_some_and(|peer| peer.connected_process.is_some())
-    }
-
     /// Returns whether the last link to `hub` has failed, and the next dial is being delayed.
     pub fn is_in_backoff(&self, hub: HubId) -> bool {
         self.peers.get(&hub).is_some_and(|peer| peer.state == DialState::Backoff)

@@ -41,9 +41,7 @@ impl Routes<'_> {
             Destination::Mailbox(agent) => {
                 self.sessions.get_attached_link(agent).filter(|_| self.broadcast.is_synchronized())
             }
-            Destination::Peer(hub) => {
-                context.connect_to_hub(hub).filter(|_| context.links.has_hello(hub))
-            }
+            Destination::Peer(hub) => context.connect_to_hub(hub),
         }
     }
 

@@ -166,8 +166,8 @@ impl Relay {
             }
             Event::PeerIdentified { hub, process_id, link } => {
                 self.restarts.handle_hello(context, hub, process_id, link);
-                self.scheduler.wake_destination(Destination::Peer(hub));
             }
+            Event::PeerConnected { hub } => self.scheduler.wake_destination(Destination::Peer(hub)),
             Event::PeerDisconnected { hub } => {
                 self.restarts.handle_disconnect(context, hub);
                 // Looking for the link of a waiting queue requests the next dial.

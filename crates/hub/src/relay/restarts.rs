@@ -91,7 +91,7 @@ impl RestartNotifier {
         if previous_process != Some(process_id) {
             peer.registrations.clear();
         }
-        // The first process id seen is no restart: no envelope goes to a hub before its hello.
+        // The first process id seen is no restart: a hub acknowledges nothing before its hello.
         if previous_process.is_some_and(|id| id != process_id) {
             for link in std::mem::take(&mut peer.sender_links) {
                 context.io.send_early(link, RelayFrame::HubRestarted { hub });

@@ -1,5 +1,7 @@
 //! Two hubs that share no group and are not neighbors, so that only traffic opens their link.
 
+use std::time::Duration;
+
 use zoweave_client::types::RotateRequest;
 use zoweave_hub::{Command, Reply};
 use zoweave_protocol::Frame;
@@ -142,4 +144,18 @@ fn only_four_neighbors_offer_a_rotation_at_once() {
     assert_eq!(offer_count.get(), 4);
     simulation.run_for(2 * SECOND);
     assert!(offer_count.get() >= 8);
+}
+
+#[test]
+fn first_message_between_two_hubs_waits_for_one_dial_only() {
+    const LATENCY: Duration = Duration::from_millis(100);
+    let (mut simulation, alice, bob, _) = start_distant_pair();
+    let carol = simulation.create_agent(bob.node, "carol");
+    simulation.run_for(360 * SECOND);
+    simulation.timing_mut().link_latency = LATENCY..=LATENCY;
+    let sent_at = simulation.now();
+    exchange_message(&mut simulation, &alice, &carol);
+    // A simulated dial takes 2 hops. The lookup and the message each take 3 hops and 3 back.
+    let hop_count = simulation.now().duration_since(sent_at).as_millis() / LATENCY.as_millis();
+    assert_eq!(hop_count, 14);
 }
