@@ -54,7 +54,7 @@ mass rotation. Charges are saved once per MiB or minute, so a rotation writes no
 |---|---|
 | A fixed number of logs per group, as the review proposed | One log can take 26 MB, so it bounds no disk. A cosigner could fill it, after which the home hub could never create an agent. |
 | A quota per member that introduces logs | Honest members pass the flood on, and are charged for it. |
-| Every new log needs the home hub's [record proof](signed-records.md) | Our first plan, and unsafe. Cosigners do not verify the proofs in a proposal. A dishonest home hub could send invalid ones, and each restored cosigner would then lose the log. |
+| Every new log needs the home hub's [record proof](../docs/protocol/groups.md#signed-records) | Our first plan, and unsafe. Cosigners do not verify the proofs in a proposal. A dishonest home hub could send invalid ones, and each restored cosigner would then lose the log. |
 | The proof, except during a catch-up; and at most half of a cosigner's free disk per group | Chosen. |
 
 The quota need not be equal at all members, because a cosigner beyond it behaves as if the frames were lost. Our first
