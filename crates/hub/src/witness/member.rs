@@ -210,6 +210,10 @@ impl<R: Role + ?Sized> Member<R> {
             role.handle_counters_merged(context, replica);
         }
         role.flush(context, replica, budget);
+        // A pass ends by emptying the cache, which the pulls and the logins after them need.
+        if catch_up.has_pulls() && !catch_up.state().is_current() {
+            replica.postpone_rehash(now);
+        }
         replica.rehash_if_due(context, budget);
 
         let backlog_timeout = (frames.has_frames() || budget.is_exhausted()).then_some(now);

@@ -37,7 +37,8 @@ struct SignedFields {
 /// remember the result, and applying or merging an event computes a result that is still missing.
 pub fn start_verification<'a>(events: impl IntoIterator<Item = &'a KeyEvent>) {
     // Weak references keep discarded events from building up a backlog.
-    let events = events.into_iter().map(|event| Arc::downgrade(&event.signed)).collect();
+    let unverified = events.into_iter().filter(|event| event.signed.verification.get().is_none());
+    let events = unverified.map(|event| Arc::downgrade(&event.signed)).collect();
     parallel::precompute(events, |event| {
         if let Some(event) = event.upgrade() {
             let _ = event.verify_signature();

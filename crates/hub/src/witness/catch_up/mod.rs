@@ -84,6 +84,10 @@ impl CatchUp {
         self.merged.keys().copied().filter(|member| *member != self.member).collect()
     }
 
+    pub fn has_pulls(&self) -> bool {
+        !self.pulls.is_empty()
+    }
+
     pub fn count_pending_buckets(&self) -> usize {
         self.pulls.values().map(Pull::count_pending_buckets).max().unwrap_or(0)
     }

@@ -123,6 +123,10 @@ impl Replica {
         true
     }
 
+    pub fn postpone_rehash(&mut self, now: Instant) {
+        self.buckets.rehash_at = Some(now + REHASH_DELAY);
+    }
+
     pub fn rehash_if_due(&mut self, context: &mut Context, budget: &mut Budget) {
         let now = context.io.now.monotonic;
         if self.buckets.rehash_at.is_some_and(|rehash_at| rehash_at <= now)
