@@ -187,9 +187,8 @@ impl Witness {
         from: u32,
         limit: usize,
     ) -> Vec<KeyEvent> {
-        let replica = self.find_agent(context, agent).map(|(replica, _)| replica);
-        replica
-            .map(|replica| replica.read_log(&context.io.store, agent, from, limit))
+        self.find_agent(context, agent)
+            .map(|(replica, entry)| replica.read_log(&context.io.store, &entry, from, limit))
             .unwrap_or_default()
     }
 

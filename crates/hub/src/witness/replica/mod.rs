@@ -46,6 +46,8 @@ const MOVED_AGENTS: Table<AgentId, ()> = Table::new(15, "moved_agents");
 const ROW_BYTES: u64 = 512;
 /// The estimate is saved each time it has grown by this much, so most rotations write no extra row.
 const SIZE_SAVE_INTERVAL_BYTES: u64 = 1 << 20;
+/// A scan reads a block of every run and sorts the unsorted rows, so a few point reads are cheaper.
+const MAX_POINT_READ_COUNT: usize = 4;
 
 /// What a group stores about an agent besides its events.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -217,10 +219,17 @@ impl Replica {
     pub fn read_log(
         &self,
         store: &Store,
-        agent: AgentId,
+        entry: &AgentEntry,
         from: u32,
         limit: usize,
     ) -> Vec<KeyEvent> {
+        let (agent, sequence_numbers) =
+            (entry.key_state.agent, (from..entry.log_length()).take(limit));
+        if sequence_numbers.len() <= MAX_POINT_READ_COUNT {
+            return sequence_numbers
+                .map_while(|number| self.get_event(store, agent, number))
+                .collect();
+        }
         let range = (self.row.number, agent, from)..=(self.row.number, agent, u32::MAX);
         store.scan(&EVENTS, range, limit).into_iter().map(|(_, event)| event).collect()
     }

@@ -67,21 +67,23 @@ impl<'a> UpdateBatch<'a> {
     }
 
     fn push_update(&mut self, entry: AgentEntry, from: u32) {
+        let limit = if entry.is_duplicitous || self.is_full() { 0 } else { EVENTS_PER_PAGE };
+        let events = self.replica.read_log(self.store, &entry, from, limit);
         let AgentEntry { key_state, record, login_marker, record_proof, is_duplicitous, .. } =
             entry;
         let (agent, tip) = (key_state.agent, key_state.tip);
-        let mut update =
-            AgentUpdate { record, login_marker, record_proof, ..AgentUpdate::new(agent, tip) };
+        let mut update = AgentUpdate {
+            events,
+            record,
+            login_marker,
+            record_proof,
+            ..AgentUpdate::new(agent, tip)
+        };
         if is_duplicitous && self.is_full() {
             // No log contains this tip, so the receiver asks again and then gets the evidence.
             update.tip.sequence_number = u32::MAX;
         } else if is_duplicitous {
             update.evidence = evidence::get_evidence(self.store, agent);
-        } else if from == tip.sequence_number && !self.is_full() {
-            // This is the usual case, and a point read is cheaper than a scan.
-            update.events.extend(self.replica.get_event(self.store, agent, from));
-        } else if from < tip.sequence_number && !self.is_full() {
-            update.events = self.replica.read_log(self.store, agent, from, EVENTS_PER_PAGE);
         }
         self.size_bytes += codec::compute_encoded_size(&update);
         self.updates.push(update);
