@@ -60,14 +60,14 @@ impl AgentReads {
 
     /// Whether the group's counters are merged from a read quorum.
     pub fn has_quorum(&self, replica: &Replica) -> bool {
-        self.requested_counts.len() >= replica.read_quorum().max(1)
+        self.requested_counts.len() >= compute_quorum(replica)
     }
 
     /// Records that the replica holds all that `cosigner` had for `agent` when it replied.
     pub fn record_merge(&mut self, replica: &Replica, cosigner: HubId, agent: AgentId) {
         let read_quorum = match mutation::is_removed(Rule::AgentReadNeedsQuorum) {
             true => 1,
-            false => replica.group.threshold().max(replica.read_quorum()),
+            false => compute_quorum(replica),
         };
         if let Some(cosigners) = self.agents.get_mut(&agent)
             && !cosigners.contains(&cosigner)
@@ -118,4 +118,8 @@ impl AgentReads {
             }
         }
     }
+}
+
+fn compute_quorum(replica: &Replica) -> usize {
+    replica.group.threshold().max(replica.read_quorum())
 }
