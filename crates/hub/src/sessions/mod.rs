@@ -10,12 +10,11 @@
 mod epochs;
 mod intake;
 mod limits;
-mod login_turns;
+mod login_grants;
 mod logins;
 mod nodes;
 mod probes;
 mod registrations;
-mod rotation_grants;
 mod verdict;
 mod waiting_mail;
 
@@ -32,19 +31,15 @@ use self::epochs::{Session, SessionState};
 use self::intake::PendingLogin;
 use self::limits::Limiter;
 pub use self::limits::SessionLimits;
-use self::login_turns::LoginTurns;
+use self::login_grants::LoginGrants;
 use self::nodes::{Admission, NodeLink};
 use self::registrations::ListRequest;
-use self::rotation_grants::RotationGrants;
 use self::waiting_mail::WaitingMail;
 use crate::witness::Witness;
 use crate::{Context, Event};
 
 /// The most logins that one step verifies, and the most that it decides: 20 ms of one core.
 const MAX_BATCH_LOGIN_COUNT: usize = 512;
-/// Idle agents get no turn while this many logins are unanswered. With cosigners 300 ms away, it
-/// admits about 4,000 logins a second.
-const MAX_UNANSWERED_LOGIN_COUNT: usize = 2560;
 
 #[derive(Default)]
 pub struct Sessions {
@@ -52,7 +47,7 @@ pub struct Sessions {
     nodes: HashMap<LinkId, NodeLink>,
     sessions: HashMap<AgentId, Session>,
     limiter: Limiter,
-    rotation_grants: RotationGrants,
+    login_grants: LoginGrants,
     unverified_logins: VecDeque<PendingLogin>,
     /// Verified logins without a verdict, at most one per link.
     waiting_logins: HashMap<AgentId, Vec<PendingLogin>>,
@@ -70,7 +65,6 @@ pub struct Sessions {
     unprobed_links: HashSet<LinkId>,
     probe_count: u64,
     waiting_mail: WaitingMail,
-    login_turns: LoginTurns,
     outgoing: Outgoing,
     timers: Timers<Timer>,
     is_stopping: bool,
@@ -129,11 +123,11 @@ impl Sessions {
                 context.reject_link(link, "a node must present an invitation first")
             }
             SessionFrame::Login(logins) => {
-                self.rotation_grants.close_grant(self.nodes[&link].process_id);
+                self.login_grants.close_grant(self.nodes[&link].process_id);
                 self.enqueue_logins(context, link, logins);
             }
-            SessionFrame::RequestRotations { rotation_count } => {
-                self.rotation_grants.add_request(link, rotation_count as usize)
+            SessionFrame::RequestLogins { login_count } => {
+                self.login_grants.add_request(link, login_count as usize)
             }
             SessionFrame::ReportVersions { mut versions, needs_confirmation } => {
                 versions.retain(|&(agent, version)| self.record_version(link, agent, version));
@@ -145,9 +139,6 @@ impl Sessions {
                 self.refresh_notices(context, witness, link, agents)
             }
             SessionFrame::ProbeReply { number } => self.handle_probe_reply(context, link, number),
-            SessionFrame::RequestLoginTurn { batch_count } => {
-                self.login_turns.add_request(link, batch_count)
-            }
             SessionFrame::Leave => self.handle_leave(context, witness, link),
             SessionFrame::ListRegistrations { owner_tag, after, known_agents } => {
                 if let Some(charge) = self.charge_link(context, link, 1) {
@@ -168,8 +159,7 @@ impl Sessions {
             | SessionFrame::Probe { .. }
             | SessionFrame::ClonesDetected(_)
             | SessionFrame::MailWaiting(_)
-            | SessionFrame::LoginTurn
-            | SessionFrame::GrantRotations { .. }
+            | SessionFrame::GrantLogins { .. }
             | SessionFrame::Left
             | SessionFrame::Registrations { .. } => {
                 context.reject_link(link, "only a hub may send this session frame")
@@ -246,14 +236,9 @@ impl Sessions {
             self.decide_logins(context, witness);
             self.answer_list_request(context, witness);
         }
-        while self.may_grant_turn(witness)
-            && let Some(link) = self.login_turns.pop_due(now)
-        {
-            context.io.send_early(link, SessionFrame::LoginTurn);
-        }
         self.send_probes(context);
         self.outgoing.send_frames(context);
-        self.grant_rotations(context, witness);
+        self.grant_logins(context, witness);
     }
 
     pub(crate) fn next_timeout(&self, witness: &Witness) -> Option<Instant> {
@@ -263,13 +248,7 @@ impl Sessions {
             .into_iter()
             .chain(self.compute_next_grant_time(witness))
             .chain(self.timers.next())
-            .chain(self.login_turns.next_turn_time().filter(|_| self.may_grant_turn(witness)))
             .min()
-    }
-
-    fn may_grant_turn(&self, witness: &Witness) -> bool {
-        witness.is_current_for_all()
-            && self.count_unanswered_logins(witness) < MAX_UNANSWERED_LOGIN_COUNT
     }
 
     fn count_unanswered_logins(&self, witness: &Witness) -> usize {

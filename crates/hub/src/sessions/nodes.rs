@@ -163,10 +163,9 @@ impl Sessions {
         self.admission.bindings.swap_remove(&link);
         let Some(node) = self.nodes.swap_remove(&link) else { return };
         self.waiting_mail.remove_link(node.process_id, link);
-        self.login_turns.remove_link(link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
-        self.rotation_grants.remove_link(link);
+        self.login_grants.remove_link(link);
         node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));
         if !self.waiting_logins.is_empty() {
             self.timers

@@ -13,7 +13,7 @@ use zoweave_protocol::{
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{LinkId, Store};
 
-use super::rotation_queue::GrantState;
+use super::login_queue::GrantState;
 use super::tables;
 use crate::keyring::Change;
 use crate::links::SlotId;

@@ -12,12 +12,12 @@ mod creation;
 mod departure;
 mod discovery;
 mod login;
+mod login_queue;
 mod notices;
 mod planner;
 mod reattachment;
 mod recovery;
 mod rotation;
-mod rotation_queue;
 mod secrets;
 mod status;
 mod tables;
@@ -42,8 +42,7 @@ use self::cosigners::Cosigners;
 use self::creation::Creation;
 use self::departure::PendingMove;
 use self::discovery::Discovery;
-use self::reattachment::Reattachment;
-use self::rotation_queue::RotationQueue;
+use self::login_queue::LoginQueue;
 use self::secrets::Secrets;
 pub use self::tables::{StoredKeys, read_log, read_stored_keys};
 use self::waiters::Waiters;
@@ -70,8 +69,9 @@ pub struct Identity {
     pending_moves: Vec<PendingMove>,
     discovery: Discovery,
     waiters: Waiters,
-    rotation_queues: HashMap<HubId, RotationQueue>,
-    reattachments: HashMap<HubId, Reattachment>,
+    login_queues: HashMap<HubId, LoginQueue>,
+    /// By hub, the agents that were attached when their link closed.
+    reattachments: HashMap<HubId, Vec<AgentId>>,
     /// The agents whose next action must be planned. An agent may be in it more than once.
     due_agents: VecDeque<AgentId>,
     /// When the last batch of due agents ran. One batch per step lets its frames leave, and other
@@ -194,7 +194,7 @@ impl Identity {
             creations: VecDeque::new(),
             discovery: Discovery::default(),
             waiters: Waiters::default(),
-            rotation_queues: HashMap::default(),
+            login_queues: HashMap::default(),
             reattachments: HashMap::default(),
             due_agents: VecDeque::new(),
             pending_moves: Vec::new(),
@@ -253,21 +253,19 @@ impl Identity {
             SessionFrame::MailWaiting(ids) => {
                 ids.into_iter().for_each(|id| self.prioritize_attach(id))
             }
-            SessionFrame::LoginTurn => self.handle_login_turn(context, link),
             SessionFrame::Left => self.finish_leaving(link),
             SessionFrame::Registrations { owner_tag, agents, next } => {
                 self.handle_registrations(context, link, owner_tag, agents, next);
             }
-            SessionFrame::GrantRotations { max_count } => {
-                self.handle_rotation_grant(context, link, max_count)
+            SessionFrame::GrantLogins { max_count } => {
+                self.handle_login_grant(context, link, max_count)
             }
             SessionFrame::Join { .. }
-            | SessionFrame::RequestRotations { .. }
+            | SessionFrame::RequestLogins { .. }
             | SessionFrame::Login(_)
             | SessionFrame::ReportVersions { .. }
             | SessionFrame::RefreshNotices(_)
             | SessionFrame::ProbeReply { .. }
-            | SessionFrame::RequestLoginTurn { .. }
             | SessionFrame::Leave
             | SessionFrame::ListRegistrations { .. } => context.io.close(link),
         }
@@ -294,7 +292,7 @@ impl Identity {
         match *event {
             Event::StopRequested => self.begin_stop(context),
             Event::LinkUp { hub, is_hub_restarted } => {
-                self.start_reattachment(context, hub, is_hub_restarted)
+                self.start_reattachment(hub, is_hub_restarted)
             }
             Event::PeerDuplicitous { agent } if self.agents.contains_key(&agent) => {
                 self.block_agent(context, agent, Mode::Duplicitous);
@@ -319,7 +317,7 @@ impl Identity {
             self.create_agents(context);
             self.run_due_agents(context);
         }
-        self.request_rotation_grants(context);
+        self.request_login_grants(context);
         self.links.flush(context);
         self.cosigners.flush(context, &self.agents);
         self.secrets.unload();
@@ -408,7 +406,7 @@ impl Identity {
                 self.settle_departure(context, id, Some(RecoveryCause::DetachedRotation))
             }
             Timer::Request(request) => self.finish_request(context, request),
-            Timer::Reattach(hub) => self.request_login_turn(context, hub),
+            Timer::Reattach(hub) => self.queue_idle_agents(hub),
             Timer::Discovery => self.discover_agents(context),
             Timer::RefreshNotices => self.refresh_notices(context),
             Timer::DeleteOldKeys => {

@@ -15,7 +15,7 @@ use zoweave_protocol::{
 };
 
 use super::agent::{Departure, build_registration};
-use super::rotation_queue::GrantState;
+use super::login_queue::GrantState;
 use super::{Identity, RecoveryCause, Timer, tables};
 use crate::keyring::{Change, JournalEntry};
 use crate::{Context, Event};

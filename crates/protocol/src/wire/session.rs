@@ -54,12 +54,6 @@ pub enum SessionFrame {
     /// Hub to node: mail waits for these agents, which the process had attached before. The node
     /// dials their links first.
     MailWaiting(Vec<AgentId>),
-    /// Node to hub: this many batches of idle agents have yet to log in. Answered by `LoginTurn`.
-    RequestLoginTurn {
-        batch_count: u32,
-    },
-    /// Hub to node: the hub has the capacity for one batch.
-    LoginTurn,
     /// Node to hub: detach every agent on this link.
     Leave,
     /// Hub to node: the group stores the final versions.
@@ -76,12 +70,12 @@ pub enum SessionFrame {
         agents: Vec<RegisteredAgent>,
         next: Option<AgentId>,
     },
-    /// Node to hub: about this many routine rotations wait to be signed.
-    RequestRotations {
-        rotation_count: u32,
+    /// Node to hub: about this many logins wait, of routine rotations or of idle agents.
+    RequestLogins {
+        login_count: u32,
     },
     /// Hub to node: the node may sign this many. The hub repeats it until the request is covered.
-    GrantRotations {
+    GrantLogins {
         max_count: u32,
     },
 }

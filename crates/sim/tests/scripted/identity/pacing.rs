@@ -113,7 +113,7 @@ fn rotations_whose_grant_was_lost_are_requested_again_on_the_next_link() {
     let mut simulation = Simulation::start(Options::default());
     create_agents(&mut simulation, 10);
     simulation.set_frame_filter(|_, _, frame| match frame {
-        Frame::Session(SessionFrame::GrantRotations { .. }) => FrameAction::Drop,
+        Frame::Session(SessionFrame::GrantLogins { .. }) => FrameAction::Drop,
         _ => FrameAction::Deliver,
     });
     let rotation = submit_rotation_of_all(&mut simulation);
@@ -131,7 +131,7 @@ fn rotations_whose_grant_was_lost_are_requested_again_on_the_next_link() {
 fn node_that_never_uses_its_grants_blocks_no_other() {
     let mut simulation = Simulation::start(Options { node_hubs: vec![0, 0], ..Options::default() });
     create_agents(&mut simulation, 10);
-    let request = SessionFrame::RequestRotations { rotation_count: u32::MAX };
+    let request = SessionFrame::RequestLogins { login_count: u32::MAX };
     simulation.inject_frame(Host::Node(1), HUB, request);
     simulation.run_for(SECOND);
 

@@ -1,8 +1,8 @@
-//! Flow control for routine rotations.
+//! Flow control for the logins that can wait: routine rotations, and idle agents after a restart.
 //!
 //! Nodes ask before they sign, and the hub grants their requests in turn while its window has room.
-//! However many nodes rotate, messages and emergency rotations thus wait behind a bounded amount of
-//! work. journal/rotation-path.md has the measurements.
+//! However many nodes ask, messages and emergency rotations thus wait behind a bounded amount of
+//! work. journal/rotation-path.md and journal/restore-path.md have the measurements.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +19,7 @@ use crate::witness::Witness;
 /// The hub grants nothing while this many logins are granted or unanswered.
 const MIN_WINDOW: usize = 512;
 /// The window grows with the duration of the fastest round, so that distant cosigners allow this rate.
-const ROTATIONS_PER_MILLISECOND: usize = 8;
+const LOGINS_PER_MILLISECOND: usize = 8;
 /// Each grant costs its node two syncs. When many nodes ask, this interval makes their batches grow.
 const GRANT_INTERVAL: Duration = Duration::from_millis(5);
 /// A busy hub has few steps, and makes at most this many grants in each.
@@ -29,10 +29,10 @@ const MAX_BURST_LENGTH: u32 = 16;
 const GRANT_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
-pub(super) struct RotationGrants {
+pub(super) struct LoginGrants {
     /// The links that wait, oldest first.
     queue: VecDeque<LinkId>,
-    /// The rotations that each link in `queue` has yet to be granted.
+    /// The logins that each link in `queue` has yet to be granted.
     requested_counts: HashMap<LinkId, usize>,
     /// Oldest first.
     open_grants: VecDeque<Grant>,
@@ -45,10 +45,10 @@ struct Grant {
     expires_at: Instant,
 }
 
-impl RotationGrants {
+impl LoginGrants {
     /// A further request on `link` replaces the earlier one, and keeps its position.
-    pub fn add_request(&mut self, link: LinkId, rotation_count: usize) {
-        if self.requested_counts.insert(link, rotation_count).is_none() {
+    pub fn add_request(&mut self, link: LinkId, login_count: usize) {
+        if self.requested_counts.insert(link, login_count).is_none() {
             self.queue.push_back(link);
         }
     }
@@ -68,7 +68,7 @@ impl RotationGrants {
         }
     }
 
-    /// Returns the link that has waited longest, and up to `max_count` of its requested rotations.
+    /// Returns the link that has waited longest, and up to `max_count` of its requested logins.
     fn pop_request(&mut self, max_count: usize) -> Option<(LinkId, usize)> {
         let link = self.queue.pop_front()?;
         let requested_count = self.requested_counts.swap_remove(&link)?;
@@ -90,29 +90,24 @@ impl RotationGrants {
 }
 
 impl Sessions {
-    pub(super) fn grant_rotations(&mut self, context: &mut Context, witness: &Witness) {
+    pub(super) fn grant_logins(&mut self, context: &mut Context, witness: &Witness) {
         let now = context.io.now.monotonic;
-        while self
-            .rotation_grants
-            .open_grants
-            .pop_front_if(|grant| grant.expires_at <= now)
-            .is_some()
-        {}
+        while self.login_grants.open_grants.pop_front_if(|grant| grant.expires_at <= now).is_some()
+        {
+        }
         // One node can sign half of the window while the group witnesses the other half.
         let max_count = compute_window(witness) / 2;
         while self.compute_next_grant_time(witness).is_some_and(|time| time <= now)
-            && let Some((link, expected_count)) = self.rotation_grants.pop_request(max_count)
+            && let Some((link, expected_count)) = self.login_grants.pop_request(max_count)
         {
-            self.rotation_grants.open_grant(now, self.nodes[&link].process_id, expected_count);
-            context
-                .io
-                .send_early(link, SessionFrame::GrantRotations { max_count: max_count as u32 });
+            self.login_grants.open_grant(now, self.nodes[&link].process_id, expected_count);
+            context.io.send_early(link, SessionFrame::GrantLogins { max_count: max_count as u32 });
         }
     }
 
     /// Returns `None` if no link waits, or if the grant must wait for the group.
     pub(super) fn compute_next_grant_time(&self, witness: &Witness) -> Option<Instant> {
-        let RotationGrants { queue, open_grants, next_grant_at, .. } = &self.rotation_grants;
+        let LoginGrants { queue, open_grants, next_grant_at, .. } = &self.login_grants;
         let free_count =
             compute_window(witness).saturating_sub(self.count_unanswered_logins(witness));
         if queue.is_empty()
@@ -133,5 +128,5 @@ impl Sessions {
 }
 
 fn compute_window(witness: &Witness) -> usize {
-    MIN_WINDOW + ROTATIONS_PER_MILLISECOND * witness.min_round_duration().as_millis() as usize
+    MIN_WINDOW + LOGINS_PER_MILLISECOND * witness.min_round_duration().as_millis() as usize
 }
