@@ -51,10 +51,15 @@ impl Bulletin {
         Self { signature: hub_key.sign(Domain::Bulletin, &unsigned.compute_digest()), ..unsigned }
     }
 
-    /// Whether `origin` signed the bulletin.
+    /// Whether `origin` signed the bulletin. `id` comes from [`Self::decode_content`].
     #[must_use]
-    pub fn verify_signature(&self) -> bool {
-        self.origin.public_key().verify(Domain::Bulletin, &self.compute_digest(), &self.signature)
+    pub fn verify_signature(&self, id: BulletinId) -> bool {
+        let digest = if id.issued_at == BulletinId::EVIDENCE_TIME {
+            self.compute_digest()
+        } else {
+            id.digest
+        };
+        self.origin.public_key().verify(Domain::Bulletin, &digest, &self.signature)
     }
 
     /// Returns the id and the content, both unverified.

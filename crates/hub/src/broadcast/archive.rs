@@ -15,6 +15,7 @@ use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, Digest, Evidence, HubId, KeyEvent, Timestamp, Tip};
 use zoweave_runtime::{Store, Table};
 
+use super::rotation_index::{IndexKey, RotationIndex};
 use crate::Context;
 use crate::limits::Limit;
 
@@ -41,16 +42,13 @@ const BULLETINS: Table<(Timestamp, Digest), Bulletin> = Table::new(50, "bulletin
 const SUMMARIES: Table<(Timestamp, Digest), Summary> = Table::new(51, "bulletin_summaries");
 
 /// Identifies a stored bulletin within this process.
-type BulletinNumber = u32;
-/// An agent's prefix, a sequence number and the bulletin with the event.
-type IndexKey = (u64, u32, BulletinNumber);
+pub(super) type BulletinNumber = u32;
 
 pub(super) struct Archive {
     numbers: BTreeMap<BulletinId, BulletinNumber>,
     entries: HashMap<BulletinNumber, Entry>,
     next_number: BulletinNumber,
-    /// The values are prefixes of the events' digests.
-    rotation_index: BTreeMap<IndexKey, u32>,
+    rotation_index: RotationIndex,
     rotation_quota_bytes: u64,
     used_bytes: HashMap<(HubId, Quota), u64>,
     decoded_events: Cache<BulletinNumber, Arc<[KeyEvent]>>,
@@ -84,7 +82,7 @@ impl Archive {
             numbers: BTreeMap::new(),
             entries: HashMap::default(),
             next_number: 0,
-            rotation_index: BTreeMap::new(),
+            rotation_index: RotationIndex::default(),
             rotation_quota_bytes: context.config.rotation_quota_bytes,
             used_bytes: HashMap::default(),
             decoded_events: Cache::new(DECODED_CACHE_CAPACITY),
@@ -205,7 +203,7 @@ impl Archive {
             let key = (id.issued_at, id.digest);
             let summary = context.io.store.get(&SUMMARIES, &key);
             for (agent, sequence_number, _) in summary.into_iter().flat_map(|row| row.rotations) {
-                self.rotation_index.remove(&(agent, sequence_number, number));
+                self.rotation_index.remove((agent, sequence_number, number));
             }
             context.io.store.delete(&BULLETINS, &key);
             context.io.store.delete(&SUMMARIES, &key);
@@ -214,9 +212,8 @@ impl Archive {
 
     /// Whether a stored event claims to be `tip`. It reads only memory.
     pub fn has_event(&self, agent: AgentId, tip: Tip) -> bool {
-        let build_key = |number| (get_agent_prefix(agent), tip.sequence_number, number);
-        let mut versions = self.rotation_index.range(build_key(0)..=build_key(BulletinNumber::MAX));
-        versions.any(|(_, &digest)| digest == get_digest_prefix(tip.digest))
+        self.list_digests(agent, tip.sequence_number)
+            .any(|(_, digest)| digest == get_digest_prefix(tip.digest))
     }
 
     /// Whether an event claims to follow `tip` or to conflict with it. It reads only memory.
@@ -243,11 +240,10 @@ impl Archive {
     /// Whether the events with the agent and sequence number of `event` have several digests, or
     /// one origin has published several. A cosigner's copy of the home hub's event is no contest.
     pub fn is_contested(&self, event: &KeyEvent) -> bool {
-        let digest = get_digest_prefix(event.tip().digest);
+        let own_digest = get_digest_prefix(event.tip().digest);
         self.list_versions(event).nth(1).is_some()
-            && self.list_versions(event).any(|key| {
-                self.rotation_index[&key] != digest
-                    || self.count_versions(event, self.entries[&key.2].origin) > 1
+            && self.list_digests(event.agent(), event.sequence_number()).any(|(key, digest)| {
+                digest != own_digest || self.count_versions(event, self.entries[&key.2].origin) > 1
             })
     }
 
@@ -285,18 +281,23 @@ impl Archive {
     }
 
     fn list_later_keys(&self, agent: AgentId, tip: Tip) -> impl Iterator<Item = IndexKey> {
-        let (prefix, own_digest) = (get_agent_prefix(agent), get_digest_prefix(tip.digest));
-        (self.rotation_index.range((prefix, tip.sequence_number, 0)..))
-            .take_while(move |(key, _)| key.0 == prefix)
-            .filter(move |&(key, &digest)| (key.1, digest) != (tip.sequence_number, own_digest))
-            .map(|(key, _)| *key)
+        let own_digest = get_digest_prefix(tip.digest);
+        (self.rotation_index.list_from(get_agent_prefix(agent), tip.sequence_number))
+            .filter(move |&(key, digest)| (key.1, digest) != (tip.sequence_number, own_digest))
+            .map(|(key, _)| key)
     }
 
     fn list_versions(&self, event: &KeyEvent) -> impl Iterator<Item = IndexKey> {
-        let build_key = |number| (get_agent_prefix(event.agent()), event.sequence_number(), number);
-        self.rotation_index
-            .range(build_key(0)..=build_key(BulletinNumber::MAX))
-            .map(|(key, _)| *key)
+        self.list_digests(event.agent(), event.sequence_number()).map(|(key, _)| key)
+    }
+
+    fn list_digests(
+        &self,
+        agent: AgentId,
+        sequence_number: u32,
+    ) -> impl Iterator<Item = (IndexKey, u32)> {
+        (self.rotation_index.list_from(get_agent_prefix(agent), sequence_number))
+            .take_while(move |(key, _)| key.1 == sequence_number)
     }
 
     fn count_versions(&self, event: &KeyEvent, origin: HubId) -> usize {

@@ -11,6 +11,7 @@ mod offers;
 mod overlay;
 mod publisher;
 mod reconciler;
+mod rotation_index;
 mod shares;
 mod watchers;
 
@@ -255,8 +256,8 @@ impl Broadcast {
 
     fn verify_arrivals(&mut self, context: &mut Context, witness: &mut Witness) {
         let arrivals = std::mem::take(&mut self.arrivals);
-        let verdicts = parallel::map(&arrivals, |Arrival { bulletin, content, .. }| {
-            bulletin.verify_signature()
+        let verdicts = parallel::map(&arrivals, |Arrival { id, bulletin, content, .. }| {
+            bulletin.verify_signature(*id)
                 && !matches!(content, BulletinContent::Evidence(evidence) if evidence.verify().is_err())
         });
         let mut rotations = Vec::new();
