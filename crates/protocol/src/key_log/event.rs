@@ -38,10 +38,18 @@ struct SignedFields {
 pub fn start_verification<'a>(events: impl IntoIterator<Item = &'a KeyEvent>) {
     // Weak references keep discarded events from building up a backlog.
     let unverified = events.into_iter().filter(|event| event.signed.verification.get().is_none());
-    let events = unverified.map(|event| Arc::downgrade(&event.signed)).collect();
-    parallel::precompute(events, |event| {
-        if let Some(event) = event.upgrade() {
-            let _ = event.verify_signature();
+    let events = unverified.map(|event| {
+        // A merge verifies a statement only if it raises the fence, as that of a recovery does.
+        let statement = event
+            .statement
+            .as_ref()
+            .filter(|signed| signed.statement.fence == event.sequence_number());
+        (Arc::downgrade(&event.signed), statement.map(Arc::downgrade).unwrap_or_default())
+    });
+    parallel::precompute(events.collect(), |(signed, statement)| {
+        if let Some(signed) = signed.upgrade() {
+            let event = KeyEvent { signed, receipt: None, statement: statement.upgrade() };
+            let _ = event.verify_signature().map(|()| event.verify_statement());
         }
     });
 }

@@ -1,6 +1,8 @@
 //! Why a rotation happened. This is signed apart from the event, so that a restored node repeats
 //! the event byte for byte even if its reason and its fence are different now.
 
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 
 use super::KeyEvent;
@@ -44,20 +46,37 @@ impl std::fmt::Display for RotationReason {
     }
 }
 
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct SignedStatement {
     pub statement: Statement,
     signature: Signature,
+    /// Only copies of one event share a statement, so the result holds for each of them.
+    #[serde(skip)]
+    is_valid: OnceLock<bool>,
 }
+
+impl PartialEq for SignedStatement {
+    fn eq(&self, other: &Self) -> bool {
+        (self.statement, self.signature) == (other.statement, other.signature)
+    }
+}
+
+impl Eq for SignedStatement {}
 
 impl SignedStatement {
     pub fn sign(event: &KeyEvent, statement: Statement, signing_key: &SigningKey) -> Self {
         let value = (event.agent(), event.tip(), statement);
-        Self { statement, signature: signing_key.sign(Domain::Statement, &value) }
+        Self {
+            statement,
+            signature: signing_key.sign(Domain::Statement, &value),
+            is_valid: OnceLock::new(),
+        }
     }
 
     pub fn verify(&self, event: &KeyEvent) -> bool {
         let value = (event.agent(), event.tip(), self.statement);
-        event.signing_key().verify(Domain::Statement, &value, &self.signature)
+        *self
+            .is_valid
+            .get_or_init(|| event.signing_key().verify(Domain::Statement, &value, &self.signature))
     }
 }
