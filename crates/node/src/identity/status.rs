@@ -14,9 +14,13 @@ use crate::keyring::Change;
 
 impl Identity {
     pub(super) fn describe_node(&mut self, context: &Context) -> NodeStatus {
-        let mut agent_counts = BTreeMap::new();
+        // A progress bar polls this while 100,000 agents rotate, so it visits each only once.
+        let (mut agent_counts, mut rotating_agent_count, mut agent_reason) =
+            (BTreeMap::new(), 0, None);
         for agent in self.agents.values() {
             *agent_counts.entry(agent.state()).or_default() += 1;
+            rotating_agent_count += usize::from(agent.is_rotating());
+            agent_reason = agent_reason.or_else(|| self.explain_wait(agent));
         }
         let is_waiting = [AgentState::Attaching, AgentState::Recovering]
             .iter()
@@ -33,8 +37,10 @@ impl Identity {
             has_rotation_secret,
             federation_version: context.federation.version().into(),
             agent_counts,
-            rotating_agent_count: self.agents.values().filter(|agent| agent.is_rotating()).count(),
-            wait_reason: (!ready).then(|| self.explain_node_wait()).flatten(),
+            rotating_agent_count,
+            wait_reason: (!ready)
+                .then(|| agent_reason.or_else(|| self.explain_hub_wait()))
+                .flatten(),
         }
     }
 
@@ -102,10 +108,5 @@ impl Identity {
             ),
             None => None,
         }
-    }
-
-    fn explain_node_wait(&self) -> Option<String> {
-        let agent_reason = self.agents.values().find_map(|agent| self.explain_wait(agent));
-        agent_reason.or_else(|| self.explain_hub_wait())
     }
 }
