@@ -6,7 +6,6 @@ The checks are recorded in [independent-audit.md](independent-audit.md), [securi
 
 | Miss | What we know | Next step |
 |---|---|---|
-| One dishonest cosigner can hide a node's restore. | Group records are unsigned. | The home hub signs them. |
 | Unaffected traffic misses the required 100 ms, and the restore, revocation and clone rows miss their goals. | All have one cause: a node spends about 4 ms of CPU on a lone message, so ordinary traffic takes most of the machine. Without it the restore takes 1 s and a revocation 20 ms. Removing wake-ups one at a time gained under 10% each ([message-path.md](message-path.md)). | Fewer HTTP calls per message: acknowledge within the next poll, and return outcomes on the send call. Then profile-guided optimization, since the cost is cold code. |
 | A hub with 100,000 agents recovers in 10 to 36 s. If all of them rotate beforehand, the machine is overloaded. | One thread merges and stores every entry, while it also relays most of the federation's messages. | Separate threads for the relay and the witness. |
 | Throughput falls beyond the highest rate. | The excess goes to the hub's backlog, which costs three times the CPU ([forwarding.md](forwarding.md)). No benchmark counts backpressure refusals. | Slow the sender while the recipient is attached and making progress. |

@@ -50,7 +50,7 @@ recovery path gained a few comparisons per record. Neither was benchmarked for t
 | Replayed receipt | Require an equal expiry | A restored sender's retry has a later expiry, and the first copy's receipt is true for it. |
 
 The record bound first masked the removal of the rule `LoginMarkerReplicatesWithLog`, which that rule's test reported.
-The removal now lifts the bound too.
+The removal then lifted the bound too. [Signed records](signed-records.md) have since replaced it, and nodes verify their own notices.
 
 ## Not fixed
 
@@ -59,9 +59,7 @@ Four findings about the broadcast quota, a group's logs, an invitation's request
 
 | Finding | What a fix needs |
 |---|---|
-| Records and counters are unsigned, so one cosigner can hide a restore, force recoveries or hide an agent from discovery. | The home hub's signature on each record, verified during catch-up. |
 | A sender can fill an inbox for up to 7 days, and its log is pinned before the block list is read. | Inbox accounts per sender, and expiry of pins. |
-| A node does not verify the notice in its own attach verdict, so a home hub can fake `witnessed`. Peers verify it, and an emergency rotation goes to the cosigners anyway. | Four signature checks per round on the recovery path. |
 
 The API reads a token file on each request. That stays: it is why a revocation needs no signal and survives a restore,
 and a token's name cannot leave its directory.

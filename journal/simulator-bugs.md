@@ -65,6 +65,11 @@ an attached agent is not enough, since a link seems open for 20 s after the hub 
 decides now always has `may_have_been_processed`. That loses precision when a message expires during an ordinary outage.
 A round trip to the hub after the expiry would restore it for attached senders; we have not built that.
 
+We then suspected the same race for `retired` and `duplicitous`. With one link, the hub closes it before it
+attaches a clone, so no later answer arrives. It takes a node with agents at two hubs, which gets the lookup's answer from one while its
+link to the other is silently dead. No seed had shown it. Setting the flag on every failure would also have set it for a mistyped
+address, so these failures do wait for a round trip.
+
 ## A quorum under an obsolete version
 
 In 1 of 160,000 seeds, a wiped home hub started with version 1 of the federation file. At version 2 it caught up from a
@@ -94,18 +99,35 @@ node now prefers a hub that has some of its agents, and the same contact takes u
 
 ## Review of the checker's exemptions
 
-| Exemption | Verdict |
+A review called six exemptions too wide or not justified. All are now narrower.
+
+| Exemption | Was | Is |
+|---|---|---|
+| P1: an old tip after all signers were restored | Any login with the old key excused it for the rest of the run. | It needs such a login after the hub's restore, and the next notice ends it. It need not be the first login: a hub cannot verify one whose events it lacks. |
+| P2: a revoked key | Only rotations that the node saw before the message existed counted. | Every rotation counts, unless the node's disk held the claim when it reported the rotation. |
+| An agent whose group and node both lost state | It applied however far apart the two faults were, and to all of P4. | No attach may lie between them. For P4 the node's fault must fall in the message's life, and the payload and the recipient are always checked. |
+| P4: order | Any clone of the sender disabled the check. | Order is checked per outbox. Only a message that a restore or a clone may have copied is exempt. |
+| P4: causes | `retired` and a task's reasons needed none, and a task update had no known recipient. | Each reason needs its fault or command. |
+| Alerts: `duplicity` | Any clone explained it. | Only a clone with the rotation secret does. |
+
+These stay as they were:
+
+| Exemption | Why |
 |---|---|
-| P1: an old tip after all signers were restored and a login used the old key, or for a dishonest hub after two cosigner restores | Justified by the limits. The first accepts any such login, and the limit only the first one. |
-| P2: only rotations that a node saw before the message existed count. | Too wide. It misses an old key that is accepted between the rotation and the claim. The history lacks claim times. |
-| P3, P4, alerts and progress: an agent whose group lost state, and whose node was restored or cloned | Justified, but too wide. It lasts for the rest of the run, even if the two faults are far apart, and covers payload and recipient checks. |
-| P4: order after an expiry, or after the sender's restore | Justified. Any clone of the sender also disables the check, which is too wide. |
-| P4: the outcome bound restarts after a start, a pause or a clock step. | Justified |
-| P4: `retired`, and a task message's other reasons, need no cause. | Not justified. The history lacks the causes. |
-| P5: two branches get notices after all signers were restored. | Justified |
-| Alerts: any clone explains `duplicity`. | Justified only for a clone that has the rotation secret. |
-| Alerts: a clock offset of over half of `max_clock_skew` explains `rollback`. | Justified, since two clocks can then differ by more than that setting. |
-| Progress: a frozen agent on a wiped node, or a retired agent whose group was restored | Justified by the limits |
+| The third row above lasts for the rest of the run for P3, alerts and progress. | Backups and peers keep keys and fences of the lost branch. |
+| P1: a dishonest hub after two cosigner restores. P5: two branches after all signers were restored. Progress: a frozen agent on a wiped node, or a retired agent whose group was restored. | Documented limits |
+| P4: order after an expiry. The outcome bound restarts after a start, a pause or a clock step. | The promise says so. |
+| Alerts: a clock offset of over half of `max_clock_skew` explains `rollback`. | Two clocks can then differ by more than that setting. |
+
+The key check at the claim is now a removable rule, which the old P2 check could not have noticed.
+
+The first 15,000 seeds passed the stricter checker. The next 40,000 also covered several changes for speed, and six failed:
+
+| Seeds | Finding |
+|---|---|
+| 1 | A product bug. A message became ready when its predecessor was claimed, and stayed so when a detach released that claim. A late copy then made the predecessor wait, and the successor ran first. Reading the code gave a second way, through a revoked key. The claim now checks the predecessor again, which costs one read. |
+| 2 | The checker took a proposal as proof that a home hub had caught up. That ended with [catch-up per agent](catch-up-per-agent.md). |
+| 3 | Our new rule was wrong. It wanted a cause for `restored` since the agent's last recovery, but a move can wait across a recovery, and a retried task fails for any recovery within `message_ttl`. |
 
 ## Failures that were no bugs
 
