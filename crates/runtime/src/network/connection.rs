@@ -5,13 +5,13 @@
 
 use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 use zoweave_protocol::limits::MAX_FRAME_BYTES;
 use zoweave_protocol::wire::{Lane, LinkError};
 use zoweave_protocol::{Frame, codec};
@@ -26,6 +26,10 @@ use crate::machine::Liveness;
 
 /// An active end sends one keepalive per interval, and a passive end at most one.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+/// The keepalives of this many links take under a millisecond.
+const KEEPALIVE_GROUP_SIZE: u64 = 32;
+/// Spreads the groups of 8,000 links over the interval.
+const KEEPALIVE_GROUP_SPACING: Duration = Duration::from_millis(20);
 /// Intervals are counted, not timed, so that a pause of this process does not count against a peer.
 const MAX_SILENT_INTERVALS: u32 = 4;
 /// How long a passive link is unused before the kernel probes it. It also keeps NAT mappings alive.
@@ -67,6 +71,20 @@ pub async fn run_link(
     }
     // The machine already considers the link closed, so it is not told of a failure here.
     let _ = tokio::time::timeout(CLOSE_TIMEOUT, connection.close_gracefully()).await;
+}
+
+/// Consecutive links tick together, so that one wake-up of the process serves them all.
+fn create_keepalive_timer(link: LinkId) -> Interval {
+    static FIRST_LINK_OPENED_AT: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let group_offset =
+        u128::from(link.0 / KEEPALIVE_GROUP_SIZE) * KEEPALIVE_GROUP_SPACING.as_nanos();
+    let now = Instant::now();
+    let phase =
+        ((now - *FIRST_LINK_OPENED_AT).as_nanos() + group_offset) % KEEPALIVE_INTERVAL.as_nanos();
+    let first_tick = now + (KEEPALIVE_INTERVAL - Duration::from_nanos(phase as u64));
+    let mut interval = tokio::time::interval_at(first_tick, KEEPALIVE_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    interval
 }
 
 struct EventSink {
@@ -121,9 +139,7 @@ impl Connection {
         // The handshake's last read can include the first frames.
         self.process_plaintext()?;
 
-        let mut interval =
-            tokio::time::interval_at(Instant::now() + KEEPALIVE_INTERVAL, KEEPALIVE_INTERVAL);
-        interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut interval = create_keepalive_timer(self.sink.link);
         while !self.sink.shared.lock().is_closing {
             let has_unsent_data =
                 self.write_chunks().or_else(|error| self.read_after_error(error))?;
