@@ -64,3 +64,8 @@ of the ring, so the near neighbors are the ones that miss a bulletin together wi
 That gained less than we expected. Our next guess was the sync that follows each stored bulletin, 10,000 a second on one
 disk. It was wrong, at least at 250 hubs on 8 cores: with all data in memory, `revocation_ms.p99` only fell from 74 to
 63 ms. What remains is that every rotation wakes every hub, and here 31 hubs share each core.
+
+That explanation was incomplete. Counting wake-ups at ten rotations a second gave 10 for the bodies, still 36 for offers,
+and three for each sync. Distant neighbors now offer at most twice a second, and near ones after 5 s, or after 1 s if they
+had to fetch. With 1,000 hubs on 8 cores, 1.5 rotations a second then took 1.2 cores instead of 2.4. We also let writes
+that no output waits for stay unsynced for 1 s instead of 100 ms. The next run took 2.0 cores, so single runs vary widely.
