@@ -186,7 +186,10 @@ impl Pipeline {
         match *event {
             Event::LinkDown { link } => {
                 self.receiver.discard_link(link);
-                self.transmitter.discard_link(services.receipts, link);
+                self.transmitter.discard_link(services.receipts, link, services.now().monotonic);
+            }
+            Event::LinkUp { is_hub_restarted, .. } => {
+                services.receipts.handle_link_up(is_hub_restarted)
             }
             Event::AgentAttached { agent } => {
                 services.receipts.resume_agent(agent);

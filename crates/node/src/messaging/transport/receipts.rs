@@ -1,6 +1,7 @@
 //! Receipts that wait for their agent's attach or for room in the link's window.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
@@ -13,6 +14,8 @@ use crate::messaging::services::Services;
 /// About 16 MiB, for the scheduled and for the deferred receipts. Beyond it receipts are dropped,
 /// and the senders' resends ask for them again.
 const MAX_RECEIPT_COUNT: usize = 131_072;
+/// Within this time a running hub has forwarded a receipt, or has stored and acknowledged it.
+const MAX_FORWARDING_TIME: Duration = Duration::from_millis(1200);
 
 #[derive(Debug, Clone, Copy)]
 pub struct Receipt {
@@ -45,12 +48,32 @@ pub struct ReceiptQueue {
     /// The receipts of agents that could not transmit.
     deferred: HashMap<AgentId, Vec<Receipt>>,
     deferred_count: usize,
+    /// Receipts of closed links whose acknowledgement the hub was probably only deferring.
+    probably_forwarded: Vec<Receipt>,
 }
 
 impl ReceiptQueue {
     pub fn push(&mut self, receipt: Receipt) {
         if self.scheduled.len() < MAX_RECEIPT_COUNT {
             self.scheduled.push_back(receipt);
+        }
+    }
+
+    /// Queues a receipt again whose link closed `age` after its transmission.
+    pub fn push_unanswered(&mut self, receipt: Receipt, age: Duration) {
+        if age <= MAX_FORWARDING_TIME {
+            self.push(receipt);
+        } else {
+            self.probably_forwarded.push(receipt);
+        }
+    }
+
+    /// After a hub's restart the senders resend their unfinished messages, and so ask for the
+    /// receipts that they lack. Repeating all would more than double the work of its recovery.
+    pub fn handle_link_up(&mut self, is_hub_restarted: bool) {
+        let receipts = std::mem::take(&mut self.probably_forwarded);
+        if !is_hub_restarted {
+            receipts.into_iter().for_each(|receipt| self.push(receipt));
         }
     }
 

@@ -8,7 +8,7 @@ use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::lane::{Lane, LaneSelector, PerLane};
 use zoweave_protocol::wire::relay::{Transfer, WINDOW_BYTES};
-use zoweave_protocol::{Credentials, EnvelopeHeader, EnvelopeKey, Timestamp};
+use zoweave_protocol::{Credentials, EnvelopeHeader, EnvelopeKey, Instant, Timestamp};
 use zoweave_runtime::LinkId;
 
 use super::credentials::CredentialCache;
@@ -46,6 +46,7 @@ struct UnansweredTransfer {
     receipt: Option<Box<Receipt>>,
     lane: Lane,
     size_bytes: usize,
+    sent_at: Instant,
 }
 
 /// All links share one window per lane, so memory does not grow with the link count.
@@ -150,7 +151,8 @@ impl Transmitter {
                 continue;
             };
             let (size_bytes, receipt) = (envelope.size_bytes(), transmission.receipt.map(Box::new));
-            let unanswered = UnansweredTransfer { key, receipt, lane, size_bytes };
+            let unanswered =
+                UnansweredTransfer { key, receipt, lane, size_bytes, sent_at: io.now.monotonic };
             self.unanswered_bytes[lane] += size_bytes;
             self.unanswered.insert((link, tag), unanswered);
             self.sealed.entry(link).or_default()[lane].push(Transfer {
@@ -178,14 +180,14 @@ impl Transmitter {
     }
 
     /// Queues a closed link's unanswered receipts again. The next attach resends its messages.
-    pub fn discard_link(&mut self, receipts: &mut ReceiptQueue, link: LinkId) {
+    pub fn discard_link(&mut self, receipts: &mut ReceiptQueue, link: LinkId, now: Instant) {
         for ((_, tag), transfer) in
             self.unanswered.extract_if((link, 0)..=(link, u64::MAX), |_, _| true)
         {
             self.lanes.record_answer(tag);
             self.unanswered_bytes[transfer.lane] -= transfer.size_bytes;
             if let Some(receipt) = transfer.receipt {
-                receipts.push(*receipt);
+                receipts.push_unanswered(*receipt, now.duration_since(transfer.sent_at));
             }
         }
     }

@@ -41,6 +41,38 @@ fn restore_of_the_senders_hub_recovers_the_receipts_in_its_mailbox() {
 }
 
 #[test]
+fn restart_of_the_recipients_hub_repeats_no_old_receipt() {
+    let (mut simulation, alice, bob) = start_pair();
+    let receipt_count =
+        intercept_transfers(&mut simulation, ALICE_NODE, EnvelopeKind::Receipt, |_, _| {});
+    send_numbered(&mut simulation, &alice, &bob, 1);
+    simulation.run_for(Duration::from_secs(3));
+    simulation.restart_host(BOB_HUB, StopKind::Kill);
+    simulation.run_for(Duration::from_secs(3));
+    assert_eq!(receipt_count.get(), 1);
+}
+
+#[test]
+fn receipt_on_a_stalled_link_is_recovered_whether_or_not_the_hub_restarts() {
+    for is_hub_restarted in [false, true] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_consumer_mode(1, ConsumerMode::Hold);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+        simulation.run_for(BACKOFF_TIME);
+        hold_transfers(&mut simulation, BOB_HUB);
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+        simulation.run_for(Duration::from_secs(5));
+
+        match is_hub_restarted {
+            true => simulation.restart_host(BOB_HUB, StopKind::Kill),
+            false => simulation.cut_links(BOB_NODE, BOB_HUB),
+        }
+        simulation.clear_frame_filter();
+        assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(3));
+    }
+}
+
+#[test]
 fn rotation_that_overtakes_a_receipt_causes_a_prompt_new_receipt() {
     let (mut simulation, alice, bob) = start_pair();
     hold_transfers(&mut simulation, ALICE_NODE);
