@@ -281,7 +281,7 @@ impl Witness {
     /// Whether a graceful stop has completed this hub's rounds, or has given up on them.
     pub(crate) fn is_stopped(&self) -> bool {
         let has_passed = |instant| instant < self.budget.next_renewal();
-        let is_idle = self.count_proposals() == 0 || self.status() != WitnessStatus::Current;
+        let is_idle = self.count_proposals() == 0 || self.start_number().is_none();
         (self.stop.as_ref())
             .is_some_and(|stop| has_passed(stop.deadline) || (is_idle && has_passed(stop.idle_at)))
     }
