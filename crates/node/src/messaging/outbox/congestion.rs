@@ -14,9 +14,12 @@ use crate::messaging::usage::Usage;
 
 /// What one answer adds or removes. A window thus changes by at most a quarter per round trip.
 const WINDOW_STEP: f64 = 0.25;
-/// A window ends this long after the last report of congestion, so it cannot outlive its recipient.
-const WINDOW_LIFETIME: Duration = Duration::from_secs(1);
-/// Windows apply only while their recipients together finish this much per [`PROGRESS_INTERVAL`].
+/// A window ends this long after its last report of congestion. With thousands of recipients, each
+/// gets one only every few seconds.
+const WINDOW_LIFETIME: Duration = Duration::from_secs(5);
+/// Windows apply only this long after the last report for any recipient, and after the last progress.
+const ENFORCEMENT_TIME: Duration = Duration::from_secs(1);
+/// It is progress if the recipients with a window finish this much per [`PROGRESS_INTERVAL`].
 /// Slower traffic is cheap to queue, and a refused application would wait for long.
 const MIN_PROGRESS: Usage = Usage { message_count: 512, byte_count: 16 << 20 };
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
@@ -28,7 +31,8 @@ pub(super) struct CongestionControl {
     /// What the recipients with a window have finished in the current interval.
     progress: Usage,
     interval_ends_at: Instant,
-    enforced_until: Instant,
+    progressing_until: Instant,
+    congested_until: Instant,
 }
 
 struct Window {
@@ -42,8 +46,9 @@ impl CongestionControl {
     pub fn find_full_window(&self, now: Instant, recipient: AgentId) -> Option<u64> {
         let window = self.windows.get(&recipient)?;
         let is_full = window.pending_count as f64 >= window.max_pending_count;
-        (is_full && now < self.enforced_until.min(window.expires_at))
-            .then_some(window.pending_count)
+        let enforced_until =
+            window.expires_at.min(self.progressing_until).min(self.congested_until);
+        (is_full && now < enforced_until).then_some(window.pending_count)
     }
 
     /// Handles a successful answer to a message for `recipient`.
@@ -67,6 +72,7 @@ impl CongestionControl {
             let used_count = window.max_pending_count.min(window.pending_count as f64);
             window.max_pending_count = (used_count - WINDOW_STEP).max(1.0);
             window.expires_at = now + WINDOW_LIFETIME;
+            self.congested_until = now + ENFORCEMENT_TIME;
         } else if let Some(window) = self.windows.get_mut(&recipient) {
             window.max_pending_count += WINDOW_STEP;
         }
@@ -86,7 +92,7 @@ impl CongestionControl {
         }
         self.progress.add_message(size_bytes);
         if self.progress.has_reached(MIN_PROGRESS) {
-            self.enforced_until = now + WINDOW_LIFETIME;
+            self.progressing_until = now + ENFORCEMENT_TIME;
         }
     }
 }
@@ -114,7 +120,7 @@ mod tests {
         let (control, now) = run_congested_recipient(Duration::from_micros(100));
         assert_eq!(control.find_full_window(now, RECIPIENT), Some(100));
         assert_eq!(control.find_full_window(now, AgentId::MAX), None);
-        assert_eq!(control.find_full_window(now + WINDOW_LIFETIME, RECIPIENT), None);
+        assert_eq!(control.find_full_window(now + ENFORCEMENT_TIME, RECIPIENT), None);
     }
 
     #[test]
