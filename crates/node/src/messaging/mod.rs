@@ -143,8 +143,9 @@ impl Messaging {
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let Pipeline { outbox, inbox, task_commands, transmitter, .. } = &self.pipeline;
-        let has_work = outbox.can_transmit(transmitter)
+        let Pipeline { outbox, inbox, task_commands, transmitter, receiver } = &self.pipeline;
+        let has_work = receiver.has_remaining_work()
+            || outbox.can_transmit(transmitter)
             || (self.receipts.has_scheduled_receipts() && transmitter.has_capacity(Lane::Bulk));
         let timeouts = [
             has_work.then(Instant::default),

@@ -26,6 +26,9 @@ use crate::{Context, contacts};
 
 /// The full windows of several links. A link whose transfers exceed it is closed.
 const MAX_UNANSWERED_BYTES: usize = 8 * WINDOW_BYTES;
+/// A consumer needs several steps for each batch. A saturated node that recorded more per step would
+/// record messages faster than it offers them, and then have to read them back from the disk.
+const MAX_MESSAGES_PER_STEP: usize = 256;
 /// The key events and deduplication records that blocked senders may make the node store.
 const BLOCKED_ROW_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 4096 };
 
@@ -56,6 +59,8 @@ pub struct Receiver {
     arrivals: Vec<Arrival>,
     /// By sender, the arrivals that wait for a lookup of its log.
     deferred: HashMap<AgentId, Vec<Arrival>>,
+    /// The last flush stopped at [`MAX_MESSAGES_PER_STEP`].
+    has_remaining_work: bool,
     unanswered_bytes: usize,
     answers: HashMap<LinkId, Vec<TransferAck>>,
     blocked_row_budget: TokenBucket,
@@ -99,6 +104,10 @@ impl Receiver {
         self.deferred.retain(|_, arrivals| !arrivals.is_empty());
     }
 
+    pub fn has_remaining_work(&self) -> bool {
+        self.has_remaining_work
+    }
+
     pub fn flush(
         &mut self,
         services: &mut Services,
@@ -106,12 +115,15 @@ impl Receiver {
         outbox: &mut Outbox,
         transmitter: &mut Transmitter,
     ) {
+        self.has_remaining_work = false;
         if self.arrivals.is_empty() || !services.pins.is_synchronized() {
             return;
         }
-        let envelopes = self.arrivals.iter().map(|arrival| &arrival.transfer.envelope);
+        let batch = self.take_batch();
+        self.has_remaining_work = !self.arrivals.is_empty();
+        let envelopes = batch.iter().map(|arrival| &arrival.transfer.envelope);
         services.pins.prepare_senders(services.context, envelopes);
-        let mut checked: Vec<_> = std::mem::take(&mut self.arrivals)
+        let mut checked: Vec<_> = batch
             .into_iter()
             .filter_map(|arrival| self.check_arrival(services, inbox, outbox, arrival))
             .collect();
@@ -144,6 +156,15 @@ impl Receiver {
         }
         for (link, answers) in self.answers.drain(..) {
             services.context.io.send(link, RelayFrame::Acknowledge(answers));
+        }
+    }
+
+    fn take_batch(&mut self) -> Vec<Arrival> {
+        let mut messages = (self.arrivals.iter().enumerate())
+            .filter(|(_, arrival)| arrival.transfer.envelope.header.kind == EnvelopeKind::Message);
+        match messages.nth(MAX_MESSAGES_PER_STEP) {
+            Some((end, _)) => self.arrivals.drain(..end).collect(),
+            None => std::mem::take(&mut self.arrivals),
         }
     }
 
