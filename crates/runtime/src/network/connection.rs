@@ -40,6 +40,8 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 const IO_BYTES: usize = 64 << 10;
 /// An authenticated link stops reading when this much of its input waits for the machine.
 const MAX_UNHANDLED_BYTES: usize = 1 << 20;
+/// A link lets the machine and other links run after this much, which takes about a millisecond.
+const MAX_TURN_BYTES: usize = 1 << 20;
 /// Charged on top of each event's encoded size, so that tiny frames are bounded too.
 const EVENT_OVERHEAD_BYTES: usize = 512;
 
@@ -114,6 +116,8 @@ struct Connection {
     sink: EventSink,
     liveness: Liveness,
     silent_interval_count: u32,
+    /// Read and written since the task last yielded.
+    turn_bytes: usize,
 }
 
 impl Connection {
@@ -128,6 +132,7 @@ impl Connection {
             sink,
             liveness: Liveness::Active,
             silent_interval_count: 0,
+            turn_bytes: 0,
         }
     }
 
@@ -156,6 +161,10 @@ impl Connection {
                     self.read_frames()?;
                 }
                 _ = interval.tick(), if is_keepalive_due => self.handle_interval(may_read)?,
+            }
+            if self.turn_bytes >= MAX_TURN_BYTES {
+                self.turn_bytes = 0;
+                tokio::task::yield_now().await;
             }
             tokio::task::coop::consume_budget().await;
         }
@@ -199,6 +208,7 @@ impl Connection {
             if chunks.is_empty() {
                 return Ok(false);
             }
+            self.turn_bytes += chunks.len();
             self.session.writer().write_all(&chunks)?;
         }
         match self.session.write_tls(&mut SocketWriter(&self.socket)) {
@@ -238,6 +248,7 @@ impl Connection {
     fn read_frames(&mut self) -> Result<(), ConnectionError> {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut ciphertext = read_socket(&self.socket, buffer)?;
+            self.turn_bytes += ciphertext.len();
             while !ciphertext.is_empty() {
                 self.silent_interval_count = 0;
                 self.session.read_tls(&mut ciphertext)?;
