@@ -40,4 +40,5 @@ two rounds at 833 a second, so compare within a round.
   which prolongs the delay that sent them there. The first limit, 4 MiB per link, was a wrong guess:
   at 24,000 messages a second it is 80 ms of traffic, and runs at that rate ended with a p99 of 8 s
   and 85 to 90 µs of hub CPU. The limit for hub links is now 16 MiB, half the previous hop's window.
-  Node links keep 4 MiB, because mail in flight to a node cannot be overtaken by a fairer order.
+  Node links have 8 MiB, because mail in flight to a node cannot be overtaken by a fairer order.
+  [Backpressure](backpressure.md) starts below both limits.

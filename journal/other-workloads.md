@@ -27,8 +27,13 @@ Differences under 30% are ties.
 | Unknown senders' logs are verified in parallel | p99 of first contacts | 156 ms | 115 ms, a tie |
 | Dead letters are listed without payloads | 100,000 of 1 KiB | 4.5 s | 2.9 s |
 | A backup leaves the page cache alone beyond 256 MiB | `hub backup` with 1,000,000 envelopes | 14-16 s | 4.4-6.3 s |
+| A copy reads and writes on separate threads | The same, the first under a profiler | 7.3 s | 4.5 s |
+| That, and a restore drops the backup's pages behind it | `hub restore` with 1,000,000 envelopes | 16.7 s | 4.0 s |
+| Listing without payloads reads no body, and formats only one output | `dead-letters list` of 100,000 | 2.8 s | 1.3 s |
+| | `dead-letters retry --all` | 3.1 s | 1.8 s |
 
-Four more came from reading the code, and have no figure from before:
+[Large payloads](large-payloads.md) and [backpressure](backpressure.md) have their own entries. Four more changes came
+from reading the code, and have no figure from before:
 
 - `message show` without `--agent` made one HTTP call for each agent. It now makes one per 10,000.
 - `receive` claimed one message at a time, which takes two syncs each. `--max-in-flight` lifts that.
@@ -44,17 +49,12 @@ Four more came from reading the code, and have no figure from before:
   574, 1,080, 124 and 1,080 ms. The published figures are from a machine with 2% stolen.
 - **The backup's time grew faster than its size.** Ten times the data took 23 times as long. No loop was
   quadratic: the profile showed the kernel preparing new page-cache pages, which is slow on these virtual
-  machines. `restore` still has that ratio, and reads most of a large backup from the disk.
+  machines. `restore` had the same cost again for the pages that it read.
 
 ## What is left
 
-- A link's bulk lane is first in, first out, and a node hashes and encrypts on its own thread. Small messages
-  therefore wait for a large one. Splitting a payload into several envelopes would fix both, but changes the
-  protocol's unit of deduplication.
 - A first contact with a log of 10,000 events takes five times as long as a stranger's lookup of it. The hub
   also pushes recent rotations, 16 at a time, which the node verifies one by one. We suspect that path, and did
   not confirm it.
 - A sender's start reads every pending row, and then resends its whole outbox, because it cannot know whether a
   hub was restored meanwhile.
-- Backpressure comes from the sender's own link and from the quotas. If the recipient is the slower side, the
-  excess goes to the hub's disk.

@@ -59,7 +59,7 @@ Four findings about the broadcast quota, a group's logs, an invitation's request
 
 | Finding | What a fix needs |
 |---|---|
-| A sender can fill an inbox for up to 7 days, and its log is pinned before the block list is read. | Inbox accounts per sender, and expiry of pins. |
+| Senders have [inbox accounts](inbox-accounts.md), but an allowed sender's key log and deduplication records count towards none. | Durable counters per sender, and deletion of pins. |
 
 The API reads a token file on each request. That stays: it is why a revocation needs no signal and survives a restore,
 and a token's name cannot leave its directory.
