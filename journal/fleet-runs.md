@@ -18,8 +18,27 @@ machines covers this, and one run is weak evidence for a race.
 sealing they had reached 284 MiB at minute 23 and were still growing. The recipient's key caches only evicted when full,
 although senders replace their keys at every rotation. We made them evict by age and expected a plateau. That guess was
 wrong: the next run had 296 MiB at the same minute, and grew by about 1 MiB a minute at its end. The eviction stays, since
-those keys are useless. The remaining suspects are the block, certificate and peer caches, which are bounded but not full
-after 32 minutes, and allocator fragmentation. We have not separated them.
+those keys are useless.
+
+Our second guess was the pins and watch entries of first contacts. We then stopped guessing, and ran the soak under
+jemalloc's heap profiler. The table has the live MiB of all 16 nodes.
+
+| Minute | 2 | 6 | 11 | 17 |
+|---|---|---|---|---|
+| Cached pins | 5.5 | 7.8 | 7.6 | 7.5 |
+| Transport keys and delegations | 11.5 | 27.3 | 29.4 | 36.7 |
+| The store's blocks and filters | 13.8 | 16.6 | 28.4 | 32.5 |
+| Certificates | 1.7 | 5.4 | 9.1 | 11.4 |
+
+Pins were flat from minute 4. Keys live for ten minutes, and the block cache follows the store, which keeps outcomes for
+as long. But the certificates of long expired notices stayed until their cache was full, at about 2 MiB per node. Every
+cache of the message path now also evicts by age. In the next run the nodes had 277, 280, 280, 282, 283 and 274 MiB in
+the two-minute intervals from minute 18; the old code, on the same machine, rose from 289 to 303 by minute 32.
+`steady_state.rs` in the simulator now compares each process's heap and store after 12 and after 24 minutes.
+
+**Disk in the soak.** Between minutes 17 and 31 (of two runs), only the tables of key events and pins grew by more than
+0.1 MiB: peers' events from 20 to 29 MiB at the nodes, and logs from 8.7 to 12.5 MiB at the hubs. An event takes about 400
+bytes at every node that pins its agent. We kept them. Pins only grow, and evidence of a fork needs the common prefix.
 
 ## In the lab
 
@@ -36,13 +55,41 @@ after 32 minutes, and allocator fragmentation. We have not separated them.
 ## Machines that were too small
 
 - `uneven.toml` first ran with `--node-placement next-host`, which put 60 nodes with 60,000 agents, renewing their
-  notices every 10 s, on one machine with 2 cores. With about 60 runnable threads there, it **failed**: 28 expiries were
-  observed later than the bound allows, and 568 messages ended as `outcome_unknown`, we think because consumers missed
-  their 5 s leases. Nothing was processed twice. The same file passes with `spread`.
+  notices every 10 s, on one machine with 2 cores. It **failed**: 28 expiries were observed later than the
+  bound allows, and 568 messages ended as `outcome_unknown`. The next section has the cause.
 - Two rehearsals of the design target put 25 hubs on each of these machines. All went well until the rotations began,
   since each hub handles every rotation. The restored hub with 100,000 agents then attached about 800 a second, which
   looked like a quadratic step. In a third, its profile was flat: its thread got 2 s of CPU in 15 s. We stopped all three
   before their check.
+
+## Was the node late, or the lab?
+
+A second run of `uneven.toml` passed, with no idle time on that machine. To reproduce the failure we gave a quarter of
+both cores to a loop with high priority, and logged the node's time of each outcome beside the lab's.
+
+| One run each | `outcome_unknown` at that host | Median and longest delay from an expiry at the node to the lab | Longest delay of a lab timer |
+|---|---|---|---|
+| One lab thread per core | 986 | 3.4 s, 8.0 s | 4.0 s |
+| One per application | 0 | 0.3 s, 3.6 s | 0.7 s |
+
+It was mostly the lab. The kernel shares saturated cores equally among threads, so 60 applications together got the CPU
+time of two nodes. They read outcomes late and missed their 5 s leases, and the nodes rightly gave them up. The latest
+expiry at a node was after 1.5 s.
+
+With the further threads, two such runs still had 6 and 14 late expiries. We suspected steps with too much work, and were
+about to shrink the batches. But the slowest steps, of 1.6 to 3.5 s, had used only 11 to 63 ms of CPU: a process got 1% of
+a core. No batch size meets a bound of 2 s then. After further savings on the message path, the same run passed.
+
+On 8 cores with 680 nodes, 64 lab threads raised the median latency from 10.5 to 13.7 ms and the lab's memory by 100 MiB.
+So only smaller machines get them. We did not lower the priority of hubs and nodes instead, because other programs on a
+busy test machine would then starve those.
+
+## Unaffected traffic over 80 ms
+
+Its p99 was about 220 ms, and the target is 180. In one run on machines with one core, 79% of these messages were their
+node's first to that recipient, since the traffic has no contact lists. Those take two round trips, and had a median of
+192 ms against 104 ms for the others. The key must arrive before the message can be sealed, so this floor stays. The
+slowest of all opened a link, which [hub-starts.md](hub-starts.md#two-round-trips-on-a-new-link) shortened.
 
 ## The design target
 

@@ -34,6 +34,9 @@ covers a power loss, which closes no link.
 | Busy cores in the 3 s after the starts | 7.7 | 5.3 |
 | `recovery_ms`, p50 and maximum of 73 messages | 1,170 and 3,540 | 13 and 1,210 |
 
+Most of the load before the faults was idle hubs, which woke up once per link to send a keepalive. Links now tick in
+groups of 32. The next run, which also had unrelated savings per message, had 3.1 busy cores and a maximum of 957 ms.
+
 ## What it costs
 
 A hub without unfinished mail keeps its stale link after the peer's power loss, until a TCP probe or its next envelope

@@ -8,8 +8,6 @@ The checks are recorded in [independent-audit.md](independent-audit.md), [securi
 |---|---|---|
 | Unaffected traffic misses the required 100 ms, and the restore, revocation and clone rows miss their goals. | All have one cause: a node spends about 4 ms of CPU on a lone message, so ordinary traffic takes most of the machine. Without it the restore takes 1 s and a revocation 20 ms. Removing wake-ups one at a time gained under 10% each ([message-path.md](message-path.md)). | Fewer HTTP calls per message: acknowledge within the next poll, and return outcomes on the send call. Then profile-guided optimization, since the cost is cold code. |
 | A hub with 100,000 agents recovers in 10 to 36 s. If all of them rotate beforehand, the machine is overloaded. | One thread merges and stores every entry, while it also relays most of the federation's messages. | Separate threads for the relay and the witness. |
-| In the soak, node memory still grows by 1 MiB a minute over 16 nodes. | Not traced. The scenario makes about 1,200 first contacts a minute, and each leaves a cached pin and a watch entry on both sides, which would be about that much. | Repeat it with `new_contact_fraction = 0`. Expire unused pins. |
-| With 60 nodes on 2 cores, `fleet/uneven` reports expiries later than P4's 2 s. | Seen once, and avoided by another placement, not fixed. | Find out whether the nodes or the lab were late. |
 | 1,207 of 5,380,844 messages expired in the largest run. | Three machines could not reach some others. Envelopes have one path. | Forward through a cosigner when the direct link fails. |
 | TypeScript and blocking Python add over 1 ms to a lone message. | Four HTTP calls per message ([clients.md](clients.md)). | The same API change as above. |
 
