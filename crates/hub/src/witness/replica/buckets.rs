@@ -73,31 +73,27 @@ impl Replica {
         self.list_entries(store, Bound::Included(lowest), highest, usize::MAX).collect()
     }
 
-    /// As [`Self::rehash_bucket`], for a bucket that is about to be summarized repeatedly.
+    /// Summarizes the entries of `bucket` for a pull, which goes on to merge into them, and brings its
+    /// fingerprint up to date.
     pub fn summarize_bucket(
         &mut self,
         store: &mut Store,
         budget: &mut Budget,
         bucket: Bucket,
     ) -> Vec<AgentSummary> {
-        let agents = self.rehash_bucket(store, budget, bucket);
-        self.cache.summaries.entry(bucket).or_insert_with(|| agents.clone());
+        budget.charge_rows(1);
+        if !self.cache.summaries.contains_key(&bucket) {
+            let entries = self.list_bucket_entries(store, bucket);
+            budget.charge_rows(entries.len());
+            self.cache.put_bucket(bucket, &entries);
+        }
+        let agents = self.cache.summaries[&bucket].clone();
+        self.update_fingerprint(store, bucket, &agents);
         agents
     }
 
-    /// Summarizes the entries of `bucket`, and brings its fingerprint up to date.
-    fn rehash_bucket(
-        &mut self,
-        store: &mut Store,
-        budget: &mut Budget,
-        bucket: Bucket,
-    ) -> Vec<AgentSummary> {
-        budget.charge_rows(1);
-        let agents = self.cache.summaries.get(&bucket).cloned().unwrap_or_else(|| {
-            let entries = self.list_bucket_entries(store, bucket);
-            budget.charge_rows(entries.len());
-            entries.iter().map(AgentEntry::summarize).collect()
-        });
+    /// `agents` are all those of `bucket`.
+    fn update_fingerprint(&mut self, store: &mut Store, bucket: Bucket, agents: &[AgentSummary]) {
         if self.buckets.dirty.remove(&bucket) {
             let fingerprints: Vec<_> = agents.iter().map(|agent| agent.fingerprint).collect();
             let fingerprint = Some(truncate_digest(fingerprints.as_flattened()));
@@ -105,7 +101,6 @@ impl Replica {
             store.put(&BUCKETS, &(self.row.number, bucket.0), &summary);
             self.buckets.summaries.insert(bucket, summary);
         }
-        agents
     }
 
     /// Continues one ascending pass over the dirty buckets. A bucket that changes behind the cursor
@@ -117,7 +112,10 @@ impl Replica {
             if budget.is_exhausted() {
                 return false;
             }
-            self.rehash_bucket(store, budget, bucket);
+            let entries = self.list_bucket_entries(store, bucket);
+            budget.charge_rows(1 + entries.len());
+            let agents = Vec::from_iter(entries.iter().map(AgentEntry::summarize));
+            self.update_fingerprint(store, bucket, &agents);
         }
         self.buckets.rehash_cursor = Bucket(0);
         true

@@ -30,6 +30,11 @@ impl EntryCache {
         self.entries.get(&agent).map(Box::as_ref)
     }
 
+    pub fn put_bucket(&mut self, bucket: Bucket, entries: &[AgentEntry]) {
+        entries.iter().for_each(|entry| self.put_entry(entry));
+        self.summaries.insert(bucket, entries.iter().map(AgentEntry::summarize).collect());
+    }
+
     pub fn update_summary(&mut self, entry: &AgentEntry) {
         let agent = entry.key_state.agent;
         let Some(summaries) = self.summaries.get_mut(&Bucket::from_agent(agent)) else { return };
