@@ -58,6 +58,8 @@ pub(super) struct Outbox {
     delay_timers: Timers<StreamKey>,
     /// No resend timer fires before this time, which limits the rate of such resends.
     next_timer_resend_at: Instant,
+    /// Until then, the backlog of an outage explains a late receipt.
+    backlog_until: Instant,
     /// The hubs whose restart was reported in this step.
     restarted_hubs: HashSet<HubId>,
     /// Since when every flush has left a stream waiting for the lane's window.
@@ -98,6 +100,7 @@ impl Outbox {
             unconfirmed_failures: HashMap::default(),
             resend_timers: Timers::new(),
             delay_timers: Timers::new(),
+            backlog_until: Instant::default(),
             next_timer_resend_at: Instant::default(),
             restarted_hubs: HashSet::default(),
             congested_since: PerLane::default(),

@@ -23,9 +23,11 @@ use crate::messaging::transport::Transmitter;
 const MIN_RESEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// A recipient that is absent for a day costs each of its streams a few hundred probes.
 const MAX_RESEND_TIMEOUT: Duration = Duration::from_mins(5);
-/// A stream that could not transmit for this long starts with a resend timeout of 8 s.
+/// A stream that could not transmit for this long has met an outage.
 const MIN_OUTAGE: Duration = Duration::from_secs(1);
-const TIMEOUT_COUNT_AFTER_OUTAGE: u32 = 2;
+/// For this long after an outage, streams start with a resend timeout of the same length.
+const BACKLOG_PERIOD: Duration = MIN_RESEND_TIMEOUT.saturating_mul(1 << BACKLOG_TIMEOUT_COUNT);
+const BACKLOG_TIMEOUT_COUNT: u32 = 2;
 /// Lets the rejections of one batch arrive before the resend.
 const MIN_RESEND_DELAY: Duration = Duration::from_millis(5);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
@@ -160,9 +162,23 @@ impl Outbox {
         }
     }
 
+    /// Starts the timer at a stream's first transmission. After an outage the path has a backlog, to
+    /// which early probes would add.
+    pub(super) fn start_resend_timer(&mut self, now: Instant, key: StreamKey) {
+        let Some(stream) = self.streams.get_mut(&key) else { return };
+        if stream.waiting_since.take().is_some_and(|since| since + MIN_OUTAGE <= now) {
+            self.backlog_until = now + BACKLOG_PERIOD;
+        }
+        if now < self.backlog_until {
+            stream.timeout_count = stream.timeout_count.max(BACKLOG_TIMEOUT_COUNT);
+        }
+        self.resend_timers.set(key, now + stream.compute_resend_timeout());
+    }
+
     pub(super) fn start_due_resends(&mut self, now: Instant, transmitter: &Transmitter) {
         if !self.restarted_hubs.is_empty() {
             let hubs = std::mem::take(&mut self.restarted_hubs);
+            self.backlog_until = now + BACKLOG_PERIOD;
             let is_affected = |stream: &Stream| stream.hub.is_some_and(|hub| hubs.contains(&hub));
             self.rewind_streams(self.streams.list_matching(is_affected));
         }
@@ -223,14 +239,6 @@ impl Outbox {
 impl Stream {
     pub(super) fn compute_resend_timeout(&self) -> Duration {
         compute_backoff(MIN_RESEND_TIMEOUT, MAX_RESEND_TIMEOUT, self.timeout_count)
-    }
-
-    /// The path that made the stream wait now has a backlog, to which early probes would add.
-    pub(super) fn extend_timeout_after_wait(&mut self, now: Instant) {
-        let wait = self.waiting_since.take().map(|since| now.duration_since(since));
-        if wait >= Some(MIN_OUTAGE) {
-            self.timeout_count = self.timeout_count.max(TIMEOUT_COUNT_AFTER_OUTAGE);
-        }
     }
 
     fn remove_probe(&mut self, id: MessageId) -> bool {

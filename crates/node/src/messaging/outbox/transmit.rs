@@ -192,8 +192,7 @@ impl Outbox {
         if stream.progressed_at.is_none() {
             let now = services.now().monotonic;
             (stream.progressed_at, stream.first_transfer) = (Some(now), Some(transfer));
-            stream.extend_timeout_after_wait(now);
-            self.resend_timers.set(stream_key, now + stream.compute_resend_timeout());
+            self.start_resend_timer(now, stream_key);
         }
     }
 }
