@@ -20,8 +20,8 @@ use tokio::task::JoinHandle;
 
 pub use self::consumer::Consumer;
 pub use self::payload::build_payload;
-use self::rotation::LoginQueues;
 pub use self::rotation::RotationKind;
+use self::rotation::RotationQueues;
 pub use self::submission::{Operation, Outgoing};
 pub use self::tracker::{OpenTask, TaskSide, Tracker};
 use crate::cluster::Process;
@@ -41,7 +41,7 @@ pub struct Application {
     outgoing: mpsc::UnboundedSender<Outgoing>,
     /// Signals that events may have been missed.
     reconciliation: Notify,
-    login_queues: LoginQueues,
+    rotation_queues: RotationQueues,
 }
 
 impl Application {
@@ -61,7 +61,7 @@ impl Application {
             context: context.clone(),
             outgoing,
             reconciliation: Notify::new(),
-            login_queues: Default::default(),
+            rotation_queues: Default::default(),
         });
         context.spawn_until_stopped(application.clone().follow_events());
         context.spawn_until_stopped(application.clone().reconcile_on_request());

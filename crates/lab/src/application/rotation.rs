@@ -29,14 +29,14 @@ pub enum RotationKind {
 
 /// Each kind has its own queue, so an emergency rotation never waits behind a routine one.
 #[derive(Default)]
-pub(super) struct LoginQueues(Mutex<BTreeMap<RotationKind, Arc<LoginQueue>>>);
+pub(super) struct RotationQueues(Mutex<BTreeMap<RotationKind, Arc<RotationQueue>>>);
 
-struct LoginQueue {
+struct RotationQueue {
     agents: Mutex<Vec<u32>>,
     call_slots: Semaphore,
 }
 
-impl LoginQueue {
+impl RotationQueue {
     /// An agent that is queued twice keeps its second entry for a later call.
     fn take_batch(&self, max_count: usize) -> BTreeSet<u32> {
         let mut batch = BTreeSet::new();
@@ -52,13 +52,13 @@ impl Application {
     /// Repeats each rotation that the node cannot take, until the scenario's `duration`.
     pub async fn rotate_agents(&self, mut agents: Vec<u32>, kind: RotationKind) {
         let create_queue = || {
-            Arc::new(LoginQueue {
+            Arc::new(RotationQueue {
                 agents: Mutex::default(),
                 call_slots: Semaphore::new(MAX_CONCURRENT_CALLS),
             })
         };
         let queue =
-            self.login_queues.0.lock().unwrap().entry(kind).or_insert_with(create_queue).clone();
+            self.rotation_queues.0.lock().unwrap().entry(kind).or_insert_with(create_queue).clone();
         let covers_node = matches!(kind, RotationKind::Keys { replace_secret: true, .. });
         loop {
             queue.agents.lock().unwrap().append(&mut agents);
