@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use zoweave_lab::history::{Change, History, LookupAnswer, MILLISECOND, Record, Time};
+use zoweave_lab::history::{Change, History, LookupAnswer, MILLISECOND, Process, Record, Time};
 use zoweave_lab::plan::ProcessKey;
 
 use crate::lab::record_scenario;
@@ -24,7 +24,7 @@ pub async fn measure_catch_up(
     results: &mut Results,
 ) -> Result<()> {
     let (_, history) = record_scenario(binary, &CATCH_UP.parse()?).await?;
-    let starts = list_hub_changes(&history, &Change::Started);
+    let starts = list_restarts(&history);
     ensure!(starts.len() == RESTORES.len(), "hub 0 was restarted {} times", starts.len());
     for (index, (log_count, round_trip_ms)) in RESTORES.into_iter().enumerate() {
         let end = starts.get(index + 1).copied().unwrap_or(Time::MAX);
@@ -33,7 +33,7 @@ pub async fn measure_catch_up(
         let name = format!("Catch-up, {log_count} logs, round trip {round_trip_ms} ms");
         for (goal, duration, event_count) in [
             ("to a notice", duration, log_count.min(1)),
-            ("until current", measure_catch_up_ms(&history, starts[index]..end), log_count),
+            ("until current", find_catch_up(&history, starts[index]..end).0, log_count),
         ] {
             let roofline = costs.estimate_catch_up_ms(event_count, round_trip_ms.into());
             results.add_comparison(&format!("{name}: ms {goal}"), duration, "roofline", roofline);
@@ -42,17 +42,26 @@ pub async fn measure_catch_up(
     Ok(())
 }
 
-/// Returns how long hub 0 took to become current after its start at `period.start`.
-pub fn measure_catch_up_ms(history: &History, period: Range<Time>) -> f64 {
-    let mut times = list_hub_changes(history, &Change::Current).into_iter();
-    convert_delay(period.start, times.find(|time| period.contains(time)))
+/// Returns how many milliseconds hub 0 took to become current after its start at `period.start`, and
+/// how many events it recovered.
+pub fn find_catch_up(history: &History, period: Range<Time>) -> (f64, u64) {
+    let result = history.records().find_map(|record| match *record {
+        Record::Process(Process {
+            time,
+            process: ProcessKey::Hub(0),
+            change: Change::Current { recovered_event_count },
+        }) if period.contains(&time) => {
+            Some((convert_delay(period.start, Some(time)), recovered_event_count))
+        }
+        _ => None,
+    });
+    result.unwrap_or((f64::INFINITY, 0))
 }
 
-/// Lists the times of hub 0's `change` after the setup.
-pub fn list_hub_changes(history: &History, change: &Change) -> Vec<Time> {
+pub fn list_restarts(history: &History) -> Vec<Time> {
     let times = history.records().filter_map(|record| match record {
         Record::Process(record)
-            if record.process == ProcessKey::Hub(0) && record.change == *change =>
+            if record.process == ProcessKey::Hub(0) && record.change == Change::Started =>
         {
             Some(record.time)
         }

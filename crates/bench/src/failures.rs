@@ -4,10 +4,10 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use toml::Table;
-use zoweave_lab::history::{Change, History, Time};
+use zoweave_lab::history::{History, Time};
 use zoweave_lab::report::Report;
 
-use crate::catch_up::{list_hub_changes, measure_catch_up_ms};
+use crate::catch_up::{find_catch_up, list_restarts};
 use crate::lab::{read_percentile, record_scenario, run_scenario};
 use crate::results::Results;
 use crate::roofline::Primitives;
@@ -179,8 +179,10 @@ fn add_recovery(
         roofline_ms,
     );
     results.add_sample(&format!("{name}: `notice_recovery_ms.max`"), read_percentile(notices));
-    for start in list_hub_changes(history, &Change::Started) {
-        let duration = measure_catch_up_ms(history, start..Time::MAX);
+    for start in list_restarts(history) {
+        let (duration, event_count) = find_catch_up(history, start..Time::MAX);
+        // An overloaded machine completes fewer rotations than the scenario starts.
+        results.add_sample(&format!("{name}: lost events"), event_count as f64);
         results.add_sample(&format!("{name}: ms until current for all agents"), duration);
     }
 }

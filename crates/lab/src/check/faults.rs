@@ -135,7 +135,7 @@ impl ProcessFaults {
                 Change::Skewed { offset } => faults.clock_steps.push((time, offset)),
                 Change::Started
                 | Change::Ready
-                | Change::Current
+                | Change::Current { .. }
                 | Change::Resumed
                 | Change::Reconnected => {}
             }

@@ -293,10 +293,14 @@ impl Process {
     }
 
     async fn wait_for_catch_up(&self) {
-        let is_current = |status: serde_json::Value| status["state"] == "current";
-        while !self.client.get("/v1/status").await.is_ok_and(is_current) {
-            tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
-        }
-        self.recorder.record_change(self.key, Change::Current);
+        let status = loop {
+            match self.client.get::<serde_json::Value>("/v1/status").await {
+                Ok(status) if status["state"] == "current" => break status,
+                _ => tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await,
+            }
+        };
+        let recovered_event_count =
+            status["groups"][0]["recovered_event_count"].as_u64().unwrap_or(0);
+        self.recorder.record_change(self.key, Change::Current { recovered_event_count });
     }
 }

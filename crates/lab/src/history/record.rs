@@ -148,7 +148,9 @@ pub enum Change {
     /// The process answers on its HTTP port.
     Ready,
     /// A hub that was restored or wiped has caught up on all its agents.
-    Current,
+    Current {
+        recovered_event_count: u64,
+    },
     Paused,
     Resumed,
     Disconnected,
