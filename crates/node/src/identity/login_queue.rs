@@ -76,6 +76,8 @@ impl Identity {
             if was_idle && queue.rotating_agents.len() == 1 && queue.idle_agents.is_empty() {
                 self.release_rotations(hub, 1);
             } else {
+                // The group stores agents in this order, so it then reads and rehashes each block once.
+                queue.rotating_agents.make_contiguous().sort_unstable();
                 let rotation_count = queue.rotating_agents.len().max(queue.last_batch_length);
                 let login_count = (rotation_count + queue.compute_idle_cost()) as u32;
                 queue.open_request = Some((link, login_count));
