@@ -405,7 +405,7 @@ impl Identity {
             Timer::Departure(id) => {
                 self.settle_departure(context, id, Some(RecoveryCause::DetachedRotation))
             }
-            Timer::Request(request) => self.finish_request(context, request),
+            Timer::Request(request) => self.handle_request_timeout(context, request),
             Timer::Reattach(hub) => self.queue_idle_agents(hub),
             Timer::Discovery => self.discover_agents(context),
             Timer::RefreshNotices => self.refresh_notices(context),

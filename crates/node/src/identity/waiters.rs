@@ -3,15 +3,20 @@
 use std::time::Duration;
 
 use zoweave_client::types::{AgentInfo, AgentState, ApiError, BatchResults, ErrorCode};
-use zoweave_protocol::AgentId;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::session::LoginRefusal;
+use zoweave_protocol::{AgentId, Instant};
 use zoweave_runtime::RequestId;
 
 use super::agent::Agent;
 use super::{Identity, Timer};
 use crate::Context;
 use crate::keyring::Change;
+
+/// A rotation waits at least this long for its hub's grant, however short its own wait is. A secret
+/// that came with the request is gone after the reply.
+const MIN_GRANT_WAIT: Duration = Duration::from_secs(2);
+const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, Clone, Copy)]
 pub(super) enum Goal {
@@ -35,6 +40,7 @@ pub(super) struct Waiters {
 struct WaitingRequest {
     items: Vec<Item>,
     open_count: usize,
+    started_at: Instant,
 }
 
 enum Item {
@@ -50,7 +56,11 @@ impl Identity {
         goals: BatchResults<(AgentId, Goal)>,
         wait: Duration,
     ) {
-        let mut waiting = WaitingRequest { items: Vec::with_capacity(goals.len()), open_count: 0 };
+        let mut waiting = WaitingRequest {
+            items: Vec::with_capacity(goals.len()),
+            open_count: 0,
+            started_at: context.io.now.monotonic,
+        };
         for (index, goal) in goals.into_iter().enumerate() {
             let item = match goal {
                 Ok((id, goal)) => self
@@ -64,7 +74,7 @@ impl Identity {
             }
             waiting.items.push(item);
         }
-        // Even without a wait, the reply follows the step that signs what needs no grant.
+        // Even without a wait, the reply follows the step that plans the first batch.
         let delay = if waiting.open_count == 0 {
             Duration::ZERO
         } else {
@@ -89,6 +99,19 @@ impl Identity {
         self.finish_items(context, id, |identity, _, goal| {
             (!is_signed(&identity.agents[&id], goal)).then(|| Err(error.clone()))
         });
+    }
+
+    pub(super) fn handle_request_timeout(&mut self, context: &mut Context, request: RequestId) {
+        let now = context.io.now.monotonic;
+        let is_awaiting_grant = |item: &Item| matches!(item, Item::Open(id, _) if self.agents[id].is_attached() && self.agents[id].rotation.is_some());
+        if let Some(waiting) = self.waiters.requests.get(&request)
+            && now < waiting.started_at + MIN_GRANT_WAIT
+            && waiting.items.iter().any(is_awaiting_grant)
+        {
+            self.timers.set(Timer::Request(request), now + GRANT_POLL_INTERVAL);
+        } else {
+            self.finish_request(context, request);
+        }
     }
 
     /// Replies with each agent's present state. The work that the request started continues.

@@ -139,3 +139,16 @@ fn node_that_never_uses_its_grants_blocks_no_other() {
 
     assert!(simulation.run_until(SECOND, |simulation| simulation.is_request_finished(rotation)));
 }
+
+#[test]
+fn rotations_without_a_wait_are_signed_before_the_reply() {
+    let mut simulation = Simulation::start(Options::default());
+    create_agents(&mut simulation, 3);
+    let request = RotateAgentsRequest { all: true, ..Default::default() };
+
+    let results: BatchResults<AgentInfo> =
+        simulation.call_node(0, IdentityCommand::Rotate { request, wait: Duration::ZERO });
+
+    let sequence_numbers = results.into_iter().map(|info| info.unwrap().tip.sequence_number);
+    assert_eq!(Vec::from_iter(sequence_numbers), [1; 3]);
+}
