@@ -217,6 +217,23 @@ fn fence_is_limited_to_the_sequence_number_of_its_event() {
 }
 
 #[test]
+fn workers_accept_no_forged_fence() {
+    const VALID_COUNT: u32 = 60;
+    let sign_fence = |event: &KeyEvent| {
+        let fence = event.sequence_number();
+        replace_statement(
+            event,
+            fence,
+            RotationReason::Restored,
+            if fence < VALID_COUNT { 1 } else { 2 },
+        )
+    };
+    let log = Vec::from_iter(build_log(80).iter().map(sign_fence));
+    start_verification(&log);
+    assert_eq!(KeyState::from_log(&log).unwrap().fence, VALID_COUNT - 1);
+}
+
+#[test]
 fn only_a_valid_receipt_replaces_another() {
     let event = &build_log(1)[0];
     let [valid, forged] = [1, 2].map(|seed| event.with_receipt(&create_hub(seed).0));
