@@ -31,7 +31,7 @@ caches. We counted about 31 wake-ups of hubs and nodes per message, and set out 
 | mimalloc | p99 70 ms at 16,000/s, 117 ms at 20,000/s; 13 MiB per node at 833/s | 60 ms, 88 ms; 18 MiB | No |
 | mimalloc with huge pages | 2,179 and 2,658 µs; 18 MiB per node | 2,267 and 2,447 µs; 32 MiB | No |
 | [A larger cut-through window](forwarding.md) | Collapse at 24,000/s | p99 117 ms at 20,000/s; not run at 24,000/s | Yes |
-| Fat link-time optimization in one code unit | 2,949, 2,866 and 2,701 µs; build under 3 min | 2,736, 2,456 and 2,338 µs; 6 min 42 s | Only in packages |
+| Fat link-time optimization in one code unit | 2,949, 2,866 and 2,701 µs; build under 3 min | 2,736, 2,456 and 2,338 µs; 6 min 42 s | At first only in packages |
 
 Two of these were tried again with about 600 nodes, in a 30 s version of `hub-restore.toml` with 48,000
 agents, since that traffic is what slows a restore. Each machine ran without, with, with and without.
@@ -46,6 +46,38 @@ agents, since that traffic is what slows a restore. Each machine ran without, wi
 
 Neither was adopted. The table shows something else clearly: a quarter more CPU time for the same
 traffic triples the recovery time, because the restore gets only the cores that are left.
+
+## Paired runs
+
+Alternating runs could not resolve gains under 10%: one build cost 3,460 and 4,390 µs per message within three
+minutes. So we ran three federations **at the same time** on one machine, each with its own build, 14 hubs, about 220 nodes
+and 250 messages a second. Two identical builds then differed by 0.3% in node CPU, and by 8% in hub CPU.
+
+Each row is one change by itself, and lists its runs.
+
+| Change | Node CPU | Hub CPU | Kept |
+|---|---|---|---|
+| Fat link-time optimization in one code unit | -10, -11, -11% | -19, -11, -16% | Yes |
+| Thin, in one code unit | -8% | -13% | No |
+| Fat, optimized for size | -11% | -7% | No: it gains nothing over fat alone |
+| Fat, static and at a fixed address | -12, -16% | -24, -25% | No: a server with C code keeps its address randomization |
+| Events on one streaming response instead of long polls | -4, -3% | | Yes |
+| The driver as a task, which saves an `epoll_wait` per wake-up | -4, -3% | -1, -7% | Yes |
+| Acknowledgements of receipts, and new watches, wait for another frame | -2, -2% | -2, -5% | Yes |
+| No check of the API token, as a bound on what a cache could gain | -0.4, -2% | | No |
+| The 1,911 sampled functions placed together by the linker | -6, -5% | -4, -3% | No: the list of symbols changes with each build |
+| The code in 2 MiB pages | -6, -6% | -7, -8% | No: it needed a tmpfs |
+| The heap in 2 MiB pages | +1% | -3% | No |
+| mimalloc; jemalloc | +2, +1%; +3% | +1, -3%; -1% | No: 2.6 and 2.0 MiB more per node |
+
+Checkpoints only after 5 s without a write, instead of every 5 s, were meant to shorten the tail at 833 messages a second.
+In four alternating runs each, the p99 was 7.0 to 7.8 ms against 6.2 to 8.0, and each node used 5 MiB more.
+
+We also wrote an idle step every 5 s instead of every second, and dropped it unmeasured. A process cannot tell its sleep
+from a suspension, so a pause of 25 s would sometimes have counted as one of 30 s.
+
+The acknowledgements' delay had a cost that we missed: after a hub's restore, nodes sent 10 s of receipts again
+([restore-path.md](restore-path.md)). The first test of large pages was void, because the lab runs a copy of the binary.
 
 ## Wrong guesses
 
@@ -63,3 +95,7 @@ traffic triples the recovery time, because the restore gets only the cores that 
 At 20,000 a second no function has over 8% of the machine threads' time. The rest is allocation,
 copying, hash table misses and BLAKE3 (5%, about 100 compressions per message). The next steps would
 be rows that stay decoded while a message is in flight, and a binary form of the batch API.
+
+With 670 nodes, the state machines take 18% of all busy time, and public-key arithmetic about 10% more. The rest is the
+price of waking up: socket writes 7%, `epoll_wait` 5%, the threads that make 4.7 syncs per message 11%, and the cold code of
+HTTP, TLS and the scheduler. Only a protocol with fewer hops or syncs would halve it, and each of those serves a promise.
