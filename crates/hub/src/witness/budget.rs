@@ -9,6 +9,8 @@ use zoweave_protocol::wire::group::AgentUpdate;
 
 /// The unit is one row read or written, a few microseconds. A step thus takes about 10 ms.
 const UNITS_PER_STEP: usize = 2048;
+/// While agents wait for their reads and rounds, other work must not take most of each step.
+const UNITS_PER_URGENT_STEP: usize = 8 * UNITS_PER_STEP;
 /// Verifying an event's signature takes about 40 µs.
 const UNITS_PER_EVENT: usize = 8;
 
@@ -24,10 +26,11 @@ impl Budget {
 
     /// A step can flush several times, all at the same `now`, and they share one budget. Returns
     /// whether this is a new step.
-    pub fn renew(&mut self, now: Instant) -> bool {
+    pub fn renew(&mut self, now: Instant, is_urgent: bool) -> bool {
         let is_new_step = now != self.step_time;
         if is_new_step {
-            *self = Self::new(now);
+            let remaining_units = if is_urgent { UNITS_PER_URGENT_STEP } else { UNITS_PER_STEP };
+            *self = Self { step_time: now, remaining_units };
         }
         is_new_step
     }

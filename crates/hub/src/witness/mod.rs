@@ -246,10 +246,10 @@ impl Witness {
     /// Serves the hub's own group first, and then the others in turn.
     pub(crate) fn flush(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
-        if self.budget.renew(now) && !self.cosigned.is_empty() {
+        if self.budget.renew(now, !self.own.is_current()) && !self.cosigned.is_empty() {
             self.cosigned.rotate_left(1);
         }
-        self.pull_budget.renew(now);
+        self.pull_budget.renew(now, false);
         if !self.members().any(|member| member.is_due(now)) {
             return;
         }
