@@ -4,13 +4,17 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_node::keyring::KeyringStorage;
-use zoweave_protocol::{AgentId, RotationSecret};
+use zoweave_protocol::wire::GroupFrame;
+use zoweave_protocol::wire::group::{GroupBody, GroupRequest};
+use zoweave_protocol::{AgentId, Frame, RotationSecret};
 
 use super::Driver;
 use super::profile::choose_weighted;
-use crate::{Backup, ConsumerMode, Host, Observation, StopKind};
+use crate::{Backup, ConsumerMode, FrameAction, Host, Observation, StopKind};
 
 const MAX_CLONE_COUNT: usize = 2;
+/// Long enough for a change of an agent and a restore of its hub.
+const OVERLOAD_ACTION_COUNT: u32 = 10;
 
 /// Ends one fault.
 #[derive(Debug)]
@@ -157,6 +161,26 @@ impl Driver {
         let delay = Duration::from_millis(1 << self.rng.random_range(8..15));
         self.simulation.delay_frames(sender, receiver, delay);
         self.simulation.reset_links(sender, receiver);
+    }
+
+    /// Hubs drop group requests, as they do when their queues are full. One misses all rounds, and no
+    /// pull ends, so a restored hub serves agents one by one, as only a large hub would otherwise.
+    pub(super) fn overload_group_members(&mut self) {
+        let lagging_hub = Host::Hub(self.rng.random_range(..self.simulation.hub_count()));
+        let do_others_drop_reads: bool = self.rng.random();
+        self.simulation.set_frame_filter(move |_, receiver, frame| {
+            let Frame::Group(GroupFrame { body: GroupBody::Request(request), .. }) = frame else {
+                return FrameAction::Deliver;
+            };
+            let is_dropped = match request {
+                GroupRequest::Fetch(_) => true,
+                GroupRequest::Propose(_) => receiver == lagging_hub,
+                GroupRequest::ReadLogs(_) => receiver != lagging_hub && do_others_drop_reads,
+                _ => false,
+            };
+            if is_dropped { FrameAction::Drop } else { FrameAction::Deliver }
+        });
+        self.repairs.push((OVERLOAD_ACTION_COUNT, Repair::ClearFrameFilter));
     }
 
     /// Most steps keep all clocks within `max_clock_skew` of each other.

@@ -31,57 +31,60 @@ enum Focus {
     Branches,
     /// Moves and changes of the federation file.
     Moves,
+    /// A restored hub that serves agents before it has caught up.
+    SlowCatchUp,
 }
 
 /// Each action, with the percentage of runs that enable it under each [`Focus`].
 macro_rules! define_actions {
     ($($method:ident $percentages:expr,)*) => {
-        const ACTIONS: &[(Action, [u32; 6])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
+        const ACTIONS: &[(Action, [u32; 7])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
     };
 }
 
 define_actions! {
-    send_message              [ 10,  95, 100,   0, 100,  90],
-    open_task                 [  0,  30,  60,   0,  20,  20],
-    update_task               [  0,  40,  80,   0,   0,  20],
-    rotate_routinely          [ 90,  70,  60,   0,  80,  20],
-    rotate_in_emergency       [ 30,  30,  50,   0,  60,  55],
-    replace_secret            [  5,   8,  20,   0,   0,  30],
-    move_agent                [  8,   8,  25,   0,   0,  95],
-    abandon_hub               [  2,   2,   8,   0,   0,  55],
-    change_federation         [ 20,   6,  30,   0,   0,  55],
-    retire_agent              [  2,   2,   8,   0,   0,  15],
-    resolve_agent             [ 20,   5,  30,   0,   0,   0],
-    query_notices             [ 40,   0,  20,   0,   0,  15],
-    recover_agent             [  0,  10,  20,   0,   0,  15],
-    stop_hub                  [ 30,  45,  50,  30,   0,  50],
-    stop_node                 [ 60,  45,  50,   0,  30,  40],
-    stop_node_and_hub         [  5,  20,  20,   0,   0,   0],
-    pause_host                [ 15,  15,  30,  10,   0,   0],
-    restore_hub               [ 85,  25,  50, 100,   0,  40],
-    restore_several_hubs      [ 55,   3,  15,   0,   0,   0],
-    restore_node              [ 10,  75,  50,   0, 100,  60],
-    restore_node_and_stop_hub [  3,  30,  15,   0,   0,   0],
-    undo_restore              [ 10,  20,  20,   0, 100,  20],
-    clone_node                [  2,  20,  20,   0,  20,  55],
-    block_path                [ 50,  25,  40,  50,   0,  40],
-    isolate_hub               [ 30,  10,  20,  30,   0,  30],
-    isolate_node              [ 30,  10,  10,   0,  80,   0],
-    cut_links                 [ 15,  35,  40,  20,   0,   0],
-    delay_frames              [ 20,  35,  40,  30,   0,   0],
-    abandon_link              [ 15,  55,  30,  10,   0,  30],
-    step_clock                [ 10,  10,  25,   0,   0,   0],
-    fill_disk                 [  2,   3,  10,   0,   0,   0],
-    remove_secret             [  0,   5,  10,   0,   0,  30],
-    restart_consumer          [  0,  15,  25,   0,   0,   0],
-    stall_consumer            [  0,  20,  30,   0,   0,   0],
-    disconnect_application    [  0,  20,  25,   0,   0,   0],
-    fork_log                  [  5,   2,  10,   0,   0,   5],
-    forge_envelope            [  5,  10,  30,   0,   0,  15],
-    tamper_with_envelopes     [  0,   5,  15,   0,   0,   0],
-    tamper_with_records       [ 10,  12,  15,   0,   0,  10],
-    suppress_bulletins        [ 55,   0,   0,  55,   0,   0],
-    propose_dishonestly       [  0,   0,   0, 100,   0,   0],
+    send_message              [ 10,  95, 100,   0, 100,  90, 100],
+    open_task                 [  0,  30,  60,   0,  20,  20,   0],
+    update_task               [  0,  40,  80,   0,   0,  20,   0],
+    rotate_routinely          [ 90,  70,  60,   0,  80,  20,  55],
+    rotate_in_emergency       [ 30,  30,  50,   0,  60,  55,   0],
+    replace_secret            [  5,   8,  20,   0,   0,  30,   0],
+    move_agent                [  8,   8,  25,   0,   0,  95,  20],
+    abandon_hub               [  2,   2,   8,   0,   0,  55,   0],
+    change_federation         [ 20,   6,  30,   0,   0,  55,  20],
+    retire_agent              [  2,   2,   8,   0,   0,  15,   0],
+    resolve_agent             [ 20,   5,  30,   0,   0,   0,   0],
+    query_notices             [ 40,   0,  20,   0,   0,  15,   0],
+    recover_agent             [  0,  10,  20,   0,   0,  15,   0],
+    stop_hub                  [ 30,  45,  50,  30,   0,  50,  20],
+    stop_node                 [ 60,  45,  50,   0,  30,  40, 100],
+    stop_node_and_hub         [  5,  20,  20,   0,   0,   0,   0],
+    pause_host                [ 15,  15,  30,  10,   0,   0,   0],
+    restore_hub               [ 85,  25,  50, 100,   0,  40, 100],
+    restore_several_hubs      [ 55,   3,  15,   0,   0,   0,   0],
+    restore_node              [ 10,  75,  50,   0, 100,  60,  40],
+    restore_node_and_stop_hub [  3,  30,  15,   0,   0,   0,   0],
+    undo_restore              [ 10,  20,  20,   0, 100,  20,   0],
+    clone_node                [  2,  20,  20,   0,  20,  55,   0],
+    block_path                [ 50,  25,  40,  50,   0,  40,   0],
+    isolate_hub               [ 30,  10,  20,  30,   0,  30,   0],
+    isolate_node              [ 30,  10,  10,   0,  80,   0,   0],
+    cut_links                 [ 15,  35,  40,  20,   0,   0,   0],
+    delay_frames              [ 20,  35,  40,  30,   0,   0,   0],
+    abandon_link              [ 15,  55,  30,  10,   0,  30,   0],
+    overload_group_members    [  5,   3,  10,   0,   0,   5, 100],
+    step_clock                [ 10,  10,  25,   0,   0,   0,   0],
+    fill_disk                 [  2,   3,  10,   0,   0,   0,   0],
+    remove_secret             [  0,   5,  10,   0,   0,  30,   0],
+    restart_consumer          [  0,  15,  25,   0,   0,   0,   0],
+    stall_consumer            [  0,  20,  30,   0,   0,   0,   0],
+    disconnect_application    [  0,  20,  25,   0,   0,   0,   0],
+    fork_log                  [  5,   2,  10,   0,   0,   5,   0],
+    forge_envelope            [  5,  10,  30,   0,   0,  15,   0],
+    tamper_with_envelopes     [  0,   5,  15,   0,   0,   0,   0],
+    tamper_with_records       [ 10,  12,  15,   0,   0,  10,   0],
+    suppress_bulletins        [ 55,   0,   0,  55,   0,   0,   0],
+    propose_dishonestly       [  0,   0,   0, 100,   0,   0,   0],
 }
 
 const MAIN_ACTION_PERCENTAGE: u32 = 55;
@@ -160,13 +163,16 @@ impl Profile {
                 (Focus::Moves, 3),
                 (Focus::Everything, 4),
                 (Focus::DishonestHome, 1),
+                (Focus::SlowCatchUp, 1),
             ],
         );
         let hub_count = match focus {
             Focus::Group => choose_weighted(rng, &[(2, 2), (3, 2), (4, 6), (5, 1), (6, 2), (7, 1)]),
             Focus::Node => choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)]),
             Focus::Branches => 2,
-            Focus::DishonestHome => choose_weighted(rng, &[(4, 4), (5, 1), (6, 2)]),
+            Focus::DishonestHome | Focus::SlowCatchUp => {
+                choose_weighted(rng, &[(4, 4), (5, 1), (6, 2)])
+            }
             Focus::Everything | Focus::Moves => {
                 choose_weighted(rng, &[(2, 3), (3, 3), (4, 4), (6, 2), (8, 1)])
             }
@@ -207,14 +213,14 @@ impl Profile {
             inbox_capacity: choose_weighted(rng, &[(2, 1), (1000, 5)]),
             action_count: rng.random_range(10..=60),
             bias: match focus {
-                Focus::Branches => 1.0,
+                Focus::Branches | Focus::SlowCatchUp => 1.0,
                 _ => choose_weighted(rng, &[(0.0, 1), (0.4, 2), (0.8, 2)]),
             },
             deferral_probability: choose_weighted(rng, &[(0.0, 1), (0.3, 1), (0.7, 1)]),
             triggers: match focus {
                 Focus::Node | Focus::Branches => &TRIGGERS[..4],
                 Focus::Group | Focus::DishonestHome => &TRIGGERS[3..],
-                Focus::Everything | Focus::Moves => &TRIGGERS,
+                Focus::Everything | Focus::Moves | Focus::SlowCatchUp => &TRIGGERS,
             },
             max_fault_length: choose_weighted(rng, &[(1, 2), (3, 3), (8, 2), (30, 1)]),
             checkpoint_bias: choose_weighted(rng, &[(0.0, 1), (0.5, 1), (0.9, 2)]),
