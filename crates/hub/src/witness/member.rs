@@ -325,6 +325,8 @@ impl<R: Role + ?Sized> Member<R> {
         Download { peer, purpose, agents, .. }: Download,
         updates: &[AgentUpdate],
     ) {
+        let has_content =
+            updates.iter().any(|update| !update.events.is_empty() || update.evidence.is_some());
         // Usually every cosigner answers an agent read alike, and only the first reply is new.
         let updates = &Vec::from_iter(
             updates
@@ -339,7 +341,7 @@ impl<R: Role + ?Sized> Member<R> {
         let proofs = self.replica.verify_record_proofs(updates);
         let missing_logs = self.replica.merge_updates(context, updates, proofs, purpose.into());
         // Asking again after a reply without content would never end.
-        if updates.iter().any(|update| !update.events.is_empty() || update.evidence.is_some()) {
+        if has_content {
             self.request_missing_logs(context, peer, purpose, &missing_logs);
         }
         if purpose == Purpose::AgentRead {

@@ -95,6 +95,23 @@ fn agent_read_covers_a_long_log_and_the_events_of_the_broadcast() {
 }
 
 #[test]
+fn agent_reads_continue_after_a_full_reply() {
+    let mut network = Network::start_federation(6);
+    let mut agents = network.create_agents(256);
+    (0..2).for_each(|_| network.rotate_agents(&mut agents));
+    network.hold_frames(|_, receiver, body| is_pull_reply(receiver, body));
+    network.restore_hubs(&[0], &[Snapshot::default()]);
+    let count_current_agents = |network: &mut Network| {
+        network.run_step(0, |witness, _| {
+            agents.iter().filter(|agent| witness.poll_agent_current(agent.id)).count()
+        })
+    };
+    assert_eq!(count_current_agents(&mut network), 0);
+    network.run_until_settled();
+    assert_eq!(count_current_agents(&mut network), agents.len());
+}
+
+#[test]
 fn cold_start_after_an_agent_read_withholds_the_notice_again() {
     let (mut network, agents, backups) = restore_with_stalled_pulls();
     let agent = &agents[0];
