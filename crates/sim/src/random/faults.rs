@@ -13,8 +13,6 @@ use super::profile::choose_weighted;
 use crate::{Backup, ConsumerMode, FrameAction, Host, Observation, StopKind};
 
 const MAX_CLONE_COUNT: usize = 2;
-/// Long enough for a change of an agent and a restore of its hub.
-const OVERLOAD_ACTION_COUNT: u32 = 10;
 
 /// Ends one fault.
 #[derive(Debug)]
@@ -163,24 +161,25 @@ impl Driver {
         self.simulation.reset_links(sender, receiver);
     }
 
-    /// Hubs drop group requests, as they do when their queues are full. One misses all rounds, and no
-    /// pull ends, so a restored hub serves agents one by one, as only a large hub would otherwise.
+    /// For the rest of the run, hubs drop group requests, as they do when their queues are full. The
+    /// last hub falls behind, and no pull of hub 0 ends. So after a restore it serves agents one by
+    /// one, as only a large hub would otherwise.
     pub(super) fn overload_group_members(&mut self) {
-        let lagging_hub = Host::Hub(self.rng.random_range(..self.simulation.hub_count()));
+        let lagging_hub = Host::Hub(self.simulation.hub_count() - 1);
         let do_others_drop_reads: bool = self.rng.random();
-        self.simulation.set_frame_filter(move |_, receiver, frame| {
+        self.simulation.set_frame_filter(move |sender, receiver, frame| {
             let Frame::Group(GroupFrame { body: GroupBody::Request(request), .. }) = frame else {
                 return FrameAction::Deliver;
             };
             let is_dropped = match request {
-                GroupRequest::Fetch(_) => true,
+                GroupRequest::Fetch(_) => [Host::Hub(0), lagging_hub].contains(&sender),
                 GroupRequest::Propose(_) => receiver == lagging_hub,
                 GroupRequest::ReadLogs(_) => receiver != lagging_hub && do_others_drop_reads,
                 _ => false,
             };
             if is_dropped { FrameAction::Drop } else { FrameAction::Deliver }
         });
-        self.repairs.push((OVERLOAD_ACTION_COUNT, Repair::ClearFrameFilter));
+        self.repairs.push((u32::MAX, Repair::ClearFrameFilter));
     }
 
     /// Most steps keep all clocks within `max_clock_skew` of each other.
