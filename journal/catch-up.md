@@ -50,3 +50,5 @@ trip, which suits a difference that five peers share. A larger window would help
 
 With 100,000 changed logs the hub needs 2.8 s, where verifying on 8 cores needs 0.6 s. One thread merges and stores the
 entries. The bucket count is fixed, so a hub far above 100,000 agents would list more unchanged agents per changed one.
+
+The agents that someone waits for no longer wait for this: see [catch-up-per-agent.md](catch-up-per-agent.md).

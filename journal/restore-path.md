@@ -77,3 +77,5 @@ background traffic.
 Not tried: TLS session resumption, and batch verification of signatures. Resumption needs ticket keys that survive a restore.
 Batch verification accepts a slightly different set of signatures than single verification, so two hubs could disagree on
 whether an event is valid.
+
+[catch-up-per-agent.md](catch-up-per-agent.md) continues from here, and replaces the batch timer.

@@ -2,7 +2,7 @@
 //!
 //! Nodes ask before they sign, and the hub grants their requests in turn while its window has room.
 //! However many nodes ask, messages and emergency rotations thus wait behind a bounded amount of
-//! work. journal/rotation-path.md and journal/restore-path.md have the measurements.
+//! work. journal/rotation-path.md and journal/catch-up-per-agent.md have the measurements.
 
 use std::collections::VecDeque;
 use std::time::Duration;
