@@ -58,11 +58,7 @@ impl Inbox {
             find_failure_reason(services, key, &accepted)
         };
         if reason.is_none() && self.exceeds_limit(services, &accepted) {
-            let sender_sequence_number = accepted.header.sender_tip.sequence_number;
-            return Some(Disposition::Rejected {
-                sender_sequence_number,
-                rejection: Rejection::InboxLimit,
-            });
+            return Some(build_limit_rejection(&accepted));
         }
 
         let expires_at = accepted.header.expires_at;
@@ -138,6 +134,12 @@ impl Inbox {
             let failure = message.build_failure(reason);
             self.finish_message(services, key, message, Err(failure));
             return None;
+        }
+        if !message.is_claimed()
+            && needs_more_space(&message, &accepted.content)
+            && self.exceeds_limit(services, &accepted)
+        {
+            return Some(build_limit_rejection(&accepted));
         }
 
         let predecessor = accepted.content.predecessor;
@@ -238,6 +240,18 @@ fn has_same_content(
             .store()
             .get(&BODIES, &message.body_number)
             .is_some_and(|stored| stored.body == body.body)
+}
+
+/// Whether `content` is larger than the admitted copy, or may wait for a consumer where that did not.
+fn needs_more_space(message: &InboxMessage, content: &MessageContent) -> bool {
+    content.body.payload.bytes.len() > message.copy.size_bytes as usize
+        || content.queue != message.copy.queue
+        || (content.predecessor.is_some() && message.predecessor.is_none())
+}
+
+fn build_limit_rejection(accepted: &AcceptedMessage) -> Disposition {
+    let sender_sequence_number = accepted.header.sender_tip.sequence_number;
+    Disposition::Rejected { sender_sequence_number, rejection: Rejection::InboxLimit }
 }
 
 fn build_uncertain_disposition(reason: FailureReason) -> Disposition {
