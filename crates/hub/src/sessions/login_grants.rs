@@ -1,6 +1,6 @@
 //! Flow control for the logins that can wait: routine rotations, and idle agents after a restart.
 //!
-//! Nodes ask before they sign, and the hub grants their requests in turn while its window has room.
+//! Nodes ask before they sign, and the hub serves their invitations in turn while its window has room.
 //! However many nodes ask, messages and emergency rotations thus wait behind a bounded amount of
 //! work. journal/rotation-path.md and journal/catch-up-per-agent.md have the measurements.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{Instant, ProcessId};
+use zoweave_protocol::{Instant, InvitationId, ProcessId};
 use zoweave_runtime::LinkId;
 
 use super::Sessions;
@@ -30,9 +30,11 @@ const GRANT_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct LoginGrants {
-    /// The links that wait, oldest first.
-    queue: VecDeque<LinkId>,
-    /// The logins that each link in `queue` has yet to be granted.
+    /// The keys of `link_queues`, in the order of their turns.
+    turns: VecDeque<InvitationId>,
+    /// The links that wait, oldest first. No queue is empty.
+    link_queues: HashMap<InvitationId, VecDeque<LinkId>>,
+    /// The logins that each waiting link has yet to be granted.
     requested_counts: HashMap<LinkId, usize>,
     /// Oldest first.
     open_grants: VecDeque<Grant>,
@@ -47,15 +49,22 @@ struct Grant {
 
 impl LoginGrants {
     /// A further request on `link` replaces the earlier one, and keeps its position.
-    pub fn add_request(&mut self, link: LinkId, login_count: usize) {
+    pub fn add_request(&mut self, invitation: InvitationId, link: LinkId, login_count: usize) {
         if self.requested_counts.insert(link, login_count).is_none() {
-            self.queue.push_back(link);
+            let links = self.link_queues.entry(invitation).or_default();
+            self.turns.extend(links.is_empty().then_some(invitation));
+            links.push_back(link);
         }
     }
 
-    pub fn remove_link(&mut self, link: LinkId) {
-        if self.requested_counts.swap_remove(&link).is_some() {
-            self.queue.retain(|queued| *queued != link);
+    pub fn remove_link(&mut self, invitation: InvitationId, link: LinkId) {
+        if self.requested_counts.swap_remove(&link).is_none() {
+            return;
+        }
+        self.link_queues[&invitation].retain(|queued| *queued != link);
+        if self.link_queues[&invitation].is_empty() {
+            self.link_queues.swap_remove(&invitation);
+            self.turns.retain(|queued| *queued != invitation);
         }
     }
 
@@ -68,12 +77,18 @@ impl LoginGrants {
         }
     }
 
-    /// Returns the link that has waited longest, and up to `max_count` of its requested logins.
+    /// Returns the link whose turn it is, and up to `max_count` of its requested logins.
     fn pop_request(&mut self, max_count: usize) -> Option<(LinkId, usize)> {
-        let link = self.queue.pop_front()?;
+        let invitation = self.turns.pop_front()?;
+        let link = self.link_queues[&invitation].pop_front()?;
+        if self.link_queues[&invitation].is_empty() {
+            self.link_queues.swap_remove(&invitation);
+        } else {
+            self.turns.push_back(invitation);
+        }
         let requested_count = self.requested_counts.swap_remove(&link)?;
         if requested_count > max_count {
-            self.add_request(link, requested_count - max_count);
+            self.add_request(invitation, link, requested_count - max_count);
         }
         Some((link, requested_count.min(max_count)))
     }
@@ -107,10 +122,10 @@ impl Sessions {
 
     /// Returns `None` if no link waits, or if the grant must wait for the group.
     pub(super) fn compute_next_grant_time(&self, witness: &Witness) -> Option<Instant> {
-        let LoginGrants { queue, open_grants, next_grant_at, .. } = &self.login_grants;
+        let LoginGrants { requested_counts, open_grants, next_grant_at, .. } = &self.login_grants;
         let free_count =
             compute_window(witness).saturating_sub(self.count_unanswered_logins(witness));
-        if queue.is_empty()
+        if requested_counts.is_empty()
             || free_count == 0
             || !witness.is_current_for_all()
             || witness.is_stalled()
@@ -122,7 +137,7 @@ impl Sessions {
         }
         // Waiting cannot enlarge the batch of a caller that makes one rotation at a time.
         let is_sequential =
-            queue.len() == 1 && open_grants.is_empty() && witness.count_proposals() == 0;
+            requested_counts.len() == 1 && open_grants.is_empty() && witness.count_proposals() == 0;
         Some(if is_sequential { Instant::default() } else { *next_grant_at })
     }
 }

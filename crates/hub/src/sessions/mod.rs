@@ -127,7 +127,8 @@ impl Sessions {
                 self.enqueue_logins(context, link, logins);
             }
             SessionFrame::RequestLogins { login_count } => {
-                self.login_grants.add_request(link, login_count as usize)
+                let invitation = self.nodes[&link].invitation;
+                self.login_grants.add_request(invitation, link, login_count as usize)
             }
             SessionFrame::ReportVersions { mut versions, needs_confirmation } => {
                 versions.retain(|&(agent, version)| self.record_version(link, agent, version));
