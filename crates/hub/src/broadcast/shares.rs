@@ -27,6 +27,8 @@ const MIN_COSIGNED_GROUP_COUNT: usize = 5;
 /// Charges are saved once a minute, or once they exceed the quota divided by this. So an ordinary
 /// rotation writes no row, and a crash forgets little.
 const UNSAVED_DIVISOR: u64 = 1024;
+/// How far one charge may exceed a share. The evidence for a long log is larger than a whole pool.
+const MAX_EXCESS_BYTES: u64 = 4096;
 
 /// By the time of saving. Those for evidence never expire, and share the row of the latest time.
 const CHARGES: Table<Timestamp, Vec<(Account, u64)>> = Table::new(53, "broadcast_charges");
@@ -91,8 +93,9 @@ impl Shares {
         };
         let home = event.previous_hub().unwrap_or(event.home_hub());
         let account = Account::for_agent(context, witness, event.agent(), home, content);
-        self.check_share(context, witness, account).then(|| {
-            self.charge_bytes(context, account, codec::compute_encoded_size(event) as u64);
+        let byte_count = codec::compute_encoded_size(event) as u64;
+        self.check_share(context, witness, account, byte_count).then(|| {
+            self.charge_bytes(context, account, byte_count);
             account
         })
     }
@@ -116,9 +119,9 @@ impl Shares {
         if account.pool.is_none() {
             account.invitation = reporter;
         }
-        let is_admitted = self.check_share(context, witness, account);
+        let byte_count = codec::compute_encoded_size(evidence) as u64 + BULLETIN_OVERHEAD_BYTES;
+        let is_admitted = self.check_share(context, witness, account, byte_count);
         if is_admitted {
-            let byte_count = codec::compute_encoded_size(evidence) as u64 + BULLETIN_OVERHEAD_BYTES;
             self.usage.add_bytes(account, byte_count);
             store_charges(
                 &mut context.io.store,
@@ -158,9 +161,15 @@ impl Shares {
         }
     }
 
-    fn check_share(&self, context: &mut Context, witness: &Witness, account: Account) -> bool {
+    fn check_share(
+        &self,
+        context: &mut Context,
+        witness: &Witness,
+        account: Account,
+        byte_count: u64,
+    ) -> bool {
         let pool_bytes = compute_pool_bytes(context, witness, account);
-        let is_within_share = self.usage.is_within_share(account, pool_bytes);
+        let is_within_share = self.usage.is_within_share(account, byte_count, pool_bytes);
         if !is_within_share {
             context.report_limit(Limit::BroadcastShare, account.describe_refusal(context));
         }
@@ -203,10 +212,11 @@ impl Account {
 }
 
 impl Usage {
-    fn is_within_share(&self, account: Account, pool_bytes: u64) -> bool {
-        let used_bytes = self.accounts.get(&account).copied().unwrap_or(0);
-        let free_bytes =
-            pool_bytes.saturating_sub(self.pools.get(&account.pool_key()).copied().unwrap_or(0));
+    fn is_within_share(&self, account: Account, byte_count: u64, pool_bytes: u64) -> bool {
+        let added_bytes = byte_count.saturating_sub(MAX_EXCESS_BYTES);
+        let used_bytes = self.accounts.get(&account).unwrap_or(&0) + added_bytes;
+        let pool_used_bytes = self.pools.get(&account.pool_key()).unwrap_or(&0) + added_bytes;
+        let free_bytes = pool_bytes.saturating_sub(pool_used_bytes);
         u128::from(used_bytes) * u128::from(pool_bytes) < 2 * u128::from(free_bytes).pow(2)
     }
 
@@ -271,7 +281,11 @@ mod tests {
             let account =
                 Account { pool: Some(HubId::MIN), invitation, content: Content::OrdinaryRotations };
             let mut rotation_count = 0;
-            while usage.is_within_share(account, ROTATION_QUOTA_BYTES / OWN_POOL_DIVISOR) {
+            while usage.is_within_share(
+                account,
+                event_bytes,
+                ROTATION_QUOTA_BYTES / OWN_POOL_DIVISOR,
+            ) {
                 usage.add_bytes(account, event_bytes);
                 rotation_count += 1;
             }

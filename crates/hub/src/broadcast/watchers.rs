@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use zoweave_protocol::bulletin::BulletinId;
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
-use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::WatchEntry;
-use zoweave_protocol::{AgentId, Evidence, Instant, InvitationId, KeyEvent, Tip, codec};
+use zoweave_protocol::wire::lookup::Submission;
+use zoweave_protocol::wire::{BroadcastFrame, LookupFrame};
+use zoweave_protocol::{AgentId, Evidence, Group, Instant, InvitationId, KeyEvent, Tip, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
@@ -31,8 +32,9 @@ const TARGET_PUSH_EVENT_COUNT: usize = 512;
 const PUSH_SPACING_PER_EVENT: Duration = Duration::from_millis(2);
 const MAX_PUSH_SPACING: Duration = Duration::from_millis(300);
 const SENT_EVIDENCE_CAPACITY: usize = 4096;
-/// A watch entry costs one read, and each later event this many for decoding its bulletin.
-const READS_PER_LATER_EVENT: usize = 8;
+/// A watch entry costs one read, and this many more if the archive has later events. Their number
+/// must not count, since any hub can publish false ones.
+const READS_PER_OUTDATED_ENTRY: usize = 8;
 const EVIDENCE_BYTES_PER_READ: usize = 256;
 /// In bytes of new evidence per invitation. It admits a thousand typical forks at once.
 const EVIDENCE_RATE: Rate = Rate { tokens_per_second: 16 << 10, burst_tokens: 2 << 20 };
@@ -94,8 +96,9 @@ impl Broadcast {
             self.watchers.add_watch(link, invitation, agent);
             let evidence_bytes = self.push_stored_evidence(context, link, agent);
             let events = self.archive.get_later_events(&context.io.store, agent, tip);
-            let read_count =
-                1 + READS_PER_LATER_EVENT * events.len() + evidence_bytes / EVIDENCE_BYTES_PER_READ;
+            let read_count = 1
+                + READS_PER_OUTDATED_ENTRY * usize::from(!events.is_empty())
+                + evidence_bytes / EVIDENCE_BYTES_PER_READ;
             if !context.charge_reads(link, read_count) {
                 return;
             }
@@ -107,8 +110,8 @@ impl Broadcast {
         self.watchers.unconfirmed_tags.extend(tag.map(|tag| (link, tag)));
     }
 
-    /// Stores a node's evidence, and confirms it by sending it back. The node repeats what is not
-    /// confirmed, so a limit only delays it.
+    /// Passes on a node's evidence, and confirms it by sending it back. The node repeats what is not
+    /// confirmed, so the rate limit only delays it.
     pub(super) fn handle_reported_evidence(
         &mut self,
         context: &mut Context,
@@ -130,12 +133,13 @@ impl Broadcast {
                 return context.reject_link(link, error.to_string());
             }
             // This hub's groups must freeze their agent, even if the evidence is not broadcast.
-            if !self.publish_evidence(context, witness, &evidence, Some(invitation))
-                && witness.get_agent(context, agent).is_none()
+            if self.publish_evidence(context, witness, &evidence, Some(invitation))
+                || witness.get_agent(context, agent).is_some()
             {
-                return;
+                witness.store_evidence(context, evidence.clone());
+            } else {
+                show_fork_to_group(context, &evidence);
             }
-            witness.store_evidence(context, evidence.clone());
         }
         self.watchers.sent_evidence.insert((link, agent), ());
         context.io.send(link, BroadcastFrame::Evidence(evidence));
@@ -251,6 +255,23 @@ impl Watchers {
             self.sent_evidence.insert((link, evidence.agent()), ());
             context.io.send_early(link, BroadcastFrame::Evidence(evidence.clone()));
         }
+    }
+}
+
+/// Has the agent's group find the fork itself, freeze the agent and charge the broadcast to it.
+fn show_fork_to_group(context: &mut Context, evidence: &Evidence) {
+    let (agent, branches) = (evidence.agent(), evidence.branches());
+    let home = branches[0].previous_hub().unwrap_or(branches[0].home_hub());
+    // No forwarded request has this tag, so the results are ignored.
+    let submissions = branches.clone().map(|event| Submission {
+        tag: u64::MAX,
+        agent,
+        home,
+        events: vec![event],
+    });
+    let federation = context.federation.clone();
+    for member in federation.get_group(home).into_iter().flat_map(Group::members) {
+        context.send_early_to_hub(member, LookupFrame::Show(submissions.to_vec()));
     }
 }
 

@@ -5,7 +5,7 @@ use zoweave_hub::{Command, Reply};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::BroadcastFrame;
-use zoweave_protocol::{AgentId, AlertKind, Settings};
+use zoweave_protocol::{AgentId, AlertKind, Evidence, Settings};
 use zoweave_sim::{Agent, Host, Simulation, StopKind};
 
 use super::support::*;
@@ -67,6 +67,16 @@ fn is_rotation_pushed(simulation: &mut Simulation, agent: &Agent, request: Rotat
 /// Whether evidence against `agent` has reached a hub that has no node and is not in its group.
 fn has_evidence(simulation: &mut Simulation, agent: AgentId) -> bool {
     matches!(simulation.call_hub(OTHER_HUB, Command::GetEvidence(agent)), Reply::Evidence(Some(_)))
+}
+
+/// Acts as a node of Alice's hub with a new invitation.
+fn report_evidence(simulation: &mut Simulation, reports: impl IntoIterator<Item = Evidence>) {
+    let invitation = simulation.create_invitation(ALICE_HUB);
+    let link = join_hub(simulation, invitation).unwrap();
+    for evidence in reports {
+        simulation.send_frame(link, BroadcastFrame::Evidence(evidence));
+    }
+    simulation.run_for(SECOND);
 }
 
 #[test]
@@ -188,13 +198,7 @@ fn invitation_that_reports_a_flood_of_forks_displaces_no_other_report() {
     set_rotation_quota(&mut simulation, 16 * QUOTA_BYTES);
     let home = simulation.hub_id(OTHER_HUB);
     for seeds in [0..60, 60..61] {
-        let invitation = simulation.create_invitation(ALICE_HUB);
-        let link = join_hub(&mut simulation, invitation).unwrap();
-        for seed in seeds {
-            simulation
-                .send_frame(link, BroadcastFrame::Evidence(build_foreign_evidence(home, seed)));
-        }
-        simulation.run_for(SECOND);
+        report_evidence(&mut simulation, seeds.map(|seed| build_foreign_evidence(home, seed)));
     }
 
     let agents = [0, 59, 60].map(|seed| build_foreign_evidence(home, seed).agent());
@@ -242,4 +246,38 @@ fn hub_that_contests_old_events_does_not_use_up_their_invitations_share() {
     simulation.run_for(5 * SECOND);
 
     assert!(is_rotation_pushed(&mut simulation, &alice, RotateRequest::default()));
+}
+
+#[test]
+fn fork_that_is_larger_than_its_pool_displaces_no_other_report() {
+    let (mut simulation, ..) = start_federation();
+    set_rotation_quota(&mut simulation, 16 * QUOTA_BYTES);
+    let home = simulation.hub_id(BOB_HUB);
+    let evidence = build_foreign_evidence(home, 1);
+
+    report_evidence(&mut simulation, [build_evidence_with_prefix(home, 0, 64)]);
+    report_evidence(&mut simulation, [evidence.clone()]);
+
+    assert!(has_evidence(&mut simulation, evidence.agent()));
+}
+
+#[test]
+fn report_beyond_the_share_is_broadcast_by_the_group_of_the_forked_agent() {
+    let (mut simulation, ..) = start_with_small_quota();
+    let is_outside_group = |hub: &usize| {
+        let group = simulation.federation().get_group(simulation.hub_id(*hub)).unwrap();
+        !group.contains(simulation.hub_id(ALICE_HUB))
+    };
+    let carol_hub = (0..HUB_COUNT).find(is_outside_group).unwrap();
+    let carol = invite_agent(&mut simulation, carol_hub);
+    let inception = copy_keys(&mut simulation, &carol, carol_hub).log.remove(0);
+    let branches = [RotationKind::Ordinary, RotationKind::Retire]
+        .map(|kind| build_rotation(&simulation, &carol, &inception, kind));
+    let home = simulation.hub_id(OTHER_HUB);
+    let flood = (0..10).map(|seed| build_foreign_evidence(home, seed));
+
+    let evidence = Evidence::new(&[inception], branches.each_ref());
+    report_evidence(&mut simulation, flood.chain([evidence]));
+
+    assert!(has_evidence(&mut simulation, carol.id));
 }

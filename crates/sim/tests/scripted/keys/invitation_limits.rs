@@ -2,13 +2,16 @@
 
 use std::num::{NonZeroU64, NonZeroUsize};
 
+use zoweave_client::types::RotateRequest;
 use zoweave_hub::SessionLimits;
 use zoweave_hub::limits::Limit;
 use zoweave_protocol::Frame;
-use zoweave_protocol::wire::broadcast::WatchEntry;
+use zoweave_protocol::bulletin::BulletinContent;
+use zoweave_protocol::key_log::RotationKind;
+use zoweave_protocol::wire::broadcast::{MAX_LATER_EVENT_SPAN, WatchEntry};
 use zoweave_protocol::wire::session::AgentSetDigest;
 use zoweave_protocol::wire::{BroadcastFrame, DirectoryFrame, SessionFrame};
-use zoweave_sim::{Agent, Options, Simulation};
+use zoweave_sim::{Agent, Host, Options, Simulation, StopKind};
 
 use super::support::*;
 
@@ -70,4 +73,50 @@ fn watches_listings_and_searches_share_a_budget_that_new_links_do_not_renew() {
         join_hub(&mut simulation, invitation).unwrap();
     }
     assert_eq!(count_refusals(&mut simulation, ALICE_HUB, Limit::Reads), 6);
+}
+
+#[test]
+fn false_events_of_another_hub_do_not_use_up_the_reads_of_a_watching_node() {
+    let (mut simulation, alice) = start_with_limits(SessionLimits {
+        reads_per_second: NonZeroU64::MIN,
+        read_burst: 200,
+        ..SessionLimits::default()
+    });
+    let peer_node = simulation.add_node(1);
+    simulation.start_stopped_hosts();
+    let peers = ["bob", "carol"].map(|name| simulation.create_agent(peer_node, name));
+    for peer in &peers {
+        exchange_message(&mut simulation, &alice, peer);
+        let mut event = copy_keys(&mut simulation, peer, 1).log.remove(0);
+        let versions = (0..MAX_LATER_EVENT_SPAN).flat_map(|_| {
+            event = build_rotation(&simulation, peer, &event, RotationKind::Ordinary);
+            [1, 2].map(|variant| corrupt_event(&event, variant))
+        });
+        let content = BulletinContent::Rotations(versions.collect());
+        publish_bulletin(&mut simulation, 2, ALICE_HUB, content);
+    }
+    simulation.run_for(SECOND);
+
+    simulation.restart_host(Host::Node(0), StopKind::Graceful);
+    simulation.run_for(SECOND);
+
+    assert_eq!(count_refusals(&mut simulation, ALICE_HUB, Limit::Reads), 0);
+    exchange_message(&mut simulation, &alice, &peers[0]);
+}
+
+#[test]
+fn links_that_never_use_their_grants_share_one_turn() {
+    let (mut simulation, alice) = start_with_limits(SessionLimits::default());
+    let invitation = simulation.create_invitation(ALICE_HUB);
+    for _ in 0..200 {
+        let link = join_hub(&mut simulation, invitation.clone()).unwrap();
+        simulation.send_frame(link, SessionFrame::RequestLogins { login_count: u32::MAX });
+    }
+    // The first rotation in a second needs no grant.
+    simulation.rotate_agent(&alice, RotateRequest::default());
+
+    simulation.submit_rotation(&alice, RotateRequest::default());
+    simulation.run_for(SECOND);
+
+    assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 2);
 }

@@ -122,13 +122,23 @@ pub fn build_fork(simulation: &Simulation, agent: &Agent, prior: &KeyEvent) -> K
 
 /// Forks an identity that names `home`, but that no hub holds. `seed` selects the identity.
 pub fn build_foreign_evidence(home: HubId, seed: u8) -> Evidence {
+    build_evidence_with_prefix(home, seed, 1)
+}
+
+/// As [`build_foreign_evidence`], for a fork after `prefix_length` events.
+pub fn build_evidence_with_prefix(home: HubId, seed: u8, prefix_length: usize) -> Evidence {
     let secret = RotationSecret::from_bytes([seed; 32]);
-    let inception = secret.build_inception("forked", home);
-    let state = KeyState::from_verified_event(&inception);
     let statement = Statement { fence: 0, reason: RotationReason::Routine };
+    let build_successor = |prior: &KeyEvent, kind| {
+        secret.build_rotation("forked", &KeyState::from_verified_event(prior), kind, statement).ok()
+    };
+    let log = std::iter::successors(Some(secret.build_inception("forked", home)), |prior| {
+        build_successor(prior, RotationKind::Ordinary)
+    });
+    let prefix = Vec::from_iter(log.take(prefix_length));
     let events = [RotationKind::Ordinary, RotationKind::Retire]
-        .map(|kind| secret.build_rotation("forked", &state, kind, statement).unwrap());
-    Evidence::new(&[inception], events.each_ref())
+        .map(|kind| build_successor(&prefix[prefix_length - 1], kind).unwrap());
+    Evidence::new(&prefix, events.each_ref())
 }
 
 /// Returns an event with the agent and the tip of `event`, and another signing key.
