@@ -5,6 +5,7 @@
 
 use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest, MemberState};
 
+use super::budget::Budget;
 use super::replica::Replica;
 use crate::Context;
 use crate::limits::Limit;
@@ -14,6 +15,7 @@ use crate::limits::Limit;
 pub(super) fn admit_frame(
     context: &mut Context,
     replica: &mut Replica,
+    budget: &mut Budget,
     state: MemberState,
     body: &mut GroupBody,
 ) -> bool {
@@ -31,10 +33,12 @@ pub(super) fn admit_frame(
     // cosigners forget a rotation in their next restores, and get a notice for the revoked key.
     if state == MemberState::CaughtUp {
         let mut proofs = replica.verify_record_proofs(updates).into_iter();
+        let received_count = updates.len();
         updates.retain(|update| {
             proofs.next().flatten().is_some()
                 || replica.borrow_entry(&context.io.store, update.agent).is_some()
         });
+        budget.charge_verifications(received_count - updates.len());
     }
     check_quota(context, replica)
 }

@@ -47,6 +47,10 @@ impl Budget {
         self.remaining_units = self.remaining_units.saturating_sub(row_count);
     }
 
+    pub fn charge_verifications(&mut self, signature_count: usize) {
+        self.charge_rows(signature_count * UNITS_PER_EVENT);
+    }
+
     pub fn charge_updates(&mut self, updates: &[AgentUpdate]) {
         self.charge_rows(
             updates.iter().map(|update| 2 + update.events.len() * UNITS_PER_EVENT).sum(),

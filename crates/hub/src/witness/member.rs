@@ -243,18 +243,16 @@ impl<R: Role + ?Sized> Member<R> {
         mut inbound: InboundFrame,
     ) {
         budget.charge_rows(1);
+        if !is_within_limits(&inbound.frame.body) {
+            let message = "a count or a size in a group frame is over its limit";
+            return context.reject_link(inbound.link, message);
+        }
         let state = self.catch_up.state();
-        if !admit_frame(context, &mut self.replica, state, &mut inbound.frame.body) {
+        if !admit_frame(context, &mut self.replica, budget, state, &mut inbound.frame.body) {
             return;
         }
         let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
         match &inbound.frame.body {
-            body if !is_within_limits(body) => {
-                context.reject_link(
-                    inbound.link,
-                    "a count or a size in a group frame is over its limit",
-                );
-            }
             GroupBody::Request(GroupRequest::Propose(proposal)) => {
                 if peer == self.replica.group.home {
                     self.replica.merge_signed_counters(&mut context.io.store, &proposal.counters);

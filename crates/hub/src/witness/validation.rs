@@ -1,6 +1,7 @@
 //! Bounds on what another member's frame may contain.
 
 use zoweave_protocol::Registration;
+use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::wire::group::{
     AgentUpdate, GroupBody, GroupReply, GroupRequest, SignedCounters,
@@ -9,10 +10,15 @@ use zoweave_protocol::wire::group::{
 use super::catch_up::AGENTS_PER_FETCH;
 use super::downloads::MAX_LOG_COUNT;
 
+/// Updates and events per frame, each of which can cost a signature check. Each takes over 64 bytes,
+/// so this is twice what fits into a full batch.
+const MAX_ITEM_COUNT: usize = TARGET_BATCH_BYTES / 32;
+
 pub(super) fn is_within_limits(body: &GroupBody) -> bool {
     let are_valid_updates = |updates: &[AgentUpdate]| {
         let mut registrations = updates.iter().flat_map(|update| &update.record.registration);
-        registrations.all(Registration::has_valid_size)
+        let item_count: usize = updates.iter().map(|update| 1 + update.events.len()).sum();
+        item_count <= MAX_ITEM_COUNT && registrations.all(Registration::has_valid_size)
     };
     let are_valid_counters =
         |counters: &[SignedCounters]| counters.len() <= SignedCounters::MAX_COUNT;

@@ -124,3 +124,23 @@ fn cold_start_after_an_agent_read_withholds_the_notice_again() {
     network.log_in_agent(0, agent.id);
     assert_eq!(network.request_notice_tip(agent.id), Some(agent.tip()));
 }
+
+#[test]
+fn agent_reads_continue_after_a_full_reply_that_another_cosigner_has_sent_too() {
+    let mut network = Network::start_federation(6);
+    // The first agent is never read, so the pulls stay incomplete.
+    let mut agents = network.create_agents(9).split_off(1);
+    for agent in &mut agents {
+        (0..150).for_each(|_| agent.append_event(RotationKind::Ordinary));
+        network.show_events(0, &agent.log);
+    }
+    network.run_until_settled();
+    network.hold_frames(|_, receiver, body| is_pull_reply(receiver, body));
+    network.restore_hubs(&[0], &[Snapshot::default()]);
+    for agent in &agents {
+        network.run_step(0, |witness, _| witness.poll_agent_current(agent.id));
+    }
+    for agent in &agents {
+        assert_eq!(network.request_notice_tip(agent.id), Some(agent.tip()));
+    }
+}

@@ -5,17 +5,20 @@ use std::sync::Arc;
 use zoweave_client::types::{
     BatchResults, CardRequest, ForAgent, Listing, MessageInfo, Outcome, RotateRequest, SendRequest,
 };
-use zoweave_node::command::{DirectoryCommand, OutboxCommand};
+use zoweave_node::command::{DirectoryCommand, MonitoringCommand, OutboxCommand};
+use zoweave_node::statistics::NodeStatistics;
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::content::{MessageContent, TaskPart};
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
 use zoweave_protocol::payload::MAX_CONTENT_TYPE_LENGTH;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::broadcast::Publication;
+use zoweave_protocol::wire::group::{AgentUpdate, GroupReply};
 use zoweave_protocol::wire::lookup::AnswerStatus;
+use zoweave_protocol::wire::relay::Transfer;
 use zoweave_protocol::wire::session::Verdict;
 use zoweave_protocol::wire::*;
-use zoweave_protocol::{Digest, codec};
+use zoweave_protocol::{Digest, MessageId, codec};
 use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use super::support::*;
@@ -193,4 +196,57 @@ fn search_results_count_towards_the_rate_limit_by_size() {
     let request = DirectoryFrame::Search { tag: 0, hub, query: String::new(), limit: 100 };
     let byte_count = measure_reply_bytes(&mut simulation, request.into(), 3000);
     assert!((1 << 20..48 << 20).contains(&byte_count), "byte_count={byte_count}");
+}
+
+#[test]
+fn later_copies_cannot_exceed_the_inbox_share_of_their_sender() {
+    /// With an `inbox_capacity` of 1.
+    const SHARE_COUNT: u8 = 32;
+    let (mut simulation, alice, bob) = start_federation();
+    simulation.node_config_mut(bob.node).inbox_capacity = 1;
+    simulation.restart_host(Host::Node(bob.node), StopKind::Graceful);
+    exchange_message(&mut simulation, &alice, &bob);
+    let keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
+    let link = connect_as_hub(&mut simulation, ALICE_HUB, BOB_HUB);
+    let mut send_copies = |copies: &[(u8, &MessageContent)]| {
+        let transfers = (0..).zip(copies).map(|(tag, &(number, content))| {
+            let envelope = seal_content(&mut simulation, &keys, &bob, number, content);
+            Transfer { tag, redelivered: false, envelope }
+        });
+        let frame = RelayFrame::Transfer(transfers.collect());
+        simulation.send_frame(link, frame);
+        simulation.run_for(SECOND);
+        let statistics: Box<NodeStatistics> =
+            simulation.call_node(bob.node, MonitoringCommand::GetStatistics);
+        (statistics.queues.inbox_message_count, statistics.queues.inbox_bytes)
+    };
+    let awaited = MessageContent::default();
+    let unread = MessageContent { queue: Some("unread".parse().unwrap()), ..awaited.clone() };
+    let blocked = MessageContent { predecessor: Some(MessageId::MAX), ..awaited.clone() };
+    let mut enlarged = unread.clone();
+    enlarged.body.payload = vec![0; 4096].into();
+    let expected = send_copies(&Vec::from_iter((0..SHARE_COUNT).map(|number| (number, &unread))));
+    assert_eq!(expected.0, u64::from(SHARE_COUNT));
+
+    let usages = [
+        send_copies(&[(0, &enlarged)]),
+        send_copies(&[(100, &awaited), (100, &unread)]),
+        send_copies(&[(101, &awaited), (101, &blocked)]),
+    ];
+
+    assert_eq!(usages, [expected; 3]);
+}
+
+#[test]
+fn oversized_group_reply_closes_its_link() {
+    let (mut simulation, alice, _) = start_federation();
+    let updates = vec![AgentUpdate::new(alice.id, simulation.get_agent_info(&alice).tip); 10_000];
+    let (home, body) = (simulation.hub_id(ALICE_HUB), GroupReply::Corrections(updates).into());
+    let error_count = sum_frames(&mut simulation, |_, frame| {
+        usize::from(matches!(frame, Frame::Error(error) if error.message.contains("its limit")))
+    });
+    let frame = GroupFrame { home, federation_version: 1, request_id: 0, body };
+    simulation.inject_frame(Host::Hub(1), Host::Hub(ALICE_HUB), frame);
+    simulation.run_for(SECOND);
+    assert_eq!(error_count.get(), 1);
 }
