@@ -45,8 +45,8 @@ pub(super) fn check_envelope(
 
 /// Keeps a copy whose `redelivered` flag is clear from arriving after a copy on a newer link.
 ///
-/// A hub sends no envelope on a link before the receiver's hello, so the receiver has numbered
-/// each link that carries envelopes before the sender dials the next one.
+/// The receiver numbers a link before it answers the TLS handshake, so it has numbered each link
+/// that carries envelopes before the sender dials the next one.
 #[derive(Default)]
 pub(super) struct LinkOrder {
     newest_links: HashMap<HubId, LinkId>,

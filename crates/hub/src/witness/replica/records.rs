@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProof, RecordProofs, build_record_proofs};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters, Proposal};
-use zoweave_protocol::{AgentId, AgentRecord};
+use zoweave_protocol::{AgentId, AgentRecord, Attachment, InvitationId};
 use zoweave_runtime::Store;
 
 use super::{AgentEntry, REGISTRATIONS, Replica};
@@ -63,7 +63,10 @@ impl Replica {
             && attachment.epoch.move_count == entry.key_state.move_count
             && attachment.sequence_number <= entry.key_state.tip.sequence_number
         {
-            self.merge_record(store, entry, &attachment.into(), 0);
+            // The other hub must not choose whose share of this group's broadcast the agent uses.
+            let invitation =
+                entry.record.attachment.map_or(InvitationId::MIN, |own| own.invitation);
+            self.merge_record(store, entry, &Attachment { invitation, ..attachment }.into(), 0);
         }
     }
 

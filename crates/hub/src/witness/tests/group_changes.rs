@@ -4,6 +4,7 @@ use zoweave_protocol::federation::{FederationChange, FederationFile};
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::FederationFrame;
 use zoweave_protocol::wire::group::{GroupBody, GroupReply};
+use zoweave_protocol::{Attachment, InvitationId};
 use zoweave_protocol::{Federation, Settings};
 
 use super::cluster::{describe_hub, get_hub_key, get_maintainer_key};
@@ -192,4 +193,20 @@ fn announced_version_delays_catch_up_until_a_fixed_deadline() {
     announce_version(&mut network, 3);
     network.run_for(Duration::from_secs(1));
     assert_eq!(network.get_home_status(), WitnessStatus::Current);
+}
+
+#[test]
+fn new_home_hub_cannot_choose_the_invitation_that_the_old_group_charges() {
+    let (mut network, mut agent, _) = Network::start_with_agent();
+    let own_invitation = network.log_in_agent(0, agent.id).invitation;
+    agent.append_event(RotationKind::Move(network.get_hub_id(1)));
+    network.show_events(1, &agent.log);
+    let foreign = Attachment { invitation: InvitationId::MAX, ..network.log_in_agent(1, agent.id) };
+    network.run_step(1, |witness, context| witness.record_login(context, agent.id, foreign.into()));
+    agent.append_event(RotationKind::Ordinary);
+    network.show_events(1, &agent.log);
+    network.run_until_settled();
+
+    let copied = network.get_entry(0, agent.id).unwrap().record.attachment;
+    assert_eq!(copied, Some(Attachment { invitation: own_invitation, ..foreign }));
 }
