@@ -1,4 +1,8 @@
-# Security review
+# Security reviews
+
+Two reviews read the code, the second after the changes that followed commit `8357f52`. [Not fixed](#not-fixed) covers both.
+
+## First review
 
 A model that had written none of the code read the protocol, runtime, hub, node and gateway crates, most of the KERI
 crate, and the CLI's handling of secrets and output. It did not read the store's file formats or the three client
@@ -7,7 +11,7 @@ libraries. [docs/security.md](../docs/security.md) is the resulting threat model
 The signatures and the sealing construction held. Most findings had one of two causes: a limit that only the honest
 sender enforced, and an unsigned value that was stored or passed on without a bound.
 
-## Fixed
+### Fixed
 
 "Seen" means that the regression test was run first and failed. The others were found by reading, and their tests were
 written with the fix. Most tests are in `crates/sim/tests/scripted/keys/untrusted_input.rs`.
@@ -38,7 +42,7 @@ written with the fix. Most tests are in `crates/sim/tests/scripted/keys/untruste
 The message path gained five comparisons and no allocation or system call, and a stored envelope one more account. The
 recovery path gained a few comparisons per record. Neither was benchmarked for these changes.
 
-## Choices
+### Choices
 
 | Problem | Rejected | Reason |
 |---|---|---|
@@ -52,19 +56,7 @@ recovery path gained a few comparisons per record. Neither was benchmarked for t
 The record bound first masked the removal of the rule `LoginMarkerReplicatesWithLog`, which that rule's test reported.
 The removal then lifted the bound too. [Signed records](signed-records.md) have since replaced it, and nodes verify their own notices.
 
-## Not fixed
-
-Four findings about the broadcast quota, a group's logs, an invitation's requests and MCP calls were fixed later
-([limits.md](limits.md)).
-
-| Finding | What a fix needs |
-|---|---|
-| Senders have [inbox accounts](inbox-accounts.md), but an allowed sender's key log and deduplication records count towards none. | Durable counters per sender, and deletion of pins. |
-
-The API reads a token file on each request. That stays: it is why a revocation needs no signal and survives a restore,
-and a token's name cannot leave its directory.
-
-## Checked and found sound
+### Checked and found sound
 
 | Subject | Result |
 |---|---|
@@ -79,3 +71,82 @@ and a token's name cannot leave its directory.
 | Token scopes | Every `/v1` handler that names an agent checks it, per item in a batch. Consumer ids and page cursors cannot cross agents. |
 | Files | Secret files are created exclusively with mode 0600, and synced with their directory. Backups are staged in a private directory and omit `secrets/`. |
 | Console, logs | No string becomes markup. Keys, invitations and the webhook URL have redacted `Debug` output. |
+
+Its open findings about the broadcast, a group's logs, an invitation's requests and inboxes led to [limits.md](limits.md)
+and [inbox-accounts.md](inbox-accounts.md).
+
+## Second review
+
+Another model read the diff of the product crates since `8357f52`, the hub's witness and broadcast in full, and the older
+code for logins, pins, recovery and moves. It did not read the Python and TypeScript clients.
+
+It found no way to a notice for an old tip or to a second processing. The findings were in the new limits, and came from
+two questions: which other path reaches the limited resource, and who else can spend this party's budget?
+
+### Fixed
+
+Each test was seen to fail without its fix.
+
+| Party | Finding | Fix | Test in |
+|---|---|---|---|
+| Sender | Only a first copy was checked against the inbox shares. A million empty messages could each be replaced by 16 MiB. An exempt message could be moved to an unread queue, without bound. | A copy that is larger, changes its queue or adds a predecessor is checked too. | `keys/untrusted_input.rs` |
+| Invited node | A share was checked before the charge. Evidence takes up to 14.4 MiB and the pool for reports holds 10.7 MiB, so one report ended all reports at that hub for ever. | The check counts the new content. | `keys/broadcast_shares.rs` |
+| Any agent | A report beyond the share was dropped, so the forked agent kept getting notices. A peer could use up that share by showing the node forks of its own. This broke P5. | The hub shows both events to the agent's group. | The same |
+| Any hub | A former home hub copied the new hub's attachment with its invitation. The new hub could name a victim's, move the agent back, and use up the victim's share for emergency rotations. | The invitation is not copied. | `witness/tests/group_changes.rs` |
+| Any hub | Each false event cost a watching invitation 8 reads, up to 513 per pin. With 20,000 such pins its nodes used half of the burst, and further links were refused. | A pin costs at most 9. | `keys/invitation_limits.rs` |
+| Invited node | Grants went to links in turn, and an unused one lasts 250 ms. One frame on each of 32,768 links would delay every routine rotation by an hour. | Invitations take turns. | The same |
+| Cosigner | A reply could hold any number of updates, and their proofs were verified before any limit or budget. | 8,192 updates and events per frame, checked first. | `keys/untrusted_input.rs` |
+| None | An agent read stopped at a full reply that repeated another cosigner's, and its remaining agents waited for the pulls. | It continues. | `witness/tests/agent_reads.rs` |
+
+A first copy of a message takes the same path as before, and a later one three more comparisons. A grant costs a few map
+lookups more. None of this was benchmarked.
+
+The lower price of a watch entry is a trade. An invitation can now make its hub decode 16 bulletins for the price of one.
+But it can be revoked and could already slow the hub with logins, whereas the hub that caused the lockout cannot be refused.
+
+### A home hub's flood
+
+A dishonest home hub can keep its agents' emergency rotations out of the broadcast. It decides which agents and
+invitations exist, so a cosigner cannot tell its victim from an agent that it invented. None of these was built:
+
+| Option | Problem |
+|---|---|
+| A reserve per agent | The hub invents agents. Its quota admits a million per GiB, and every hub of the federation would store their rotations. |
+| A reserve for old or attached agents, or for events shown directly | The hub can make its own agents meet each condition. |
+| Proof of work | It favors the party with more processors, and a node must be able to revoke 100,000 keys at once. |
+| The node also shows the event to its peers' hubs | It misses first contacts and offline peers, and lets strangers push unverified events to nodes. |
+| A group that is over its share says so, and recipients' hubs then ask its cosigners about each sender | Sound, but a second revocation protocol on the message path. |
+
+So [the guarantees](../docs/guarantees.md#limits) state the limit. P2 still holds: the cosigners store the rotation, and
+the last notice expires.
+
+### Checked and found sound
+
+| Subject | Result |
+|---|---|
+| Records and counters | Two new labels. The key names the group, and a leaf its agent and least log length. All values merge by maximum, so a replay is an omission. |
+| Agent reads | They need `max(t, r)` cosigners, each current on the link that answers. Request ids end with their link. A group change or a cold start discards the reads and the open rounds. |
+| Group quota | A cosigner that refuses events also refuses proposals, and a catch-up with a dropped reply never completes. |
+| Third lane | A background frame never passes an earlier bulk frame, both share the receiver's queue, and a flow stays in the background until its latest transfer is answered. |
+| Envelopes before the hello | The order of links needs the receiver to number them as they were dialed. It does so before the TLS handshake. |
+| Restart watchers | One entry per pair of hubs. Only a cosigner's list is dialed, and only listed hubs. |
+| Caches | A Merkle path is reused only for equal children, and a statement's result only among copies of one event. Evicted pins stay in the store. |
+| Lazy syncs | They delay only writes that no output waits for. |
+| Text | Alerts for limits hold only ids and the federation file's hub names. Streamed events hold no raw JSON, so no peer can insert a line break. |
+
+## Not fixed
+
+These were found by reading, and the figures are computed.
+
+| Finding | What a fix needs |
+|---|---|
+| A dishonest home hub can keep its agents' rotations and evidence out of the broadcast. | The last option [above](#a-home-hubs-flood). |
+| A hub or an invitation can fill its group's quota at the cosigners. They then refuse shown events, so its agents cannot move until the hub is removed. | A few events per agent, reserved within the quota. |
+| A cosigner can add logs to a member that is catching up, and a hub has no quota for its own group. | Cosigners that verify the proofs in each proposal, so that a catch-up can require them. |
+| A hub can publish 64 false events per agent, half of them under an unlisted origin. For a page of 16,384 pins that exceeds the 256 MiB that a link may queue. | Flow control for the answers to a watch list. |
+| Another hub's bulletins and evidence, and an invitation's logins, cost signature checks without a rate limit. Such logins also hold back grants. | A share of the CPU per peer. |
+| Envelopes that a hub sends before the receiver has handled the opening of the link wait in the strangers' queue, and the link's control frames behind them. | Authenticating hubs in the link's task. |
+| An allowed sender's key log and deduplication records count towards no [inbox account](inbox-accounts.md). | Durable counters per sender, and deletion of pins. |
+
+The API reads a token file on each request. That stays: it is why a revocation needs no signal and survives a restore,
+and a token's name cannot leave its directory.
