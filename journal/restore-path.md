@@ -58,8 +58,8 @@ rotating faster than the hub can witness detached most of them. The restored hub
 | A fixed window of unanswered rotations per node, while one is over 1 s old | 13.5 | The window forgot a slow hub between two batches. |
 | A window that halves on a late answer | 4.7 | The machine is still overloaded, and 30% of the messages expire. |
 
-That last window counted 250 ms as late and could shrink to one. On a busy machine that is ordinary jitter, so it now
-allows 1 s and at least four. The overloaded case was not run again with those values.
+That last window counted 250 ms as late and could shrink to one. On a busy machine that is ordinary jitter, so it then
+allowed 1 s and at least four. [Grants from the hub](rotation-path.md) have replaced it.
 
 This case got worse before it got better: with none of the changes, one run caught up in 11.9 s. The machine
 was faster during that run, and we did not separate the two causes.
