@@ -141,7 +141,7 @@ These were found by reading, and the figures are computed.
 | Finding | What a fix needs |
 |---|---|
 | A dishonest home hub can keep its agents' rotations and evidence out of the broadcast. | The last option [above](#a-home-hubs-flood). |
-| A hub or an invitation can fill its group's quota at the cosigners. They then refuse shown events, so its agents cannot move until the hub is removed. | A few events per agent, reserved within the quota. |
+| A hub or an invitation can fill its group's quota at the cosigners. They then refuse shown events, so its agents cannot move until the quota is raised. | A few events per agent, reserved within the quota. Also a notice in the verdict `Available`: false ones make a node sign 64 events, which would use up the reserve. |
 | A cosigner can add logs to a member that is catching up, and a hub has no quota for its own group. | Cosigners that verify the proofs in each proposal, so that a catch-up can require them. |
 | A hub can publish 64 false events per agent, half of them under an unlisted origin. For a page of 16,384 pins that exceeds the 256 MiB that a link may queue. | Flow control for the answers to a watch list. |
 | Another hub's bulletins and evidence, and an invitation's logins, cost signature checks without a rate limit. Such logins also hold back grants. | A share of the CPU per peer. |
