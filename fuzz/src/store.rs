@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes};
-use zoweave_runtime::Table;
 use zoweave_runtime::store::disk::block::{Block, BlockBuilder};
 use zoweave_runtime::store::disk::open_store;
+use zoweave_runtime::{Table, TableId};
 
 /// The contents of a data directory, by file name.
 type Files = BTreeMap<String, Vec<u8>>;
 
-const ROWS: Table<u8, Bytes> = Table::new(254, "rows");
+const ROWS: Table<u8, Bytes> = Table::new(TableId::new(254, "rows"));
 /// Each row is one commit. The first half is in a segment, and the second in the redo log.
 const ROW_COUNT: u8 = 8;
 const LOG_MARKER_BYTES: usize = 8;

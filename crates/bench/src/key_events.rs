@@ -9,8 +9,8 @@ use zoweave_protocol::key_log::{
     KeyState, RotationKind, RotationReason, RotationSecret, Statement, merge_events,
 };
 use zoweave_protocol::{AgentId, KeyEvent, SigningKey, codec};
-use zoweave_runtime::Table;
 use zoweave_runtime::store::disk::open_store;
+use zoweave_runtime::{Table, TableId};
 
 use crate::process::read_cpu_seconds;
 use crate::results::Results;
@@ -22,8 +22,8 @@ const LOG_LENGTH: usize = 10;
 /// The size of a round.
 const EVENTS_PER_COMMIT: usize = 256;
 
-const STATES: Table<AgentId, KeyState> = Table::new(1, "states");
-const EVENTS: Table<(AgentId, u32), KeyEvent> = Table::new(2, "events");
+const STATES: Table<AgentId, KeyState> = Table::new(TableId::new(1, "states"));
+const EVENTS: Table<(AgentId, u32), KeyEvent> = Table::new(TableId::new(2, "events"));
 
 pub async fn measure_key_events(results: &mut Results) -> Result<()> {
     let directory = tempfile::tempdir()?;

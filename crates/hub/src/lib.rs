@@ -17,6 +17,7 @@ pub mod relay;
 pub mod server;
 mod sessions;
 pub mod status;
+mod table_ids;
 mod witness;
 
 pub use command::{Command, Reply};

@@ -18,6 +18,7 @@ mod messaging;
 mod pins;
 pub mod server;
 pub mod statistics;
+mod table_ids;
 
 pub use command::{Command, Reply};
 pub use context::NodeConfig;

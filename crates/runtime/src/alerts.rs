@@ -8,7 +8,7 @@ use zoweave_protocol::collections::Cache;
 use zoweave_protocol::{AgentId, Alert, AlertKind, Instant, Timestamp};
 
 use crate::machine::Io;
-use crate::store::{Store, Table};
+use crate::store::{Store, Table, table_ids};
 
 /// Holds one alert for each agent of the largest supported hub. Older alerts are deleted.
 const MAX_ALERT_COUNT: u64 = 131_072;
@@ -18,10 +18,10 @@ const RECENT_ALERT_CAPACITY: usize = 4096;
 /// Keeps a webhook request near 100 KiB.
 const MAX_DELIVERY_ALERT_COUNT: usize = 400;
 
-const ALERTS: Table<u64, Alert> = Table::new(1, "alerts");
-const NEXT_ALERT_NUMBER: Table<(), u64> = Table::new(2, "next_alert_number");
+const ALERTS: Table<u64, Alert> = Table::new(table_ids::ALERTS);
+const NEXT_ALERT_NUMBER: Table<(), u64> = Table::new(table_ids::NEXT_ALERT_NUMBER);
 /// The number of the first alert that the webhook has not delivered.
-const FIRST_UNDELIVERED_ALERT: Table<(), u64> = Table::new(120, "first_undelivered_alert");
+const FIRST_UNDELIVERED_ALERT: Table<(), u64> = Table::new(table_ids::FIRST_UNDELIVERED_ALERT);
 
 #[derive(Debug, Clone, Serialize)]
 pub struct NumberedAlert {

@@ -17,7 +17,7 @@ pub mod token_bucket;
 
 pub use driver::{Handle, RequestError};
 pub use machine::{Input, Io, LinkId, Machine, Output, RequestId};
-pub use store::{Store, Table};
+pub use store::{Store, Table, TableId};
 pub use timers::Timers;
 
 /// Why a hub or node could not start, or had to stop.

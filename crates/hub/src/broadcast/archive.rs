@@ -16,8 +16,8 @@ use zoweave_protocol::{AgentId, Digest, Evidence, HubId, KeyEvent, Timestamp, Ti
 use zoweave_runtime::{Store, Table};
 
 use super::rotation_index::{IndexKey, RotationIndex};
-use crate::Context;
 use crate::limits::Limit;
+use crate::{Context, table_ids};
 
 /// Per origin and retention period. An honest origin uses at most half, which is over a million
 /// rotations.
@@ -38,8 +38,8 @@ const MAX_VERSION_COUNT: usize = 2;
 const OTHER_ORIGIN: HubId = HubId::MIN;
 const DECODED_CACHE_CAPACITY: usize = 16;
 
-const BULLETINS: Table<(Timestamp, Digest), Bulletin> = Table::new(50, "bulletins");
-const SUMMARIES: Table<(Timestamp, Digest), Summary> = Table::new(51, "bulletin_summaries");
+const BULLETINS: Table<(Timestamp, Digest), Bulletin> = Table::new(table_ids::BULLETINS);
+const SUMMARIES: Table<(Timestamp, Digest), Summary> = Table::new(table_ids::BULLETIN_SUMMARIES);
 
 /// Identifies a stored bulletin within this process.
 pub(super) type BulletinNumber = u32;

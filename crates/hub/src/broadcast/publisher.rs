@@ -16,8 +16,8 @@ use zoweave_runtime::{Table, Timers};
 use super::archive::BULLETIN_OVERHEAD_BYTES;
 use super::shares::Account;
 use super::{Broadcast, Route};
-use crate::Context;
 use crate::witness::{LogSource, Witness};
+use crate::{Context, table_ids};
 
 /// The least time between two bulletins, for a rotation that is not routine. The first one after a
 /// pause goes out at once.
@@ -32,7 +32,7 @@ const MAX_HOME_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How much longer each further cosigner waits.
 const COSIGNER_TIMEOUT: Duration = Duration::from_millis(200);
 
-const UNPUBLISHED: Table<(AgentId, u32), KeyEvent> = Table::new(52, "unpublished_rotations");
+const UNPUBLISHED: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::UNPUBLISHED_ROTATIONS);
 
 pub(super) struct Publisher {
     timers: Timers<(AgentId, u32)>,

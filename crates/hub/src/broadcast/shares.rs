@@ -16,9 +16,9 @@ use zoweave_protocol::{
 use zoweave_runtime::{Store, Table};
 
 use super::archive::{BULLETIN_OVERHEAD_BYTES, Quota, get_time_range};
-use crate::Context;
 use crate::limits::Limit;
 use crate::witness::Witness;
+use crate::{Context, table_ids};
 
 /// The hub's own group has the quota divided by this, and the other pools together as much again.
 const OWN_POOL_DIVISOR: u64 = 4;
@@ -31,7 +31,7 @@ const UNSAVED_DIVISOR: u64 = 1024;
 const MAX_EXCESS_BYTES: u64 = 4096;
 
 /// By the time of saving. Those for evidence never expire, and share the row of the latest time.
-const CHARGES: Table<Timestamp, Vec<(Account, u64)>> = Table::new(53, "broadcast_charges");
+const CHARGES: Table<Timestamp, Vec<(Account, u64)>> = Table::new(table_ids::BROADCAST_CHARGES);
 
 #[derive(Default)]
 pub(super) struct Shares {

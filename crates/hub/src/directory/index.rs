@@ -7,13 +7,15 @@ use zoweave_protocol::card::{Card, split_words};
 use zoweave_protocol::wire::directory::SearchPage;
 use zoweave_runtime::{Store, Table};
 
+use crate::table_ids;
+
 /// The most index rows that a search reads per word, and so the most cards that it reads.
 const MAX_CANDIDATE_COUNT: usize = 1000;
 /// A search tries this many of the query's words to find one that selects few cards.
 const MAX_INDEXED_TERM_COUNT: usize = 4;
 
-const CARDS: Table<AgentId, Card> = Table::new(60, "cards");
-const CARD_WORDS: Table<(String, AgentId), ()> = Table::new(61, "card_words");
+const CARDS: Table<AgentId, Card> = Table::new(table_ids::CARDS);
+const CARD_WORDS: Table<(String, AgentId), ()> = Table::new(table_ids::CARD_WORDS);
 
 pub(super) fn set_card(store: &mut Store, agent: AgentId, card: Option<&Card>) {
     let old_card = store.get(&CARDS, &agent);

@@ -10,15 +10,16 @@ use zoweave_runtime::{Store, Table};
 
 use super::queue::QueueId;
 use super::quota::{Accounts, Quotas};
+use crate::table_ids;
 
 /// Counts arrivals at this hub. It is local: no peer ever sees or stores it.
 pub(super) type Position = u64;
 
-const ENVELOPES: Table<Position, Envelope> = Table::new(3, "relay_envelopes");
-const QUEUES: Table<(QueueId, Position), EnvelopeSummary> = Table::new(4, "relay_queues");
+const ENVELOPES: Table<Position, Envelope> = Table::new(table_ids::RELAY_ENVELOPES);
+const QUEUES: Table<(QueueId, Position), EnvelopeSummary> = Table::new(table_ids::RELAY_QUEUES);
 /// Finds the queued copy of an envelope.
-const COPIES: Table<[u8; 16], Position> = Table::new(5, "relay_copies");
-const EXPIRIES: Table<(Timestamp, Position), QueueId> = Table::new(6, "relay_expiries");
+const COPIES: Table<[u8; 16], Position> = Table::new(table_ids::RELAY_COPIES);
+const EXPIRIES: Table<(Timestamp, Position), QueueId> = Table::new(table_ids::RELAY_EXPIRIES);
 
 /// What scheduling, quotas and deletion need to know without reading the envelope.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use zoweave_protocol::{AgentId, HubId, InvitationId};
 use zoweave_runtime::{Store, Table};
 
 use super::backlog::EnvelopeSummary;
+use crate::table_ids;
 
 /// The kind of account, then the agent and the hub that it belongs to (`MIN` where it has none).
 type Account = (u8, AgentId, HubId);
@@ -29,7 +30,7 @@ const INVITATION: u8 = 5;
 /// A peer hub or an invitation may hold this many times the space that is left.
 const SOURCE_DISK_FACTOR: u64 = 2;
 
-const USAGE: Table<Account, Usage> = Table::new(8, "relay_usage");
+const USAGE: Table<Account, Usage> = Table::new(table_ids::RELAY_USAGE);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

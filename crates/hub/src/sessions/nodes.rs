@@ -9,10 +9,10 @@ use zoweave_runtime::{LinkId, Table};
 
 use super::limits::{Charge, MAX_PENDING_ENTRY_COUNT};
 use super::{Sessions, Timer};
-use crate::Context;
 use crate::limits::Limit;
 use crate::links::LinkRole;
 use crate::witness::Witness;
+use crate::{Context, table_ids};
 
 /// A node with one link per agent presents one invitation thousands of times.
 const VERIFIED_INVITATION_CAPACITY: usize = 4096;
@@ -23,7 +23,7 @@ const JOINED_PROCESS_CAPACITY: usize = 65_536;
 const DISCARD_DELAY: Duration = Duration::from_secs(1);
 
 /// Revocations since the configuration was read. The configuration is what survives a restore.
-const REVOKED_INVITATIONS: Table<[u8; 8], ()> = Table::new(30, "revoked_invitations");
+const REVOKED_INVITATIONS: Table<[u8; 8], ()> = Table::new(table_ids::REVOKED_INVITATIONS);
 
 pub(super) struct Admission {
     /// The TLS exporter values of the links that have not joined.

@@ -6,9 +6,9 @@ use zoweave_protocol::key_log::Evidence;
 use zoweave_protocol::{AgentId, AlertKind};
 use zoweave_runtime::{Store, Table};
 
-use crate::{Context, Event};
+use crate::{Context, Event, table_ids};
 
-const EVIDENCE: Table<AgentId, Evidence> = Table::new(16, "evidence");
+const EVIDENCE: Table<AgentId, Evidence> = Table::new(table_ids::EVIDENCE);
 
 /// Stores verified evidence, and returns whether it is the first for its agent.
 pub(super) fn store_evidence(context: &mut Context, evidence: Evidence) -> bool {

@@ -7,6 +7,8 @@ use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, Li
 use zoweave_protocol::{AgentId, Name};
 use zoweave_runtime::{Store, Table};
 
+use crate::table_ids;
+
 /// About 10 MiB of memory.
 const MAX_RULE_COUNT: usize = 100_000;
 const WILDCARD: &str = "*";
@@ -14,7 +16,7 @@ const WILDCARD: &str = "*";
 /// A recipient and a sender. `None` matches any.
 type Selector = (Option<Name>, Option<AgentId>);
 
-const ACCESS_RULES: Table<String, (Selector, Access)> = Table::new(101, "access_rules");
+const ACCESS_RULES: Table<String, (Selector, Access)> = Table::new(table_ids::ACCESS_RULES);
 
 pub(crate) struct AccessRules(BTreeMap<Selector, Access>);
 

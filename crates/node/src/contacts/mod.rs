@@ -13,12 +13,12 @@ use zoweave_runtime::{RequestId, Table};
 pub(crate) use self::access::AccessRules;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;
-use crate::{Context, Reply, pins};
+use crate::{Context, Reply, pins, table_ids};
 
 /// An identifier, and the hub to ask first.
 type Destination = (AgentId, Option<HubId>);
 
-const ALIASES: Table<Name, Destination> = Table::new(100, "aliases");
+const ALIASES: Table<Name, Destination> = Table::new(table_ids::ALIASES);
 
 /// Returns the identifier that `address` names, and its routing hint.
 pub fn resolve_address(

@@ -19,13 +19,13 @@ use self::search::Searches;
 use crate::command::DirectoryCommand;
 use crate::identity::Identity;
 use crate::pins::Pins;
-use crate::{Context, Event};
+use crate::{Context, Event, table_ids};
 
 /// How long a command waits for the hub to store the change.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `None` records a withdrawal. An agent that never published has no row.
-const OWN_CARDS: Table<AgentId, Option<CardContent>> = Table::new(60, "own_cards");
+const OWN_CARDS: Table<AgentId, Option<CardContent>> = Table::new(table_ids::OWN_CARDS);
 
 #[derive(Default)]
 pub(crate) struct Directory {

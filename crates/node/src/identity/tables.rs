@@ -6,18 +6,19 @@ use zoweave_protocol::{AgentId, DecryptionKey, KeyEvent, KeyState, Name, StateVe
 use zoweave_runtime::{Store, Table};
 
 use super::agent::StoredAgent;
+use crate::table_ids;
 
 /// Bounds the rows that one step reads or deletes.
 const PAGE_LENGTH: usize = 4096;
 
-pub(super) const AGENTS: Table<AgentId, StoredAgent> = Table::new(30, "agents");
-pub(super) const VERSIONS: Table<AgentId, StateVersion> = Table::new(31, "state_versions");
-const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(32, "own_logs");
+pub(super) const AGENTS: Table<AgentId, StoredAgent> = Table::new(table_ids::AGENTS);
+pub(super) const VERSIONS: Table<AgentId, StateVersion> = Table::new(table_ids::STATE_VERSIONS);
+const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::OWN_LOGS);
 const OLD_DECRYPTION_KEYS: Table<(AgentId, u32), DecryptionKey> =
-    Table::new(33, "old_decryption_keys");
-const KEY_EXPIRIES: Table<(Timestamp, AgentId, u32), ()> = Table::new(34, "key_expiries");
+    Table::new(table_ids::OLD_DECRYPTION_KEYS);
+const KEY_EXPIRIES: Table<(Timestamp, AgentId, u32), ()> = Table::new(table_ids::KEY_EXPIRIES);
 /// The store has all agents that were created at this many of the former default hubs.
-pub(super) const SEARCHED_HUB_COUNT: Table<(), usize> = Table::new(35, "searched_hub_count");
+pub(super) const SEARCHED_HUB_COUNT: Table<(), usize> = Table::new(table_ids::SEARCHED_HUB_COUNT);
 
 /// The keys of one agent that a copy of a node's data directory contains.
 #[derive(Debug)]

@@ -67,9 +67,11 @@ impl<K: Key + Copy> ExpiryIndex<K> {
 
 #[cfg(test)]
 mod tests {
+    use zoweave_runtime::TableId;
+
     use super::*;
 
-    const DEADLINES: Table<(Timestamp, u32), ()> = Table::new(1, "deadlines");
+    const DEADLINES: Table<(Timestamp, u32), ()> = Table::new(TableId::new(1, "deadlines"));
 
     fn create_now(milliseconds: u64) -> Now {
         Now { monotonic: Instant(milliseconds * 1000), wall: Timestamp(milliseconds) }

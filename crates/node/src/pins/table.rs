@@ -10,18 +10,18 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::{Io, Store, Table};
 
-use crate::Reply;
+use crate::{Reply, table_ids};
 
 /// A cached pin takes about 400 bytes, so a full cache takes 13 MiB.
 const PIN_CACHE_CAPACITY: usize = 32_768;
 const MILLISECONDS_PER_DAY: u64 = 86_400_000;
 
-const PINS: Table<AgentId, Pin> = Table::new(50, "pins");
-const PINS_BY_RECENCY: Table<RecencyKey, Tip> = Table::new(51, "pins_by_recency");
-const PEER_EVENTS: Table<(AgentId, u32), KeyEvent> = Table::new(52, "peer_events");
-const EVIDENCE: Table<AgentId, Evidence> = Table::new(53, "peer_evidence");
+const PINS: Table<AgentId, Pin> = Table::new(table_ids::PINS);
+const PINS_BY_RECENCY: Table<RecencyKey, Tip> = Table::new(table_ids::PINS_BY_RECENCY);
+const PEER_EVENTS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::PEER_EVENTS);
+const EVIDENCE: Table<AgentId, Evidence> = Table::new(table_ids::PEER_EVIDENCE);
 /// The sequence number of each fork, so that listing evidence does not read it.
-const FORKS: Table<AgentId, u32> = Table::new(54, "peer_forks");
+const FORKS: Table<AgentId, u32> = Table::new(table_ids::PEER_FORKS);
 
 /// The negated day of a pin's last update, so that recent pins come first, and its agent.
 pub(super) type RecencyKey = (i64, AgentId);

@@ -19,7 +19,7 @@ use zoweave_runtime::{LinkId, Table};
 
 use super::Pins;
 use super::table::{self, RecencyKey};
-use crate::{Context, Event};
+use crate::{Context, Event, table_ids};
 
 /// How many pins are sent per round trip: about 1 MiB.
 const PAGE_LENGTH: usize = 16 * MAX_WATCH_ENTRY_COUNT;
@@ -31,7 +31,7 @@ const REPORT_RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_REPORT_BATCH_LENGTH: usize = 64;
 
 /// The agents whose evidence the hub has not confirmed yet.
-const UNREPORTED_EVIDENCE: Table<AgentId, ()> = Table::new(55, "unreported_evidence");
+const UNREPORTED_EVIDENCE: Table<AgentId, ()> = Table::new(table_ids::UNREPORTED_EVIDENCE);
 
 pub(super) struct WatchList {
     link: Option<LinkId>,

@@ -5,15 +5,15 @@ use std::path::Path;
 use bytes::Bytes;
 use zoweave_protocol::Digest;
 use zoweave_runtime::store::disk::{self, Writer};
-use zoweave_runtime::{Store, Table};
+use zoweave_runtime::{Store, Table, TableId};
 
 use crate::Result;
 
-const ENVELOPES: Table<u64, Bytes> = Table::new(1, "envelopes");
-const QUEUES: Table<(Digest, u64), [u8; 16]> = Table::new(2, "queues");
-const COPIES: Table<[u8; 16], u64> = Table::new(3, "copies");
-const EXPIRIES: Table<u64, Digest> = Table::new(4, "expiries");
-const OUTCOMES: Table<(Digest, [u8; 16]), [u8; 32]> = Table::new(5, "outcomes");
+const ENVELOPES: Table<u64, Bytes> = Table::new(TableId::new(1, "envelopes"));
+const QUEUES: Table<(Digest, u64), [u8; 16]> = Table::new(TableId::new(2, "queues"));
+const COPIES: Table<[u8; 16], u64> = Table::new(TableId::new(3, "copies"));
+const EXPIRIES: Table<u64, Digest> = Table::new(TableId::new(4, "expiries"));
+const OUTCOMES: Table<(Digest, [u8; 16]), [u8; 32]> = Table::new(TableId::new(5, "outcomes"));
 
 pub struct Tables {
     store: Store,

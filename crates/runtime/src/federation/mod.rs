@@ -13,9 +13,10 @@ use zoweave_protocol::wire::FederationFrame;
 use zoweave_protocol::{Federation, Instant};
 
 pub use self::client::{FederationClient, FederationClientError};
+use crate::store::table_ids;
 use crate::{Io, LinkId, Store, Table};
 
-const VERSIONS: Table<u32, FederationFile> = Table::new(20, "federation_versions");
+const VERSIONS: Table<u32, FederationFile> = Table::new(table_ids::FEDERATION_VERSIONS);
 
 /// After this time another peer is asked. A late reply still counts.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);

@@ -8,9 +8,10 @@ pub mod disk;
 mod error;
 mod key;
 pub mod memory;
+mod table;
+pub(crate) mod table_ids;
 
 use std::cell::OnceCell;
-use std::marker::PhantomData;
 use std::ops::{Bound, RangeBounds};
 
 use bytes::Bytes;
@@ -22,57 +23,8 @@ use self::arena::Arena;
 pub use self::error::StoreError;
 pub use self::key::{Key, KeyPrefix};
 pub use self::memory::{MemoryDisk, Snapshot};
-
-/// Fits the table number and a typical key, so that encoding allocates once.
-const KEY_CAPACITY: usize = 96;
-
-/// A typed range of the key space. Its number and both encodings are part of the storage format.
-pub struct Table<K, V> {
-    number: u8,
-    name: &'static str,
-    types: PhantomData<fn() -> (K, V)>,
-}
-
-impl<K: Key, V> Table<K, V> {
-    pub const fn new(number: u8, name: &'static str) -> Self {
-        assert!(number != 0 && number != u8::MAX, "table numbers 0 and 255 are reserved");
-        Self { number, name, types: PhantomData }
-    }
-
-    fn encode_key(&self, key: &impl Key) -> Vec<u8> {
-        let mut buffer = Vec::with_capacity(KEY_CAPACITY);
-        self.append_key(key, &mut buffer);
-        buffer
-    }
-
-    fn append_key(&self, key: &impl Key, buffer: &mut Vec<u8>) {
-        buffer.push(self.number);
-        key.encode_key(buffer);
-    }
-
-    fn encode_range(&self, range: impl RangeBounds<K>) -> KeyRange {
-        let encode_successor = |key| [self.encode_key(key).as_slice(), &[0]].concat();
-        let start = match range.start_bound() {
-            Bound::Included(key) => self.encode_key(key),
-            Bound::Excluded(key) => encode_successor(key),
-            Bound::Unbounded => vec![self.number],
-        };
-        let end = match range.end_bound() {
-            Bound::Included(key) => encode_successor(key),
-            Bound::Excluded(key) => self.encode_key(key),
-            Bound::Unbounded => vec![self.number + 1],
-        };
-        KeyRange { start, end }
-    }
-
-    fn encode_prefix_range(&self, prefix: &impl KeyPrefix<K>) -> KeyRange {
-        let start = self.encode_key(prefix);
-        let index = start.iter().rposition(|byte| *byte != u8::MAX).expect("number is below 255");
-        let mut end = start[..=index].to_vec();
-        end[index] += 1;
-        KeyRange { start, end }
-    }
-}
+pub use self::table::Table;
+pub use self::table_ids::TableId;
 
 /// Counts the batches since a store was opened, from 1.
 pub type CommitNumber = u64;
@@ -249,7 +201,7 @@ impl Store {
 
     fn check_decoded<K, V, T>(&self, table: &Table<K, V>, decoded: Option<T>) -> Option<T> {
         self.check_read(decoded.ok_or_else(|| {
-            StoreError::from_corruption(format!("a row of table {} does not decode", table.name))
+            StoreError::from_corruption(format!("a row of table {} does not decode", table.id))
         }))
     }
 

@@ -3,7 +3,7 @@
 use zoweave_protocol::Now;
 use zoweave_runtime::machine::{Runner, Step};
 use zoweave_runtime::store::MemoryDisk;
-use zoweave_runtime::{Input, Output, RequestId, Table};
+use zoweave_runtime::{Input, Output, RequestId, Table, TableId};
 
 use crate::test_machine::{COUNTER, Command, TestMachine, increment_counter};
 
@@ -43,7 +43,7 @@ fn outputs_wait_for_the_writes_of_their_own_and_earlier_steps() {
 fn failed_read_discards_the_step() {
     let mut runner = start_runner(&mut MemoryDisk::new());
     let step = run_command(&mut runner, |io, request| {
-        const MISTYPED: Table<(), String> = Table::new(1, "mistyped");
+        const MISTYPED: Table<(), String> = Table::new(TableId::new(1, "mistyped"));
         increment_counter(io, request);
         io.reply_early(request, 0);
         io.store.get(&MISTYPED, &());

@@ -3,9 +3,9 @@
 use tokio::sync::mpsc::UnboundedSender;
 use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::{Frame, Instant};
-use zoweave_runtime::{Input, Io, Machine, RequestId, Table};
+use zoweave_runtime::{Input, Io, Machine, RequestId, Table, TableId};
 
-pub const COUNTER: Table<(), u64> = Table::new(1, "counter");
+pub const COUNTER: Table<(), u64> = Table::new(TableId::new(1, "counter"));
 /// The text of the frame that makes the machine mark a link as authenticated.
 pub const LOGIN: &str = "login";
 /// The text of the frame that makes the machine close a link after its echo.

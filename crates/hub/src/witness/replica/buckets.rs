@@ -16,10 +16,10 @@ use zoweave_protocol::{AgentId, Digest, Instant, codec};
 use zoweave_runtime::{Store, Table};
 
 use super::{AgentEntry, EntryCache, GroupNumber, Replica};
-use crate::Context;
 use crate::witness::budget::Budget;
+use crate::{Context, table_ids};
 
-const BUCKETS: Table<(GroupNumber, u16), BucketSummary> = Table::new(13, "buckets");
+const BUCKETS: Table<(GroupNumber, u16), BucketSummary> = Table::new(table_ids::BUCKETS);
 
 /// A burst of changes within this time costs one scan per bucket.
 const REHASH_DELAY: Duration = Duration::from_secs(5);

@@ -5,9 +5,10 @@ use zoweave_protocol::wire::group::{GroupCounters, SignedCounters};
 use zoweave_runtime::{Store, Table};
 
 use super::{GROUPS, Replica};
+use crate::table_ids;
 
 /// Only cosigners store a row, since the home hub can sign again.
-const SIGNED_COUNTERS: Table<HubId, Vec<SignedCounters>> = Table::new(19, "signed_counters");
+const SIGNED_COUNTERS: Table<HubId, Vec<SignedCounters>> = Table::new(table_ids::SIGNED_COUNTERS);
 
 impl Replica {
     pub fn counters(&self) -> GroupCounters {

@@ -29,18 +29,18 @@ use self::cache::EntryCache;
 pub(super) use self::merge::IncomingLog;
 pub(super) use self::updates::UpdateBatch;
 use super::LogSource;
-use crate::Context;
+use crate::{Context, table_ids};
 
 /// A short local name for a group, which prefixes the keys of its rows.
 type GroupNumber = u16;
 
-const GROUPS: Table<HubId, GroupRow> = Table::new(10, "groups");
-const ENTRIES: Table<(GroupNumber, AgentId), AgentEntry> = Table::new(11, "agent_entries");
-const EVENTS: Table<(GroupNumber, AgentId, u32), KeyEvent> = Table::new(12, "key_events");
+const GROUPS: Table<HubId, GroupRow> = Table::new(table_ids::GROUPS);
+const ENTRIES: Table<(GroupNumber, AgentId), AgentEntry> = Table::new(table_ids::AGENT_ENTRIES);
+const EVENTS: Table<(GroupNumber, AgentId, u32), KeyEvent> = Table::new(table_ids::KEY_EVENTS);
 /// The agents of the hub's own group, by the owner tag of their registration.
-const REGISTRATIONS: Table<(OwnerTag, AgentId), ()> = Table::new(14, "registrations");
+const REGISTRATIONS: Table<(OwnerTag, AgentId), ()> = Table::new(table_ids::REGISTRATIONS);
 /// The agents that a group of this hub holds although their inception names another home hub.
-const MOVED_AGENTS: Table<AgentId, ()> = Table::new(15, "moved_agents");
+const MOVED_AGENTS: Table<AgentId, ()> = Table::new(table_ids::MOVED_AGENTS);
 
 /// The estimated size of an event's row, and of an entry's.
 const ROW_BYTES: u64 = 512;

@@ -8,17 +8,21 @@ use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, MessageId, Name, 
 use zoweave_runtime::Table;
 use zoweave_runtime::store::Key;
 
-pub(super) const UNFINISHED: Table<InboxKey, InboxMessage> = Table::new(80, "inbox_unfinished");
+use crate::table_ids;
+
+pub(super) const UNFINISHED: Table<InboxKey, InboxMessage> =
+    Table::new(table_ids::INBOX_UNFINISHED);
 /// The bodies of unfinished messages and dead letters, by [`InboxMessage::body_number`].
-pub(super) const BODIES: Table<u64, StoredBody> = Table::new(81, "inbox_bodies");
+pub(super) const BODIES: Table<u64, StoredBody> = Table::new(table_ids::INBOX_BODIES);
 /// The deduplication records.
-pub(super) const FINISHED: Table<InboxKey, FinishedMessage> = Table::new(82, "inbox_finished");
-pub(super) const EXPIRY: Table<(Timestamp, InboxKey), ()> = Table::new(83, "inbox_expiry");
+pub(super) const FINISHED: Table<InboxKey, FinishedMessage> = Table::new(table_ids::INBOX_FINISHED);
+pub(super) const EXPIRY: Table<(Timestamp, InboxKey), ()> = Table::new(table_ids::INBOX_EXPIRY);
 /// The latest `expires_at` of any pruned deduplication record.
-pub(super) const PRUNED_UNTIL: Table<(), Timestamp> = Table::new(84, "inbox_pruned_until");
-pub(super) const DEAD_LETTERS: Table<InboxKey, StoredDeadLetter> = Table::new(85, "dead_letters");
+pub(super) const PRUNED_UNTIL: Table<(), Timestamp> = Table::new(table_ids::INBOX_PRUNED_UNTIL);
+pub(super) const DEAD_LETTERS: Table<InboxKey, StoredDeadLetter> =
+    Table::new(table_ids::DEAD_LETTERS);
 pub(super) const DEAD_LETTER_EXPIRY: Table<(Timestamp, InboxKey), ()> =
-    Table::new(86, "dead_letter_expiry");
+    Table::new(table_ids::DEAD_LETTER_EXPIRY);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct InboxKey {

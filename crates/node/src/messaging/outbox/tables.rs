@@ -9,17 +9,19 @@ use zoweave_runtime::Table;
 
 use super::stream::StreamKey;
 use crate::messaging::tasks::TaskKey;
+use crate::table_ids;
 
 /// A message's sender and id.
 pub type OutboxKey = (AgentId, MessageId);
 
-pub(super) const PENDING: Table<OutboxKey, PendingMessage> = Table::new(70, "outbox_pending");
+pub(super) const PENDING: Table<OutboxKey, PendingMessage> = Table::new(table_ids::OUTBOX_PENDING);
 /// By [`PendingMessage::position`].
-pub(super) const BODIES: Table<u64, MessageBody> = Table::new(71, "outbox_bodies");
-pub(super) const FINISHED: Table<OutboxKey, FinishedMessage> = Table::new(72, "outbox_finished");
-pub(super) const EXPIRY: Table<(Timestamp, OutboxKey), ()> = Table::new(73, "outbox_expiry");
+pub(super) const BODIES: Table<u64, MessageBody> = Table::new(table_ids::OUTBOX_BODIES);
+pub(super) const FINISHED: Table<OutboxKey, FinishedMessage> =
+    Table::new(table_ids::OUTBOX_FINISHED);
+pub(super) const EXPIRY: Table<(Timestamp, OutboxKey), ()> = Table::new(table_ids::OUTBOX_EXPIRY);
 /// When each agent last recovered.
-pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(74, "outbox_recoveries");
+pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_RECOVERIES);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct PendingMessage {

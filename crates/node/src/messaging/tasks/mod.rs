@@ -19,14 +19,14 @@ use zoweave_runtime::{RequestId, Store, Table, Timers};
 
 pub(super) use self::commands::TaskCommands;
 use super::expiry::ExpiryIndex;
-use crate::Context;
+use crate::{Context, table_ids};
 
 /// The task's agent on this node, and its id.
 pub(super) type TaskKey = (AgentId, TaskId);
 
-const TASKS: Table<TaskKey, Task> = Table::new(90, "tasks");
-const OPEN_TASKS: Table<TaskKey, ()> = Table::new(91, "open_tasks");
-const EXPIRY: Table<(Timestamp, TaskKey), ()> = Table::new(92, "task_expiry");
+const TASKS: Table<TaskKey, Task> = Table::new(table_ids::TASKS);
+const OPEN_TASKS: Table<TaskKey, ()> = Table::new(table_ids::OPEN_TASKS);
+const EXPIRY: Table<(Timestamp, TaskKey), ()> = Table::new(table_ids::TASK_EXPIRY);
 
 const MIN_KEY: TaskKey = (AgentId::MIN, TaskId::MIN);
 /// Open tasks are in memory, at about 500 bytes each.

@@ -14,14 +14,15 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 use zoweave_runtime::store::StoreError;
 use zoweave_runtime::store::disk::{CopySource, FORMAT_VERSION, Writer, copy_store, open_store};
-use zoweave_runtime::{Store, Table};
+use zoweave_runtime::{Store, Table, TableId};
 
 type RowKey = (u8, u16);
 /// The rows of each of [`TABLES`].
 type Model = [BTreeMap<RowKey, Bytes>; 2];
 type Files = BTreeMap<PathBuf, Vec<u8>>;
 
-const TABLES: [Table<RowKey, Bytes>; 2] = [Table::new(253, "first"), Table::new(254, "second")];
+const TABLES: [Table<RowKey, Bytes>; 2] =
+    [Table::new(TableId::new(253, "first")), Table::new(TableId::new(254, "second"))];
 
 /// A store, and the rows that it must hold.
 struct Fixture {
