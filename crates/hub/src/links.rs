@@ -323,7 +323,7 @@ impl Context<'_> {
             *peer = Peer::default();
             return;
         };
-        let address = self.config.peer_addresses.get(&entry.name).unwrap_or(&entry.address);
+        let address = entry.select_address(&self.config.peer_addresses);
         let link = self.io.dial(address, hub.public_key());
         peer.state = DialState::Dialing(link);
         peer.is_dial_requested = false;

@@ -372,6 +372,6 @@ impl HubLinks {
 /// Returns `None` if `hub` is not in the federation.
 pub(crate) fn dial_hub(context: &mut Context, hub: HubId) -> Option<LinkId> {
     let entry = context.federation.get_hub(hub)?;
-    let address = context.config.peer_addresses.get(&entry.name).unwrap_or(&entry.address);
+    let address = entry.select_address(&context.config.peer_addresses);
     Some(context.io.dial(address, hub.public_key()))
 }

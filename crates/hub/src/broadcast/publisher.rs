@@ -81,7 +81,7 @@ impl Publisher {
         home_timeout: Duration,
     ) -> Instant {
         let now = context.io.now.monotonic;
-        let home = event.previous_hub().unwrap_or(event.home_hub());
+        let home = event.prior_home_hub();
         if home == context.hub_id {
             let is_routine = event.claims_reason(RotationReason::Routine);
             let interval = if is_routine { ROUTINE_INTERVAL } else { URGENT_INTERVAL };

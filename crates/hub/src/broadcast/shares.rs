@@ -91,7 +91,7 @@ impl Shares {
             true => Content::EmergencyRotations,
             false => Content::OrdinaryRotations,
         };
-        let home = event.previous_hub().unwrap_or(event.home_hub());
+        let home = event.prior_home_hub();
         let account = Account::for_agent(context, witness, event.agent(), home, content);
         let byte_count = codec::compute_encoded_size(event) as u64;
         self.check_share(context, witness, account, byte_count).then(|| {

@@ -261,7 +261,7 @@ impl Watchers {
 /// Has the agent's group find the fork itself, freeze the agent and charge the broadcast to it.
 fn show_fork_to_group(context: &mut Context, evidence: &Evidence) {
     let (agent, branches) = (evidence.agent(), evidence.branches());
-    let home = branches[0].previous_hub().unwrap_or(branches[0].home_hub());
+    let home = branches[0].prior_home_hub();
     // No forwarded request has this tag, so the results are ignored.
     let submissions = branches.clone().map(|event| Submission {
         tag: u64::MAX,

@@ -385,7 +385,7 @@ impl LogSubmission {
     /// Returns the home hub of the group in which `hub` should look for the agent first.
     fn guess_home(&self, hub: HubId) -> HubId {
         let event = self.events.first().filter(|_| !self.may_create);
-        event.map_or(hub, |event| event.previous_hub().unwrap_or(event.home_hub()))
+        event.map_or(hub, KeyEvent::prior_home_hub)
     }
 }
 

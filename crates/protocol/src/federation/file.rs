@@ -57,6 +57,13 @@ pub struct HubEntry {
     pub former_groups: Vec<FormerGroup>,
 }
 
+impl HubEntry {
+    /// Returns the address to dial. `peer_addresses` overrides the file's addresses by hub name.
+    pub fn select_address<'a>(&'a self, peer_addresses: &'a BTreeMap<String, String>) -> &'a str {
+        peer_addresses.get(&self.name).unwrap_or(&self.address)
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FormerGroup {

@@ -117,6 +117,11 @@ impl KeyEvent {
         self.fields().previous_hub
     }
 
+    /// The home hub before this event, whose group witnesses it. Only a move changes the hub.
+    pub fn prior_home_hub(&self) -> HubId {
+        self.previous_hub().unwrap_or(self.home_hub())
+    }
+
     pub fn is_retirement(&self) -> bool {
         self.fields().content.next_key_digest.is_none()
     }

@@ -34,7 +34,7 @@ pub async fn measure_spread(config: &NodeConfig, agents: &[&AgentInfo]) -> Sprea
     let mut spread = Spread { checked_rotation_count: sample.len(), ..Spread::default() };
     let mut answers = futures_util::stream::iter(config.federation.hubs())
         .map(async |hub| {
-            let address = config.peer_addresses.get(&hub.name).unwrap_or(&hub.address);
+            let address = hub.select_address(&config.peer_addresses);
             let mut missing_count = None;
             tokio::time::timeout(HUB_TIMEOUT, poll_hub(hub, address, &sample, &mut missing_count))
                 .await

@@ -63,7 +63,7 @@ fn list_members(config: &CommonConfig, federation: &Federation, home: HubId) -> 
     let members = federation.get_group(home).into_iter().flat_map(Group::members);
     (members.filter_map(|member| federation.get_hub(member)))
         .map(|hub| HubEntry {
-            address: config.peer_addresses.get(&hub.name).unwrap_or(&hub.address).clone(),
+            address: hub.select_address(&config.peer_addresses).to_owned(),
             ..hub.clone()
         })
         .collect()
