@@ -16,7 +16,7 @@ pub mod timers;
 pub mod token_bucket;
 
 pub use driver::{Handle, RequestError};
-pub use machine::{Input, Io, LinkId, Machine, Output, RequestId};
+pub use machine::{Input, Io, LinkId, Machine, Output, RequestId, StepTracker};
 pub use store::{Store, Table, TableId};
 pub use timers::Timers;
 

@@ -19,13 +19,12 @@ mod verdict;
 mod waiting_mail;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginReply};
 use zoweave_protocol::{AgentId, Digest, Epoch, Instant, Notice};
-use zoweave_runtime::{LinkId, Timers};
+use zoweave_runtime::{LinkId, StepTracker, Timers};
 
 use self::epochs::{Session, SessionState};
 use self::intake::PendingLogin;
@@ -53,7 +52,7 @@ pub struct Sessions {
     waiting_logins: HashMap<AgentId, Vec<PendingLogin>>,
     /// The agents whose waiting logins may have become decidable.
     due_agents: VecDeque<AgentId>,
-    last_batch_at: Option<Instant>,
+    batch_steps: StepTracker,
     /// Completed attach rounds whose replies are not yet sent.
     witnessed_attaches: Vec<(Epoch, Notice)>,
     /// For each agent that is about to recover, the link that was told that it may.
@@ -232,7 +231,7 @@ impl Sessions {
             }
         }
         self.complete_attaches(context);
-        if self.has_batch_work(witness) && self.last_batch_at.replace(now) != Some(now) {
+        if self.has_batch_work(witness) && self.batch_steps.enter_step(now) {
             self.verify_logins(context, witness);
             self.decide_logins(context, witness);
             self.answer_list_request(context, witness);
@@ -243,9 +242,8 @@ impl Sessions {
     }
 
     pub(crate) fn next_timeout(&self, witness: &Witness) -> Option<Instant> {
-        let next_batch_at = self.last_batch_at.unwrap_or_default() + Duration::from_micros(1);
         self.has_batch_work(witness)
-            .then_some(next_batch_at)
+            .then_some(self.batch_steps.next_step_time())
             .into_iter()
             .chain(self.compute_next_grant_time(witness))
             .chain(self.timers.next())

@@ -2,10 +2,9 @@
 //!
 //! Work is counted, not timed, which keeps the state machine deterministic.
 
-use std::time::Duration;
-
 use zoweave_protocol::Instant;
 use zoweave_protocol::wire::group::AgentUpdate;
+use zoweave_runtime::StepTracker;
 
 /// The unit is one row read or written, a few microseconds. A step thus takes about 10 ms.
 const UNITS_PER_STEP: usize = 2048;
@@ -15,28 +14,28 @@ const UNITS_PER_URGENT_STEP: usize = 8 * UNITS_PER_STEP;
 const UNITS_PER_EVENT: usize = 8;
 
 pub(super) struct Budget {
-    step_time: Instant,
+    steps: StepTracker,
     remaining_units: usize,
 }
 
 impl Budget {
     pub fn new(now: Instant) -> Self {
-        Self { step_time: now, remaining_units: UNITS_PER_STEP }
+        let mut budget = Self { steps: StepTracker::default(), remaining_units: 0 };
+        budget.renew(now, false);
+        budget
     }
 
-    /// A step can flush several times, all at the same `now`, and they share one budget. Returns
-    /// whether this is a new step.
+    /// The flushes of one step share a budget. Returns whether this is a new step.
     pub fn renew(&mut self, now: Instant, is_urgent: bool) -> bool {
-        let is_new_step = now != self.step_time;
+        let is_new_step = self.steps.enter_step(now);
         if is_new_step {
-            let remaining_units = if is_urgent { UNITS_PER_URGENT_STEP } else { UNITS_PER_STEP };
-            *self = Self { step_time: now, remaining_units };
+            self.remaining_units = if is_urgent { UNITS_PER_URGENT_STEP } else { UNITS_PER_STEP };
         }
         is_new_step
     }
 
     pub fn next_renewal(&self) -> Instant {
-        self.step_time + Duration::from_micros(1)
+        self.steps.next_step_time()
     }
 
     pub fn is_exhausted(&self) -> bool {

@@ -34,7 +34,7 @@ use zoweave_protocol::wire::session::{CloneKey, LinkBatches};
 use zoweave_protocol::{
     AgentId, DecryptionKey, Epoch, HubId, Instant, KeyEvent, Name, StateVersion,
 };
-use zoweave_runtime::{LinkId, RequestId, Store, Timers};
+use zoweave_runtime::{LinkId, RequestId, StepTracker, Store, Timers};
 
 pub use self::agent::{Agent, Attached};
 use self::agent::{Mode, Session};
@@ -74,9 +74,9 @@ pub struct Identity {
     reattachments: HashMap<HubId, Vec<AgentId>>,
     /// The agents whose next action must be planned. An agent may be in it more than once.
     due_agents: VecDeque<AgentId>,
-    /// When the last batch of due agents ran. One batch per step lets its frames leave, and other
-    /// agents' messages pass, while the next batch is signed.
-    last_batch_at: Option<Instant>,
+    /// One batch of due agents per step lets its frames leave, and other agents' messages pass,
+    /// while the next batch is signed.
+    batch_steps: StepTracker,
     /// The agents whose version has advanced since their last report.
     unreported_agents: HashSet<AgentId>,
     /// Whether a caller waits for the confirmation of an unreported version.
@@ -198,7 +198,7 @@ impl Identity {
             reattachments: HashMap::default(),
             due_agents: VecDeque::new(),
             pending_moves: Vec::new(),
-            last_batch_at: None,
+            batch_steps: StepTracker::default(),
             unreported_agents: HashSet::default(),
             needs_confirmation: false,
             timers: Timers::new(),
@@ -313,7 +313,7 @@ impl Identity {
             self.due_agents
                 .extend(self.agents.values().filter(|agent| !agent.is_attached()).map(Agent::id));
         }
-        if self.has_batch_work() && self.last_batch_at.replace(now) != Some(now) {
+        if self.has_batch_work() && self.batch_steps.enter_step(now) {
             self.create_agents(context);
             self.run_due_agents(context);
         }
@@ -324,9 +324,8 @@ impl Identity {
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let next_batch_at = self.last_batch_at.unwrap_or_default() + Duration::from_micros(1);
         let timeouts = [
-            self.has_batch_work().then_some(next_batch_at),
+            self.has_batch_work().then_some(self.batch_steps.next_step_time()),
             self.timers.next(),
             self.links.next_timeout(),
             self.cosigners.next_timeout(),

@@ -2,12 +2,14 @@
 //! and the simulator execute the same code.
 
 mod runner;
+mod step_tracker;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use zoweave_protocol::{Digest, Frame, Instant, InvitationId, Now, PublicKey};
 
 pub use self::runner::{Runner, Step};
+pub use self::step_tracker::StepTracker;
 use crate::monitoring::DriverStatistics;
 use crate::store::Store;
 
