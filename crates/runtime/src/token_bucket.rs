@@ -32,6 +32,11 @@ impl TokenBucket {
         self.full_at < Duration::from_micros(now.0) + rate.compute_refill_time(rate.burst_tokens)
     }
 
+    /// Returns the time at which the bucket has repaid its debt, for a caller that sets a timer.
+    pub fn compute_debt_end(&self, rate: Rate) -> Instant {
+        Instant(0) + self.full_at.saturating_sub(rate.compute_refill_time(rate.burst_tokens))
+    }
+
     /// Takes tokens for work that is already done, even if the bucket is empty.
     pub fn take_tokens(&mut self, rate: Rate, now: Instant, token_count: u64) {
         self.full_at =
@@ -77,6 +82,7 @@ mod tests {
     fn a_cost_above_the_burst_is_admitted_and_repaid() {
         let mut bucket = TokenBucket::default();
         assert!(bucket.try_take(RATE, Instant(0), 13));
+        assert_eq!(bucket.compute_debt_end(RATE), Instant(1_000_000));
         assert_eq!(count_admitted(&mut bucket, 1000), 0);
         assert_eq!(count_admitted(&mut bucket, 1100), 1);
     }

@@ -19,6 +19,7 @@ use zoweave_client::types::{EventData, Outcome};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
+use zoweave_runtime::token_bucket::TokenBucket;
 use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::congestion::CongestionControl;
@@ -56,8 +57,8 @@ pub(super) struct Outbox {
     resend_timers: Timers<StreamKey>,
     /// When each delayed stream transmits again.
     delay_timers: Timers<StreamKey>,
-    /// No resend timer fires before this time, which limits the rate of such resends.
-    next_timer_resend_at: Instant,
+    /// Limits the rate at which those timers fire.
+    resend_bucket: TokenBucket,
     /// Until then, the backlog of an outage explains a late receipt.
     backlog_until: Instant,
     /// The hubs whose restart was reported in this step.
@@ -101,7 +102,7 @@ impl Outbox {
             resend_timers: Timers::new(),
             delay_timers: Timers::new(),
             backlog_until: Instant::default(),
-            next_timer_resend_at: Instant::default(),
+            resend_bucket: TokenBucket::default(),
             restarted_hubs: HashSet::default(),
             congested_since: PerLane::default(),
         };
@@ -154,7 +155,7 @@ impl Outbox {
             self.expiry.next_timeout(),
             self.waiters.next_timeout(),
             self.delay_timers.next(),
-            self.resend_timers.next().map(|deadline| deadline.max(self.next_timer_resend_at)),
+            self.next_resend_time(),
         ];
         timeouts.into_iter().flatten().min()
     }

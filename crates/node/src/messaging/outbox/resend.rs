@@ -12,6 +12,7 @@ use zoweave_protocol::wire::relay::{Refusal, TransferAck};
 use zoweave_protocol::{
     AgentId, EnvelopeHeader, EnvelopeKey, Failure, FailureReason, HubId, Instant, MessageId,
 };
+use zoweave_runtime::token_bucket::Rate;
 
 use super::Outbox;
 use super::stream::{Diagnosis, Stream, StreamKey};
@@ -33,12 +34,11 @@ const MIN_RESEND_DELAY: Duration = Duration::from_millis(5);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
 
 /// Timeouts resend at most 500 messages a second, a few percent of what a node can send.
-const TIMER_RESEND_INTERVAL: Duration = Duration::from_millis(2);
+const TIMER_RESEND_RATE: Rate = Rate { tokens_per_second: 500, burst_tokens: 500 };
 /// This many payload bytes count as one more message towards that rate.
 const TIMER_RESEND_BYTES: u64 = 16 << 10;
-/// How much unused rate accumulates, and how long one large resend may hold back other streams.
-const TIMER_RESEND_BURST: Duration = Duration::from_secs(1);
-const MAX_TIMER_RESEND_COST: Duration = Duration::from_secs(5);
+/// One large resend delays those of other streams by at most 5 s.
+const MAX_TIMER_RESEND_COST: u64 = 5 * TIMER_RESEND_RATE.tokens_per_second;
 
 impl Outbox {
     /// After an attach: the home hub may have restarted, a report of another hub's restart may
@@ -188,11 +188,15 @@ impl Outbox {
                 self.streams.schedule(&key);
             }
         }
-        while self.next_timer_resend_at <= now
+        while self.resend_bucket.compute_debt_end(TIMER_RESEND_RATE) <= now
             && let Some(key) = self.resend_timers.pop_due(now)
         {
             self.handle_resend_timer(now, transmitter, key);
         }
+    }
+
+    pub(super) fn next_resend_time(&self) -> Option<Instant> {
+        Some(self.resend_timers.next()?.max(self.resend_bucket.compute_debt_end(TIMER_RESEND_RATE)))
     }
 
     fn handle_resend_timer(&mut self, now: Instant, transmitter: &Transmitter, key: StreamKey) {
@@ -206,9 +210,7 @@ impl Outbox {
         let is_in_transit =
             stream.first_transfer.is_some_and(|transfer| transmitter.is_unanswered(transfer));
         if !is_in_transit {
-            let cost = stream.resend_after_timeout();
-            self.next_timer_resend_at =
-                self.next_timer_resend_at.max(now - TIMER_RESEND_BURST) + cost;
+            self.resend_bucket.take_tokens(TIMER_RESEND_RATE, now, stream.resend_after_timeout());
         }
         self.resend_timers.set(key.clone(), now + stream.compute_resend_timeout());
         self.streams.schedule(&key);
@@ -252,8 +254,8 @@ impl Stream {
     }
 
     /// Resends the head, whose loss blocks all others, and the tail, which makes the recipient
-    /// report a gap before it. Returns the share of the node's resend rate that this takes.
-    fn resend_after_timeout(&mut self) -> Duration {
+    /// report a gap before it. Returns the cost in tokens of [`TIMER_RESEND_RATE`].
+    fn resend_after_timeout(&mut self) -> u64 {
         self.timeout_count += 1;
         let message_count = if self.is_loss_suspected {
             self.rewind();
@@ -266,9 +268,7 @@ impl Stream {
             self.probes.len() as u64
         };
         let mean_size_bytes = self.usage.byte_count / self.usage.message_count.max(1);
-        let weight = message_count * (1 + mean_size_bytes / TIMER_RESEND_BYTES);
-        let cost = TIMER_RESEND_INTERVAL.saturating_mul(weight.try_into().unwrap_or(u32::MAX));
-        cost.min(MAX_TIMER_RESEND_COST)
+        (message_count * (1 + mean_size_bytes / TIMER_RESEND_BYTES)).min(MAX_TIMER_RESEND_COST)
     }
 }
 
