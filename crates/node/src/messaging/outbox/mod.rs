@@ -3,6 +3,7 @@
 //! Hubs may lose any copy, so only the recipient's receipt or the message's expiry finishes it.
 //! The recipient discards duplicates, so a resend is always safe.
 
+mod answers;
 mod congestion;
 mod failures;
 mod outcomes;
@@ -64,7 +65,7 @@ pub(super) struct Outbox {
     /// The hubs whose restart was reported in this step.
     restarted_hubs: HashSet<HubId>,
     /// Since when every flush has left a stream waiting for the lane's window.
-    congested_since: PerLane<Option<Instant>>,
+    saturated_since: PerLane<Option<Instant>>,
 }
 
 impl Outbox {
@@ -104,7 +105,7 @@ impl Outbox {
             backlog_until: Instant::default(),
             resend_bucket: TokenBucket::default(),
             restarted_hubs: HashSet::default(),
-            congested_since: PerLane::default(),
+            saturated_since: PerLane::default(),
         };
         outbox.schedule_all();
         outbox

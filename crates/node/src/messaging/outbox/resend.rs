@@ -1,4 +1,4 @@
-//! Handles receipts, and decides when a stream transmits again.
+//! Decides when a stream transmits again.
 //!
 //! An event that can lose a whole queue rewinds the affected streams at once. A rejection of one
 //! copy resends after a delay that doubles, since the new copy may be rejected too.
@@ -7,16 +7,11 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION};
-use zoweave_protocol::wire::relay::{Refusal, TransferAck};
-use zoweave_protocol::{
-    AgentId, EnvelopeHeader, EnvelopeKey, Failure, FailureReason, HubId, Instant, MessageId,
-};
+use zoweave_protocol::{AgentId, HubId, Instant, MessageId};
 use zoweave_runtime::token_bucket::Rate;
 
 use super::Outbox;
-use super::stream::{Diagnosis, Stream, StreamKey};
-use super::tables::{OutboxKey, PENDING, PendingMessage};
+use super::stream::{Stream, StreamKey};
 use crate::messaging::services::Services;
 use crate::messaging::transport::Transmitter;
 
@@ -78,87 +73,6 @@ impl Outbox {
     pub fn schedule_all(&mut self) {
         for key in self.streams.list_matching(Stream::has_work) {
             self.streams.schedule(&key);
-        }
-    }
-
-    pub fn handle_receipt(
-        &mut self,
-        services: &mut Services,
-        header: &EnvelopeHeader,
-        disposition: Disposition,
-    ) {
-        let Some((key, message)) = find_answered_message(services, header) else { return };
-        let (agent, id) = key;
-        let stream_key = message.build_stream_key(agent);
-        let Some(stream) = self.streams.get_mut(&stream_key) else { return };
-        let was_probe = stream.remove_probe(id);
-        match disposition {
-            // It answers a copy from before this node's restore. The retried copy lives longer.
-            Disposition::Finished(Err(Failure { reason: FailureReason::Expired, .. }))
-                if header.expires_at < message.expires_at + RECEIPT_EXPIRY_EXTENSION => {}
-            Disposition::Finished(result) => {
-                stream.record_progress(services.now().monotonic, was_probe);
-                self.finish_message(services, key, &message, result);
-            }
-            Disposition::Queued => {
-                if !matches!(stream.diagnosis, Some(Diagnosis::Claimed(other)) if other != id) {
-                    stream.diagnosis = Some(Diagnosis::QueuedAtRecipient);
-                }
-            }
-            Disposition::Claimed => stream.diagnosis = Some(Diagnosis::Claimed(id)),
-            // In both remaining cases, a copy that is still to be transmitted serves as the resend.
-            _ if !stream.has_passed(&message) => {}
-            Disposition::UnknownPredecessor(predecessor) => {
-                if services.store().contains(&PENDING, &(agent, predecessor)) {
-                    stream.rewind();
-                } else {
-                    stream.resend_message(id);
-                }
-                self.delay_stream(services, stream_key);
-            }
-            Disposition::Rejected { sender_sequence_number, rejection } => {
-                let tip = services.identity.get_agent(agent).map(|agent| agent.tip());
-                // The attach after a rotation has already replaced the copies of earlier tips.
-                if tip.is_some_and(|tip| tip.sequence_number == sender_sequence_number) {
-                    stream.diagnosis = Some(Diagnosis::Rejected(rejection));
-                    stream.resend_message(id);
-                    self.delay_stream(services, stream_key);
-                }
-            }
-        }
-    }
-
-    /// Asks for a new receipt, which the recipient signs with its current key.
-    pub fn handle_rejected_receipt(&mut self, services: &Services, header: &EnvelopeHeader) {
-        let Some(((agent, id), message)) = find_answered_message(services, header) else { return };
-        let stream_key = message.build_stream_key(agent);
-        if let Some(stream) = self.streams.get_mut(&stream_key)
-            && stream.has_passed(&message)
-        {
-            stream.diagnosis = Some(Diagnosis::ReceiptRejected);
-            stream.resend_message(id);
-            self.delay_stream(services, stream_key);
-        }
-    }
-
-    /// Handles the home hub's answer to a copy of the message `key`.
-    pub fn handle_answer(&mut self, services: &Services, key: EnvelopeKey, answer: TransferAck) {
-        if let Err(refusal) = answer.result {
-            return self.handle_refusal(services, key, refusal);
-        }
-        let (now, recipient) = (services.now().monotonic, key.recipient);
-        let count_pending = || self.streams.count_messages_to_recipient(recipient);
-        self.congestion.handle_answer(now, recipient, answer.is_congested, count_pending);
-    }
-
-    pub fn handle_refusal(&mut self, services: &Services, key: EnvelopeKey, refusal: Refusal) {
-        let (agent, id) = (key.sender, key.message_id);
-        let Some(message) = services.store().get(&PENDING, &(agent, id)) else { return };
-        let stream_key = message.build_stream_key(agent);
-        if let Some(stream) = self.streams.get_mut(&stream_key) {
-            stream.diagnosis = Some(Diagnosis::Refused(refusal));
-            stream.rewind_to(id, &message);
-            self.delay_stream(services, stream_key);
         }
     }
 
@@ -227,7 +141,7 @@ impl Outbox {
         }
     }
 
-    fn delay_stream(&mut self, services: &Services, key: StreamKey) {
+    pub(super) fn delay_stream(&mut self, services: &Services, key: StreamKey) {
         if let Some(stream) = self.streams.get_mut(&key)
             && !std::mem::replace(&mut stream.is_delayed, true)
         {
@@ -243,11 +157,11 @@ impl Stream {
         compute_backoff(MIN_RESEND_TIMEOUT, MAX_RESEND_TIMEOUT, self.timeout_count)
     }
 
-    fn remove_probe(&mut self, id: MessageId) -> bool {
+    pub(super) fn remove_probe(&mut self, id: MessageId) -> bool {
         self.probes.extract_if(.., |probe| *probe == id).count() > 0
     }
 
-    fn record_progress(&mut self, now: Instant, was_probe: bool) {
+    pub(super) fn record_progress(&mut self, now: Instant, was_probe: bool) {
         self.progressed_at = self.progressed_at.map(|_| now);
         (self.timeout_count, self.delay_count, self.diagnosis) = (0, 0, None);
         self.is_loss_suspected = was_probe;
@@ -274,18 +188,4 @@ impl Stream {
 
 fn compute_backoff(minimum: Duration, maximum: Duration, attempt_count: u32) -> Duration {
     minimum.saturating_mul(2u32.saturating_pow(attempt_count)).min(maximum)
-}
-
-/// Returns the pending message that a receipt answers. Only its recipient may answer it.
-fn find_answered_message(
-    services: &Services,
-    header: &EnvelopeHeader,
-) -> Option<(OutboxKey, PendingMessage)> {
-    let key = (header.recipient, header.message_id);
-    let message = services.store().get(&PENDING, &key)?;
-    // An idempotency key may be used again after its message has expired, and a hub may replay the
-    // receipt of that earlier message.
-    let answered_expiry = header.expires_at - RECEIPT_EXPIRY_EXTENSION;
-    let is_outdated = answered_expiry < message.expires_at.min(services.now().wall);
-    (message.recipient == header.sender && !is_outdated).then_some((key, message))
 }

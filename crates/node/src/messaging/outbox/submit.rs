@@ -22,11 +22,11 @@ const MAX_STREAM_USAGE: Usage = Usage { message_count: 2 << 20, byte_count: 8 <<
 const MAX_STREAM_COUNT: usize = 262_144;
 
 /// A burst that the link absorbs within this time meets no backpressure.
-const MAX_CONGESTION_TIME: Duration = Duration::from_millis(500);
-/// While the link is congested, streams below this backlog still take messages.
-const MAX_CONGESTED_STREAM_USAGE: Usage = Usage { message_count: 1024, byte_count: 256 << 20 };
-/// While the link is congested and this many streams wait for it, no stream takes messages.
-const MAX_CONGESTED_STREAM_COUNT: usize = 1024;
+const MAX_SATURATION_TIME: Duration = Duration::from_millis(500);
+/// While the link is saturated, streams below this backlog still take messages.
+const MAX_SATURATED_STREAM_USAGE: Usage = Usage { message_count: 1024, byte_count: 256 << 20 };
+/// While the link is saturated and this many streams wait for it, no stream takes messages.
+const MAX_SATURATED_STREAM_COUNT: usize = 1024;
 
 /// A message that an application or a task asks to send.
 pub struct Submission {
@@ -179,10 +179,10 @@ impl Outbox {
         let (now, recipient) = (services.now().monotonic, key.recipient);
         let awaited_lane = stream.and_then(|stream| stream.scheduled_lane);
         let lane = awaited_lane.unwrap_or(Lane::Bulk);
-        let is_congested =
-            self.congested_since[lane].is_some_and(|since| now >= since + MAX_CONGESTION_TIME);
-        let is_backlogged = self.streams.count_scheduled(lane) >= MAX_CONGESTED_STREAM_COUNT
-            || (awaited_lane.is_some() && usage.has_reached(MAX_CONGESTED_STREAM_USAGE));
+        let is_saturated =
+            self.saturated_since[lane].is_some_and(|since| now >= since + MAX_SATURATION_TIME);
+        let is_backlogged = self.streams.count_scheduled(lane) >= MAX_SATURATED_STREAM_COUNT
+            || (awaited_lane.is_some() && usage.has_reached(MAX_SATURATED_STREAM_USAGE));
 
         if services.context.io.is_disk_full {
             Err("the node's disk is full".into())
@@ -194,7 +194,7 @@ impl Outbox {
             Err(format!(
                 "{MAX_STREAM_COUNT} pairs of agents have pending messages, which is the limit"
             ))
-        } else if is_congested && is_backlogged {
+        } else if is_saturated && is_backlogged {
             Err("messages are sent faster than the home hub takes them".into())
         } else if let Some(count) = self.congestion.find_full_window(now, recipient) {
             Err(format!(

@@ -22,6 +22,16 @@ const MAX_MESSAGES_PER_TURN: usize = 32;
 /// Keeps a step short when messages fail instead of filling the transmitter's batch.
 const MAX_MESSAGES_PER_FLUSH: usize = 4096;
 
+/// Which copies may have been transmitted before the present one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum EarlierCopies {
+    None,
+    /// By this process, an earlier one or a clone.
+    OfStoredMessage,
+    /// The message is a retry, and a restore may have erased its first call.
+    OfLostSend,
+}
+
 impl Outbox {
     pub fn record_recovery(&mut self, services: &mut Services, agent: AgentId) {
         // A clone that has attached and stopped causes the same verdict as a restore.
@@ -63,8 +73,8 @@ impl Outbox {
             {
                 message_count += self.run_turn(services, transmitter, &key, lane);
             }
-            let since = self.congested_since[lane].unwrap_or(services.now().monotonic);
-            self.congested_since[lane] = (self.streams.count_scheduled(lane) > 0).then_some(since);
+            let since = self.saturated_since[lane].unwrap_or(services.now().monotonic);
+            self.saturated_since[lane] = (self.streams.count_scheduled(lane) > 0).then_some(since);
         }
     }
 
@@ -124,6 +134,23 @@ impl Outbox {
         message_count
     }
 
+    fn classify_earlier_copies(
+        &self,
+        services: &Services,
+        agent: AgentId,
+        message: &PendingMessage,
+    ) -> EarlierCopies {
+        // A recovery ends all tasks, so no restore has erased a call that updated an open task.
+        let is_task_update = matches!(message.task, Some(TaskPart::Update { .. }));
+        if message.is_retry && !is_task_update && self.may_have_lost_sends(services, agent) {
+            EarlierCopies::OfLostSend
+        } else if message.recipient_sequence_number.is_none() && self.is_private(agent, message) {
+            EarlierCopies::None
+        } else {
+            EarlierCopies::OfStoredMessage
+        }
+    }
+
     fn transmit_message(
         &mut self,
         services: &mut Services,
@@ -134,13 +161,7 @@ impl Outbox {
         lane: Lane,
     ) {
         let (agent, id) = key;
-        // A recovery ends all tasks, so no restore has erased a call that updated an open task.
-        let may_repeat_lost_send = message.is_retry
-            && !matches!(message.task, Some(TaskPart::Update { .. }))
-            && self.may_have_lost_sends(services, agent);
-        let is_first_copy = message.recipient_sequence_number.is_none()
-            && self.is_private(agent, &message)
-            && !may_repeat_lost_send;
+        let earlier_copies = self.classify_earlier_copies(services, agent, &message);
         let stream_key = message.build_stream_key(agent);
         let (Some(stream), Some(attached), Some(body)) = (
             self.streams.get_mut(&stream_key),
@@ -154,12 +175,10 @@ impl Outbox {
         stream.notice_issued_at.get_or_insert(attached.notice.issued_at());
 
         if message.recipient_sequence_number.is_none() {
-            message.recipient_sequence_number = Some(if is_first_copy {
-                peer_number
-            } else if may_repeat_lost_send {
-                0
-            } else {
-                message.min_recipient_sequence_number
+            message.recipient_sequence_number = Some(match earlier_copies {
+                EarlierCopies::None => peer_number,
+                EarlierCopies::OfStoredMessage => message.min_recipient_sequence_number,
+                EarlierCopies::OfLostSend => 0,
             });
             fix_task_sequence_numbers(services, key, &mut message, own_number, peer_number);
             services.store_mut().put(&PENDING, &key, &message);
@@ -183,7 +202,7 @@ impl Outbox {
             key: envelope_key,
             peer,
             expires_at: message.expires_at,
-            redelivered: !is_first_copy,
+            redelivered: earlier_copies != EarlierCopies::None,
             content: codec::SplitEncoding::new(&content, &content.body.payload.bytes),
             receipt: None,
         };

@@ -1,0 +1,108 @@
+//! Handles the answers to a transmitted message: the recipient's receipt, and a hub's
+//! acknowledgement or refusal.
+
+use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION};
+use zoweave_protocol::wire::relay::{Refusal, TransferAck};
+use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason};
+
+use super::Outbox;
+use super::stream::Diagnosis;
+use super::tables::{OutboxKey, PENDING, PendingMessage};
+use crate::messaging::services::Services;
+
+impl Outbox {
+    pub fn handle_receipt(
+        &mut self,
+        services: &mut Services,
+        header: &EnvelopeHeader,
+        disposition: Disposition,
+    ) {
+        let Some((key, message)) = find_answered_message(services, header) else { return };
+        let (agent, id) = key;
+        let stream_key = message.build_stream_key(agent);
+        let Some(stream) = self.streams.get_mut(&stream_key) else { return };
+        let was_probe = stream.remove_probe(id);
+        match disposition {
+            // It answers a copy from before this node's restore. The retried copy lives longer.
+            Disposition::Finished(Err(Failure { reason: FailureReason::Expired, .. }))
+                if header.expires_at < message.expires_at + RECEIPT_EXPIRY_EXTENSION => {}
+            Disposition::Finished(result) => {
+                stream.record_progress(services.now().monotonic, was_probe);
+                self.finish_message(services, key, &message, result);
+            }
+            Disposition::Queued => {
+                if !matches!(stream.diagnosis, Some(Diagnosis::Claimed(other)) if other != id) {
+                    stream.diagnosis = Some(Diagnosis::QueuedAtRecipient);
+                }
+            }
+            Disposition::Claimed => stream.diagnosis = Some(Diagnosis::Claimed(id)),
+            // In both remaining cases, a copy that is still to be transmitted serves as the resend.
+            _ if !stream.has_passed(&message) => {}
+            Disposition::UnknownPredecessor(predecessor) => {
+                if services.store().contains(&PENDING, &(agent, predecessor)) {
+                    stream.rewind();
+                } else {
+                    stream.resend_message(id);
+                }
+                self.delay_stream(services, stream_key);
+            }
+            Disposition::Rejected { sender_sequence_number, rejection } => {
+                let tip = services.identity.get_agent(agent).map(|agent| agent.tip());
+                // The attach after a rotation has already replaced the copies of earlier tips.
+                if tip.is_some_and(|tip| tip.sequence_number == sender_sequence_number) {
+                    stream.diagnosis = Some(Diagnosis::Rejected(rejection));
+                    stream.resend_message(id);
+                    self.delay_stream(services, stream_key);
+                }
+            }
+        }
+    }
+
+    /// Asks for a new receipt, which the recipient signs with its current key.
+    pub fn handle_rejected_receipt(&mut self, services: &Services, header: &EnvelopeHeader) {
+        let Some(((agent, id), message)) = find_answered_message(services, header) else { return };
+        let stream_key = message.build_stream_key(agent);
+        if let Some(stream) = self.streams.get_mut(&stream_key)
+            && stream.has_passed(&message)
+        {
+            stream.diagnosis = Some(Diagnosis::ReceiptRejected);
+            stream.resend_message(id);
+            self.delay_stream(services, stream_key);
+        }
+    }
+
+    /// Handles the home hub's answer to a copy of the message `key`.
+    pub fn handle_answer(&mut self, services: &Services, key: EnvelopeKey, answer: TransferAck) {
+        if let Err(refusal) = answer.result {
+            return self.handle_refusal(services, key, refusal);
+        }
+        let (now, recipient) = (services.now().monotonic, key.recipient);
+        let count_pending = || self.streams.count_messages_to_recipient(recipient);
+        self.congestion.handle_answer(now, recipient, answer.is_congested, count_pending);
+    }
+
+    pub fn handle_refusal(&mut self, services: &Services, key: EnvelopeKey, refusal: Refusal) {
+        let (agent, id) = (key.sender, key.message_id);
+        let Some(message) = services.store().get(&PENDING, &(agent, id)) else { return };
+        let stream_key = message.build_stream_key(agent);
+        if let Some(stream) = self.streams.get_mut(&stream_key) {
+            stream.diagnosis = Some(Diagnosis::Refused(refusal));
+            stream.rewind_to(id, &message);
+            self.delay_stream(services, stream_key);
+        }
+    }
+}
+
+/// Returns the pending message that a receipt answers. Only its recipient may answer it.
+fn find_answered_message(
+    services: &Services,
+    header: &EnvelopeHeader,
+) -> Option<(OutboxKey, PendingMessage)> {
+    let key = (header.recipient, header.message_id);
+    let message = services.store().get(&PENDING, &key)?;
+    // An idempotency key may be used again after its message has expired, and a hub may replay the
+    // receipt of that earlier message.
+    let answered_expiry = header.expires_at - RECEIPT_EXPIRY_EXTENSION;
+    let is_outdated = answered_expiry < message.expires_at.min(services.now().wall);
+    (message.recipient == header.sender && !is_outdated).then_some((key, message))
+}
