@@ -1,4 +1,6 @@
-//! Counts the node's unfinished messages by where they came from.
+//! Counts the node's unfinished messages by recipient and by source.
+
+use std::hash::Hash;
 
 use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::{AgentId, HubId};
@@ -6,45 +8,63 @@ use zoweave_protocol::{AgentId, HubId};
 use super::tables::{AcceptedCopy, InboxKey};
 use crate::messaging::usage::Usage;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Account {
-    Total,
-    Sender(AgentId),
+#[derive(Default)]
+pub(super) struct Accounts {
+    pub total: Usage,
+    pub recipients: UsageMap<AgentId>,
+    pub senders: UsageMap<AgentId>,
     /// A hub and its nodes can invent any number of senders.
-    SenderHub(HubId),
+    pub sender_hubs: UsageMap<HubId>,
 }
 
-#[derive(Default)]
-pub(super) struct Accounts(HashMap<Account, Usage>);
+/// Holds only the keys that have a message.
+pub(super) struct UsageMap<K>(HashMap<K, Usage>);
 
 impl Accounts {
-    pub fn get_usage(&self, account: Account) -> Usage {
-        self.0.get(&account).copied().unwrap_or_default()
-    }
-
     pub fn charge_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
-        for account in list_accounts(key, copy) {
-            self.0.entry(account).or_default().add_message(copy.size_bytes);
-        }
+        self.total.add_message(copy.size_bytes);
+        self.recipients.add_message(key.agent, copy.size_bytes);
+        self.senders.add_message(key.sender, copy.size_bytes);
+        self.sender_hubs.add_message(copy.sender_hub, copy.size_bytes);
     }
 
     pub fn release_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
-        for account in list_accounts(key, copy) {
-            release_usage(self.0.entry(account), copy.size_bytes);
+        self.total.remove_message(copy.size_bytes);
+        self.recipients.remove_message(key.agent, copy.size_bytes);
+        self.senders.remove_message(key.sender, copy.size_bytes);
+        self.sender_hubs.remove_message(copy.sender_hub, copy.size_bytes);
+    }
+}
+
+impl<K: Copy + Eq + Hash> UsageMap<K> {
+    pub fn get_usage(&self, key: K) -> Usage {
+        self.0.get(&key).copied().unwrap_or_default()
+    }
+
+    pub fn has_messages(&self, key: K) -> bool {
+        self.0.contains_key(&key)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = K> {
+        self.0.keys().copied()
+    }
+
+    fn add_message(&mut self, key: K, size_bytes: u32) {
+        self.0.entry(key).or_default().add_message(size_bytes);
+    }
+
+    fn remove_message(&mut self, key: K, size_bytes: u32) {
+        if let Entry::Occupied(mut usage) = self.0.entry(key) {
+            usage.get_mut().remove_message(size_bytes);
+            if usage.get().message_count == 0 {
+                usage.swap_remove();
+            }
         }
     }
 }
 
-/// Subtracts one message, and removes the entry with its last one.
-pub(super) fn release_usage<K>(entry: Entry<K, Usage>, size_bytes: u32) {
-    if let Entry::Occupied(mut usage) = entry {
-        usage.get_mut().remove_message(size_bytes);
-        if usage.get().message_count == 0 {
-            usage.swap_remove();
-        }
+impl<K> Default for UsageMap<K> {
+    fn default() -> Self {
+        Self(HashMap::default())
     }
-}
-
-fn list_accounts(key: InboxKey, copy: &AcceptedCopy) -> [Account; 3] {
-    [Account::Total, Account::Sender(key.sender), Account::SenderHub(copy.sender_hub)]
 }

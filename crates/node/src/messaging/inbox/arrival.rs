@@ -115,7 +115,7 @@ impl Inbox {
         self.next_body_number += 1;
         services.store_mut().put(&BODIES, &message.body_number, &body);
         services.context.counters.received_count += 1;
-        self.add_usage(key, &message);
+        self.accounts.charge_message(key, &message.copy);
         self.enqueue_message(services, key, &mut message, predecessor);
     }
 
@@ -156,9 +156,9 @@ impl Inbox {
             self.remove_from_indexes(key, &mut message);
         }
         if is_replaced {
-            self.remove_usage(key, &message);
+            self.accounts.release_message(key, &message.copy);
             message.copy = copy;
-            self.add_usage(key, &message);
+            self.accounts.charge_message(key, &message.copy);
             services.store_mut().put(&BODIES, &message.body_number, &body);
             services.store_mut().put(&UNFINISHED, &key, &message);
         }

@@ -11,7 +11,6 @@ use zoweave_protocol::wire::relay::Refusal;
 use zoweave_protocol::{AgentId, EnvelopeHeader};
 
 use super::Inbox;
-use super::accounts::Account;
 use crate::messaging::services::Services;
 use crate::messaging::transport::AcceptedMessage;
 use crate::messaging::usage::Usage;
@@ -29,6 +28,7 @@ const LIMIT_PERCENT: u64 = 6400;
 /// The shares of that limit, and of the free disk space, in quarters.
 const SENDER_QUARTERS: u64 = 2;
 const SENDER_HUB_QUARTERS: u64 = 3;
+const RECIPIENT_QUARTERS: u64 = 4;
 /// About what a message's notice and rows take on the disk.
 const MESSAGE_OVERHEAD_BYTES: u64 = 1024;
 /// A consumer whose next message has waited for less keeps up, however full the other inboxes are.
@@ -72,9 +72,9 @@ impl Inbox {
                 || disk_bytes > services.context.io.usable_disk_bytes / 4 * quarters
         };
         let shares = [
-            (self.accounts.get_usage(Account::Sender(message.header.sender)), SENDER_QUARTERS),
-            (self.accounts.get_usage(Account::SenderHub(message.sender.home)), SENDER_HUB_QUARTERS),
-            (self.usage.get(&agent).copied().unwrap_or_default(), 4),
+            (self.accounts.senders.get_usage(message.header.sender), SENDER_QUARTERS),
+            (self.accounts.sender_hubs.get_usage(message.sender.home), SENDER_HUB_QUARTERS),
+            (self.accounts.recipients.get_usage(agent), RECIPIENT_QUARTERS),
         ];
         let is_awaited = || {
             message.content.predecessor.is_none()
@@ -100,7 +100,7 @@ impl Inbox {
     }
 
     fn fits_in_reserve(&self, services: &Services, header: &EnvelopeHeader) -> bool {
-        let usage = self.accounts.get_usage(Account::Sender(header.sender));
+        let usage = self.accounts.senders.get_usage(header.sender);
         !usage.has_reached(scale_capacity(services, LIGHT_SENDER_PERCENT))
             && !self.is_full(services, header.recipient, RESERVE_PERCENT)
     }
@@ -108,10 +108,11 @@ impl Inbox {
     /// An inbox is not full while a consumer's queue has no ready message: what that consumer
     /// needs, such as a lost predecessor, may be anywhere in the mailbox.
     fn is_full(&self, services: &Services, agent: AgentId, capacity_percent: u64) -> bool {
-        let threshold = scale_capacity(services, capacity_percent);
+        let usage = self.accounts.recipients.get_usage(agent);
         let has_ready_message = |queue| self.get_first_ready(agent, queue).is_some();
         services.context.io.is_disk_full
-            || (self.usage.get(&agent).is_some_and(|usage| usage.has_reached(threshold))
+            || (usage.message_count > 0
+                && usage.has_reached(scale_capacity(services, capacity_percent))
                 && self.consumers.iter_subscribed_queues(agent).all(has_ready_message))
     }
 }

@@ -27,7 +27,7 @@ impl Inbox {
     /// which this one does not remember, may have processed them.
     pub fn abandon_messages(&mut self, services: &mut Services, agent: AgentId) {
         let mut scan = PagedScan::new(InboxKey::first_of(agent)..=InboxKey::last_of(agent));
-        while self.usage.contains_key(&agent)
+        while self.accounts.recipients.has_messages(agent)
             && let Some(rows) = scan.read_page(services.store(), &UNFINISHED)
         {
             for (key, mut message) in rows {
@@ -100,7 +100,7 @@ impl Inbox {
         message.is_redelivered = true;
         message.dead_letter_reason.get_or_insert(reason);
         services.store_mut().delete(&DEAD_LETTERS, &key);
-        self.add_usage(key, &message);
+        self.accounts.charge_message(key, &message.copy);
         self.set_state(services.store_mut(), key, &mut message, State::Ready);
         Ok(())
     }

@@ -25,7 +25,7 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::{RequestId, Store};
 
-use self::accounts::{Account, Accounts, release_usage};
+use self::accounts::Accounts;
 pub use self::claims::read_claims;
 use self::consumers::Consumers;
 use self::settle::Settlements;
@@ -44,8 +44,6 @@ use crate::command::InboxCommand;
 const EXPIRED_CLAIM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Inbox {
-    /// The unfinished messages of each agent that has any.
-    usage: HashMap<AgentId, Usage>,
     accounts: Accounts,
     /// The sender and id of each ready message, by agent, queue and position.
     ready: BTreeMap<(AgentId, Option<Name>, u64), (AgentId, MessageId)>,
@@ -71,7 +69,6 @@ impl Inbox {
         let min_key = InboxKey::first_of(AgentId::MIN);
         let last_body = store.scan_reverse(&BODIES, .., 1).pop();
         let mut inbox = Self {
-            usage: HashMap::default(),
             accounts: Accounts::default(),
             ready: BTreeMap::new(),
             unknown_predecessors: BTreeSet::new(),
@@ -89,7 +86,7 @@ impl Inbox {
         while let Some(rows) = scan.read_page(store, &UNFINISHED) {
             for (key, message) in rows {
                 inbox.next_position = inbox.next_position.max(message.position.unwrap_or(0) + 1);
-                inbox.add_usage(key, &message);
+                inbox.accounts.charge_message(key, &message.copy);
                 inbox.add_to_indexes(key, &message);
                 if message.is_claimed() {
                     inbox.loaded_claim_versions.insert(key.agent, None);
@@ -130,7 +127,7 @@ impl Inbox {
         if let Some(version @ None) = self.loaded_claim_versions.get_mut(&agent) {
             *version = Some(services.identity.request_confirmation(services.context, agent));
         }
-        if self.usage.contains_key(&agent) {
+        if self.accounts.recipients.has_messages(agent) {
             self.consumers.notify_subscribers(agent, |_| true);
         }
         self.handle_confirmation(services, agent);
@@ -149,7 +146,7 @@ impl Inbox {
     }
 
     pub fn total_usage(&self) -> Usage {
-        self.accounts.get_usage(Account::Total)
+        self.accounts.total
     }
 
     pub fn schedule_all_consumers(&mut self) {
@@ -230,16 +227,6 @@ impl Inbox {
         }
     }
 
-    fn add_usage(&mut self, key: InboxKey, message: &InboxMessage) {
-        self.accounts.charge_message(key, &message.copy);
-        self.usage.entry(key.agent).or_default().add_message(message.copy.size_bytes);
-    }
-
-    fn remove_usage(&mut self, key: InboxKey, message: &InboxMessage) {
-        self.accounts.release_message(key, &message.copy);
-        release_usage(self.usage.entry(key.agent), message.copy.size_bytes);
-    }
-
     /// Finishes a message and deletes its body.
     fn finish_message(
         &mut self,
@@ -262,7 +249,7 @@ impl Inbox {
     ) {
         let awaited_predecessor = message.state.awaited_predecessor();
         self.remove_from_indexes(key, message);
-        self.remove_usage(key, message);
+        self.accounts.release_message(key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
         if message.dead_letter_reason.is_none() {
             let finished = FinishedMessage {
@@ -313,7 +300,7 @@ impl Inbox {
     }
 
     fn get_unfinished(&self, store: &Store, key: InboxKey) -> Option<InboxMessage> {
-        self.usage.get(&key.agent).and_then(|_| store.get(&UNFINISHED, &key))
+        self.accounts.recipients.has_messages(key.agent).then(|| store.get(&UNFINISHED, &key))?
     }
 }
 

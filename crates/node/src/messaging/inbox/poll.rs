@@ -81,12 +81,14 @@ impl Inbox {
             return Ok(());
         }
         let (agents, candidates) = match agent_names {
-            None => (HashSet::from_iter([None]), self.usage.keys().copied().collect()),
+            None => (HashSet::from_iter([None]), self.accounts.recipients.keys().collect()),
             Some(names) => {
                 let agents = names.iter().map(|name| services.find_agent(name));
                 let agents: HashSet<_> = agents.collect::<Result<_, _>>()?;
-                let candidates =
-                    agents.iter().copied().filter(|agent| self.usage.contains_key(agent));
+                let candidates = agents
+                    .iter()
+                    .copied()
+                    .filter(|agent| self.accounts.recipients.has_messages(*agent));
                 (agents.iter().copied().map(Some).collect(), candidates.collect())
             }
         };
