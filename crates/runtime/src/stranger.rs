@@ -13,7 +13,7 @@ use zoweave_protocol::{
 };
 
 use crate::federation::FederationClient;
-use crate::network::{ClientLink, LinkClosed};
+use crate::network::{ClientLink, ReplyError};
 
 const REPLY_TIMEOUT: Duration = MAX_NOTICE_WAIT.saturating_add(Duration::from_secs(5));
 /// The pause before a rate-limited page is requested again.
@@ -53,11 +53,7 @@ pub enum ResolvedStatus {
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StrangerError {
     #[error(transparent)]
-    LinkClosed(#[from] LinkClosed),
-    #[error("the hub refused the request: {message:?}")]
-    Refused { message: String },
-    #[error("the hub did not answer within {REPLY_TIMEOUT:?}")]
-    Timeout,
+    Reply(#[from] ReplyError),
     #[error("the hub is at its rate limit for lookups")]
     RateLimited,
     #[error("the hub's answer does not verify")]
@@ -117,7 +113,8 @@ pub async fn resolve_agent(
 
 impl StrangerClient {
     pub async fn connect(address: &str, hub: HubId) -> Result<Self, StrangerError> {
-        let link = ClientLink::connect(address, hub.public_key(), None).await?;
+        let link =
+            ClientLink::connect(address, hub.public_key(), None).await.map_err(ReplyError::from)?;
         Ok(Self { link, hub, federation_version: 0, next_tag: 0 })
     }
 
@@ -210,22 +207,15 @@ impl StrangerClient {
     async fn receive_until<T>(
         &mut self,
         mut handle_frame: impl FnMut(LookupFrame) -> Option<T>,
-    ) -> Result<T, StrangerError> {
-        let deadline = tokio::time::Instant::now() + REPLY_TIMEOUT;
-        loop {
-            let frame = tokio::time::timeout_at(deadline, self.link.receive()).await;
-            match frame.map_err(|_| StrangerError::Timeout)?? {
-                Frame::Lookup(frame) => {
-                    if let Some(value) = handle_frame(frame) {
-                        return Ok(value);
-                    }
-                }
-                Frame::Hello(hello) => self.federation_version = hello.federation_version,
-                Frame::Error(error) => {
-                    return Err(StrangerError::Refused { message: error.message });
-                }
-                _ => {}
+    ) -> Result<T, ReplyError> {
+        let select_reply = |frame| match frame {
+            Frame::Lookup(frame) => handle_frame(frame),
+            Frame::Hello(hello) => {
+                self.federation_version = hello.federation_version;
+                None
             }
-        }
+            _ => None,
+        };
+        self.link.receive_reply(REPLY_TIMEOUT, select_reply).await
     }
 }

@@ -6,7 +6,7 @@ use zoweave_protocol::federation::{FederationError, FederationFile};
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport};
 use zoweave_protocol::{Federation, Frame, HubEntry};
 
-use crate::network::{ClientLink, LinkClosed};
+use crate::network::{ClientLink, ReplyError};
 
 /// Covers the handshakes, or one request, across continents.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -18,11 +18,7 @@ pub struct FederationClient {
 #[derive(Debug, thiserror::Error)]
 pub enum FederationClientError {
     #[error(transparent)]
-    LinkClosed(#[from] LinkClosed),
-    #[error("the hub refused the request: {message:?}")]
-    Refused { message: String },
-    #[error("the hub did not answer within {EXCHANGE_TIMEOUT:?}")]
-    Timeout(#[from] tokio::time::error::Elapsed),
+    Reply(#[from] ReplyError),
     #[error("the hub's next version does not follow from this file: {0}")]
     InvalidSuccessor(FederationError),
 }
@@ -30,7 +26,9 @@ pub enum FederationClientError {
 impl FederationClient {
     pub async fn connect(hub: &HubEntry) -> Result<Self, FederationClientError> {
         let link = ClientLink::connect(&hub.address, hub.id.public_key(), None);
-        Ok(Self { link: tokio::time::timeout(EXCHANGE_TIMEOUT, link).await?? })
+        let link = tokio::time::timeout(EXCHANGE_TIMEOUT, link).await;
+        let link = link.map_err(|_| ReplyError::Timeout { timeout: EXCHANGE_TIMEOUT })?;
+        Ok(Self { link: link.map_err(ReplyError::from)? })
     }
 
     /// Returns the hub's latest version, verified through each one since `federation`.
@@ -41,9 +39,9 @@ impl FederationClient {
         loop {
             self.link
                 .send(FederationFrame::Request { version: federation.version().saturating_add(1) });
-            let reply = self.receive_reply(|frame| match frame {
-                FederationFrame::File(file) => Some(Some(*file)),
-                FederationFrame::Missing { .. } => Some(None),
+            let reply = self.link.receive_reply(EXCHANGE_TIMEOUT, |frame| match frame {
+                Frame::Federation(FederationFrame::File(file)) => Some(Some(*file)),
+                Frame::Federation(FederationFrame::Missing { .. }) => Some(None),
                 _ => None,
             });
             let Some(file) = reply.await? else { return Ok(federation) };
@@ -61,29 +59,9 @@ impl FederationClient {
     pub async fn fetch_report(&mut self) -> Result<FederationReport, FederationClientError> {
         self.link.send(FederationFrame::RequestReport);
         let select_report = |frame| match frame {
-            FederationFrame::Report(report) => Some(report),
+            Frame::Federation(FederationFrame::Report(report)) => Some(report),
             _ => None,
         };
-        self.receive_reply(select_report).await
-    }
-
-    async fn receive_reply<T>(
-        &mut self,
-        select: impl Fn(FederationFrame) -> Option<T>,
-    ) -> Result<T, FederationClientError> {
-        let deadline = tokio::time::Instant::now() + EXCHANGE_TIMEOUT;
-        loop {
-            match tokio::time::timeout_at(deadline, self.link.receive()).await?? {
-                Frame::Federation(frame) => {
-                    if let Some(reply) = select(frame) {
-                        return Ok(reply);
-                    }
-                }
-                Frame::Error(error) => {
-                    return Err(FederationClientError::Refused { message: error.message });
-                }
-                _ => {}
-            }
-        }
+        Ok(self.link.receive_reply(EXCHANGE_TIMEOUT, select_report).await?)
     }
 }

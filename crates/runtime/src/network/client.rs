@@ -1,6 +1,7 @@
 //! One link to a hub, for tools that need no state machine.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use zoweave_protocol::{Digest, Frame, PublicKey, SigningKey};
 
@@ -13,6 +14,16 @@ const LINK: LinkId = LinkId(1);
 #[error("link closed: {reason}")]
 pub struct LinkClosed {
     pub reason: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ReplyError {
+    #[error(transparent)]
+    LinkClosed(#[from] LinkClosed),
+    #[error("the hub refused the request: {message:?}")]
+    Refused { message: String },
+    #[error("the hub did not answer within {timeout:?}")]
+    Timeout { timeout: Duration },
 }
 
 /// Dropping it discards unsent frames; [`ClientLink::close`] delivers them.
@@ -56,6 +67,26 @@ impl ClientLink {
                 return Ok(frame);
             }
             self.receive_events().await?;
+        }
+    }
+
+    /// Passes frames to `select_reply` until it returns a value.
+    pub async fn receive_reply<T>(
+        &mut self,
+        timeout: Duration,
+        mut select_reply: impl FnMut(Frame) -> Option<T>,
+    ) -> Result<T, ReplyError> {
+        let deadline = tokio::time::Instant::now() + timeout;
+        loop {
+            let frame = tokio::time::timeout_at(deadline, self.receive()).await;
+            match frame.map_err(|_| ReplyError::Timeout { timeout })?? {
+                Frame::Error(error) => return Err(ReplyError::Refused { message: error.message }),
+                frame => {
+                    if let Some(reply) = select_reply(frame) {
+                        return Ok(reply);
+                    }
+                }
+            }
         }
     }
 

@@ -21,7 +21,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES};
 use zoweave_protocol::{Frame, InvitationId, PublicKey, SigningKey};
 
-pub use self::client::{ClientLink, LinkClosed};
+pub use self::client::{ClientLink, LinkClosed, ReplyError};
 use self::error::ConnectionError;
 use self::handshake::Origin;
 pub(crate) use self::listener::LinkListener;
