@@ -102,7 +102,7 @@ impl EventSink {
         self.events.push(priority, LinkEvent { link: self.link, kind, cost });
     }
 
-    /// Uses the bulk lane if needed to follow the link's frames in both lanes.
+    /// Uses the bulk lane if needed to follow the link's frames in all lanes.
     fn push_closed(&self, error: &ConnectionError) {
         let lane = if self.shared.lock().unhandled_bytes == 0 { Lane::Control } else { Lane::Bulk };
         self.push(lane, LinkEventKind::Closed { reason: error.to_string() }, 0);
