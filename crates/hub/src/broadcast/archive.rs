@@ -15,18 +15,11 @@ use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
 use zoweave_protocol::{AgentId, Digest, Evidence, HubId, KeyEvent, Timestamp, Tip};
 use zoweave_runtime::{Store, Table};
 
+use super::quota::{BULLETIN_OVERHEAD_BYTES, Quota};
 use super::rotation_index::{IndexKey, RotationIndex};
 use crate::limits::Limit;
 use crate::{Context, table_ids};
 
-/// Per origin and retention period. An honest origin uses at most half, which is over a million
-/// rotations.
-pub(crate) const ROTATION_QUOTA_BYTES: u64 = 1 << 30;
-/// The quota for evidence, per origin and for ever, is the rotation quota divided by this. One
-/// invitation's share then holds tens of thousands of forks, or two of the longest possible log.
-const EVIDENCE_QUOTA_DIVISOR: u64 = 4;
-/// Charged per bulletin, for its rows and its entries in memory.
-pub(super) const BULLETIN_OVERHEAD_BYTES: u64 = 512;
 /// The retention is at least this long, so that a very short `notice_ttl` and a hub's wrong clock
 /// together cannot hide a rotation from its nodes.
 const MIN_RETENTION: Duration = Duration::from_mins(10);
@@ -52,12 +45,6 @@ pub(super) struct Archive {
     rotation_quota_bytes: u64,
     used_bytes: HashMap<(HubId, Quota), u64>,
     decoded_events: Cache<BulletinNumber, Arc<[KeyEvent]>>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Quota {
-    Rotations,
-    Evidence,
 }
 
 struct Entry {
@@ -145,7 +132,6 @@ impl Archive {
         content: &BulletinContent,
     ) -> bool {
         let origin = context.federation.get_hub(bulletin.origin).map_or(OTHER_ORIGIN, |hub| hub.id);
-        let quota = Quota::from(id);
         let is_timely = matches!(content, BulletinContent::Evidence(_))
             || get_time_range(context).contains(&id.issued_at);
         if self.contains(id) || !is_timely {
@@ -156,20 +142,7 @@ impl Archive {
             BulletinContent::Evidence(_) => &[],
         };
         let charged_bytes = bulletin.content.len() as u64 + BULLETIN_OVERHEAD_BYTES;
-        // Bulletins that were about to expire, and so reached no other hub, must not fill the quota.
-        if self.is_using_reserve(origin, quota) {
-            self.delete_expired(context);
-        }
-        if self.get_used_bytes(origin, quota) + charged_bytes
-            > quota.compute_bytes(self.rotation_quota_bytes)
-        {
-            let (hub, limit_bytes) = (
-                context.federation.format_hub_name(bulletin.origin),
-                quota.compute_bytes(self.rotation_quota_bytes),
-            );
-            let detail =
-                format!("dropping {quota:?} bulletins of hub {hub} beyond {limit_bytes} bytes");
-            context.report_limit(Limit::BroadcastQuota, detail);
+        if !self.check_quota(context, (origin, id.into()), charged_bytes, bulletin.origin) {
             return false;
         }
         let number = self.add_entry(id, origin, charged_bytes);
@@ -267,6 +240,29 @@ impl Archive {
         is_reliable && (now - max_offset..=now + max_offset).contains(&id.issued_at)
     }
 
+    /// Returns whether `origin` can store `added_bytes` more. If not, the alert names `signer`.
+    fn check_quota(
+        &mut self,
+        context: &mut Context,
+        (origin, quota): (HubId, Quota),
+        added_bytes: u64,
+        signer: HubId,
+    ) -> bool {
+        // Bulletins that were about to expire, and so reached no other hub, must not fill the quota.
+        if self.is_using_reserve(origin, quota) {
+            self.delete_expired(context);
+        }
+        let limit_bytes = quota.compute_bytes(self.rotation_quota_bytes);
+        let is_within_quota = self.get_used_bytes(origin, quota) + added_bytes <= limit_bytes;
+        if !is_within_quota {
+            let hub = context.federation.format_hub_name(signer);
+            let detail =
+                format!("dropping {quota:?} bulletins of hub {hub} beyond {limit_bytes} bytes");
+            context.report_limit(Limit::BroadcastQuota, detail);
+        }
+        is_within_quota
+    }
+
     fn add_entry(&mut self, id: BulletinId, origin: HubId, charged_bytes: u64) -> BulletinNumber {
         let number = self.next_number;
         self.next_number = number.wrapping_add(1);
@@ -315,21 +311,6 @@ impl Archive {
         (self.decoded_events.get(&number)?.iter())
             .find(|event| event.agent() == agent && event.sequence_number() == sequence_number)
             .cloned()
-    }
-}
-
-impl Quota {
-    pub fn compute_bytes(self, rotation_quota_bytes: u64) -> u64 {
-        match self {
-            Self::Rotations => rotation_quota_bytes,
-            Self::Evidence => rotation_quota_bytes / EVIDENCE_QUOTA_DIVISOR,
-        }
-    }
-}
-
-impl From<BulletinId> for Quota {
-    fn from(id: BulletinId) -> Self {
-        if id.issued_at == BulletinId::EVIDENCE_TIME { Self::Evidence } else { Self::Rotations }
     }
 }
 

@@ -7,9 +7,11 @@
 //! so they can be taken from anyone in any order.
 
 mod archive;
+mod evidence;
 mod offers;
 mod overlay;
 mod publisher;
+mod quota;
 mod reconciler;
 mod rotation_index;
 mod shares;
@@ -19,15 +21,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::{HubSet, MAX_WATCH_ENTRY_COUNT, Publication};
-use zoweave_protocol::{AgentId, Instant, KeyEvent, Tip, codec, parallel};
+use zoweave_protocol::{AgentId, Instant, InvitationId, KeyEvent, Tip, codec, parallel};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::token_bucket::TokenBucket;
 
 use self::archive::Archive;
-pub(crate) use self::archive::ROTATION_QUOTA_BYTES;
 use self::overlay::Overlay;
 use self::publisher::Publisher;
+pub(crate) use self::quota::ROTATION_QUOTA_BYTES;
 use self::reconciler::Reconciler;
 use self::shares::Shares;
 use self::watchers::Watchers;
@@ -45,6 +49,7 @@ pub struct Broadcast {
     reconciler: Reconciler,
     shares: Shares,
     watchers: Watchers,
+    evidence_buckets: HashMap<InvitationId, TokenBucket>,
     /// New bulletins of this step, whose signatures are checked together.
     arrivals: Vec<Arrival>,
     next_maintenance_at: Instant,
@@ -117,6 +122,7 @@ impl Broadcast {
             reconciler: Reconciler::default(),
             shares: Shares::load(context),
             watchers: Watchers::default(),
+            evidence_buckets: HashMap::default(),
             arrivals: Vec::new(),
             next_maintenance_at: context.io.now.monotonic + MAINTENANCE_INTERVAL,
             received_byte_count: 0,
@@ -189,10 +195,7 @@ impl Broadcast {
                 self.reconciler.reset_neighbor(*hub);
             }
             Event::LinkClosed { link } => self.watchers.remove_link(*link),
-            Event::AgentCurrent { .. } => {
-                self.reconciler.start_synchronization_timeout(context.io.now.monotonic)
-            }
-            Event::WitnessCurrent => {
+            Event::AgentCurrent { .. } | Event::WitnessCurrent => {
                 self.reconciler.start_synchronization_timeout(context.io.now.monotonic);
             }
             Event::LogExtended { home, events, source, .. } => {

@@ -10,10 +10,10 @@ use std::time::Duration;
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId, MAX_BULLETIN_EVENT_COUNT};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::broadcast::MAX_LATER_EVENT_SPAN;
-use zoweave_protocol::{AgentId, Evidence, HubId, Instant, InvitationId, KeyEvent, RotationReason};
+use zoweave_protocol::{AgentId, HubId, Instant, KeyEvent, RotationReason};
 use zoweave_runtime::{Table, Timers};
 
-use super::archive::BULLETIN_OVERHEAD_BYTES;
+use super::quota::BULLETIN_OVERHEAD_BYTES;
 use super::shares::Account;
 use super::{Broadcast, Route};
 use crate::witness::{LogSource, Witness};
@@ -163,25 +163,6 @@ impl Broadcast {
         }
     }
 
-    /// Returns false if the evidence is beyond its account's share. `reporter` is the invitation
-    /// of the node that sent it.
-    pub(super) fn publish_evidence(
-        &mut self,
-        context: &mut Context,
-        witness: &Witness,
-        evidence: &Evidence,
-        reporter: Option<InvitationId>,
-    ) -> bool {
-        if self.archive.contains(BulletinId::for_evidence(evidence.agent())) {
-            return true;
-        }
-        let is_admitted = self.shares.admit_evidence(context, witness, evidence, reporter);
-        if is_admitted {
-            self.publish_content(context, BulletinContent::Evidence(evidence.clone()));
-        }
-        is_admitted
-    }
-
     pub(super) fn publish_due_bulletins(&mut self, context: &mut Context, witness: &Witness) {
         self.publisher.start_timers(context);
         let mut events = Vec::new();
@@ -225,7 +206,7 @@ impl Broadcast {
         Some((self.shares.admit_event(context, witness, &event, is_contested)?, event))
     }
 
-    fn publish_content(&mut self, context: &mut Context, content: BulletinContent) {
+    pub(super) fn publish_content(&mut self, context: &mut Context, content: BulletinContent) {
         let bulletin = Bulletin::sign(&content, context.io.now.wall, &context.config.key);
         let id = bulletin.compute_id(&content);
         let is_urgent = !matches!(&content, BulletinContent::Rotations(events)

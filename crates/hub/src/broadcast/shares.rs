@@ -15,7 +15,8 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::{Store, Table};
 
-use super::archive::{BULLETIN_OVERHEAD_BYTES, Quota, get_time_range};
+use super::archive::get_time_range;
+use super::quota::{BULLETIN_OVERHEAD_BYTES, Quota};
 use crate::limits::Limit;
 use crate::witness::Witness;
 use crate::{Context, table_ids};
@@ -264,7 +265,7 @@ mod tests {
     use zoweave_protocol::{KeyState, RotationSecret, Statement};
 
     use super::*;
-    use crate::broadcast::archive::{BULLETIN_OVERHEAD_BYTES, ROTATION_QUOTA_BYTES};
+    use crate::broadcast::quota::ROTATION_QUOTA_BYTES;
 
     /// Lets `account_count` accounts of the hub's own group flood one after another, and returns
     /// how many rotations each publishes.

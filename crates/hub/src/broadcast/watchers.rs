@@ -8,17 +8,15 @@ use std::time::Duration;
 
 use zoweave_protocol::bulletin::BulletinId;
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
+use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::WatchEntry;
-use zoweave_protocol::wire::lookup::Submission;
-use zoweave_protocol::wire::{BroadcastFrame, LookupFrame};
-use zoweave_protocol::{AgentId, Evidence, Group, Instant, InvitationId, KeyEvent, Tip, codec};
+use zoweave_protocol::{AgentId, Evidence, Instant, InvitationId, KeyEvent, Tip, codec};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
 use super::Broadcast;
 use super::archive::get_agent_prefix;
+use super::evidence::EVIDENCE_BYTES_PER_READ;
 use crate::Context;
-use crate::witness::Witness;
 
 /// A watch takes about 40 bytes. Beyond any limit a link is sent every rotation instead, which
 /// takes no memory and misses nothing.
@@ -35,15 +33,12 @@ const SENT_EVIDENCE_CAPACITY: usize = 4096;
 /// A watch entry costs one read, and this many more if the archive has later events. Their number
 /// must not count, since any hub can publish false ones.
 const READS_PER_OUTDATED_ENTRY: usize = 8;
-const EVIDENCE_BYTES_PER_READ: usize = 256;
-/// In bytes of new evidence per invitation. It admits a thousand typical forks at once.
-const EVIDENCE_RATE: Rate = Rate { tokens_per_second: 16 << 10, burst_tokens: 2 << 20 };
 
 pub(super) struct Watchers {
     /// Pairs of an agent's prefix and a link.
     watches: BTreeSet<(u64, LinkId)>,
     links: HashMap<LinkId, Watcher>,
-    accounts: HashMap<InvitationId, Account>,
+    watch_counts: HashMap<InvitationId, usize>,
     links_watching_all: HashSet<LinkId>,
     queued_events: HashMap<LinkId, Vec<KeyEvent>>,
     /// The rotations that have arrived since the last flush, watched or not.
@@ -59,12 +54,6 @@ pub(super) struct Watchers {
 struct Watcher {
     invitation: InvitationId,
     agent_prefixes: Vec<u64>,
-}
-
-#[derive(Default)]
-struct Account {
-    watch_count: usize,
-    evidence_bucket: TokenBucket,
 }
 
 impl Broadcast {
@@ -110,41 +99,6 @@ impl Broadcast {
         self.watchers.unconfirmed_tags.extend(tag.map(|tag| (link, tag)));
     }
 
-    /// Passes on a node's evidence, and confirms it by sending it back. The node repeats what is not
-    /// confirmed, so the rate limit only delays it.
-    pub(super) fn handle_reported_evidence(
-        &mut self,
-        context: &mut Context,
-        witness: &mut Witness,
-        link: LinkId,
-        evidence: Evidence,
-    ) {
-        let (agent, byte_count) = (evidence.agent(), codec::compute_encoded_size(&evidence));
-        let Some(invitation) = context.links.get_invitation(link) else { return };
-        if !context.charge_reads(link, byte_count / EVIDENCE_BYTES_PER_READ) {
-            return;
-        }
-        if !witness.has_evidence(context, agent) {
-            let bucket = &mut self.watchers.accounts.entry(invitation).or_default().evidence_bucket;
-            if !bucket.try_take(EVIDENCE_RATE, context.io.now.monotonic, byte_count as u64) {
-                return;
-            }
-            if let Err(error) = evidence.verify() {
-                return context.reject_link(link, error.to_string());
-            }
-            // This hub's groups must freeze their agent, even if the evidence is not broadcast.
-            if self.publish_evidence(context, witness, &evidence, Some(invitation))
-                || witness.get_agent(context, agent).is_some()
-            {
-                witness.store_evidence(context, evidence.clone());
-            } else {
-                show_fork_to_group(context, &evidence);
-            }
-        }
-        self.watchers.sent_evidence.insert((link, agent), ());
-        context.io.send(link, BroadcastFrame::Evidence(evidence));
-    }
-
     /// Returns the size of the evidence that it sent.
     fn push_stored_evidence(
         &mut self,
@@ -184,11 +138,17 @@ impl Watchers {
         }
     }
 
+    /// Returns reported `evidence` to its node once this step's writes are durable.
+    pub fn confirm_evidence(&mut self, context: &mut Context, link: LinkId, evidence: Evidence) {
+        self.sent_evidence.insert((link, evidence.agent()), ());
+        context.io.send(link, BroadcastFrame::Evidence(evidence));
+    }
+
     pub fn remove_link(&mut self, link: LinkId) {
         self.links_watching_all.swap_remove(&link);
         self.unconfirmed_tags.swap_remove(&link);
         let Some(watcher) = self.links.swap_remove(&link) else { return };
-        self.accounts[&watcher.invitation].watch_count -= watcher.agent_prefixes.len();
+        self.watch_counts[&watcher.invitation] -= watcher.agent_prefixes.len();
         for prefix in watcher.agent_prefixes {
             self.watches.remove(&(prefix, link));
         }
@@ -228,7 +188,7 @@ impl Watchers {
     fn add_watch(&mut self, link: LinkId, invitation: InvitationId, agent: AgentId) {
         let watcher = Watcher { invitation, agent_prefixes: Vec::new() };
         let prefixes = &mut self.links.entry(link).or_insert(watcher).agent_prefixes;
-        let watch_count = &mut self.accounts.entry(invitation).or_default().watch_count;
+        let watch_count = self.watch_counts.entry(invitation).or_default();
         if self.watches.len() >= MAX_WATCH_COUNT
             || *watch_count >= MAX_WATCH_COUNT_PER_INVITATION
             || prefixes.len() >= MAX_WATCH_COUNT_PER_LINK
@@ -258,23 +218,6 @@ impl Watchers {
     }
 }
 
-/// Has the agent's group find the fork itself, freeze the agent and charge the broadcast to it.
-fn show_fork_to_group(context: &mut Context, evidence: &Evidence) {
-    let (agent, branches) = (evidence.agent(), evidence.branches());
-    let home = branches[0].prior_home_hub();
-    // No forwarded request has this tag, so the results are ignored.
-    let submissions = branches.clone().map(|event| Submission {
-        tag: u64::MAX,
-        agent,
-        home,
-        events: vec![event],
-    });
-    let federation = context.federation.clone();
-    for member in federation.get_group(home).into_iter().flat_map(Group::members) {
-        context.send_early_to_hub(member, LookupFrame::Show(submissions.to_vec()));
-    }
-}
-
 fn send_events(context: &mut Context, link: LinkId, mut events: Vec<KeyEvent>) {
     events.sort_by_key(|event| (event.agent(), event.sequence_number()));
     let mut agents = events.chunk_by(|left, right| left.agent() == right.agent()).peekable();
@@ -292,7 +235,7 @@ impl Default for Watchers {
         Self {
             watches: BTreeSet::new(),
             links: HashMap::default(),
-            accounts: HashMap::default(),
+            watch_counts: HashMap::default(),
             links_watching_all: HashSet::default(),
             queued_events: HashMap::default(),
             new_event_count: 0,
