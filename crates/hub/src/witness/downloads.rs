@@ -6,11 +6,14 @@
 use std::collections::BTreeMap;
 
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
-use zoweave_protocol::wire::group::GroupRequest;
+use zoweave_protocol::wire::group::{GroupReply, GroupRequest};
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
+use zoweave_runtime::Store;
 
 use super::LogSource;
+use super::budget::Budget;
 use super::frames::{REQUEST_TIMEOUT, send_request};
+use super::replica::{Replica, UpdateBatch};
 use crate::Context;
 
 /// The most logs in one request.
@@ -100,4 +103,17 @@ impl Downloads {
     pub fn next_timeout(&self) -> Option<Instant> {
         self.requests.values().next().map(|download| download.deadline)
     }
+}
+
+/// Answers a peer's request for each agent's events from a sequence number on.
+pub(super) fn serve_logs(
+    store: &Store,
+    replica: &Replica,
+    budget: &mut Budget,
+    logs: &[(AgentId, u32)],
+) -> GroupReply {
+    let mut batch = UpdateBatch::new(store, replica);
+    logs.iter().for_each(|&(agent, from)| batch.push_agent(agent, from));
+    budget.charge_rows(logs.len() + batch.count_events());
+    GroupReply::Logs(batch.into_proved_updates())
 }

@@ -83,6 +83,15 @@ impl InboundFrame {
         }
     }
 
+    pub fn belongs_to_round(&self) -> bool {
+        use GroupReply::{ClockMismatch, Confirmed, Cosigned};
+        matches!(
+            self.frame.body,
+            GroupBody::Request(GroupRequest::Propose(_) | GroupRequest::Confirm(_))
+                | GroupBody::Reply(Cosigned { .. } | ClockMismatch { .. } | Confirmed(_))
+        )
+    }
+
     pub fn requester(&self) -> Requester {
         let GroupFrame { home, federation_version, request_id, .. } = self.frame;
         Requester { link: self.link, home, federation_version, request_id }

@@ -1,16 +1,16 @@
 //! This hub's membership in one group: what the home hub and a cosigner have in common.
 
 use zoweave_protocol::record_proof::{RecordProofs, build_record_proofs};
-use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest, Proposal};
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
 
 use super::GroupStatus;
 use super::admission::admit_frame;
 use super::budget::Budget;
 use super::catch_up::{self, CatchUp, Quorum};
-use super::downloads::{Download, Downloads, Purpose};
+use super::downloads::{Download, Downloads, Purpose, serve_logs};
 use super::frames::{FrameQueue, InboundFrame};
-use super::replica::{LogChanges, Replica, UpdateBatch};
+use super::replica::{LogChanges, Replica};
 use super::validation::is_within_limits;
 use crate::Context;
 
@@ -251,68 +251,81 @@ impl<R: Role + ?Sized> Member<R> {
         if !admit_frame(context, &mut self.replica, budget, state, &mut inbound.frame.body) {
             return;
         }
-        let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
         match &inbound.frame.body {
-            GroupBody::Request(GroupRequest::Propose(proposal)) => {
-                if peer == self.replica.group.home {
-                    self.replica.merge_signed_counters(&mut context.io.store, &proposal.counters);
-                    // The link authenticates the home hub, so its signatures need no check.
-                    let updates = &proposal.updates;
-                    let proofs = build_record_proofs(updates, &proposal.record_signatures);
-                    self.merge_updates(context, budget, peer, updates, proofs, Purpose::Round);
-                    self.role.handle_frame(context, &mut self.replica, inbound);
-                }
+            GroupBody::Request(GroupRequest::Propose(_))
+                if inbound.peer != self.replica.group.home =>
+            {
+                return;
             }
-            GroupBody::Request(GroupRequest::Confirm(entries)) => {
-                budget.charge_rows(entries.len());
-                self.role.handle_frame(context, &mut self.replica, inbound);
+            GroupBody::Request(request) => self.serve_request(context, budget, &inbound, request),
+            GroupBody::Reply(reply) => self.handle_reply(context, budget, &inbound, reply),
+        }
+        if inbound.belongs_to_round() {
+            self.role.handle_frame(context, &mut self.replica, inbound);
+        }
+    }
+
+    fn serve_request(
+        &mut self,
+        context: &mut Context,
+        budget: &mut Budget,
+        inbound: &InboundFrame,
+        request: &GroupRequest,
+    ) {
+        let requester = inbound.requester();
+        match request {
+            GroupRequest::Propose(Proposal { counters, updates, record_signatures, .. }) => {
+                self.replica.merge_signed_counters(&mut context.io.store, counters);
+                // The link authenticates the home hub, so its signatures need no check.
+                let proofs = build_record_proofs(updates, record_signatures);
+                self.merge_updates(context, budget, inbound.peer, updates, proofs, Purpose::Round);
             }
-            GroupBody::Request(GroupRequest::Compare { root }) => {
+            GroupRequest::Confirm(entries) => budget.charge_rows(entries.len()),
+            GroupRequest::Compare { root } => {
                 self.replica.rehash_buckets(&mut context.io.store, budget);
-                self.catch_up.serve_compare(context, &self.replica, inbound.requester(), *root);
+                self.catch_up.serve_compare(context, &self.replica, requester, *root);
             }
-            GroupBody::Request(GroupRequest::Fetch(fetch)) => {
+            GroupRequest::Fetch(fetch) => {
                 let reply = catch_up::serve_fetch(&context.io.store, &self.replica, budget, fetch);
-                inbound.requester().send_reply(context, reply);
+                requester.send_reply(context, reply);
             }
-            GroupBody::Request(GroupRequest::ReadLogs(logs)) => {
-                let mut batch = UpdateBatch::new(&context.io.store, &self.replica);
-                logs.iter().for_each(|&(agent, from)| batch.push_agent(agent, from));
-                budget.charge_rows(logs.len() + batch.count_events());
-                let reply = GroupReply::Logs(batch.into_proved_updates());
-                inbound.requester().send_reply(context, reply);
+            GroupRequest::ReadLogs(logs) => {
+                let reply = serve_logs(&context.io.store, &self.replica, budget, logs);
+                requester.send_reply(context, reply);
             }
-            GroupBody::Reply(GroupReply::Corrections(updates)) => {
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        budget: &mut Budget,
+        inbound: &InboundFrame,
+        reply: &GroupReply,
+    ) {
+        let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
+        match reply {
+            GroupReply::Corrections(updates) => {
                 self.merge_reply(context, budget, peer, updates, Purpose::Round);
             }
-            GroupBody::Reply(GroupReply::Summary(summary)) => {
+            GroupReply::Summary(summary) => {
                 self.replica.merge_signed_counters(&mut context.io.store, &summary.counters);
                 self.catch_up.handle_summary(context, &self.replica, peer, request_id, summary);
             }
-            GroupBody::Reply(GroupReply::CaughtUp) => {
-                self.catch_up.restart_pull(context, &self.replica, peer);
-            }
-            GroupBody::Reply(GroupReply::Fetched { updates, next_agent }) => {
+            GroupReply::CaughtUp => self.catch_up.restart_pull(context, &self.replica, peer),
+            GroupReply::Fetched { updates, next_agent } => {
                 self.merge_reply(context, budget, peer, updates, Purpose::Pull);
-                self.catch_up.handle_fetched(
-                    context,
-                    &mut self.replica,
-                    budget,
-                    peer,
-                    request_id,
-                    *next_agent,
-                );
+                let Self { catch_up, replica, .. } = self;
+                catch_up.handle_fetched(context, replica, budget, peer, request_id, *next_agent);
             }
-            GroupBody::Reply(GroupReply::Logs(updates)) => {
+            GroupReply::Logs(updates) => {
                 if let Some(download) = self.downloads.take_request(peer, request_id) {
                     self.merge_download(context, budget, download, updates);
                 }
             }
-            GroupBody::Reply(
-                GroupReply::Cosigned { .. }
-                | GroupReply::ClockMismatch { .. }
-                | GroupReply::Confirmed(_),
-            ) => self.role.handle_frame(context, &mut self.replica, inbound),
+            GroupReply::Cosigned { .. }
+            | GroupReply::ClockMismatch { .. }
+            | GroupReply::Confirmed(_) => {}
         }
     }
 
@@ -326,15 +339,11 @@ impl<R: Role + ?Sized> Member<R> {
         let has_content =
             updates.iter().any(|update| !update.events.is_empty() || update.evidence.is_some());
         // Usually every cosigner answers an agent read alike, and only the first reply is new.
-        let updates = &Vec::from_iter(
-            updates
-                .iter()
-                .filter(|update| {
-                    purpose != Purpose::AgentRead
-                        || !self.replica.contains_update(&context.io.store, update)
-                })
-                .cloned(),
-        );
+        let is_new = |update: &&AgentUpdate| {
+            purpose != Purpose::AgentRead
+                || !self.replica.contains_update(&context.io.store, update)
+        };
+        let updates = &Vec::from_iter(updates.iter().filter(is_new).cloned());
         budget.charge_updates(updates);
         let proofs = self.replica.verify_record_proofs(updates);
         let missing_logs = self.replica.merge_updates(context, updates, proofs, purpose.into());

@@ -25,15 +25,16 @@ mod home;
 mod member;
 mod queries;
 mod replica;
+mod submissions;
 #[cfg(test)]
 mod tests;
 mod validation;
 
 use std::time::Duration;
 
-use zoweave_protocol::key_log::{Evidence, KeyEvent, MergeOutcome};
+use zoweave_protocol::key_log::Evidence;
 use zoweave_protocol::wire::GroupFrame;
-use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant};
+use zoweave_protocol::{AgentId, AgentRecord, Group, Instant};
 use zoweave_runtime::LinkId;
 
 use self::announcements::Announcements;
@@ -45,6 +46,7 @@ use self::home::Home;
 use self::member::{Member, Role};
 pub use self::queries::{AgentStatus, GroupStatus, WitnessStatus};
 pub use self::replica::AgentEntry;
+pub use self::submissions::LogSubmission;
 use crate::{Context, Event};
 
 /// How long a graceful stop waits for the detach rounds.
@@ -62,15 +64,6 @@ pub struct Witness {
     /// Pulls have their own budget, so that neither they nor the rounds starve the other.
     pull_budget: Budget,
     stop: Option<GracefulStop>,
-}
-
-/// Events of one agent, in ascending order, from outside the group.
-#[derive(Debug, Clone)]
-pub struct LogSubmission {
-    pub agent: AgentId,
-    pub events: Vec<KeyEvent>,
-    /// Whether the submitter may add the agent to this hub's own group.
-    pub may_create: bool,
 }
 
 /// How new events reached the witness.
@@ -104,49 +97,6 @@ impl Witness {
         };
         witness.update_groups(context);
         witness
-    }
-
-    /// Verifies and stores events, and returns one outcome per submission: `None` if no group of
-    /// this hub holds the agent. New events of this hub's own agents go into a round.
-    pub fn merge_logs(
-        &mut self,
-        context: &mut Context,
-        submissions: Vec<LogSubmission>,
-    ) -> Vec<Option<MergeOutcome>> {
-        let mut outcomes = vec![None; submissions.len()];
-        // The second pass finds an agent that has moved, or whose events make false claims.
-        for is_first_pass in [true, false] {
-            for member in self.members_mut() {
-                let (home, hub) = (member.replica.group.home, context.hub_id);
-                let (logs, slots): (Vec<_>, Vec<_>) = (submissions.iter().zip(&mut outcomes))
-                    .filter(|(log, outcome)| {
-                        outcome.is_none() && (log.guess_home(hub) == home) == is_first_pass
-                    })
-                    .map(|(LogSubmission { agent, events, may_create }, outcome)| {
-                        let may_create = *may_create && home == hub;
-                        (replica::IncomingLog { agent: *agent, events, may_create }, outcome)
-                    })
-                    .unzip();
-                let merged = member.replica.merge_logs(context, &logs);
-                slots.into_iter().zip(merged).for_each(|(slot, outcome)| *slot = outcome);
-            }
-        }
-        self.propagate_log_changes(context);
-        outcomes
-    }
-
-    /// As [`Self::merge_logs`], for events that the group probably has. A recovering hub merges them
-    /// after it has caught up on their agent and before that agent's first notice, so that they need
-    /// no second verification and no round.
-    pub fn merge_events_after_catch_up(&mut self, context: &mut Context, events: &[KeyEvent]) {
-        let is_current = self.status() == WitnessStatus::Current;
-        let events = events.iter().filter(|event| {
-            is_current
-                || self.own.role.is_current_for(event.agent())
-                || !self.deferred_events.try_insert(event)
-        });
-        let logs = events.cloned().map(LogSubmission::from).collect();
-        self.merge_logs(context, logs);
     }
 
     /// Returns whether the hub may attach `agent` and sign for it. If not, it catches up on `agent`
@@ -314,19 +264,6 @@ impl Witness {
         self.own.request_flush();
     }
 
-    /// Skips an event that is its log's tip, unless its statement would raise the fence.
-    fn merge_deferred_events(&mut self, context: &mut Context, mut events: Vec<KeyEvent>) {
-        events.retain(|event| {
-            let entry = self.own.replica.borrow_entry(&context.io.store, event.agent());
-            let fence = event.unverified_statement().map_or(0, |statement| statement.fence);
-            entry.is_none_or(|entry| {
-                entry.key_state.tip != event.tip() || entry.key_state.fence < fence
-            })
-        });
-        events.sort_by_key(KeyEvent::sequence_number);
-        self.merge_logs(context, events.into_iter().map(LogSubmission::from).collect());
-    }
-
     fn propose_entry(
         &mut self,
         context: &mut Context,
@@ -372,20 +309,6 @@ impl Witness {
     fn members_mut(&mut self) -> impl Iterator<Item = &mut Member<dyn Role>> {
         std::iter::once(&mut self.own as _)
             .chain(self.cosigned.iter_mut().map(|member| member as _))
-    }
-}
-
-impl From<KeyEvent> for LogSubmission {
-    fn from(event: KeyEvent) -> Self {
-        Self { agent: event.agent(), events: vec![event], may_create: false }
-    }
-}
-
-impl LogSubmission {
-    /// Returns the home hub of the group in which `hub` should look for the agent first.
-    fn guess_home(&self, hub: HubId) -> HubId {
-        let event = self.events.first().filter(|_| !self.may_create);
-        event.map_or(hub, KeyEvent::prior_home_hub)
     }
 }
 

@@ -1,0 +1,93 @@
+//! Merges events from outside the group: from logins, lookups and the broadcast.
+
+use zoweave_protocol::key_log::{KeyEvent, MergeOutcome};
+use zoweave_protocol::{AgentId, HubId};
+
+use super::replica::IncomingLog;
+use super::{Witness, WitnessStatus};
+use crate::Context;
+
+/// Events of one agent, in ascending order, from outside the group.
+#[derive(Debug, Clone)]
+pub struct LogSubmission {
+    pub agent: AgentId,
+    pub events: Vec<KeyEvent>,
+    /// Whether the submitter may add the agent to this hub's own group.
+    pub may_create: bool,
+}
+
+impl Witness {
+    /// Verifies and stores events, and returns one outcome per submission: `None` if no group of
+    /// this hub holds the agent. New events of this hub's own agents go into a round.
+    pub fn merge_logs(
+        &mut self,
+        context: &mut Context,
+        submissions: Vec<LogSubmission>,
+    ) -> Vec<Option<MergeOutcome>> {
+        let mut outcomes = vec![None; submissions.len()];
+        // The second pass finds an agent that has moved, or whose events make false claims.
+        for is_first_pass in [true, false] {
+            for member in self.members_mut() {
+                let (home, hub) = (member.replica.group.home, context.hub_id);
+                let (logs, slots): (Vec<_>, Vec<_>) = (submissions.iter().zip(&mut outcomes))
+                    .filter(|(log, outcome)| {
+                        outcome.is_none() && (log.guess_home(hub) == home) == is_first_pass
+                    })
+                    .map(|(LogSubmission { agent, events, may_create }, outcome)| {
+                        let may_create = *may_create && home == hub;
+                        (IncomingLog { agent: *agent, events, may_create }, outcome)
+                    })
+                    .unzip();
+                let merged = member.replica.merge_logs(context, &logs);
+                slots.into_iter().zip(merged).for_each(|(slot, outcome)| *slot = outcome);
+            }
+        }
+        self.propagate_log_changes(context);
+        outcomes
+    }
+
+    /// As [`Self::merge_logs`], for events that the group probably has. A recovering hub merges them
+    /// after it has caught up on their agent and before that agent's first notice, so that they need
+    /// no second verification and no round.
+    pub fn merge_events_after_catch_up(&mut self, context: &mut Context, events: &[KeyEvent]) {
+        let is_current = self.status() == WitnessStatus::Current;
+        let events = events.iter().filter(|event| {
+            is_current
+                || self.own.role.is_current_for(event.agent())
+                || !self.deferred_events.try_insert(event)
+        });
+        let logs = events.cloned().map(LogSubmission::from).collect();
+        self.merge_logs(context, logs);
+    }
+
+    /// Skips an event that is its log's tip, unless its statement would raise the fence.
+    pub(super) fn merge_deferred_events(
+        &mut self,
+        context: &mut Context,
+        mut events: Vec<KeyEvent>,
+    ) {
+        events.retain(|event| {
+            let entry = self.own.replica.borrow_entry(&context.io.store, event.agent());
+            let fence = event.unverified_statement().map_or(0, |statement| statement.fence);
+            entry.is_none_or(|entry| {
+                entry.key_state.tip != event.tip() || entry.key_state.fence < fence
+            })
+        });
+        events.sort_by_key(KeyEvent::sequence_number);
+        self.merge_logs(context, events.into_iter().map(LogSubmission::from).collect());
+    }
+}
+
+impl From<KeyEvent> for LogSubmission {
+    fn from(event: KeyEvent) -> Self {
+        Self { agent: event.agent(), events: vec![event], may_create: false }
+    }
+}
+
+impl LogSubmission {
+    /// Returns the home hub of the group in which `hub` should look for the agent first.
+    fn guess_home(&self, hub: HubId) -> HubId {
+        let event = self.events.first().filter(|_| !self.may_create);
+        event.map_or(hub, KeyEvent::prior_home_hub)
+    }
+}
