@@ -5,7 +5,7 @@ use std::time::Duration;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::{
-    AgentId, AgentRecord, Attachment, Epoch, Notice, Registration, StateVersion, Tip,
+    AgentId, AgentRecord, Attachment, Epoch, InvitationId, Notice, Registration, StateVersion, Tip,
 };
 use zoweave_runtime::LinkId;
 
@@ -98,51 +98,20 @@ impl Sessions {
         presented: PresentedState,
         registration: &Registration,
     ) {
-        let PresentedState { process_id, sequence_number, fence, version } = presented;
         let (agent, tip) = (pending.login.agent, pending.login.tip);
         let last = self.get_last_attachment(entry);
-        let start_number = witness.start_number().expect("only a current hub attaches");
-        let first_epoch =
-            Epoch { move_count: entry.key_state.move_count, start_number, counter: 0 };
-        let next_epoch = last
-            .filter(|last| {
-                last.epoch.start_number == start_number
-                    || !mutation::is_removed(Rule::EpochsNeverRepeat)
-            })
-            .map(|last| Epoch { counter: last.epoch.counter.saturating_add(1), ..last.epoch });
-        let epoch = first_epoch.max(next_epoch.unwrap_or_default());
-
-        // The thief of a signing key must not move the agent to an invitation that has used its
-        // share of the broadcast.
-        let invitation = (last.filter(|last| last.sequence_number == sequence_number))
-            .map_or(pending.invitation, |last| last.invitation);
-        let mut attachment = Attachment {
-            epoch,
-            process_id,
-            sequence_number,
-            fence,
-            final_version: None,
-            invitation,
+        let epoch = compute_next_epoch(witness, entry, last.map(|last| last.epoch));
+        let attachment = build_attachment(epoch, presented, pending.invitation, last);
+        let last_version = match mutation::is_removed(Rule::FirstVersionIsPresentedVersion) {
+            true => StateVersion { epoch, counter: 0 },
+            false => presented.version,
         };
-        let mut last_version = version;
-        if mutation::is_removed(Rule::RecordHoldsFence) {
-            attachment.fence = 0;
-        }
-        if mutation::is_removed(Rule::FirstVersionIsPresentedVersion) {
-            last_version = StateVersion { epoch, counter: 0 };
-        }
-        if mutation::is_removed(Rule::RotationIsNewAttach)
-            && let Some(last) =
-                last.filter(|last| (last.process_id, last.fence) == (process_id, fence))
-        {
-            attachment.sequence_number = last.sequence_number;
-        }
 
         // One registration per key, so that the thief of a signing key cannot hide the agent from
         // its owner's list.
         let registered = entry.record.registration.as_ref().map(|known| known.sequence_number);
         let is_new_registration = Some(registration.sequence_number) > registered
-            && registration.sequence_number == sequence_number;
+            && registration.sequence_number == presented.sequence_number;
         let record = AgentRecord {
             attachment: (!mutation::is_removed(Rule::RoundWritesRecordAtAttach))
                 .then_some(attachment),
@@ -294,4 +263,39 @@ impl Sessions {
         }
         Some(session)
     }
+}
+
+fn compute_next_epoch(witness: &Witness, entry: &AgentEntry, last_epoch: Option<Epoch>) -> Epoch {
+    let start_number = witness.start_number().expect("only a current hub attaches");
+    let first_epoch = Epoch { move_count: entry.key_state.move_count, start_number, counter: 0 };
+    let next_epoch = last_epoch
+        .filter(|last| {
+            last.start_number == start_number || !mutation::is_removed(Rule::EpochsNeverRepeat)
+        })
+        .map(|last| Epoch { counter: last.counter.saturating_add(1), ..last });
+    first_epoch.max(next_epoch.unwrap_or_default())
+}
+
+fn build_attachment(
+    epoch: Epoch,
+    presented: PresentedState,
+    login_invitation: InvitationId,
+    last: Option<Attachment>,
+) -> Attachment {
+    let PresentedState { process_id, sequence_number, fence, .. } = presented;
+    // The thief of a signing key must not move the agent to an invitation that has used its share of
+    // the broadcast.
+    let invitation = (last.filter(|last| last.sequence_number == sequence_number))
+        .map_or(login_invitation, |last| last.invitation);
+    let mut attachment =
+        Attachment { epoch, process_id, sequence_number, fence, final_version: None, invitation };
+    if mutation::is_removed(Rule::RecordHoldsFence) {
+        attachment.fence = 0;
+    }
+    if mutation::is_removed(Rule::RotationIsNewAttach)
+        && let Some(last) = last.filter(|last| (last.process_id, last.fence) == (process_id, fence))
+    {
+        attachment.sequence_number = last.sequence_number;
+    }
+    attachment
 }

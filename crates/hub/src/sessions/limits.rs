@@ -103,8 +103,11 @@ pub(super) struct Charge {
 
 impl Charge {
     fn try_new(total: &Arc<AtomicUsize>, entry_count: usize, limit: usize) -> Option<Self> {
-        let is_within_limit = total.fetch_add(entry_count, Relaxed) + entry_count <= limit;
-        is_within_limit.then_some(Self { entry_count, total: total.clone() })
+        if total.load(Relaxed) + entry_count > limit {
+            return None;
+        }
+        total.fetch_add(entry_count, Relaxed);
+        Some(Self { entry_count, total: total.clone() })
     }
 }
 

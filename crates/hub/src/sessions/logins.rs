@@ -145,14 +145,10 @@ impl Sessions {
             self.send_verdict(pending, Verdict::Retry);
             return Some(());
         }
-        if self
-            .reservations
-            .get(&agent)
-            .is_some_and(|&link| link != pending.link && self.accepts_logins(link))
-        {
+        if self.is_reserved_for_other_link(pending) {
             return None;
         }
-        let has_left = entry.key_state.is_retired() || entry.key_state.home_hub != context.hub_id;
+        let has_left = has_left_hub(context, entry);
         let is_in_use = pending.login.intent != Intent::TakeOver
             && self.detect_clone(context, pending, entry, CloneKey::Current)?;
         self.require_running_process(pending, self.get_last_attachment(entry))?;
@@ -166,18 +162,8 @@ impl Sessions {
                 let (process_id, sequence_number) =
                     (pending.process_id, pending.login.tip.sequence_number);
                 let presented = PresentedState { process_id, sequence_number, fence, version };
-                // The hub that an agent leaves checks the epochs before the move.
-                let last = self.get_last_attachment(entry);
-                let is_after_move =
-                    last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
-                match check_freshness(presented, last.filter(|_| has_left || is_after_move)) {
+                match self.check_presented_state(context, entry, presented) {
                     Freshness::Stale => Verdict::StaleState,
-                    // The node has attached at its new hub, and no longer remembers that.
-                    Freshness::Unconfirmed
-                        if is_after_move && entry.key_state.home_hub != context.hub_id =>
-                    {
-                        Verdict::StaleState
-                    }
                     Freshness::Unconfirmed => Verdict::Unconfirmed,
                     Freshness::Current if has_left => {
                         require_witnessed_tip(context, witness, pending)?;
@@ -204,6 +190,30 @@ impl Sessions {
         Some(())
     }
 
+    fn check_presented_state(
+        &self,
+        context: &Context,
+        entry: &AgentEntry,
+        presented: PresentedState,
+    ) -> Freshness {
+        let last = self.get_last_attachment(entry);
+        let is_after_move =
+            last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
+        // The hub that an agent leaves checks the epochs before the move.
+        let last = last.filter(|_| is_after_move || has_left_hub(context, entry));
+        let has_attached_elsewhere = is_after_move && entry.key_state.home_hub != context.hub_id;
+        match check_freshness(presented, last) {
+            // The node has attached at its new hub, and no longer remembers that.
+            Freshness::Unconfirmed if has_attached_elsewhere => Freshness::Stale,
+            freshness => freshness,
+        }
+    }
+
+    fn is_reserved_for_other_link(&self, pending: &PendingLogin) -> bool {
+        let reservation = self.reservations.get(&pending.login.agent);
+        reservation.is_some_and(|&link| link != pending.link && self.accepts_logins(link))
+    }
+
     /// The node will sign the next event, so `t` cosigners must store this one first.
     fn decide_inquiry(
         &mut self,
@@ -225,6 +235,10 @@ impl Sessions {
                 && session.login_number > pending.login.number
         })
     }
+}
+
+fn has_left_hub(context: &Context, entry: &AgentEntry) -> bool {
+    entry.key_state.is_retired() || entry.key_state.home_hub != context.hub_id
 }
 
 /// Starts a round and returns `None`, unless one has stored the login's tip since it arrived.
