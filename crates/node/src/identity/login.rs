@@ -138,16 +138,7 @@ impl Identity {
         let mut has_progress = !needs_secret;
         match verdict {
             Verdict::Attached { epoch, notice } if agent.can_attach_with(&notice) => {
-                return match verify_own_notice(context, notice) {
-                    Ok(notice) => self.attach_agent(context, id, link, epoch, notice),
-                    Err(NoticeError::UnknownFederationVersion { .. }) => {
-                        self.delay_login(context, id, FEDERATION_FETCH_DELAY)
-                    }
-                    Err(error) => {
-                        tracing::warn!(agent = %id, %error, "the hub attached with an invalid notice");
-                        self.delay_login(context, id, LOGIN_RETRY_DELAY);
-                    }
-                };
+                return self.handle_attach_verdict(context, id, link, epoch, notice);
             }
             Verdict::NeedEvents { first_sequence_number } => {
                 agent.first_requested_event = Some(first_sequence_number);
@@ -185,6 +176,26 @@ impl Identity {
         }
         if !has_progress {
             self.delay_login(context, id, LOGIN_RETRY_DELAY);
+        }
+    }
+
+    fn handle_attach_verdict(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+        link: LinkId,
+        epoch: Epoch,
+        notice: Notice,
+    ) {
+        match verify_own_notice(context, notice) {
+            Ok(notice) => self.attach_agent(context, id, link, epoch, notice),
+            Err(NoticeError::UnknownFederationVersion { .. }) => {
+                self.delay_login(context, id, FEDERATION_FETCH_DELAY)
+            }
+            Err(error) => {
+                tracing::warn!(agent = %id, %error, "the hub attached with an invalid notice");
+                self.delay_login(context, id, LOGIN_RETRY_DELAY);
+            }
         }
     }
 

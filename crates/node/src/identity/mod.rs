@@ -21,6 +21,7 @@ mod rotation;
 mod secrets;
 mod status;
 mod tables;
+mod versions;
 mod waiters;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -28,12 +29,9 @@ use std::time::Duration;
 
 use zoweave_client::types::ApiError;
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::{CloneKey, LinkBatches};
-use zoweave_protocol::{
-    AgentId, DecryptionKey, Epoch, HubId, Instant, KeyEvent, Name, StateVersion,
-};
+use zoweave_protocol::wire::session::CloneKey;
+use zoweave_protocol::{AgentId, DecryptionKey, Epoch, HubId, Instant, KeyEvent, Name};
 use zoweave_runtime::{LinkId, RequestId, StepTracker, Store, Timers};
 
 pub use self::agent::{Agent, Attached};
@@ -161,28 +159,6 @@ impl Identity {
             && later_events.any(|event| event.previous_hub().is_some())
     }
 
-    /// Stores the next state version of an attached agent in this step's commit. The hub hears of
-    /// it once that is durable.
-    pub fn advance_version(&mut self, context: &mut Context, id: AgentId) {
-        let agent = &mut self.agents[&id];
-        if let Session::Attached { epoch, .. } = agent.session
-            && epoch > agent.version.epoch
-            && !mutation::is_removed(Rule::StateVersionIncludesEpoch)
-        {
-            agent.version = StateVersion { epoch, counter: 0 };
-        }
-        agent.version.counter += 1;
-        context.io.store.put(&tables::VERSIONS, &id, &agent.version);
-        self.unreported_agents.insert(id);
-    }
-
-    /// Advances the agent's state version and returns it. [`Event::VersionConfirmed`] follows.
-    pub fn request_confirmation(&mut self, context: &mut Context, id: AgentId) -> StateVersion {
-        self.advance_version(context, id);
-        self.needs_confirmation = true;
-        self.agents[&id].version
-    }
-
     pub(crate) fn start(context: &mut Context) -> Self {
         let mut identity = Self {
             agents: HashMap::default(),
@@ -222,13 +198,7 @@ impl Identity {
                 self.handle_login_replies(context, link, replies)
             }
             SessionFrame::ConfirmVersions(versions) => {
-                for (id, version) in versions {
-                    if let Some(agent) = self.agents.get_mut(&id)
-                        && agent.get_epoch(link).is_some()
-                    {
-                        agent.confirm_version(context, version);
-                    }
-                }
+                self.confirm_versions(context, link, versions)
             }
             SessionFrame::Notices(notices) => self.handle_notices(context, link, notices),
             SessionFrame::Detached(epochs) => {
@@ -435,21 +405,6 @@ impl Identity {
         }
         self.timers.cancel(&Timer::Login(id));
         self.due_agents.push_back(id);
-    }
-
-    /// An agent that has detached meanwhile presents its version in its next login instead.
-    fn report_versions(&mut self, context: &mut Context) {
-        let mut reports = LinkBatches::default();
-        for id in self.unreported_agents.drain(..) {
-            if let Agent { session: Session::Attached { link, .. }, version, .. } = self.agents[&id]
-            {
-                reports.push(link, (id, version));
-            }
-        }
-        let needs_confirmation = std::mem::take(&mut self.needs_confirmation);
-        for (link, versions) in reports.drain() {
-            context.io.send(link, SessionFrame::ReportVersions { versions, needs_confirmation });
-        }
     }
 
     fn begin_stop(&mut self, context: &mut Context) {

@@ -103,7 +103,12 @@ impl Identity {
 
     pub(super) fn handle_request_timeout(&mut self, context: &mut Context, request: RequestId) {
         let now = context.io.now.monotonic;
-        let is_awaiting_grant = |item: &Item| matches!(item, Item::Open(id, _) if self.agents[id].is_attached() && self.agents[id].rotation.is_some());
+        let is_awaiting_grant = |item: &Item| match item {
+            Item::Open(id, _) => {
+                self.agents[id].is_attached() && self.agents[id].rotation.is_some()
+            }
+            Item::Finished(_) => false,
+        };
         if let Some(waiting) = self.waiters.requests.get(&request)
             && now < waiting.started_at + MIN_GRANT_WAIT
             && waiting.items.iter().any(is_awaiting_grant)
