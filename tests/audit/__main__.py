@@ -11,8 +11,9 @@ import traceback
 from pathlib import Path
 
 from audit.checks.report import report_checks
+from audit.harness.process import HISTORY_FILE
 from audit.history import read_history
-from audit.scenario import HISTORY_FILE, Options, record_run
+from audit.scenario import Options, record_run
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -22,7 +23,8 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--seed", type=int, default=1, help="selects the faults' order and targets")
     add_option("--duration", type=float, default=0, help="inject faults for at least these seconds")
     add_option("--rate", type=float, default=25, help="messages per second")
-    add_option("--long-faults", action="store_true", help="add outages that exceed notice_ttl")
+    add_option("--long-faults", action="store_true", help="add long outages and clock steps")
+    add_option("--overload", action="store_true", help="add backpressure; needs idle cores")
     add_option("--keep", action="store_true", help="keep the directory of a successful run")
     add_option("--check", type=Path, metavar="DIRECTORY", help="only check a kept run again")
     return parser.parse_args()
@@ -64,6 +66,7 @@ def main() -> None:
             duration_s=arguments.duration,
             message_rate=arguments.rate,
             has_long_faults=arguments.long_faults,
+            has_overload=arguments.overload,
         )
         has_passed = run_audit(options, arguments.keep)
     sys.exit(0 if has_passed else 1)

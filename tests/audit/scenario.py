@@ -11,17 +11,30 @@ from random import Random
 
 import aiohttp
 
-from audit.faults import agents, clones, fork, outages, restores
+from audit.experiments.overload import overload_recipient
+from audit.experiments.resend import measure_resend_delay
+from audit.faults import (
+    agents,
+    catch_up,
+    clocks,
+    clones,
+    corruption,
+    fork,
+    membership,
+    outages,
+    restores,
+    streams,
+)
 from audit.faults.context import Context, Fault
 from audit.harness.federation import Federation
 from audit.harness.network import Network
-from audit.harness.process import Environment
+from audit.harness.process import HISTORY_FILE, Environment
 from audit.harness.scanning import scan_files
 from audit.history import get_time_ms
+from audit.settings import HUB_COUNT
 from audit.workload.load import Load
 from audit.workload.probes import probe_api
 
-HISTORY_FILE = "history.jsonl"
 HOME_HUB_INDEXES = (0, 1, 2, 0)
 AGENTS_PER_NODE = 3
 
@@ -32,6 +45,8 @@ LOSSLESS_FAULTS: list[Fault] = [
     outages.pause_processes,
     outages.partition_processes,
     agents.move_agents,
+    streams.interrupt_mixed_stream,
+    membership.change_federation,
 ]
 LOSSY_FAULTS: list[Fault] = [
     restores.restore_node,
@@ -44,12 +59,16 @@ LOSSY_FAULTS: list[Fault] = [
     agents.revoke_queued_message,
     agents.abandon_claim,
     agents.replace_secret,
+    catch_up.restore_behind_stale_cosigners,
+    streams.restore_under_mixed_stream,
+    corruption.corrupt_stores,
 ]
 # Drawn only while `duration_s` lasts, which keeps the default run short.
 EXTRA_FAULTS: list[Fault] = [
     *LOSSLESS_FAULTS,
     restores.restore_node_without_secret,
     agents.move_from_dead_hub,
+    corruption.flip_store_bit,
 ]
 LONG_FAULTS: list[Fault] = [outages.suspend_process, outages.expire_notices]
 
@@ -61,6 +80,7 @@ class Options:
     duration_s: float
     message_rate: float
     has_long_faults: bool
+    has_overload: bool
 
 
 async def record_run(options: Options, directory: Path) -> None:
@@ -71,19 +91,23 @@ async def record_run(options: Options, directory: Path) -> None:
             environment = Environment(
                 options.binary, directory, history_file, session, Network(resources), resources
             )
+            environment.add_record("options", has_overload=options.has_overload)
             federation = await _start_federation(environment)
             async with asyncio.TaskGroup() as task_group:
+                task_group.create_task(measure_resend_delay(environment, Random(options.seed)))
                 load = Load(federation, task_group, options.seed, options.message_rate)
                 await _run_phases(Context(federation, load, Random(options.seed)), options)
             await probe_api(federation)
             for processes in (federation.nodes, federation.hubs):
                 await asyncio.gather(*(process.stop(signal.SIGTERM) for process in processes))
             scan_files(environment)
+            if options.has_overload:
+                await overload_recipient(environment)
 
 
 async def _start_federation(environment: Environment) -> Federation:
     federation = Federation(environment)
-    await federation.start_hubs()
+    await federation.start_hubs(HUB_COUNT)
     for hub_index in HOME_HUB_INDEXES:
         await federation.add_node(federation.hubs[hub_index], AGENTS_PER_NODE)
     await federation.wait_until_ready()
@@ -105,10 +129,11 @@ async def _run_phases(context: Context, options: Options) -> None:
     # docs/guarantees.md: a restart may fail a first message to a peer that has recovered.
     for node, agent in product(federation.nodes, federation.agents):
         await node.call_until_success(f"/v1/identities/{agent.address}")
+    required_faults = LOSSLESS_FAULTS + ([clocks.skew_clocks] if options.has_long_faults else [])
     started_at = get_time_ms()
     # An emergency rotation of a detached agent counts as a recovery, so this phase has none.
     async with load.generate_traffic(emergency_share=0):
-        await _inject_faults(context, LOSSLESS_FAULTS, [], options.duration_s / 4)
+        await _inject_faults(context, required_faults, [], options.duration_s / 4)
     federation.environment.add_record("lossless_phase", started_at)
 
     async with load.generate_traffic(emergency_share=0.3):

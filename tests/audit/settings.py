@@ -5,6 +5,12 @@ NOTICE_TTL_MS = 30_000
 MAX_CLOCK_SKEW_MS = NOTICE_TTL_MS // 6
 RECOVERY_TIMEOUT_MS = 2_000
 
+# Two clocks with opposite offsets still differ by less than `MAX_CLOCK_SKEW_MS`.
+MAX_CLOCK_OFFSET_MS = 2_000
+
+# docs/protocol/relay.md: smaller envelopes can overtake one of this size on a link.
+LARGE_PAYLOAD_SIZE = 65_536
+
 # Longer than any run, so that expiry cannot hide a message or task that is stuck.
 LONG_TTL_MS = 86_400_000
 

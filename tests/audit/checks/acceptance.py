@@ -8,6 +8,7 @@ from audit.checks.notices import is_valid_notice
 from audit.checks.observations import (
     Case,
     Observations,
+    get_clock_error,
     get_sequence_number,
     group_records,
     list_notices,
@@ -18,11 +19,9 @@ from audit.settings import MAX_CLOCK_SKEW_MS, NOTICE_TTL_MS
 
 def check_notice_signatures(observations: Observations) -> Iterator[Case]:
     """The home hub and a majority of its cosigners signed each notice."""
+    hubs = [hub for version in observations["federation"] for hub in version["hubs"]]
     for notice in list_notices(observations):
-        yield (
-            is_valid_notice(notice.data, notice["id"], observations["federation"][0]["hubs"]),
-            [notice],
-        )
+        yield is_valid_notice(notice.data, notice["id"], hubs), [notice]
 
 
 def check_notice_logs(observations: Observations) -> Iterator[Case]:
@@ -56,7 +55,8 @@ def check_notice_ages(observations: Observations) -> Iterator[Case]:
 def check_revocation_on_arrival(observations: Observations) -> Iterator[Case]:
     """A node accepts no key older than one that it has reported with `pin_advanced`."""
     for message, pins in _list_messages_with_pins(observations):
-        earlier_pins = [pin for pin in pins if pin["time"] < message["accepted_at"]]
+        accepted_at = message["accepted_at"] - get_clock_error(observations, message["accepted_at"])
+        earlier_pins = [pin for pin in pins if pin["time"] < accepted_at]
         yield from _compare_with_pins(message, earlier_pins)
 
 

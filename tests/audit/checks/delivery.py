@@ -12,10 +12,13 @@ from audit.checks.observations import (
     measure_running_time,
 )
 from audit.history import Record
-from audit.settings import LONG_TTL_MS
+from audit.settings import LARGE_PAYLOAD_SIZE, LONG_TTL_MS
 
 # The documented 2 s, and 1 s for a node that a busy host has not scheduled.
 FINALITY_BOUND_MS = 3000
+
+# Separates a resend that a hub's restart causes from the next timer, 55 s after the restore.
+RESEND_BOUND_MS = 30_000
 
 
 def check_single_processing(observations: Observations) -> Iterator[Case]:
@@ -86,6 +89,30 @@ def check_message_order(observations: Observations) -> Iterator[Case]:
             ):
                 is_ordered = first_send.started_at <= second_send.ended_at
                 yield is_ordered, [first, second, first_send, second_send]
+
+
+def check_mixed_size_order(observations: Observations) -> Iterator[Case]:
+    """The order also holds for a large and a small message that are in flight together."""
+    for is_ordered, records in check_message_order(observations):
+        first, second, _, second_send = records
+        sizes = [each["payload"]["json"].get("padding_size", 0) for each in (first, second)]
+        if min(sizes) < LARGE_PAYLOAD_SIZE <= max(sizes) and second_send.ended_at < first.ended_at:
+            yield is_ordered, records
+
+
+def check_backpressure(observations: Observations) -> Iterator[Case]:
+    """Among refused sends, exactly the accepted messages are handled, once and in order."""
+    for overload in observations["overload"]:
+        is_equal = overload["handled"] == overload["accepted"]
+        if overload["refusal_count"] or not is_equal:
+            yield is_equal, [overload]
+
+
+def check_prompt_resends(observations: Observations) -> Iterator[Case]:
+    """Mail that a hub's restore lost is resent without waiting for the sender's timer."""
+    for resend in observations["resend"]:
+        is_prompt = resend.ended_at - resend.started_at < RESEND_BOUND_MS
+        yield is_prompt and resend["received_ids"] == [resend["id"]], [resend]
 
 
 def check_outcome_finality(observations: Observations) -> Iterator[Case]:

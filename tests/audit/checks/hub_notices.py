@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from audit.checks.observations import (
     Case,
     Observations,
+    get_clock_error,
     get_sequence_number,
     group_records,
     list_notices,
@@ -16,7 +17,8 @@ def check_signed_tips(observations: Observations) -> Iterator[Case]:
     """No notice is issued for a tip shorter than one that was signed before `issued_at`."""
     signed_tips = group_records(_list_signed_tips(observations), "id")
     for notice in list_notices(observations):
-        yield from _compare_tips(notice, notice["issued_at"], signed_tips[notice["id"]])
+        issued_at = notice["issued_at"] - get_clock_error(observations, notice["issued_at"])
+        yield from _compare_tips(notice, issued_at, signed_tips[notice["id"]])
 
 
 def check_served_tips(observations: Observations) -> Iterator[Case]:
@@ -46,8 +48,7 @@ def check_isolated_hubs(observations: Observations) -> Iterator[Case]:
         answers = [
             answer
             for answer in observations["identity"]
-            if answer.process == isolation.process
-            and isolation.started_at <= answer.started_at <= answer.ended_at <= isolation.ended_at
+            if answer.process == isolation.process and isolation.contains(answer)
         ]
         statuses = {answer["status"] for answer in answers} - {"withheld"}
         has_alert = any(
@@ -56,6 +57,22 @@ def check_isolated_hubs(observations: Observations) -> Iterator[Case]:
         )
         is_ready = isolation["ready_status"] == 200
         yield statuses == {"unverifiable"} and has_alert and not is_ready, [isolation, *answers]
+
+
+def check_early_lookups(observations: Observations) -> Iterator[Case]:
+    """A restored hub that hears from only two current cosigners vouches for no agent."""
+    for period in observations["missing_quorum"]:
+        for answer in observations["identity"]:
+            if answer.process == period.process and period.contains(answer):
+                yield answer["status"] in ("withheld", "unverifiable"), [period, answer]
+
+
+def check_early_attachments(observations: Observations) -> Iterator[Case]:
+    """Such a hub attaches no agent either."""
+    for period in observations["missing_quorum"]:
+        for agent in observations["agent"]:
+            if agent.process == period["node"] and period.contains(agent):
+                yield agent["state"] != "attached", [period, agent]
 
 
 def _list_signed_tips(observations: Observations) -> list[Record]:

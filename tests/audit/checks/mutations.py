@@ -4,7 +4,16 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Any
 
-from audit.checks import acceptance, delivery, duplicity, hub_notices, operations, recovery, tasks
+from audit.checks import (
+    acceptance,
+    delivery,
+    duplicity,
+    events,
+    hub_notices,
+    operations,
+    recovery,
+    tasks,
+)
 from audit.checks.observations import Check, Observations
 from audit.history import Record
 
@@ -65,6 +74,19 @@ def fail_tasks(observations: Observations, _: list[Record]) -> None:
     ]
 
 
+def drop_outcome_event(observations: Observations, case: list[Record]) -> None:
+    def edit(connection: Record) -> Record:
+        kept = [event for event in connection["events"] if event.get("id") != case[-1]["id"]]
+        return replace(connection, data=connection.data | {"events": kept})
+
+    observations["event_stream"] = list(map(edit, observations["event_stream"]))
+
+
+def swap_handled_messages(overload: Record) -> Record:
+    first, second, *others = overload["handled"]
+    return replace(overload, data=overload.data | {"handled": [second, first, *others]})
+
+
 def fail_outcome(reason: str) -> Mutation:
     return set_fields(state="failed", failure={"reason": reason})
 
@@ -77,6 +99,8 @@ MUTATIONS: dict[Check, Mutation] = {
     hub_notices.check_known_agents: set_fields(status="unknown"),
     hub_notices.check_lookup_errors: set_fields(stderr="the hub's answer does not verify"),
     hub_notices.check_isolated_hubs: set_fields(status="verified"),
+    hub_notices.check_early_lookups: set_fields(status="verified"),
+    hub_notices.check_early_attachments: set_fields(state="attached"),
     acceptance.check_notice_signatures: edit_notice(
         lambda notice: notice | {"encoded": corrupt_character(notice["encoded"], -20)}
     ),
@@ -100,6 +124,11 @@ MUTATIONS: dict[Check, Mutation] = {
     delivery.check_unprocessed_outcomes: add_handler_run,
     delivery.check_message_contents: set_fields(payload={"text": "forged"}),
     delivery.check_message_order: edit_record(lambda send: replace(send, ended_at=0)),
+    delivery.check_mixed_size_order: edit_record(lambda send: replace(send, ended_at=0)),
+    delivery.check_backpressure: edit_record(swap_handled_messages),
+    delivery.check_prompt_resends: edit_record(
+        lambda resend: replace(resend, ended_at=resend.started_at + 55_000)
+    ),
     delivery.check_outcome_finality: set_fields(state="pending"),
     delivery.check_outcome_deadlines: set_fields(state="pending"),
     delivery.check_outbox_durability: fail_outcome("sender_restored"),
@@ -108,9 +137,13 @@ MUTATIONS: dict[Check, Mutation] = {
     duplicity.check_duplicity_alerts: remove_records("alert"),
     duplicity.check_frozen_lookups: set_fields(status="verified"),
     duplicity.check_frozen_senders: add_handler_run,
+    events.check_event_replays: set_fields(events=[{"type": "outcome"}]),
+    events.check_restart_gaps: set_fields(events=[{"type": "outcome"}]),
+    events.check_event_completeness: drop_outcome_event,
     operations.check_alert_causes: set_fields(kind="duplicity", agent="unforked"),
     operations.check_payload_secrecy: set_fields(has_payload=True),
     operations.check_secret_locations: set_fields(has_secret=True),
     operations.check_exit_codes: set_fields(exit_code=101),
+    operations.check_damaged_stores: set_fields(exit_code=101),
     operations.check_probes: set_fields(actual=None),
 }

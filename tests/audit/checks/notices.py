@@ -19,7 +19,10 @@ class _PostcardReader(io.BytesIO):
 
 
 def is_valid_notice(notice: JsonObject, agent_id: str, hubs: list[JsonObject]) -> bool:
-    """Return whether a quorum of `hubs` signed exactly the fields that the API shows."""
+    """Return whether a quorum of `hubs` signed exactly the fields that the API shows.
+
+    `hubs` has the entries of every version of the federation file.
+    """
     reader = _PostcardReader(base64.b64decode(notice["encoded"]))
     agent = reader.read_byte_string()
     sequence_number, digest = reader.read_varint(), reader.read_byte_string()
@@ -46,7 +49,9 @@ def is_valid_notice(notice: JsonObject, agent_id: str, hubs: list[JsonObject]) -
         return is_valid and not excluded_words[index // 64] >> index % 64 & 1
 
     hub_keys = {hub["name"]: decode_cesr(hub["id"]) for hub in hubs}
-    home_hub = next(hub for hub in hubs if hub["id"] == notice["home_hub"])
+    groups = {(hub["id"], hub["group_version"]): hub for hub in hubs}
+    if not (home_hub := groups.get((notice["home_hub"], federation_version))):
+        return False
     signers = set()
     for _ in range(reader.read_varint()):
         cosigner = home_hub["cosigners"][reader.read(1)[0]]
@@ -60,6 +65,5 @@ def is_valid_notice(notice: JsonObject, agent_id: str, hubs: list[JsonObject]) -
         and sequence_number == notice["tip"]["sequence_number"]
         and digest == decode_cesr(notice["tip"]["digest"])
         and home_key == hub_keys[home_hub["name"]]
-        and federation_version == home_hub["group_version"]
         and issued_at == notice["issued_at"]
     )

@@ -6,6 +6,7 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import replace
 
 from audit.history import JsonObject, Record
+from audit.settings import MAX_CLOCK_OFFSET_MS
 
 # Records by kind, in the order of `ended_at`.
 Observations = defaultdict[str, list[Record]]
@@ -85,6 +86,15 @@ def list_notices(observations: Observations) -> list[Record]:
     return list(notices.values())
 
 
+def get_clock_error(observations: Observations, time: float) -> int:
+    """Return by how much a process's clock may differ from the audit's at `time`."""
+    is_skewed = any(
+        skew.started_at - MAX_CLOCK_OFFSET_MS <= time <= skew.ended_at
+        for skew in observations["clock_skew"]
+    )
+    return MAX_CLOCK_OFFSET_MS if is_skewed else 0
+
+
 def measure_running_time(observations: Observations, query: Record, since: float) -> float:
     """Return for how long after `since` the process had run, without a fault, before `query`."""
     resumptions = [
@@ -92,6 +102,8 @@ def measure_running_time(observations: Observations, query: Record, since: float
         for running in observations["running"]
         if running.process == query.process and running.started_at <= query.ended_at
     ]
+    # One clock sets a deadline, and a later or another one compares with it.
+    since += 2 * get_clock_error(observations, since)
     return query.started_at - max([since, *resumptions])
 
 

@@ -41,6 +41,13 @@ def check_exit_codes(observations: Observations) -> Iterator[Case]:
         yield stop["exit_code"] == (0 if stop["signal"] == "SIGTERM" else -signal.SIGKILL), [stop]
 
 
+def check_damaged_stores(observations: Observations) -> Iterator[Case]:
+    """A process names a corrupt store and exits with 1. It may never read sparse damage."""
+    for run in observations["damaged_run"]:
+        is_reported = run["exit_code"] == 1 and "the store is corrupt" in run["output"]
+        yield is_reported or (run["is_sparse"] and run["exit_code"] == -signal.SIGKILL), [run]
+
+
 def check_probes(observations: Observations) -> Iterator[Case]:
     """Each probe of a limit, token, access rule or failure reason got the documented answer."""
     for probe in observations["probe"]:

@@ -3,6 +3,7 @@
 import json
 from collections import Counter, defaultdict
 
+from audit.checks.delivery import check_backpressure
 from audit.checks.mutations import MUTATIONS
 from audit.checks.observations import Check, Observations, extract_observations
 from audit.history import Record
@@ -17,7 +18,9 @@ def report_checks(history: list[Record]) -> bool:
     fault_counts = Counter(fault["name"] for fault in observations["fault"])
     print("Faults:", ", ".join(f"{name} {count}" for name, count in fault_counts.items()))
     print(f"{'CHECK':30} {'CASES':>7}  RESULT")
-    results = [_report_check(check, observations) for check in MUTATIONS]
+    has_overload = observations["options"][0]["has_overload"]
+    checks = [check for check in MUTATIONS if has_overload or check is not check_backpressure]
+    results = [_report_check(check, observations) for check in checks]
     return all(results)
 
 

@@ -1,7 +1,6 @@
 """Revocations, moves and the death of a consumer."""
 
 from audit.faults.context import Context
-from audit.harness.federation import Agent
 from audit.harness.process import Process
 from audit.harness.waiting import repeat_until
 from audit.workload.consumer import Consumer
@@ -13,7 +12,7 @@ async def revoke_queued_message(context: Context) -> None:
     The sender has no link to its home hub, so it cannot replace the message before the poll.
     """
     federation, applications = context.federation, context.load.applications
-    sender, recipient = _choose_agent_pair(context)
+    sender, recipient = context.choose_agent_pair()
     sent = await applications[sender.node].send_message(
         sender, "messages", {}, to=recipient.address, queue="revocation"
     )
@@ -46,7 +45,7 @@ async def revoke_queued_message(context: Context) -> None:
 async def abandon_claim(context: Context) -> None:
     """Let a consumer handle a message and never settle it, while a second consumer polls."""
     applications = context.load.applications
-    sender, recipient = _choose_agent_pair(context)
+    sender, recipient = context.choose_agent_pair()
     handler = applications[recipient.node].handle_message
     sent = await applications[sender.node].send_message(
         sender, "messages", {}, to=recipient.address, queue="abandoned"
@@ -94,8 +93,3 @@ async def _move_node(context: Context, node: Process, *options: str) -> None:
         *("--invitation-file", await federation.create_invitation(new_hub)),
     )
     federation.home_hubs[node] = new_hub
-
-
-def _choose_agent_pair(context: Context) -> list[Agent]:
-    nodes = context.random.sample(context.federation.nodes, 2)
-    return [context.random.choice(context.federation.get_agents(node)) for node in nodes]

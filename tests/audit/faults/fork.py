@@ -53,9 +53,7 @@ async def publish_branch(context: Context, agent: Agent, branch: Agent) -> None:
     await branch.node.stop()
 
     await restore_process(home_hub, context.random.choice(home_hub.backups))
-    async for _ in repeat_until(f"the restored {home_hub.name} answers `duplicitous`"):
-        if await federation.resolve_agent(agent) == "duplicitous":
-            break
+    await federation.wait_for_lookup(agent, "duplicitous")
     await _wait_for_evidence(home_hub)
     federation.agents.remove(agent)
 

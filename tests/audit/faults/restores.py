@@ -58,9 +58,7 @@ async def restore_isolated_hub(context: Context) -> None:
                 break
         ready_status, _ = await home_hub.call_api("/readyz")
         home_hub.add_record("isolation", started_at, ready_status=ready_status)
-    async for _ in repeat_until(f"{agent.name} resolves as `verified`"):
-        if await federation.resolve_agent(agent) == "verified":
-            break
+    await federation.wait_for_lookup(agent, "verified")
 
 
 async def restore_all_hubs(context: Context) -> None:

@@ -8,12 +8,13 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from audit.harness.process import Environment, Process
+from audit.harness.process import CLOCK_OFFSET_FILE, Environment, Process
 from audit.harness.waiting import repeat_until
 from audit.history import JsonObject, get_time_ms
-from audit.settings import HUB_COUNT, NOTICE_TTL_MS, RECOVERY_TIMEOUT_MS
+from audit.settings import RECOVERY_TIMEOUT_MS
 
 FEDERATION_FILE = "federation.json"
+KEY_OPTION = ("--maintainer-key", "maintainer.key")
 
 
 @dataclass(frozen=True)
@@ -49,14 +50,16 @@ async def configure_process(process: Process, hubs: list[Process]) -> None:
     http_key = "admin_listen" if process.role == "hub" else "listen"
     lines = [
         f'{http_key} = "127.0.0.1:{process.http_port}"',
-        f'notice_ttl = "{NOTICE_TTL_MS}ms"',
+        f'notice_ttl = "{process.environment.notice_ttl_ms}ms"',
         f'recovery_timeout = "{RECOVERY_TIMEOUT_MS}ms"',
+        f'clock_offset_file = "{CLOCK_OFFSET_FILE}"',
         'log = "debug"',
     ]
+    process.set_clock_offset(0)
     if process.role == "hub":
         lines.append(f'listen = "127.0.0.1:{process.link_port}"')
     lines.append("[peer_addresses]")
-    for index, hub in enumerate(hubs):
+    for index, hub in enumerate(hubs if process.environment.has_proxies else []):
         port = await process.environment.network.start_proxy(process.name, hub.name, hub.link_port)
         lines.append(f'hub-{index} = "127.0.0.1:{port}"')
     (process.directory / f"{process.role}.toml").write_text("\n".join(lines))
@@ -88,24 +91,29 @@ class Federation:
     def get_agents(self, node: Process) -> list[Agent]:
         return [agent for agent in self.agents if agent.node is node]
 
-    async def start_hubs(self) -> None:
-        run_command = self.environment.run_command
-        self.hubs = [Process(self.environment, "hub", f"hub-{index}") for index in range(HUB_COUNT)]
+    def read_file(self) -> JsonObject:
+        return dict(json.loads((self.environment.directory / FEDERATION_FILE).read_text()))
+
+    async def sign_change(self, command: str, *arguments: str | Path) -> None:
+        await self.environment.run_command("federation", command, FEDERATION_FILE, *arguments)
+        await self.environment.run_command("federation", "sign", FEDERATION_FILE, *KEY_OPTION)
+
+    async def create_hub(self, name: str) -> Process:
+        hub = Process(self.environment, "hub", name)
+        await self.environment.run_command(
+            *("hub", "init", hub.directory, "--name", name, "--operator", name),
+            *("--listen", f"127.0.0.1:{hub.link_port}"),
+            *("--admin-listen", f"127.0.0.1:{hub.http_port}"),
+        )
+        return hub
+
+    async def start_hubs(self, hub_count: int) -> None:
+        self.hubs = [await self.create_hub(f"hub-{index}") for index in range(hub_count)]
+        await self.environment.run_command("federation", "init", FEDERATION_FILE, *KEY_OPTION)
+        await self.sign_change("add-hub", *(hub.directory / "hub.json" for hub in self.hubs))
+        self.environment.add_record("federation", **self.read_file())
         for hub in self.hubs:
-            await run_command(
-                *("hub", "init", hub.directory, "--name", hub.name, "--operator", hub.name),
-                *("--listen", f"127.0.0.1:{hub.link_port}"),
-                *("--admin-listen", f"127.0.0.1:{hub.http_port}"),
-            )
-        key_option = ("--maintainer-key", "maintainer.key")
-        descriptors = [hub.directory / "hub.json" for hub in self.hubs]
-        await run_command("federation", "init", FEDERATION_FILE, *key_option)
-        await run_command("federation", "add-hub", FEDERATION_FILE, *descriptors)
-        await run_command("federation", "sign", FEDERATION_FILE, *key_option)
-        federation_path = self.environment.directory / FEDERATION_FILE
-        self.environment.add_record("federation", **json.loads(federation_path.read_text()))
-        for hub in self.hubs:
-            shutil.copy(federation_path, hub.directory)
+            shutil.copy(self.environment.directory / FEDERATION_FILE, hub.directory)
             await configure_process(hub, self.hubs)
         await asyncio.gather(*(hub.start() for hub in self.hubs))
 
@@ -150,6 +158,11 @@ class Federation:
         identity = json.loads(output)
         hub.add_record("identity", started_at, **identity)
         return str(identity["status"])
+
+    async def wait_for_lookup(self, agent: Agent, status: str) -> None:
+        async for _ in repeat_until(f"{agent.name} resolves as `{status}`"):
+            if await self.resolve_agent(agent) == status:
+                break
 
     @contextmanager
     def partition_network(

@@ -15,6 +15,7 @@ class Network:
         self._resources = resources
         self._stalled: Counter[Direction] = Counter()
         self._refused: Counter[Direction] = Counter()
+        self._delays_s: dict[str, float] = {}
         self._writers: defaultdict[Direction, set[asyncio.StreamWriter]] = defaultdict(set)
 
     def reserve_port(self) -> int:
@@ -55,6 +56,15 @@ class Network:
         finally:
             blocked.subtract(directions)
 
+    @contextmanager
+    def delay_links(self, process: str, delay_s: float) -> Iterator[None]:
+        """Delay each read of up to 64 KiB from or to `process`, which also limits the bandwidth."""
+        self._delays_s[process] = delay_s
+        try:
+            yield
+        finally:
+            del self._delays_s[process]
+
     async def _forward_bytes(
         self, direction: Direction, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
@@ -62,6 +72,8 @@ class Network:
         with suppress(OSError):
             while True:
                 chunk = await reader.read(65_536)
+                if delay_s := sum(self._delays_s.get(name, 0) for name in direction):
+                    await asyncio.sleep(delay_s)
                 while self._stalled[direction]:
                     await asyncio.sleep(0.05)
                 if not chunk or self._refused[direction] or writer.is_closing():

@@ -4,8 +4,8 @@ import asyncio
 import json
 import signal
 import subprocess
-from contextlib import ExitStack
-from dataclasses import dataclass, field
+from contextlib import AbstractAsyncContextManager, ExitStack, suppress
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Literal, TextIO
 
@@ -14,6 +14,11 @@ import aiohttp
 from audit.harness.network import Network
 from audit.harness.waiting import repeat_until
 from audit.history import JsonObject, Record, get_time_ms, write_record
+from audit.settings import NOTICE_TTL_MS
+
+HISTORY_FILE = "history.jsonl"
+CLOCK_OFFSET_FILE = "clock-offset"
+DEFAULT_NOTICE_TTL_MS = 6 * 3_600_000
 
 
 @dataclass
@@ -26,6 +31,23 @@ class Environment:
     session: aiohttp.ClientSession
     network: Network
     resources: ExitStack
+    notice_ttl_ms: int = NOTICE_TTL_MS
+    has_proxies: bool = True
+
+    def create_child(self, name: str) -> "Environment":
+        """Return an environment in the subdirectory `name`, whose history no check reads.
+
+        Its processes connect directly, and renew no notice during a run.
+        """
+        directory = self.directory / name
+        directory.mkdir()
+        return replace(
+            self,
+            directory=directory,
+            history_file=self.resources.enter_context((directory / HISTORY_FILE).open("w")),
+            notice_ttl_ms=DEFAULT_NOTICE_TTL_MS,
+            has_proxies=False,
+        )
 
     def add_record(self, kind: str, started_at: float | None = None, **data: Any) -> None:
         now = get_time_ms()
@@ -75,6 +97,7 @@ class Process:
         self.directory = self.environment.directory / self.name
         self.http_port = self.environment.network.reserve_port()
         self.link_port = self.environment.network.reserve_port()
+        self._log_path = self.environment.directory / f"{self.name}.log"
         self._token = ""
 
     def add_record(self, kind: str, started_at: float | None = None, **data: Any) -> None:
@@ -83,18 +106,20 @@ class Process:
         write_record(self.environment.history_file, record)
 
     async def start(self) -> None:
-        token_file = "admin.token" if self.role == "hub" else "api.token"
-        self._token = (self.directory / "secrets" / token_file).read_text().strip()
-        with (self.environment.directory / f"{self.name}.log").open("a") as log_file:
-            self._child = subprocess.Popen(
-                [self.environment.binary, self.role, "run", self.directory],
-                env={"RUST_BACKTRACE": "1"},
-                stdout=log_file,
-                stderr=log_file,
-            )
-        self.environment.resources.enter_context(self._child)
-        self.environment.resources.callback(self._child.kill)
+        self._spawn_child()
         await self._wait_until_running()
+
+    async def run_until_exit(self, timeout_s: float) -> tuple[int, str]:
+        """Run, and kill the process after `timeout_s`. Return its exit code and its last output."""
+        log_offset = self._log_path.stat().st_size
+        started_at = get_time_ms()
+        self._spawn_child()
+        with suppress(subprocess.TimeoutExpired):
+            await asyncio.to_thread(self._child.wait, timeout_s)
+        self._child.kill()
+        exit_code = await asyncio.to_thread(self._child.wait)
+        self.add_record("running", started_at)
+        return exit_code, self._log_path.read_bytes()[log_offset:].decode()[-1000:]
 
     async def stop(self, stop_signal: signal.Signals = signal.SIGKILL) -> None:
         started_at = get_time_ms()
@@ -113,6 +138,11 @@ class Process:
         self._child.send_signal(signal.SIGCONT)
         await self._wait_until_running()
 
+    def set_clock_offset(self, offset_ms: int) -> None:
+        temporary_path = self.directory / f"{CLOCK_OFFSET_FILE}.new"
+        temporary_path.write_text(str(offset_ms))
+        temporary_path.rename(self.directory / CLOCK_OFFSET_FILE)
+
     async def create_backup(self) -> Backup:
         directory = self.directory / f"backup-{len(self.backups)}"
         await self.environment.run_command(self.role, "backup", self.directory, directory)
@@ -128,6 +158,17 @@ class Process:
             "restore", role=self.role, source=str(source), backup_at=backup.completed_at
         )
 
+    def send_request(
+        self, path: str, body: JsonObject | None = None, *, headers: dict[str, str]
+    ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
+        """POST `body`, or GET without one. The caller records the result."""
+        return self.environment.session.request(
+            "GET" if body is None else "POST",
+            f"http://127.0.0.1:{self.http_port}{path}",
+            json=body,
+            headers={"Authorization": f"Bearer {self._token}"} | headers,
+        )
+
     async def call_api(
         self, path: str, body: JsonObject | None = None, token: str | None = None
     ) -> tuple[int, Any]:
@@ -135,12 +176,8 @@ class Process:
         started_at = get_time_ms()
         status, response = 0, None
         try:
-            async with self.environment.session.request(
-                "GET" if body is None else "POST",
-                f"http://127.0.0.1:{self.http_port}{path}",
-                json=body,
-                headers={"Authorization": f"Bearer {token or self._token}"},
-            ) as reply:
+            headers = {"Authorization": f"Bearer {token}"} if token else {}
+            async with self.send_request(path, body, headers=headers) as reply:
                 status, text = reply.status, await reply.text()
                 response = json.loads(text) if reply.content_type == "application/json" else text
         except aiohttp.ClientError as error:
@@ -167,6 +204,11 @@ class Process:
             items += page["items"]
         return items
 
+    async def wait_for_metric(self, line: str) -> None:
+        async for _ in repeat_until(f"{self.name} reports `{line}`"):
+            if line in (await self.call_until_success("/metrics")).splitlines():
+                break
+
     async def read_alerts(self) -> None:
         """Record the stored alerts, before a later restore can discard them."""
         if self.role == "hub":
@@ -175,7 +217,25 @@ class Process:
             await self.call_until_success("/v1/events", {"types": ["alert"], "wait_ms": 0})
         self.add_record("alerts_read")
 
+    def _spawn_child(self) -> None:
+        token_file = "admin.token" if self.role == "hub" else "api.token"
+        self._token = (self.directory / "secrets" / token_file).read_text().strip()
+        with self._log_path.open("a") as log_file:
+            self._child = subprocess.Popen(
+                [self.environment.binary, self.role, "run", self.directory],
+                env={"RUST_BACKTRACE": "1"},
+                stdout=log_file,
+                stderr=log_file,
+            )
+        self.environment.resources.enter_context(self._child)
+        self.environment.resources.callback(self._child.kill)
+
     async def _wait_until_running(self) -> None:
         started_at = get_time_ms()
-        await self.call_until_success("/v1/status")
+        async for _ in repeat_until(f"{self.name} answers /v1/status"):
+            if (exit_code := self._child.poll()) is not None:
+                raise RuntimeError(f"{self.name} has exited with code {exit_code}")
+            status, _response = await self.call_api("/v1/status")
+            if status == 200:
+                break
         self.add_record("running", started_at)

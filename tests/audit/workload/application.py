@@ -12,6 +12,7 @@ from audit.harness.waiting import repeat_until
 from audit.history import JsonObject
 from audit.settings import PAYLOAD_MARKER
 from audit.workload.consumer import Consumer
+from audit.workload.events import follow_event_stream
 
 RETRIED_STATUSES = frozenset({0, 429, 500, 503, 504})
 MAX_BATCH_SIZE = 10_000
@@ -34,6 +35,7 @@ class Application:
 
     def start(self, agents: list[Agent]) -> None:
         self.start_job(self._follow_events())
+        self.start_job(follow_event_stream(self.node, self._random))
         self.start_job(self._sample_state())
         for agent in agents:
             self.start_job(Consumer(agent, self.handle_message).consume_messages(self._random))

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from random import Random
 
 from audit.harness.federation import Agent
+from audit.harness.process import Process
 from audit.history import JsonObject, get_time_ms
 
 MAX_LEASE_MS = 3_600_000
@@ -66,10 +67,17 @@ class Consumer:
             self._handler(self._agent, message)
 
     async def _settle_messages(self, settlement: str, messages: list[JsonObject]) -> None:
-        keys = [{name: message[name] for name in ("agent", "sender", "id")} for message in messages]
-        while keys:
-            response = await self._agent.node.call_until_success(
-                f"/v1/inbox/{settlement}", {"consumer": self._id, "messages": keys}
-            )
-            statuses = zip(keys, response["items"], strict=True)
-            keys = [key for key, status in statuses if status == "unconfirmed"]
+        await settle_messages(self._agent.node, self._id, settlement, messages)
+
+
+async def settle_messages(
+    node: Process, consumer_id: str, settlement: str, messages: list[JsonObject]
+) -> None:
+    """Repeat the `settlement` of each of `messages` until its status is definite."""
+    keys = [{name: message[name] for name in ("agent", "sender", "id")} for message in messages]
+    while keys:
+        response = await node.call_until_success(
+            f"/v1/inbox/{settlement}", {"consumer": consumer_id, "messages": keys}
+        )
+        statuses = zip(keys, response["items"], strict=True)
+        keys = [key for key, status in statuses if status == "unconfirmed"]

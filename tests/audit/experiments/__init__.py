@@ -1,0 +1,1 @@
+"""Runs in federations of their own, for promises that the random load would mask."""
