@@ -76,6 +76,9 @@ single runs cannot separate the later changes, and we judged them by counts:
 - **A bug of ours.** Skipping known updates also skipped the request for the rest of a full reply. Some agents then waited for the
   pulls, which showed as two runs whose last notice came just after the hub was current.
 
+With link-time optimization, the full benchmarks then gave 1.3 and 2.5 s for 8,000 links, 1.1 and 1.9 s for shared links, 5.7 and
+7.4 s for the large hub, and 1.3 s for it without the background traffic. Only one of those runs with traffic met its goal.
+
 ## What it costs
 
 The hub is current for all agents later: 2.3 to 6.5 s instead of 0.8 to 1.5 s beside the background traffic, and 4.0 instead of
@@ -86,7 +89,7 @@ crashes before its agents are back is `unconfirmed`.
 ## What is left
 
 The background traffic takes six to seven of the eight cores. The hub's main thread is then runnable nearly all the time, and runs
-for 17 to 35% of it. Nearly every waiting message is a first contact, which costs its two nodes about 4 ms.
+for 17 to 35% of it. Nearly every waiting message is a first contact, and the nodes spent about 4 ms per message.
 
 Giving the restored hub a nice value of -10 now helps, unlike before: 1.57 s against 2.05 s for 8,000 links, and 4.8 s against
 7.4 s for the large hub. The hub does not raise its own priority. That needs privileges, and would only help where 700 processes
