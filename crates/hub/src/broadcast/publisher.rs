@@ -64,6 +64,13 @@ impl Publisher {
         if self.new_rotations.is_empty() { self.timers.next() } else { Some(Instant::default()) }
     }
 
+    /// Ends the obligation to publish the rotation `key`.
+    fn remove_rotation(&mut self, context: &mut Context, key: (AgentId, u32)) {
+        self.timers.cancel(&key);
+        self.contested_rotations.swap_remove(&key);
+        context.io.store.delete(&UNPUBLISHED, &key);
+    }
+
     fn start_timers(&mut self, context: &Context) {
         let rotation_count = (self.timers.len() + self.new_rotations.len()) as u32;
         let home_timeout =
@@ -121,8 +128,7 @@ impl Broadcast {
             && context.io.store.get(&UNPUBLISHED, &key).as_ref() == Some(event)
             && self.archive.is_covered_by(context, event, id);
         if is_covered {
-            self.publisher.timers.cancel(&key);
-            context.io.store.delete(&UNPUBLISHED, &key);
+            self.publisher.remove_rotation(context, key);
         }
         is_covered
     }
@@ -198,8 +204,8 @@ impl Broadcast {
             self.publisher.held_rotations.insert(key);
             return None;
         }
-        context.io.store.delete(&UNPUBLISHED, &key);
-        let is_contested = self.publisher.contested_rotations.swap_remove(&key);
+        let is_contested = self.publisher.contested_rotations.contains(&key);
+        self.publisher.remove_rotation(context, key);
         if is_covered {
             return None;
         }
