@@ -7,12 +7,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{Instant, InvitationId, ProcessId};
-use zoweave_runtime::LinkId;
+use zoweave_protocol::{Instant, ProcessId};
 
 use super::Sessions;
+use super::grant_requests::GrantRequests;
 use crate::Context;
 use crate::witness::Witness;
 
@@ -30,12 +29,7 @@ const GRANT_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct LoginGrants {
-    /// The keys of `link_queues`, in the order of their turns.
-    turns: VecDeque<InvitationId>,
-    /// The links that wait, oldest first. No queue is empty.
-    link_queues: HashMap<InvitationId, VecDeque<LinkId>>,
-    /// The logins that each waiting link has yet to be granted.
-    requested_counts: HashMap<LinkId, usize>,
+    pub requests: GrantRequests,
     /// Oldest first.
     open_grants: VecDeque<Grant>,
     next_grant_at: Instant,
@@ -48,26 +42,6 @@ struct Grant {
 }
 
 impl LoginGrants {
-    /// A further request on `link` replaces the earlier one, and keeps its position.
-    pub fn add_request(&mut self, invitation: InvitationId, link: LinkId, login_count: usize) {
-        if self.requested_counts.insert(link, login_count).is_none() {
-            let links = self.link_queues.entry(invitation).or_default();
-            self.turns.extend(links.is_empty().then_some(invitation));
-            links.push_back(link);
-        }
-    }
-
-    pub fn remove_link(&mut self, invitation: InvitationId, link: LinkId) {
-        if self.requested_counts.swap_remove(&link).is_none() {
-            return;
-        }
-        self.link_queues[&invitation].retain(|queued| *queued != link);
-        if self.link_queues[&invitation].is_empty() {
-            self.link_queues.swap_remove(&invitation);
-            self.turns.retain(|queued| *queued != invitation);
-        }
-    }
-
     /// Takes a frame of logins from `process_id` as the answer to its oldest grant.
     pub fn close_grant(&mut self, process_id: ProcessId) {
         if let Some(index) =
@@ -75,22 +49,6 @@ impl LoginGrants {
         {
             self.open_grants.remove(index);
         }
-    }
-
-    /// Returns the link whose turn it is, and up to `max_count` of its requested logins.
-    fn pop_request(&mut self, max_count: usize) -> Option<(LinkId, usize)> {
-        let invitation = self.turns.pop_front()?;
-        let link = self.link_queues[&invitation].pop_front()?;
-        if self.link_queues[&invitation].is_empty() {
-            self.link_queues.swap_remove(&invitation);
-        } else {
-            self.turns.push_back(invitation);
-        }
-        let requested_count = self.requested_counts.swap_remove(&link)?;
-        if requested_count > max_count {
-            self.add_request(invitation, link, requested_count - max_count);
-        }
-        Some((link, requested_count.min(max_count)))
     }
 
     fn open_grant(&mut self, now: Instant, process_id: ProcessId, expected_count: usize) {
@@ -107,13 +65,12 @@ impl LoginGrants {
 impl Sessions {
     pub(super) fn grant_logins(&mut self, context: &mut Context, witness: &Witness) {
         let now = context.io.now.monotonic;
-        while self.login_grants.open_grants.pop_front_if(|grant| grant.expires_at <= now).is_some()
-        {
-        }
+        let open_grants = &mut self.login_grants.open_grants;
+        while open_grants.pop_front_if(|grant| grant.expires_at <= now).is_some() {}
         // One node can sign half of the window while the group witnesses the other half.
         let max_count = compute_window(witness) / 2;
         while self.compute_next_grant_time(witness).is_some_and(|time| time <= now)
-            && let Some((link, expected_count)) = self.login_grants.pop_request(max_count)
+            && let Some((link, expected_count)) = self.login_grants.requests.pop_request(max_count)
         {
             self.login_grants.open_grant(now, self.nodes[&link].process_id, expected_count);
             context.io.send_early(link, SessionFrame::GrantLogins { max_count: max_count as u32 });
@@ -122,10 +79,10 @@ impl Sessions {
 
     /// Returns `None` if no link waits, or if the grant must wait for the group.
     pub(super) fn compute_next_grant_time(&self, witness: &Witness) -> Option<Instant> {
-        let LoginGrants { requested_counts, open_grants, next_grant_at, .. } = &self.login_grants;
+        let LoginGrants { requests, open_grants, next_grant_at, .. } = &self.login_grants;
         let free_count =
             compute_window(witness).saturating_sub(self.count_unanswered_logins(witness));
-        if requested_counts.is_empty()
+        if requests.count_links() == 0
             || free_count == 0
             || !witness.is_current_for_all()
             || witness.is_stalled()
@@ -137,7 +94,7 @@ impl Sessions {
         }
         // Waiting cannot enlarge the batch of a caller that makes one rotation at a time.
         let is_sequential =
-            requested_counts.len() == 1 && open_grants.is_empty() && witness.count_proposals() == 0;
+            requests.count_links() == 1 && open_grants.is_empty() && witness.count_proposals() == 0;
         Some(if is_sequential { Instant::default() } else { *next_grant_at })
     }
 }

@@ -8,6 +8,7 @@
 //! docs/protocol/sessions.md gives the rules.
 
 mod epochs;
+mod grant_requests;
 mod intake;
 mod limits;
 mod login_grants;
@@ -127,7 +128,7 @@ impl Sessions {
             }
             SessionFrame::RequestLogins { login_count } => {
                 let invitation = self.nodes[&link].invitation;
-                self.login_grants.add_request(invitation, link, login_count as usize)
+                self.login_grants.requests.add_request(invitation, link, login_count as usize)
             }
             SessionFrame::ReportVersions { mut versions, needs_confirmation } => {
                 versions.retain(|&(agent, version)| self.record_version(link, agent, version));

@@ -165,7 +165,7 @@ impl Sessions {
         self.waiting_mail.remove_link(node.process_id, link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
-        self.login_grants.remove_link(node.invitation, link);
+        self.login_grants.requests.remove_link(node.invitation, link);
         node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));
         if !self.waiting_logins.is_empty() {
             self.timers

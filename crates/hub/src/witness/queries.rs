@@ -68,7 +68,7 @@ impl Witness {
 
     /// Whether the hub is current, and is not catching up after a change of its cosigners.
     pub fn is_current_for_all(&self) -> bool {
-        self.own.role.is_active()
+        self.own.role.is_current_for_all()
     }
 
     /// Whether this hub belongs to the group of `home` and has caught up there.
@@ -152,7 +152,7 @@ impl Witness {
         let Some((replica, entry)) = self.find_agent(context, agent) else {
             return match evidence::has_evidence(&context.io.store, agent) {
                 true => AgentStatus::Duplicitous,
-                false if self.own.role.is_active() => AgentStatus::Unknown,
+                false if self.own.role.is_current_for_all() => AgentStatus::Unknown,
                 false if is_current => AgentStatus::Withheld,
                 false => withheld,
             };

@@ -76,13 +76,13 @@ impl Home {
     }
 
     /// Whether the hub is current, and is not catching up after a change of its cosigners.
-    pub fn is_active(&self) -> bool {
+    pub fn is_current_for_all(&self) -> bool {
         self.is_current && self.is_caught_up
     }
 
     /// Whether the hub may attach `agent` and sign for it.
     pub fn is_current_for(&self, agent: AgentId) -> bool {
-        self.is_active() || self.current_agents.contains(&agent)
+        self.is_current_for_all() || self.current_agents.contains(&agent)
     }
 
     pub fn start_number(&self) -> Option<u64> {
@@ -174,6 +174,23 @@ impl Home {
             context.emit(Event::AgentWitnessed { agent, tip, attachment, notice });
         }
         self.rounds.close_entries(round_id, approved);
+    }
+
+    fn start_due_rounds(&mut self, context: &mut Context, replica: &Replica, budget: &mut Budget) {
+        let is_current_for_all = self.is_current_for_all();
+        let is_current = |agent| is_current_for_all || self.current_agents.contains(&agent);
+        while let Some(round) = self.rounds.start_next_round(context, replica, is_current) {
+            budget.charge_rows(round.entry_count());
+            if mutation::is_removed(Rule::HomeHubSignsLast) {
+                let all_entries = EntrySet::with_first(round.entry_count());
+                for notice in round.sign_notices(context, all_entries) {
+                    self.notices.entry(notice.agent).or_insert(notice);
+                }
+            }
+            if budget.is_exhausted() {
+                break;
+            }
+        }
     }
 
     fn become_current(&mut self, context: &mut Context, replica: &Replica) {
@@ -296,21 +313,7 @@ impl Role for Home {
         if self.has_start_number && self.is_caught_up && !self.is_current {
             self.become_current(context, replica);
         } else if self.has_start_number {
-            let is_active = self.is_active();
-            let is_current = |agent| is_active || self.current_agents.contains(&agent);
-            while let Some(round) = self.rounds.start_next_round(context, replica, is_current) {
-                budget.charge_rows(round.entry_count());
-                if mutation::is_removed(Rule::HomeHubSignsLast) {
-                    for notice in
-                        round.sign_notices(context, EntrySet::with_first(round.entry_count()))
-                    {
-                        self.notices.entry(notice.agent).or_insert(notice);
-                    }
-                }
-                if budget.is_exhausted() {
-                    break;
-                }
-            }
+            self.start_due_rounds(context, replica, budget);
         } else if self.counters.is_some() {
             self.rounds.start_empty_round(context, replica);
         }
