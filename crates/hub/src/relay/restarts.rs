@@ -7,10 +7,8 @@
 //! hubs that have no mail for it. If a registration is lost, a redial or a resend still finds the
 //! new process. journal/hub-starts.md compares this with a broadcast.
 
-use std::time::Duration;
-
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::wire::relay::{MIN_RESEND_TIMEOUT, RelayFrame};
 use zoweave_protocol::{HubId, Instant, ProcessId};
 use zoweave_runtime::LinkId;
 
@@ -18,8 +16,6 @@ use crate::Context;
 
 /// Two, because any one hub may be dishonest or down.
 const REGISTRATION_COUNT: usize = 2;
-/// A node resends a message that has had no receipt for this long, which shows that it is unfinished.
-const FIRST_RESEND_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct RestartNotifier {
@@ -104,8 +100,9 @@ impl RestartNotifier {
         for peer in self.peers.values_mut() {
             peer.registrations.retain(|&cosigner| cosigner != hub);
         }
+        // An older message that is unfinished has been resent, which also starts the watch.
         let last_sent_at = self.peers.get(&hub).and_then(|peer| peer.last_sent_at);
-        if last_sent_at.is_some_and(|time| context.io.now.monotonic <= time + FIRST_RESEND_DELAY) {
+        if last_sent_at.is_some_and(|time| context.io.now.monotonic <= time + MIN_RESEND_TIMEOUT) {
             self.watch_hub(context, hub);
         }
     }

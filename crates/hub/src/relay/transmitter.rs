@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::lane::{Lane, LaneSelector, PerLane};
-use zoweave_protocol::wire::relay::{RelayFrame, Transfer, WINDOW_BYTES};
+use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame, Transfer, WINDOW_BYTES};
 use zoweave_protocol::{Envelope, Instant};
 use zoweave_runtime::{Io, LinkId};
 
@@ -14,9 +14,6 @@ use super::queue::QueueId;
 use crate::Reply;
 use crate::links::{LinkRole, Links};
 
-/// How long the previous hop waits for the next one before this hub stores the envelope and
-/// acknowledges it itself. It is above the round trip between continents.
-const CUT_THROUGH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a link may answer nothing before it gets no further envelope. It is above the next
 /// hop's own cut-through timeout plus a round trip.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);

@@ -3,6 +3,8 @@
 //! The receiver answers every [`Transfer`] with one [`TransferAck`], in any order. The sender keeps
 //! at most [`WINDOW_BYTES`] unanswered per link and lane, plus one transfer.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::lane::PerLane;
@@ -11,6 +13,12 @@ use crate::{AgentId, Envelope, EnvelopeKey, HubId, ProcessId};
 
 /// Sustains 100 MB/s on a link with a round trip of 300 ms.
 pub const WINDOW_BYTES: usize = 32 << 20;
+/// How long a hub waits for the next hop before it stores an envelope and acknowledges it itself. It
+/// is above the round trip between continents.
+pub const CUT_THROUGH_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node waits for a receipt before its first resend: several times the longest round trip
+/// through two hubs.
+pub const MIN_RESEND_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum RelayFrame {

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use zoweave_protocol::wire::relay::MIN_RESEND_TIMEOUT;
 use zoweave_protocol::{AgentId, HubId, Instant, MessageId};
 use zoweave_runtime::token_bucket::Rate;
 
@@ -15,8 +16,6 @@ use super::stream::{Stream, StreamKey};
 use crate::messaging::services::Services;
 use crate::messaging::transport::Transmitter;
 
-/// Several times the longest round trip through two hubs.
-const MIN_RESEND_TIMEOUT: Duration = Duration::from_secs(2);
 /// A recipient that is absent for a day costs each of its streams a few hundred probes.
 const MAX_RESEND_TIMEOUT: Duration = Duration::from_mins(5);
 /// A stream that could not transmit for this long has met an outage.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
 use zoweave_protocol::wire::Lane;
+use zoweave_protocol::wire::relay::CUT_THROUGH_TIMEOUT;
 use zoweave_protocol::{AgentId, EnvelopeKey, EnvelopeKind, MessageId, Timestamp, codec};
 
 use super::{Transmission, Transmitter};
@@ -15,7 +16,8 @@ use crate::messaging::services::Services;
 /// and the senders' resends ask for them again.
 const MAX_RECEIPT_COUNT: usize = 131_072;
 /// Within this time a running hub has forwarded a receipt, or has stored and acknowledged it.
-const MAX_FORWARDING_TIME: Duration = Duration::from_millis(1200);
+const MAX_FORWARDING_TIME: Duration =
+    CUT_THROUGH_TIMEOUT.saturating_add(Duration::from_millis(200));
 
 #[derive(Debug, Clone, Copy)]
 pub struct Receipt {
