@@ -2,5 +2,6 @@
 
 pub mod admin_client;
 pub mod commands;
+mod input;
 pub mod local;
 pub mod output;

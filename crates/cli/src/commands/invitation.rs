@@ -8,7 +8,7 @@ use zoweave_hub::server::HubDirectory;
 use zoweave_protocol::{Invitation, InvitationId, Timestamp};
 
 use crate::admin_client::AdminClient;
-use crate::output::{Output, format_table};
+use crate::output::{Output, format_rows};
 
 pub fn issue_invitation(path: &Path, label: String, output: Output) -> Result<()> {
     let directory = HubDirectory::load(path)?;
@@ -29,8 +29,8 @@ pub fn list_invitations(path: &Path, output: Output) -> Result<()> {
             record.label.clone(),
         ]
     });
-    let header = ["ID", "ISSUED", "REVOKED", "LABEL"].map(String::from);
-    output.print(&records, format_table([header].into_iter().chain(rows)))
+    let header = ["ID", "ISSUED", "REVOKED", "LABEL"];
+    output.print(&records, format_rows(header, rows))
 }
 
 /// `text` is an id from the hub's list, or a whole invitation.

@@ -1,7 +1,5 @@
 //! Payloads on the command line, and received messages on the terminal.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,6 +7,7 @@ use serde_json::value::RawValue;
 use zoweave_client::types::{Payload, PayloadFormat, ReceivedMessage};
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 
+use crate::input::read_input;
 use crate::output::{Output, escape_text};
 
 #[derive(Debug, clap::Args)]
@@ -38,9 +37,7 @@ impl PayloadArguments {
     /// Returns empty text if the command has no payload.
     pub fn read_payload(self) -> Result<Payload> {
         let mut payload = match &self.file {
-            Some(path) => {
-                read_file(path).with_context(|| format!("cannot read {}", path.display()))?
-            }
+            Some(path) => read_file(path)?,
             None => Payload::from_text(self.text.unwrap_or_default()),
         };
         if self.as_json {
@@ -54,11 +51,12 @@ impl PayloadArguments {
 }
 
 fn read_file(path: &Path) -> Result<Payload> {
-    let reader: Box<dyn Read> =
-        if path == "-" { Box::new(std::io::stdin()) } else { Box::new(File::open(path)?) };
-    let mut bytes = Vec::new();
-    reader.take(MAX_PAYLOAD_BYTES as u64 + 1).read_to_end(&mut bytes)?;
-    ensure!(bytes.len() <= MAX_PAYLOAD_BYTES, "a payload has at most {MAX_PAYLOAD_BYTES} bytes");
+    let bytes = read_input(path, MAX_PAYLOAD_BYTES as u64 + 1)?;
+    ensure!(
+        bytes.len() <= MAX_PAYLOAD_BYTES,
+        "cannot read {}: a payload has at most {MAX_PAYLOAD_BYTES} bytes",
+        path.display()
+    );
     Ok(Payload::from_bytes(bytes))
 }
 

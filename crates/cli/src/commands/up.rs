@@ -7,7 +7,7 @@ use anyhow::Result;
 use serde_json::json;
 
 use crate::local::{LocalFederation, Topology, listen_for_interruption};
-use crate::output::{Output, format_table, quote_shell_word};
+use crate::output::{Output, format_rows, quote_shell_word};
 
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -63,8 +63,8 @@ fn print_usage(federation: &LocalFederation, output: Output) -> Result<()> {
         "nodes": nodes.clone().map(to_json).collect::<Vec<_>>(),
     });
 
-    let header = ["DIRECTORY", "API"].map(String::from);
-    let table = format_table([header].into_iter().chain(hubs).chain(nodes));
+    let header = ["DIRECTORY", "API"];
+    let table = format_rows(header, hubs.chain(nodes));
     let [first, second] = [0, 1].map(|index| {
         quote_shell_word(&federation.nodes[index].process.directory().to_string_lossy())
     });

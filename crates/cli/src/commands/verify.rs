@@ -1,14 +1,13 @@
 //! `zoweave log verify` and `zoweave evidence verify`. They read one file and use no network.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use serde::Serialize;
 use zoweave_keri::{KeyState, LogReport, Verdict, WitnessPolicy};
 
+use crate::input::read_input;
 use crate::output::{Output, escape_text, format_table};
 
 /// Over four times the export of the longest log, which has under 1 KiB per event.
@@ -34,14 +33,7 @@ pub fn verify_evidence(path: &Path, output: Output) -> Result<ExitCode> {
 }
 
 fn read_stream(path: &Path) -> Result<Vec<u8>> {
-    let describe_error = || format!("cannot read {}", path.display());
-    let input: Box<dyn Read> = if path == "-" {
-        Box::new(std::io::stdin())
-    } else {
-        Box::new(File::open(path).with_context(describe_error)?)
-    };
-    let mut stream = Vec::new();
-    input.take(MAX_FILE_BYTES + 1).read_to_end(&mut stream).with_context(describe_error)?;
+    let stream = read_input(path, MAX_FILE_BYTES + 1)?;
     let is_within_limit = stream.len() as u64 <= MAX_FILE_BYTES;
     ensure!(is_within_limit, "{} exceeds the limit of {MAX_FILE_BYTES} bytes", path.display());
     Ok(stream)

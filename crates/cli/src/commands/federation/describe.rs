@@ -4,13 +4,13 @@ use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::{Federation, HubEntry};
 
 use super::plan::Plan;
-use crate::output::{escape_text, format_table};
+use crate::output::{escape_text, format_rows};
 
 const FIELD_NAMES: [&str; 4] = ["name", "operator", "address", "cosigners"];
 
 pub fn describe_plan(plan: &Plan) -> String {
-    let header = ["HUB", "OPERATOR", "ADDRESS", "COSIGNERS"].map(String::from);
-    let table = format_table([header].into_iter().chain(plan.base.hubs.iter().map(list_fields)));
+    let header = ["HUB", "OPERATOR", "ADDRESS", "COSIGNERS"];
+    let table = format_rows(header, plan.base.hubs.iter().map(list_fields));
     let verdict = match Federation::new(plan.base.clone()) {
         Ok(_) => format!("Version {} is signed and valid.", plan.base.version),
         Err(error) => format!("Not usable yet: {error}."),

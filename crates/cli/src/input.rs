@@ -1,0 +1,19 @@
+//! Reads a command's input file, for which `-` stands for stdin.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+/// Returns the first `max_bytes` bytes.
+pub fn read_input(path: &Path, max_bytes: u64) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let result = if path == "-" {
+        std::io::stdin().take(max_bytes).read_to_end(&mut bytes)
+    } else {
+        File::open(path).and_then(|file| file.take(max_bytes).read_to_end(&mut bytes))
+    };
+    result.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes)
+}
