@@ -18,7 +18,7 @@ use crate::{Context, Event};
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// A restarted peer dials the hubs that have mail for it, so mail waits this long only after a partition.
 const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
-/// Mail for a hub that is gone for good waits for days. The delay for such a peer grows by this much
+/// Mail for a permanently failed hub waits for days. The delay for such a peer grows by this much
 /// per failure, which makes it 3 s after a minute and 9 s after ten.
 const OUTAGE_DELAY_STEP: Duration = Duration::from_millis(60);
 const MAX_OUTAGE_DELAY: Duration = Duration::from_secs(30);

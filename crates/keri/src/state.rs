@@ -1,6 +1,6 @@
 //! The validation rules: how one event changes the key state.
 //!
-//! [`KeyState::from_event`] is the only place that decides whether an event may follow another.
+//! [`KeyState::from_event`] is the only function that decides whether an event may follow another.
 //! It leaves the SAID and Ed25519 computations to its caller, which may cache or parallelize them.
 
 use std::collections::HashSet;

@@ -15,7 +15,7 @@ static ENGINE: LazyLock<Simd> = LazyLock::new(|| Simd::standard(PAD));
 
 /// The output for this much input is still in the cache after it was zeroed. A multiple of 3.
 const CHUNK_BYTES: usize = 3 << 13;
-/// Room for the fields after a payload, which would otherwise double a large buffer.
+/// Capacity for the fields after a payload, which would otherwise double a large buffer.
 const SPARE_CAPACITY_BYTES: usize = 4096;
 
 thread_local! {

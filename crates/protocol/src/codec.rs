@@ -36,7 +36,7 @@ impl SplitEncoding {
             return encode(value).into();
         }
         let mut head = vec![0; compute_encoded_size(value) - last_field.len()];
-        postcard::to_io(value, head.as_mut_slice()).expect_err("head has no room for last_field");
+        postcard::to_io(value, head.as_mut_slice()).expect_err("head is too short for last_field");
         Self { head, tail: last_field.clone() }
     }
 

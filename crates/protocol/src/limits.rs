@@ -3,7 +3,7 @@
 /// The largest payload that an application may send.
 pub const MAX_PAYLOAD_BYTES: usize = 16 << 20;
 
-/// The largest envelope: a payload, with room for its metadata, notice and key events.
+/// The largest envelope: a payload, plus its metadata, notice and key events.
 pub const MAX_ENVELOPE_BYTES: usize = MAX_PAYLOAD_BYTES + (512 << 10);
 
 /// A sender starts a new frame once a batch has this size, so that a receiver can work on one

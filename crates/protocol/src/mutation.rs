@@ -68,7 +68,7 @@ pub fn set_removed_rule(rule: Option<Rule>) {
 /// exercises that rule.
 #[track_caller]
 pub fn assert_rule_is_needed(rule: Rule, is_safe: impl Fn() -> bool) {
-    assert!(is_safe(), "the script breaks a promise with all rules in place");
+    assert!(is_safe(), "the script breaks a promise with all rules enabled");
     if cfg!(debug_assertions) {
         set_removed_rule(Some(rule));
         assert!(!is_safe(), "the script is safe without {rule:?}");

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{EncryptedName, Epoch, InvitationId, OwnerTag, ProcessId, StateVersion};
 
-/// Bounds a record's size. It leaves room for the longest agent name, a nonce and a tag.
+/// Bounds a record's size. It covers the longest agent name, a nonce and a tag.
 pub const MAX_ENCRYPTED_NAME_BYTES: usize = 512;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

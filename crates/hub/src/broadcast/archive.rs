@@ -1,4 +1,4 @@
-//! The bulletins that a hub holds, their quotas, and an index of their rotations by agent.
+//! The bulletins that a hub holds, and an index of their rotations by agent.
 //!
 //! Every hub stores every rotation of the federation, so a bulletin is one row and the index stays
 //! in memory. The index holds prefixes only; a reader compares the events themselves.
@@ -24,7 +24,7 @@ use crate::{Context, table_ids};
 /// together cannot hide a rotation from its nodes.
 const MIN_RETENTION: Duration = Duration::from_mins(10);
 /// How many events of one origin are indexed per agent and sequence number. It bounds what a
-/// dishonest hub can make others push, and leaves room for a better statement.
+/// dishonest hub can make others push, and still admits a statement with a higher fence.
 const MAX_VERSION_COUNT: usize = 2;
 /// Stands for every origin outside the federation file, so that a removed hub's rotations and
 /// evidence still reach a restored hub, under one shared quota.

@@ -72,8 +72,8 @@ impl Overlay {
         publication.direct_recipients
     }
 
-    /// Queues `publication` for those children of this hub that the origin did not send it to. In
-    /// place of an unreachable child, it goes to that child's children, over new links.
+    /// Queues `publication` for those children of this hub that the origin did not send it to.
+    /// Instead of an unreachable child, it goes to that child's children, over new links.
     pub fn queue_for_children(&mut self, context: &mut Context, publication: &Publication) {
         let federation = context.federation.clone();
         let (Some(origin_index), Some(own_index)) = (

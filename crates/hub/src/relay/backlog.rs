@@ -123,7 +123,7 @@ impl Backlog {
         rows.into_iter().map(|((_, position), queue)| (queue, position)).collect()
     }
 
-    /// Stores `envelope` in place of the `replaced` copy, if any. A refusal changes nothing.
+    /// Stores `envelope` instead of the `replaced` copy, if any. A refusal changes nothing.
     pub fn insert(
         &mut self,
         store: &mut Store,

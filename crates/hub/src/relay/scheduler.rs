@@ -123,7 +123,7 @@ impl Scheduler {
         }
     }
 
-    /// Returns whether a stored envelope waits for room in the window of `link`.
+    /// Returns whether a stored envelope waits for capacity in the window of `link`.
     pub fn has_ready_queue(&self, link: LinkId) -> bool {
         self.ready.get(&link).is_some_and(|queues| !queues.is_empty())
     }

@@ -126,7 +126,7 @@ impl Transmitter {
                 >= get_limits(links, link).congestion_bytes
     }
 
-    /// Returns false, and sends one empty transfer as a probe, if the link has gone silent.
+    /// Returns false, and sends one empty transfer as a probe, if the link is unresponsive.
     ///
     /// An envelope that is written to a dead link gets the `redelivered` flag, and a restored
     /// recipient must then fail it. One that waits in the backlog keeps its flag clear.

@@ -1,6 +1,6 @@
 //! Flow control for the logins that can wait: routine rotations, and idle agents after a restart.
 //!
-//! Nodes ask before they sign, and the hub serves their invitations in turn while its window has room.
+//! Nodes ask before they sign, and the hub serves their invitations in turn, within a window.
 //! However many nodes ask, messages and emergency rotations thus wait behind a bounded amount of
 //! work. journal/rotation-path.md and journal/catch-up-per-agent.md have the measurements.
 

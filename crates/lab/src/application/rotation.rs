@@ -162,7 +162,7 @@ impl Application {
             RotationKind::Move { hub } => {
                 let invitation =
                     self.context.cluster.keys.create_invitation(hub, self.node).to_string();
-                // An operator passes this option only if the old hub is gone.
+                // An operator passes this option only if the old hub has failed.
                 let without_old_hub = !client.get_status().await?.hub_connected;
                 let request = MoveRequest { invitation, without_old_hub };
                 client

@@ -60,7 +60,7 @@ fn sum_cpu_ticks(cluster: &Cluster, kind: &str) -> u64 {
     earlier_ticks + list_pids(cluster, kind).into_iter().map(read_cpu_ticks).sum::<u64>()
 }
 
-/// Returns the user and system time, or 0 if the process is gone.
+/// Returns the user and system time, or 0 if the process has exited.
 pub fn read_cpu_ticks(pid: Pid) -> u64 {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
     split_stat_fields(&stat).skip(11).take(2).filter_map(|field| field.parse::<u64>().ok()).sum()

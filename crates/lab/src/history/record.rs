@@ -14,7 +14,7 @@ pub type Time = i64;
 
 pub const MILLISECOND: Time = 1000;
 pub const SECOND: Time = 1000 * MILLISECOND;
-/// Later than any time, with room for additions.
+/// Later than any time, and low enough that an addition cannot overflow.
 pub const NEVER: Time = Time::MAX / 4;
 
 pub const FORMAT_VERSION: u32 = 1;

@@ -49,7 +49,7 @@ impl Identity {
         self.discovery.former_hubs.push(std::mem::replace(&mut self.default_hub, hub));
     }
 
-    /// A former hub may be gone for good, so nothing waits for one that is unreachable.
+    /// A former hub may have failed permanently, so nothing waits for one that is unreachable.
     pub(super) fn is_discovery_complete(&self) -> bool {
         let mut hubs = self.discovery.pending.keys().map(|(hub, _)| *hub);
         hubs.all(|hub| hub != self.default_hub && self.links.get_last_error(hub).is_some())

@@ -14,7 +14,7 @@ use crate::Context;
 use crate::keyring::Change;
 
 /// A rotation waits at least this long for its hub's grant, however short its own wait is. A secret
-/// that came with the request is gone after the reply.
+/// that came with the request is discarded after the reply.
 const MIN_GRANT_WAIT: Duration = Duration::from_secs(2);
 const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -162,7 +162,7 @@ impl Identity {
         }
     }
 
-    /// Returns `None` while the agent is still on its way to `goal`.
+    /// Returns `None` while the agent has not reached `goal`.
     fn evaluate_goal(
         &self,
         context: &Context,
@@ -171,14 +171,14 @@ impl Identity {
     ) -> Option<Result<AgentInfo, ApiError>> {
         let agent = &self.agents[&id];
         let state = agent.state();
-        let is_stuck = matches!(
+        let is_blocked = matches!(
             state,
             AgentState::NeedsSecret | AgentState::Conflict | AgentState::Duplicitous
         );
         let is_settled = agent.is_attached()
             || (state == AgentState::Retired && agent.stored.departure.is_none());
         let is_reached = match goal {
-            Goal::Created => is_settled || is_stuck,
+            Goal::Created => is_settled || is_blocked,
             Goal::Attached => is_settled,
             Goal::Rotated { .. } => {
                 let is_stored_without_hub = agent.may_sign
@@ -189,7 +189,7 @@ impl Identity {
         };
         match agent.last_refusal {
             _ if is_reached => Some(Ok(self.describe_agent(context, agent))),
-            _ if is_stuck => Some(Err(build_state_error(agent))),
+            _ if is_blocked => Some(Err(build_state_error(agent))),
             Some(refusal @ LoginRefusal::CreationRateLimit) => {
                 Some(Err(ApiError::new(ErrorCode::Backpressure, refusal.to_string())))
             }

@@ -32,7 +32,7 @@ pub enum JournalEntry {
     Event { agent: AgentId, sequence_number: u32, change: Change },
     /// Replaces any earlier invitation for the same hub.
     Invitation(Invitation),
-    /// New agents are created at this hub, in place of the configured invitation's.
+    /// New agents are created at this hub, instead of the configured invitation's.
     DefaultHub(HubId),
 }
 

@@ -129,7 +129,7 @@ impl Pins {
             .filter(|&time| check_notice_age(time, &settings, now.wall).is_ok());
         // Renewing at half the lifetime keeps the lookup off the path of a peer in regular use.
         if notice_time.is_none_or(|time| now.wall > time + settings.max_notice_age() / 2) {
-            // The hint matters if the agent has moved away from a hub that is gone.
+            // The hint matters if the agent has moved away from an unreachable hub.
             for hub in std::iter::once(peer.home).chain(hub_hint) {
                 self.start_lookup(context, (agent, Goal::Notice(hub)), hub);
             }

@@ -141,7 +141,7 @@ pub enum Verdict {
         epoch: Epoch,
         notice: Notice,
     },
-    /// Takes the place of `Attached` if the tip moves the agent to another hub or retires it.
+    /// Replaces `Attached` if the tip moves the agent to another hub or retires it.
     Released {
         /// A page of the log with the hub's KERI receipts, which the agent takes to its new hub.
         events: Vec<KeyEvent>,

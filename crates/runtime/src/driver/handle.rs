@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Commands that wait for a step. It is also the most that one step handles.
 const QUEUE_CAPACITY: usize = 1024;
-/// How long a command waits for room in the queue before its caller is told to back off.
+/// How long a command waits for capacity in the queue before its caller is told to back off.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Commands that await a reply, most of them long polls.
 const MAX_PENDING_REQUESTS: usize = 131_072;

@@ -1,4 +1,4 @@
-//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) in place of certificates.
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) instead of certificates.
 //!
 //! The dialer pins the server's key. The server accepts any client key, or none, and reports the
 //! key that was proved; the machine decides what that key may do. ALPN selects the wire version.

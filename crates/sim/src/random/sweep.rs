@@ -92,7 +92,7 @@ impl SweepReport {
 }
 
 /// A stall or a panic does not show that a rule protects a promise, and neither does a seed that
-/// fails with the rule in place.
+/// fails with the rule enabled.
 fn is_counterexample(rule: Rule, seed: u64, violation: &Violation) -> bool {
     let is_expected = match violation.property {
         Property::Progress | Property::NoPanic => false,

@@ -49,7 +49,7 @@ pub(super) struct Inbox {
     ready: BTreeMap<(AgentId, Option<Name>, u64), (AgentId, MessageId)>,
     /// Each unknown predecessor's key, with a message that waits for it.
     unknown_predecessors: BTreeSet<(InboxKey, MessageId)>,
-    /// The agents whose hub holds their messages back until the inbox has room.
+    /// The agents whose hub holds their messages back until the inbox has capacity.
     paused_agents: HashSet<AgentId>,
     /// The agents with claims from the store, and the version that must be confirmed before those
     /// are offered. A release does not advance the version, so the presented one can also belong to

@@ -1,4 +1,4 @@
-//! Receipts that wait for their agent's attach or for room in the link's window.
+//! Receipts that wait for their agent's attach or for capacity in the link's window.
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -65,11 +65,11 @@ pub struct Transmitter {
 
 impl Transmitter {
     pub fn has_capacity(&self, lane: Lane) -> bool {
-        let has_room_in_batch = match lane {
+        let has_batch_capacity = match lane {
             Lane::Background => self.queued_bytes[lane] < MAX_BACKGROUND_BATCH_BYTES,
             _ => self.queued.len() < MAX_BATCH_SIZE,
         };
-        has_room_in_batch && self.unanswered_bytes[lane] + self.queued_bytes[lane] < WINDOW_BYTES
+        has_batch_capacity && self.unanswered_bytes[lane] + self.queued_bytes[lane] < WINDOW_BYTES
     }
 
     pub fn select_lane(&self, key: EnvelopeKey, payload_bytes: usize) -> Lane {

@@ -8,7 +8,7 @@
 //!
 //! The marker is random per generation, so neither an old record nor a payload that imitates one
 //! is mistaken for a record. After each sync the writer stores the next record's marker, and the
-//! file always has room for that record's header. Recovery can therefore tell the cases apart: an
+//! file always has space for that record's header. Recovery can therefore tell the cases apart: an
 //! invalid record with no marker after it was never acknowledged, while an invalid record with a
 //! marker after it, or one that reaches the end of the file, is damage.
 //!

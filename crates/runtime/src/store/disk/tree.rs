@@ -70,7 +70,7 @@ impl Tree {
         segment?.read(pointer)
     }
 
-    /// Puts `new_run` in place of the runs at `indexes`, and returns the segments that this frees.
+    /// Replaces the runs at `indexes` with `new_run`, and returns the segments that this frees.
     pub fn replace_runs(
         &mut self,
         indexes: Range<usize>,
