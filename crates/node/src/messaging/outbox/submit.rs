@@ -183,6 +183,8 @@ impl Outbox {
             self.saturated_since[lane].is_some_and(|since| now >= since + MAX_SATURATION_TIME);
         let is_backlogged = self.streams.count_scheduled(lane) >= MAX_SATURATED_STREAM_COUNT
             || (awaited_lane.is_some() && usage.has_reached(MAX_SATURATED_STREAM_USAGE));
+        // A full disk stops all sends and receives, so one absent recipient must not fill it.
+        let exceeds_disk_share = usage.byte_count > services.context.io.usable_disk_bytes / 2;
 
         if services.context.io.is_disk_full {
             Err("the node's disk is full".into())
@@ -190,6 +192,10 @@ impl Outbox {
             Err(format!("the outbox is at its limit with {}", self.usage))
         } else if usage.has_reached(MAX_STREAM_USAGE) {
             Err(format!("{usage} are pending for recipient {recipient}, which is the limit"))
+        } else if exceeds_disk_share {
+            Err(format!(
+                "{usage} are pending for recipient {recipient}, which is its share of the node's disk"
+            ))
         } else if stream.is_none() && self.streams.len() >= MAX_STREAM_COUNT {
             Err(format!(
                 "{MAX_STREAM_COUNT} pairs of agents have pending messages, which is the limit"
