@@ -173,6 +173,11 @@ fn load_plan(path: &Path, placement: Placement) -> Result<Plan> {
     let plan = Scenario::parse(&text).and_then(|scenario| {
         // A misspelled metric should fail now, not after the run.
         Report::new(&scenario, &Summary::default())?;
+        for table in scenario.list_unreachable_tables() {
+            eprintln!(
+                "warning: {table} will not run, because it starts after the scenario's duration"
+            );
+        }
         Plan::new(scenario, placement)
     });
     plan.with_context(|| format!("invalid scenario {}", path.display()))

@@ -176,6 +176,15 @@ impl Scenario {
         timeout.min(MAX_MESSAGE_TTL)
     }
 
+    /// Names the traffic and events that start after `duration`, and so never run.
+    pub fn list_unreachable_tables(&self) -> Vec<String> {
+        let traffic = self.traffic.iter().filter(|traffic| traffic.start >= self.duration);
+        let events = (1..).zip(&self.events).filter(|(_, event)| event.at > self.duration);
+        (traffic.map(|traffic| format!("traffic {:?}", traffic.name)))
+            .chain(events.map(|(number, _)| format!("event {number}")))
+            .collect()
+    }
+
     pub fn drain_timeout(&self) -> Duration {
         self.drain_timeout.unwrap_or(self.settings.message_ttl + Duration::from_secs(60))
     }

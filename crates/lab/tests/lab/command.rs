@@ -85,6 +85,17 @@ fn invalid_scenario_exits_with_2_and_names_the_cause() {
 }
 
 #[test]
+fn tables_that_start_after_the_duration_cause_warnings() {
+    let addition = "start = '1s'\n[[event]]\nat = '2s'\naction = 'kill'\nhubs = [0]";
+    let scenario = write_temporary_file(&format!("{SCENARIO}{addition}"));
+
+    let output = run_lab(&mut build_run_command(scenario.path())).output;
+
+    assert!(output.contains("warning: traffic \"a.b\" will not run"), "{output}");
+    assert!(output.contains("warning: event 1 will not run"), "{output}");
+}
+
+#[test]
 fn no_process_or_file_outlives_the_lab() {
     let pause = "[[event]]\nat = '0s'\naction = 'pause'\nhubs = [0]";
     for signal in [None, Some(Signal::INT), Some(Signal::TERM), Some(Signal::KILL)] {
