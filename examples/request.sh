@@ -1,11 +1,14 @@
 #!/usr/bin/env bash
 # Sends a request and prints the reply's payload. Usage: request.sh ADDRESS TEXT
 set -euo pipefail
+(($# == 2)) || { echo "usage: $0 ADDRESS TEXT" >&2; exit 2; }
 
-# Usage: post_json PATH < BODY
+# Prints the response, or an error response to stderr. Usage: post_json PATH < BODY
 post_json() {
-  curl --silent --show-error --fail-with-body --noproxy '*' --oauth2-bearer "$ZOWEAVE_TOKEN" \
-    --data-binary @- "$ZOWEAVE_URL$1"
+  local body
+  body=$(curl --silent --show-error --fail-with-body --noproxy '*' --oauth2-bearer "$ZOWEAVE_TOKEN" \
+    --data-binary @- "$ZOWEAVE_URL$1") || { echo "$body" >&2; return 1; }
+  echo "$body"
 }
 
 # Unique to this run. It names both the consumer and the queue for the reply.

@@ -24,6 +24,8 @@ async def count_primes(request: zoweave.Message, task: zoweave.AsyncTask) -> int
 
 
 async def main() -> None:
+    if len(sys.argv) < 2:
+        sys.exit(__doc__)
     async with zoweave.AsyncClient() as client:
         worker = await client.open_agent(sys.argv[1])
         print(worker.address, flush=True)
