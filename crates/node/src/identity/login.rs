@@ -146,7 +146,10 @@ impl Identity {
             }
             Verdict::Retry => {}
             Verdict::Refused(refusal) => {
-                tracing::warn!(agent = %id, %refusal, "the hub refused a login");
+                if self.next_refusal_log_at <= context.io.now.monotonic {
+                    self.next_refusal_log_at = context.io.now.monotonic + LOGIN_RETRY_DELAY;
+                    tracing::warn!(agent = %id, %refusal, "the hub refused a login");
+                }
                 agent.last_refusal = Some(refusal);
                 self.check_waiters(context, id);
                 has_progress = false;

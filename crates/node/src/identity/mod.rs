@@ -81,6 +81,8 @@ pub struct Identity {
     needs_confirmation: bool,
     timers: Timers<Timer>,
     login_count: u64,
+    /// A hub usually refuses all agents for one reason, so one line stands for each round of retries.
+    next_refusal_log_at: Instant,
     /// The version under which the agents were assigned to their links.
     federation_version: u32,
     /// Set by a graceful stop: the links whose hub has yet to confirm the detach.
@@ -179,6 +181,7 @@ impl Identity {
             needs_confirmation: false,
             timers: Timers::new(),
             login_count: 0,
+            next_refusal_log_at: Instant::default(),
             federation_version: context.federation.version(),
             leaving_links: None,
         };
