@@ -68,7 +68,8 @@ impl BackupArguments {
         ensure!(!self.backup.try_exists()?, "{backup} already exists; name a new directory");
         let manifest = Manifest { owner, created_at: SystemTime::now().into() };
         let staging = create_staging_directory(&self.backup)?;
-        disk::copy_store(data_directory, staging.path(), disk::CopySource::DataDirectory)?;
+        disk::copy_store(data_directory, staging.path(), disk::CopySource::DataDirectory)
+            .with_context(|| format!("cannot create {backup}"))?;
         files::replace_file(&staging.path().join(MANIFEST_FILE), &serde_json::to_vec(&manifest)?)?;
         files::rename_durably(staging.path(), &self.backup)?;
 

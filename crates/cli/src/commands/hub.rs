@@ -14,7 +14,7 @@ use super::invitation;
 use super::recovery_progress::wait_for_hub;
 use super::server::RunArguments;
 use crate::admin_client::AdminClient;
-use crate::output::{Output, format_table};
+use crate::output::{Output, format_optional, format_rows, format_table};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum HubCommand {
@@ -33,6 +33,8 @@ pub enum HubCommand {
         #[arg(long)]
         wait: bool,
     },
+    /// List the running hub's latest alerts, oldest first
+    Alerts { directory: PathBuf },
     /// Print a link to the hub's web console. It contains the admin token
     Console { directory: PathBuf },
     /// Print an invitation that lets a node host agents on this hub
@@ -49,6 +51,9 @@ pub enum HubCommand {
         directory: PathBuf,
         /// The invitation's id, or the whole invitation
         invitation: String,
+        /// Accept an id that `zoweave hub invitations` lacks, such as after a loss of `secrets/invitations`
+        #[arg(long)]
+        unlisted: bool,
     },
 }
 
@@ -94,6 +99,9 @@ impl HubCommand {
             Self::Status { directory, wait } => {
                 print_status(&HubDirectory::load(&directory)?, wait, output).await
             }
+            Self::Alerts { directory } => {
+                print_alerts(&HubDirectory::load(&directory)?, output).await
+            }
             Self::Console { directory } => {
                 print_console_url(&HubDirectory::load(&directory)?, output)
             }
@@ -101,8 +109,8 @@ impl HubCommand {
                 invitation::issue_invitation(&directory, label, output)
             }
             Self::Invitations { directory } => invitation::list_invitations(&directory, output),
-            Self::Revoke { directory, invitation } => {
-                invitation::revoke_invitation(&directory, &invitation, output).await
+            Self::Revoke { directory, invitation, unlisted } => {
+                invitation::revoke_invitation(&directory, &invitation, unlisted, output).await
             }
         }
     }
@@ -161,6 +169,19 @@ fn print_console_url(directory: &HubDirectory, output: Output) -> Result<()> {
     output.print(&serde_json::json!({ "url": url }), &url)
 }
 
+async fn print_alerts(directory: &HubDirectory, output: Output) -> Result<()> {
+    let alerts = AdminClient::new(directory)?.list_alerts().await?;
+    let rows = alerts.iter().map(|alert| {
+        [
+            alert.raised_at.to_string(),
+            alert.kind.as_str().to_owned(),
+            format_optional(alert.agent),
+            alert.detail.clone(),
+        ]
+    });
+    output.print(&alerts, format_rows(["RAISED", "KIND", "AGENT", "DETAIL"], rows))
+}
+
 async fn print_status(directory: &HubDirectory, should_wait: bool, output: Output) -> Result<()> {
     let status = if should_wait {
         wait_for_hub(directory).await?
@@ -175,6 +196,7 @@ fn format_status(status: &HubStatus) -> String {
         ("hub", format!("{} ({})", status.name, status.id)),
         ("version", status.version.clone()),
         ("state", status.describe_readiness()),
+        ("disk is full", status.is_disk_full.to_string()),
         ("federation version", status.federation_version.to_string()),
         ("alerts", status.alert_count.to_string()),
     ];

@@ -33,14 +33,20 @@ pub fn list_invitations(path: &Path, output: Output) -> Result<()> {
     output.print(&records, format_rows(header, rows))
 }
 
-/// `text` is an id from the hub's list, or a whole invitation.
-pub async fn revoke_invitation(path: &Path, text: &str, output: Output) -> Result<()> {
+/// `text` is an invitation's id, or a whole invitation.
+pub async fn revoke_invitation(
+    path: &Path,
+    text: &str,
+    accepts_unlisted_id: bool,
+    output: Output,
+) -> Result<()> {
     let directory = HubDirectory::load(path)?;
     let id = match text.trim().parse::<InvitationId>() {
         Ok(id) => {
             ensure!(
-                directory.list_invitations()?.iter().any(|record| record.id == id),
-                "invitation {id} is not listed by `zoweave hub invitations`; check the id, or pass the whole invitation"
+                accepts_unlisted_id
+                    || directory.list_invitations()?.iter().any(|record| record.id == id),
+                "invitation {id} is not listed by `zoweave hub invitations`; if the id is correct, add --unlisted"
             );
             id
         }

@@ -135,6 +135,7 @@ fn format_status(status: &NodeStatus) -> String {
         ("hub", format!("{} ({link_state})", status.hub)),
         ("version", status.version.clone()),
         ("ready", status.ready.to_string()),
+        ("disk is full", status.is_disk_full.to_string()),
         ("has rotation secret", status.has_rotation_secret.to_string()),
         ("federation version", status.federation_version.to_string()),
     ];

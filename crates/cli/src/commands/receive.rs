@@ -12,6 +12,7 @@ use zoweave_client::types::{Name, ReceivedMessage};
 use zoweave_client::{Agent, Consumer, ConsumerOptions};
 use zoweave_runtime::process::listen_for_stop_signal;
 
+use super::agent::require_usable;
 use super::connection::NodeArguments;
 use super::payload::print_message;
 use super::wait_reason::report_delay;
@@ -49,7 +50,8 @@ pub struct ReceiveCommand {
 impl ReceiveCommand {
     pub async fn run(self, output: Output) -> Result<()> {
         let client = self.node.create_client()?;
-        let agent = Agent::new(client.clone(), client.get_agent(&self.agent).await?);
+        let info = client.get_agent(&self.agent).await?;
+        let agent = Agent::new(client.clone(), info.clone());
         let stop_signal = listen_for_stop_signal()?;
         // Opened before the claim, so that a wrong path costs no message.
         let create_file = |path: &PathBuf| {
@@ -78,7 +80,9 @@ impl ReceiveCommand {
             Ok(())
         };
         let operation = self.handle_messages(&mut consumer, stop_signal, handle_message);
-        let subject = format!("messages to {}", agent.address());
+        // This is no error, because a consumer may start before its agent is recovered.
+        let note = require_usable(info).err().map(|error| format!(", but {}", error.message));
+        let subject = format!("messages to {}{}", agent.address(), note.unwrap_or_default());
         let result = report_delay(&client, &subject, operation).await;
         if let Some(path) = self.output_file.as_ref().filter(|_| !is_file_written.get()) {
             // The file would make the next attempt fail.

@@ -46,7 +46,9 @@ pub async fn report_delay<T>(
 
 /// Names what blocks the node, or else `subject`, which completes the phrase "waiting for".
 pub async fn describe_wait(client: &Client, subject: &str) -> String {
-    let cause = client.get_status().await.map(|status| status.wait_reason);
+    let cause = client.get_status().await.map(|status| {
+        status.wait_reason.or(status.is_disk_full.then(|| "the node's disk is full".to_owned()))
+    });
     match cause.unwrap_or_else(|error| Some(error.to_string())) {
         Some(cause) => format!("waiting: {cause}"),
         None => format!("waiting for {subject}"),

@@ -48,7 +48,9 @@ impl Layout {
                 HubDirectory::load(&self.get_directory(Role::Hub, index % topology.hub_count))?;
             let (path, listen) =
                 (self.get_directory(Role::Node, index), ports.reserve_free_address()?);
-            NodeDirectory::create(&path, &federation, &hub.create_invitation()?, listen)?;
+            let invitation = hub.create_invitation()?;
+            hub.record_invitation(invitation.id, format!("node-{index}"))?;
+            NodeDirectory::create(&path, &federation, &invitation, listen)?;
         }
         self.write_federation(federation.file())
     }

@@ -161,7 +161,7 @@ async fn name_of_a_retired_agent_is_refused() {
     let federation = TestFederation::start(2, 1).await;
     run_command(federation.path(), "agent create alice --node node-0");
     run_command(federation.path(), "agent retire alice --yes --node node-0");
-    assert_command_fails(federation.path(), "agent create alice --node node-0", "is retired");
+    assert_command_fails(federation.path(), "agent create alice --node node-0", "state retired");
 }
 
 #[tokio::test]

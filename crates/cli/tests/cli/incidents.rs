@@ -9,6 +9,7 @@ use zoweave_client::{Agent, Client};
 
 use crate::support::*;
 use crate::traffic::Traffic;
+use crate::wait_reasons::assert_reports_reason;
 
 fn show_agent(path: &Path, name: &str) -> AgentInfo {
     let output = run_json_command(path, &format!("agent show {name} --node node-0"));
@@ -108,6 +109,9 @@ async fn owner_leaves_conflict_and_locks_out_a_clone_that_has_the_secret() {
     let clone = &federation.nodes[2].client;
     wait_for_state(alice.client(), &alice, AgentState::Conflict).await;
 
+    assert_command_fails(path, "agent create alice --node node-0", "is in state conflict");
+    assert_reports_reason(path, "receive alice", "is in state conflict").await;
+
     run_command(path, "agent recover --all --node node-0");
     wait_for_state(clone, &alice, AgentState::Conflict).await;
     run_command(path, "agent recover --all --node node-2");
@@ -184,4 +188,31 @@ async fn revocation_of_an_invitation_survives_a_hub_restore() {
         records.iter().map(|record| record["revoked_at"].is_null()).collect::<Vec<_>>(),
         [false, true]
     );
+}
+
+#[tokio::test]
+async fn alert_of_a_flood_names_the_invitation_to_revoke() {
+    let mut federation = TestFederation::start(2, 1).await;
+    let path = &federation.path().to_owned();
+    let config_path = path.join("hub-0/hub.toml");
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    let limits = "rate_limits = { agent_burst = 1, agents_per_second = 1 }";
+    std::fs::write(config_path, format!("{limits}\n{config}")).unwrap();
+    federation.hubs[0].process.stop().await.unwrap();
+    federation.hubs[0].start().await.unwrap();
+
+    let output = build_command(path, "agent create flooder --count 200 --node node-0").output();
+    let errors = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert_eq!(errors.matches("(backpressure)").count(), 1, "{errors}");
+    let log = std::fs::read_to_string(federation.nodes[0].process.log_path()).unwrap();
+    assert!((1..50).contains(&log.matches("refused a login").count()), "{log}");
+
+    let alerts = run_command(path, "hub alerts hub-0");
+    let mut words = alerts.split_whitespace().skip_while(|word| *word != "invitation");
+    let id = words.nth(1).unwrap();
+    assert!(run_command(path, "hub invitations hub-0").contains(id));
+
+    std::fs::remove_dir_all(path.join("hub-0/secrets/invitations")).unwrap();
+    let revocation = run_command(path, &format!("hub revoke hub-0 {id} --unlisted"));
+    assert!(revocation.contains("closed 1 links"), "{revocation}");
 }

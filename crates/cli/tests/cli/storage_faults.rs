@@ -4,13 +4,16 @@ use std::fs::File;
 use std::io::Read;
 use std::path::PathBuf;
 use std::process::Stdio;
+use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
 use zoweave::local::{LocalHub, ServerProcess};
+use zoweave_client::types::SendRequest;
 
 use crate::support::*;
 use crate::traffic::Traffic;
+use crate::wait_reasons::assert_reports_reason;
 
 /// A tmpfs over a process's data directory, in a private mount namespace that outlives the process.
 struct SmallDisk {
@@ -115,6 +118,45 @@ async fn one_sender_cannot_fill_a_disk_that_is_smaller_than_its_quota() {
 
     wait_until(async || Ok(hub.admin.get_status().await?.backlog.total.envelope_count == 1)).await;
     assert!(!hub.admin.get_status().await.unwrap().is_disk_full);
+}
+
+#[tokio::test]
+async fn one_absent_recipient_cannot_fill_the_disk_of_its_senders_node() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let carol = federation.open_agent(0, "carol").await;
+    federation.nodes[1].process.stop().await.unwrap();
+    let node = &mut federation.nodes[0];
+    node.process.stop().await.unwrap();
+    let disk = SmallDisk::mount(&node.process, "32m").await;
+    disk.start_process(&mut node.process);
+    node.start().await.unwrap();
+
+    let request = SendRequest::new(bob.address().clone(), "x".repeat(1 << 20));
+    let refusal = loop {
+        let result = alice.client().send_message(alice.name(), &request, Duration::ZERO).await;
+        if let Err(error) = result {
+            break error.to_string();
+        }
+    };
+
+    assert!(refusal.contains("its share of the node's disk"), "{refusal}");
+    deliver_text(&alice, &carol, "unaffected").await;
+}
+
+#[tokio::test]
+async fn status_and_receive_report_a_disk_that_has_only_its_reserve_left() {
+    let (mut federation, alice, _) = TestFederation::start_with_agents(2).await;
+    let node = &mut federation.nodes[0];
+    node.process.stop().await.unwrap();
+    let disk = SmallDisk::mount(&node.process, "32m").await;
+    disk.start_process(&mut node.process);
+    node.start().await.unwrap();
+    assert!(!alice.client().get_status().await.unwrap().is_disk_full);
+
+    std::fs::write(&disk.filler_path, vec![0; 25 << 20]).unwrap();
+
+    wait_until(async || Ok(alice.client().get_status().await?.is_disk_full)).await;
+    assert_reports_reason(federation.path(), "receive alice", "the node's disk is full").await;
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use crate::support::{TestFederation, build_command, run_command, run_with_timeout};
 
 /// Waits until the command prints `expected_reason` to stderr, and then kills it.
-async fn assert_reports_reason(directory: &Path, arguments: &str, expected_reason: &str) {
+pub async fn assert_reports_reason(directory: &Path, arguments: &str, expected_reason: &str) {
     let mut command = tokio::process::Command::from(build_command(directory, arguments));
     command.env("ZOWEAVE_NODE", "node-0").stderr(Stdio::piped()).kill_on_drop(true);
     let mut child = command.spawn().unwrap();

@@ -19,6 +19,8 @@ pub struct NodeStatus {
     pub hub_connected: bool,
     /// The node is connected, and no agent is still `attaching` or `recovering`.
     pub ready: bool,
+    /// The node refuses new messages and agents until its disk has free space.
+    pub is_disk_full: bool,
     pub has_rotation_secret: bool,
     pub federation_version: u64,
     pub agent_counts: BTreeMap<AgentState, u64>,

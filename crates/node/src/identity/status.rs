@@ -34,6 +34,7 @@ impl Identity {
             hub: context.federation.format_hub_name(self.default_hub),
             hub_connected: self.links.get_first_link(self.default_hub).is_some(),
             ready,
+            is_disk_full: context.io.is_disk_full,
             has_rotation_secret,
             federation_version: context.federation.version().into(),
             agent_counts,

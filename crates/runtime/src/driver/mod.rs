@@ -338,7 +338,9 @@ impl<M: Machine> Driver<M> {
         let is_full = self.is_writer_blocked || usable_bytes == 0;
         let directory = self.data_directory.display();
         match (std::mem::replace(&mut self.runner.io_mut().is_disk_full, is_full), is_full) {
-            (false, true) => tracing::error!(%directory, "{}", StoreError::DiskFull),
+            (false, true) => {
+                tracing::error!(%directory, "the disk is full; writes resume when space is freed")
+            }
             (true, false) => tracing::info!(%directory, "the disk has space again"),
             _ => {}
         }
@@ -362,7 +364,7 @@ impl<M: Machine> Driver<M> {
 async fn open_store_when_writable(directory: &Path) -> Result<(Store, Writer), StoreError> {
     let mut result = disk::open_store(directory);
     if let Err(error @ StoreError::DiskFull) = &result {
-        tracing::error!(directory = %directory.display(), "{error}");
+        tracing::error!(directory = %directory.display(), "{error}; waiting for free space");
     }
     while let Err(StoreError::DiskFull) = result {
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;

@@ -9,7 +9,7 @@ use zoweave_protocol::codec::DecodeError;
 pub enum StoreError {
     #[error("the store is corrupt: {detail}; see docs/runbooks/repair.md")]
     Corrupt { detail: String },
-    #[error("the disk is full; writes resume when space is freed")]
+    #[error("the disk is full")]
     DiskFull,
     #[error("data directory {directory} is in use by another process")]
     Locked { directory: PathBuf },

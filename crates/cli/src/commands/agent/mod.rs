@@ -86,14 +86,16 @@ impl AgentCommand {
     }
 }
 
-/// Creation returns an existing agent in any state, but a printed address must be usable.
-fn require_usable(agent: AgentInfo) -> Result<AgentInfo, ApiError> {
+/// Fails if the agent can neither send nor receive, and waiting would not change that.
+pub fn require_usable(agent: AgentInfo) -> Result<AgentInfo, ApiError> {
     let AgentInfo { name, state, .. } = &agent;
-    if matches!(state, AgentState::Retired | AgentState::Duplicitous) {
-        let message = format!("agent {name:?} exists and is {state}; choose another name");
-        return Err(ApiError::new(ErrorCode::InvalidState, message));
-    }
-    Ok(agent)
+    let advice = match state {
+        AgentState::Attaching | AgentState::Attached | AgentState::Recovering => return Ok(agent),
+        AgentState::Conflict | AgentState::NeedsSecret => "see docs/runbooks/recover-agents.md",
+        AgentState::Retired | AgentState::Duplicitous => "create an agent with another name",
+    };
+    let message = format!("agent {name:?} is in state {state}; {advice}");
+    Err(ApiError::new(ErrorCode::InvalidState, message))
 }
 
 fn expand_names(names: Vec<Name>, count: Option<u32>) -> Result<Vec<Name>> {

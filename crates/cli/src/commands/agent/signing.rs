@@ -1,5 +1,6 @@
 //! What the commands that sign key events share: the secret, the progress bar and the report.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -119,8 +120,8 @@ pub fn print_results(
 pub fn check_results(results: &BatchResults<AgentInfo>) -> Result<()> {
     let errors = results.iter().filter_map(|result| result.as_ref().err());
     let (total_count, failed_count) = (results.len(), errors.clone().count());
-    let messages =
-        errors.take(MAX_PRINTED_ERROR_COUNT).map(|error| escape_text(&error.to_string()));
+    let messages: BTreeSet<_> = errors.map(ToString::to_string).collect();
+    let messages = messages.iter().take(MAX_PRINTED_ERROR_COUNT).map(|text| escape_text(text));
     let messages = messages.collect::<Vec<_>>().join("\n  ");
     match (failed_count, total_count) {
         (0, _) => {}

@@ -36,7 +36,7 @@ async fn check_process(report: &mut Report, admin: &AdminClient) {
             return report.add_error(
                 "process",
                 error,
-                "start the hub, and read its log if it exits",
+                "read the hub's log, and start the hub if it has exited",
             );
         }
     };
@@ -51,6 +51,6 @@ async fn check_process(report: &mut Report, admin: &AdminClient) {
     }
     for (kind, time) in status.alerts.last_raised_at {
         let message = format!("the hub raised the alert {} at {time}", kind.as_str());
-        report.add_warning("alerts", message, "read it in the console: `zoweave hub console`");
+        report.add_warning("alerts", message, "read it with `zoweave hub alerts`");
     }
 }

@@ -21,9 +21,11 @@ pub async fn check_node(report: &mut Report, path: &Path) {
     host::check_disk(report, &directory.common.data_directory);
     match run_probe(async { Ok(client.get_status().await?) }).await {
         Ok(status) => check_status(report, status),
-        Err(error) => {
-            report.add_error("process", error, "start the node, and read its log if it exits")
-        }
+        Err(error) => report.add_error(
+            "process",
+            error,
+            "read the node's log, and start the node if it has exited",
+        ),
     }
     let home = config.read_default_hub();
     network::check_group(report, &directory.common, config.federation, home).await;
