@@ -5,8 +5,8 @@
 Each command had been tested only by its author, who knew what to type. A model that had written none of the code
 followed the README and its pages with an empty home directory, and made the usual mistakes on purpose. It then
 assembled two federations by hand and followed the runbooks. All runs used a development build on a busy 8-core
-machine, so the times below are single observations. It did not try the packages, systemd, Docker, a full disk, a real
-flood, an upgrade, or the runbook for a frozen identity.
+machine, so the times below are single observations. A [second pass](#second-pass) tried what this one left out, except the
+packages, systemd and Docker.
 
 The quick start and the examples that it typed ran as written. Most stumbles were in commands that could not finish.
 
@@ -61,3 +61,35 @@ Nothing needed a fix.
 - `agent create --timeout 1s` waits 10 s if the hub has not yet listed the node's agents. It prints why.
 - Operators' commands take the directory as an argument, and applications' commands take `--node`.
 - `node token --create --agent NAME` accepts a name that no agent has, since it also works while the node is stopped.
+
+## Second pass
+
+Another model repeated the quick start, and then put a hub and a node on 200 MiB file systems, lowered the limits until a
+few commands reached them, and wrote its own lab scenarios. The runbook for a frozen identity, the Python and shell
+examples and both gateways worked as written. For the upgrade runbook it could only restart and restore with one binary,
+since there is no second release. In 121 variants of the files that six more commands read, none was misread.
+
+| Stumble | Fix |
+|---|---|
+| Seven 16 MB messages to one offline recipient filled the sender's disk, and the node then refused all sends. Its limit per recipient, 8 GiB, assumed a large disk, as the hub's quotas [once did](floods.md). | A stream also stops at half as many bytes as are free. |
+| A scenario whose `restore` came after its `duration` passed, with no sign that the fault had not run. | The lab warns. It is no error, because shortening `duration` is a usual way to try a scenario. |
+| With only the reserve left on the disk, both `status` commands looked healthy, and `receive` said that it waited for messages. The node was refusing them. | All three report the full disk. |
+| A backup to a full disk failed with "writes resume when space is freed". | It says that it cannot create the backup. |
+| `hub status` counted an alert, but no command showed it. | `hub alerts`. |
+| `hub revoke` refused the id in a `limit_reached` alert if the hub had no record of the invitation, and asked for the whole invitation, which only the flooder has. A test of the previous fix found this. | `--unlisted`. A mistyped id still fails without it. `up` records its invitations. |
+| About 200 agents over a rate limit wrote 2,500 lines to their node's log in under two minutes, and the command printed one error seven times. | One line per 5 s, and each distinct error once. |
+| For an agent in `conflict`, `agent create` said that the node keeps trying, and `receive` gave no cause. | Both name the state and the runbook. |
+| The JavaScript example did not find its package, `request.sh` hid the node's error, and two examples crashed without arguments. | The examples' README has the commands, and the programs print their usage and errors. |
+
+The pages used "notice", "attach" and "tip" without defining them, and none listed the outbox's limits. They now have a
+glossary and a section on backpressure.
+
+Two copies of a node that made different emergency rotations while all hubs were down did not fork the log, as we had
+expected them to: one won, and the other entered `conflict`. The frozen identity came from the lab's `fork` action instead.
+
+Left as it is:
+
+- Once a write has failed for lack of space, `/metrics` fails too. Prometheus then reports the process as down, after its
+  earlier alert for a low disk.
+- An agent whose routine rotation exceeds the rate limit is detached until the hub admits it. The default burst is 1,000,000.
+- If two limits are reached within one second, the second alert is raised only at that limit's next refusal.

@@ -1,0 +1,76 @@
+# Journal
+
+Each entry records one decision or check: the problem, the options with their measurements, and what failed. Its figures
+are from the time of writing. [Performance](../docs/performance.md) has the current ones.
+
+| Entry | Subject |
+|---|---|
+| [next-steps](next-steps.md) | Missed targets, and what to build next |
+| [baseline](baseline.md) | The untuned version against which gains are measured |
+
+## Structure
+
+| Entry | Subject |
+|---|---|
+| [state-machines](state-machines.md) | One state machine without I/O per process |
+| [storage](storage.md) | SQLite, a segment log, or sorted runs |
+| [backup-and-restore](backup-and-restore.md) | Copying a running store, and surviving storage faults |
+| [monitoring](monitoring.md) | Metrics and alerts that do not slow the message path |
+
+## Keys and restores
+
+| Entry | Subject |
+|---|---|
+| [single-witness](single-witness.md) | Why a home hub needs cosigners |
+| [rounds](rounds.md) | How many cosigning rounds run at once, and how large they are |
+| [signed-records](signed-records.md) | Keeping a cosigner from forging attach records |
+| [catch-up](catch-up.md) | Finding what a restored hub lost, with a digest per bucket |
+| [restore-path](restore-path.md) | Where the time of a hub's restore went |
+| [catch-up-per-agent](catch-up-per-agent.md) | Serving agents before the whole catch-up ends |
+| [hub-starts](hub-starts.md) | Telling senders that a hub has restarted |
+| [rotation-path](rotation-path.md) | The cost of a rotation, and flow control for bursts of them |
+| [broadcast](broadcast.md) | Spreading rotations by a tree, direct fan-out, or both |
+| [federation-changes](federation-changes.md) | Changing groups without consensus |
+
+## Messages
+
+| Entry | Subject |
+|---|---|
+| [message-path](message-path.md) | The CPU time and latency of one message |
+| [sealing](sealing.md) | Public-key operations per message, or amortized |
+| [forwarding](forwarding.md) | Forwarding before, after or without the hub's sync |
+| [outbox-and-inbox](outbox-and-inbox.md) | What a node keeps in memory, and what a timeout resends |
+| [backpressure](backpressure.md) | Slowing senders to their recipient's rate |
+| [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
+| [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |
+| [sparse-links](sparse-links.md) | What 2,000 nearly idle links cost a hub |
+
+## Limits
+
+| Entry | Subject |
+|---|---|
+| [floods](floods.md) | Fair queues and disk quotas at a hub |
+| [limits](limits.md) | Limits per invitation and per group |
+| [inbox-accounts](inbox-accounts.md) | Each sender's share of a node's inboxes |
+
+## Clients and gateways
+
+| Entry | Subject |
+|---|---|
+| [clients](clients.md) | How the libraries send, and the latency that they add |
+| [a2a-gateway](a2a-gateway.md) | How A2A calls are mapped, and why none is replayed |
+| [mcp-gateway](mcp-gateway.md) | When a model's message counts as delivered |
+| [directory](directory.md) | Where agents' cards are stored and searched |
+
+## Checks
+
+| Entry | Subject |
+|---|---|
+| [simulator-design](simulator-design.md) | Making random faults find deep bugs |
+| [simulator-bugs](simulator-bugs.md) | What the simulator found |
+| [lab](lab.md) | Checking the promises on real processes |
+| [fleet-runs](fleet-runs.md) | What runs on separate machines found |
+| [independent-audit](independent-audit.md) | A black-box check, written from the docs |
+| [security-review](security-review.md) | Findings of the security reviews |
+| [design-review](design-review.md) | Duplicated logic, dead code and specification drift |
+| [walkthrough](walkthrough.md) | What a new user and an operator ran into |
