@@ -65,9 +65,10 @@ Nothing needed a fix.
 ## Second pass
 
 Another model repeated the quick start, and then put a hub and a node on 200 MiB file systems, lowered the limits until a
-few commands reached them, and wrote its own lab scenarios. The runbook for a frozen identity, the Python and shell
-examples and both gateways worked as written. For the upgrade runbook it could only restart and restore with one binary,
-since there is no second release. In 121 variants of the files that six more commands read, none was misread.
+few commands reached them, and wrote its own lab scenarios. The runbook for a frozen identity, the examples in the
+three libraries' READMEs and both gateways worked as written. For the upgrade runbook it could only restart and restore with
+one binary, since there is no second release. 30,000 concurrent Python sends to a slow consumer arrived once and in order.
+In 121 variants of the files that six more commands read, none was misread.
 
 | Stumble | Fix |
 |---|---|
