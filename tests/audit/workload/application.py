@@ -29,6 +29,8 @@ class Application:
         self.is_draining = False
         self._sent_messages: set[tuple[str, str]] = set()
         self._handled_numbers: set[int] = set()
+        # For each pending task update, the agent and the message that it answers.
+        self._answered_updates: dict[tuple[str, str], tuple[Agent, JsonObject]] = {}
         self._task_group = task_group
         self._random = random
         self._jobs: set[asyncio.Task[None]] = set()
@@ -88,9 +90,11 @@ class Application:
         route = f"tasks/{message['task']['id']}/updates"
         remaining_steps = message["payload"]["json"]["remaining_steps"]
         if message["task"]["role"] == "worker" and (remaining_steps <= 0 or self.is_draining):
-            await self.send_message(agent, route, {}, state="completed")
+            sent = await self.send_message(agent, route, {}, state="completed")
         else:
-            await self.send_message(agent, route, {"remaining_steps": remaining_steps - 1})
+            sent = await self.send_message(agent, route, {"remaining_steps": remaining_steps - 1})
+        if "message" in sent:
+            self._answered_updates[agent.name, sent["message"]["id"]] = (agent, message)
 
     async def _query_outcomes(self, keys: list[tuple[str, str]]) -> None:
         for offset in range(0, len(keys), MAX_BATCH_SIZE):
@@ -101,7 +105,15 @@ class Application:
             )
             for outcome in response["items"]:
                 if outcome["state"] != "pending":
-                    self.pending_messages.discard((outcome["agent"], outcome["id"]))
+                    self._handle_outcome(outcome)
+
+    def _handle_outcome(self, outcome: JsonObject) -> None:
+        """Replace an update that a restore lost. Its task is open unless the agent recovers."""
+        key = (outcome["agent"], outcome["id"])
+        self.pending_messages.discard(key)
+        answered = self._answered_updates.pop(key, None)
+        if answered and outcome.get("failure", {}).get("reason") == "sender_restored":
+            self.start_job(self._continue_task(*answered))
 
     async def _sample_state(self) -> None:
         while True:
