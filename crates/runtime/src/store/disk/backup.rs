@@ -33,7 +33,7 @@ pub enum CopySource {
 }
 
 /// Writes the store in `source`, as of one commit, to the empty directory `target`, and verifies
-/// every checksum. It only reads `source`, and needs no cooperation from a process that has it open.
+/// every row. It only reads `source`, and needs no cooperation from a process that has it open.
 pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), StoreError> {
     let (source, target) = (DataDirectory(source.into()), DataDirectory(target.into()));
     if source.read_format_version()?.is_none() {
