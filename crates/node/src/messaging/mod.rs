@@ -198,7 +198,13 @@ impl Pipeline {
                 self.inbox.handle_attach(services, agent);
             }
             Event::AgentKeysAdded => self.transmitter.discard_process_keys(),
-            Event::AgentDetached { agent } => self.inbox.handle_detach(services, agent),
+            Event::AgentDetached { agent } => {
+                // A crash of this node before the next attach can end the agent's tasks.
+                if services.tasks.list_open_tasks(agent).next().is_some() {
+                    services.identity.prioritize_attach(agent);
+                }
+                self.inbox.handle_detach(services, agent);
+            }
             Event::VersionConfirmed { agent } => {
                 self.inbox.handle_confirmation(services, agent);
                 self.outbox.handle_confirmation(services, agent);

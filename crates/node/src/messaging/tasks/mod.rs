@@ -199,10 +199,13 @@ impl Tasks {
         agent: AgentId,
         reason: FailureReason,
     ) -> usize {
-        let tasks = self.open.range((agent, TaskId::MIN)..=(agent, TaskId::MAX));
-        let keys: Vec<_> = tasks.map(|(key, _)| *key).collect();
+        let keys: Vec<_> = self.list_open_tasks(agent).collect();
         keys.iter().for_each(|key| self.fail_task(context, *key, reason));
         keys.len()
+    }
+
+    pub fn list_open_tasks(&self, agent: AgentId) -> impl Iterator<Item = TaskKey> {
+        self.open.range((agent, TaskId::MIN)..=(agent, TaskId::MAX)).map(|(key, _)| *key)
     }
 
     pub fn handle_peer_fence(&mut self, context: &mut Context, peer: AgentId, fence: u32) {

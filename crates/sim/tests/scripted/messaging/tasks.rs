@@ -4,7 +4,8 @@ use zoweave_client::types::{
     AgentState, ErrorCode, OpenTaskRequest, RotateRequest, TaskInfo, UpdateTaskRequest,
 };
 use zoweave_node::command::TasksCommand;
-use zoweave_protocol::{TaskId, TaskState};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::{Frame, TaskId, TaskState};
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
@@ -198,4 +199,23 @@ fn retried_update_is_delivered_although_both_sides_recovered_earlier() {
     let update = simulation.send_request(&bob, MessageRequest::UpdateTask(task, request));
 
     simulation.assert_delivered(update);
+}
+
+#[test]
+fn open_task_survives_a_node_crash_while_a_restarted_hub_delays_idle_agents() {
+    let (mut simulation, alice, bob) = start_pair();
+    let task = start_task(&mut simulation, &bob, &alice);
+    simulation.run_for(Duration::from_secs(30));
+    simulation.set_frame_filter(|_, _, frame| match frame {
+        Frame::Session(SessionFrame::GrantLogins { .. }) => FrameAction::Drop,
+        _ => FrameAction::Deliver,
+    });
+
+    for host in [Host::Hub(0), Host::Node(0)] {
+        simulation.restart_host(host, StopKind::Kill);
+        simulation.run_for(Duration::from_secs(3));
+    }
+
+    let result = update_task(&mut simulation, &alice, task, Some(TaskState::Completed), "result");
+    simulation.assert_delivered(result);
 }
