@@ -13,6 +13,10 @@ use crate::report::{Category, compute_timeline_interval};
 
 /// How long a node and its hub's group must be unimpaired for an attach or a detach to be complete.
 const SETTLING_TIME: Time = 5 * SECOND;
+/// Replaces [`SETTLING_TIME`] for a node that was seen to be attaching, as at a very large hub.
+const MAX_REATTACHMENT_TIME: Time = 30 * SECOND;
+/// How long before a node's planned fault the lab reads its status.
+pub const STATUS_PROBE_LEAD_TIME: Time = SECOND / 2;
 /// A process that was suspended for longer acts as if it had restarted.
 const MAX_SUSPENSION: Time = 30 * SECOND;
 
@@ -137,10 +141,12 @@ impl<'a> Explainer<'a> {
                     let (settled, second_stop) = if node_stop.start < hub_stop.start {
                         (group_outages.find_deadline(noticed, SETTLING_TIME), hub_stop.start)
                     } else {
-                        (
-                            attach_outages.find_deadline(hub_stop.start, SETTLING_TIME),
-                            node_stop.start,
-                        )
+                        let probe_start = node_stop.start - 4 * STATUS_PROBE_LEAD_TIME;
+                        let was_attaching = (node_faults.attaching_times.iter())
+                            .any(|time| (probe_start..=node_stop.start).contains(time));
+                        let duration =
+                            if was_attaching { MAX_REATTACHMENT_TIME } else { SETTLING_TIME };
+                        (attach_outages.find_deadline(hub_stop.start, duration), node_stop.start)
                     };
                     second_stop <= settled + index.clock_error || is_group_restored()
                 })

@@ -21,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 
+pub use self::alerts::STATUS_PROBE_LEAD_TIME;
 pub use self::duplicity::EVIDENCE_TIMEOUT;
 pub use self::external::ExternalFaults;
 use self::index::Index;

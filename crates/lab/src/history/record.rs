@@ -151,6 +151,8 @@ pub enum Change {
     Current {
         recovered_event_count: u64,
     },
+    /// Shortly before a planned fault, a node reported agents that still await their attach.
+    Attaching,
     Paused,
     Resumed,
     Disconnected,

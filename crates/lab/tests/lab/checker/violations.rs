@@ -239,6 +239,19 @@ fn joint_failure_of_a_node_and_its_hub_explains_only_unconfirmed() {
 }
 
 #[test]
+fn node_crash_long_after_its_hubs_explains_unconfirmed_only_if_the_node_was_attaching() {
+    let build = |probe_second, crash_second| {
+        let probe = build_change(probe_second, Node(0), Change::Attaching);
+        let alert = build_alert(crash_second + 3, Node(0), AlertKind::Unconfirmed);
+        [build_restart(5, Hub(0)), vec![probe], build_restart(crash_second, Node(0)), vec![alert]]
+            .concat()
+    };
+    assert_passes(&build(19, 20));
+    assert_finding(&build(15, 20), "false_alert", "unconfirmed");
+    assert_finding(&build(44, 45), "false_alert", "unconfirmed");
+}
+
+#[test]
 fn unexpected_exit() {
     let exit = build_change(5, Hub(0), Change::Exited { status: String::new() });
     assert_finding(&[exit], "unexpected_exit", "exited");
