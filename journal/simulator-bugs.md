@@ -129,6 +129,16 @@ The first 15,000 seeds passed the stricter checker. The next 40,000 also covered
 | 2 | The checker took a proposal as proof that a home hub had caught up. That ended with [catch-up per agent](catch-up-per-agent.md). |
 | 3 | Our new rule was wrong. It wanted a cause for `restored` since the agent's last recovery, but a move can wait across a recovery, and a retried task fails for any recovery within `message_ttl`. |
 
+## A removal that no seed finds
+
+The random runs do not find the removal of `AgentReadNeedsQuorum`. A simulated hub has few agents, so its pulls end about when it
+could first serve one. We added a fault that drops group requests, then a profile that concentrates on it, and then kept a quorum alive
+under it. Traces now show a restored hub that serves agents one by one, and that reads an outdated record. Still no seed failed, in
+8,000 and then in 4 more minutes.
+
+In the trace that we followed, the agent was idle, and so did not log in before the hub was current. The next thing to try is a restore
+that is always followed by a message. `LoginMarkerReplicatesWithLog` is close to the same state: its first seed is now 184,973.
+
 ## Failures that were no bugs
 
 | Seed showed | Why it is allowed |
