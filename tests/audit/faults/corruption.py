@@ -41,18 +41,24 @@ async def flip_store_bit(context: Context) -> None:
 
 
 async def _restore_damaged_backup(process: Process, source: Path, random: Random) -> None:
-    def read_data() -> list[bytes]:
-        return [path.read_bytes() for path in _list_data_files(process.directory / "data")]
+    """Probe that a restore changes nothing, or writes the same segments as from `source`."""
+    directory, run_command = process.directory, process.environment.run_command
+
+    def read_data(pattern: str) -> list[bytes]:
+        return [path.read_bytes() for path in sorted((directory / "data").glob(pattern))]
 
     copy = shutil.copytree(source, source.with_name(f"damaged-{source.name}"))
-    segment = max(copy.glob("segment-*"), key=lambda path: path.stat().st_size)
-    _flip_bits([segment], 1, random)
-    data = read_data()
-    await process.environment.run_command(
-        process.role, "restore", process.directory, copy, check=False
-    )
-    subject = f"the data is unchanged after a restore from {copy}"
-    process.add_record("probe", subject=subject, expected=True, actual=read_data() == data)
+    _flip_bits([max(copy.glob("segment-*"), key=lambda path: path.stat().st_size)], 1, random)
+    previous_data = read_data("*")
+    try:
+        await run_command(process.role, "restore", directory, copy)
+    except RuntimeError:
+        subject, is_equal = f"refusing {copy} changes nothing", read_data("*") == previous_data
+    else:
+        segments = read_data("segment-*")
+        await run_command(process.role, "restore", directory, source)
+        subject, is_equal = f"{copy} restores the same rows", read_data("segment-*") == segments
+    process.add_record("probe", subject=subject, expected=True, actual=is_equal)
 
 
 def _list_data_files(directory: Path) -> list[Path]:
