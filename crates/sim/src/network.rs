@@ -11,13 +11,10 @@ use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{Digest, Frame, Instant, PublicKey};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::machine::Liveness;
+use zoweave_runtime::network::{KEEPALIVE_INTERVAL, MAX_SILENT_INTERVALS, TCP_PROBE_DELAY};
 
 use crate::Host;
 
-// These have the values of the real link layer.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_SILENT_INTERVALS: u32 = 4;
-const TCP_PROBE_DELAY: Duration = Duration::from_mins(1);
 /// Background frames are delayed this many times as long as bulk frames, which thus overtake them.
 const BACKGROUND_DELAY_FACTOR: u32 = 8;
 

@@ -1,11 +1,11 @@
 //! One hub or node process with its disk and its clocks. It does the job of the server's driver.
 
 use std::fmt::Debug;
-use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::{Instant, Now, PublicKey, Timestamp};
 use zoweave_runtime::alerts::AlertLog;
+use zoweave_runtime::driver::{LAZY_SYNC_DELAY, STOP_TIMEOUT, SUSPENSION_THRESHOLD};
 use zoweave_runtime::machine::{Runner, Step};
 use zoweave_runtime::store::{CommitNumber, MemoryDisk, Snapshot};
 use zoweave_runtime::{Input, LinkId, Machine, Output, RequestId};
@@ -13,11 +13,6 @@ use zoweave_runtime::{Input, LinkId, Machine, Output, RequestId};
 use crate::network::Packet;
 use crate::world::World;
 use crate::{Host, Observation};
-
-// These have the values of the real driver.
-const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
-const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A machine whose timeout is already due after this many steps in a row is in a busy loop.
 const MAX_IMMEDIATE_STEP_COUNT: u32 = 20_000;

@@ -36,9 +36,9 @@ pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
 /// How often the driver checks the clocks and the free disk space, and reseeds the generator.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long writes that no output waits for may stay unsynced, so that they share a later sync.
-const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
+pub const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
 /// How long the machine may take to stop. It bounds its own waits to less.
-const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+pub const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long the last frames may take to leave after the machine has stopped.
 const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -25,15 +25,15 @@ use crate::LinkId;
 use crate::machine::Liveness;
 
 /// An active end sends one keepalive per interval, and a passive end at most one.
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The keepalives of this many links take under a millisecond.
 const KEEPALIVE_GROUP_SIZE: u64 = 32;
 /// Spreads the groups of 8,000 links over the interval.
 const KEEPALIVE_GROUP_SPACING: Duration = Duration::from_millis(20);
 /// Intervals are counted, not timed, so that a pause of this process does not count against a peer.
-const MAX_SILENT_INTERVALS: u32 = 4;
+pub const MAX_SILENT_INTERVALS: u32 = 4;
 /// How long a passive link is unused before the kernel probes it. It also keeps NAT mappings alive.
-const TCP_PROBE_DELAY: Duration = Duration::from_mins(1);
+pub const TCP_PROBE_DELAY: Duration = Duration::from_mins(1);
 /// How long a closing link may take to deliver its queued frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The size of one socket read or write.

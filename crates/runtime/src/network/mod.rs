@@ -24,6 +24,7 @@ use zoweave_protocol::{Frame, InvitationId, PublicKey, SigningKey};
 
 pub(crate) use self::buffer_limits::MAX_INVITATION_BUFFER_BYTES;
 pub use self::client::{ClientLink, LinkClosed, ReplyError};
+pub use self::connection::{KEEPALIVE_INTERVAL, MAX_SILENT_INTERVALS, TCP_PROBE_DELAY};
 use self::error::ConnectionError;
 use self::handshake::Origin;
 pub(crate) use self::listener::LinkListener;
