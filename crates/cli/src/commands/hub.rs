@@ -200,7 +200,7 @@ fn format_status(status: &HubStatus) -> String {
         ("federation version", status.federation_version.to_string()),
         ("alerts", status.alert_count.to_string()),
     ];
-    let header = ["PEER", "COSIGNER", "LINK", "CLOCK OFFSET"].map(String::from);
+    let header = ["PEER", "COSIGNER", "LINK", "CLOCK OFFSET"];
     let peers = status.peers.iter().map(|peer| {
         [
             peer.name.clone(),
@@ -210,5 +210,5 @@ fn format_status(status: &HubStatus) -> String {
         ]
     });
     let summary = format_table(summary.map(|(label, value)| [label.to_owned(), value]));
-    format!("{summary}\n\n{}", format_table([header].into_iter().chain(peers)))
+    format!("{summary}\n\n{}", format_rows(header, peers))
 }

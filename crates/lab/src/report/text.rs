@@ -20,6 +20,20 @@ macro_rules! build_row {
 impl Report {
     /// Returns the tables that have a data row.
     pub(super) fn build_tables(&self) -> Vec<Table> {
+        let tables = [
+            self.build_promise_table(),
+            self.build_message_table(),
+            self.build_task_table(),
+            self.build_duration_table(),
+            self.build_alert_table(),
+            self.build_forgery_table(),
+            self.build_resource_table(),
+            self.build_expectation_table(),
+        ];
+        tables.into_iter().filter(|table| table.len() > 1).collect()
+    }
+
+    fn build_promise_table(&self) -> Table {
         let mut promises = vec![build_row!["promise", "violations", "checked"]];
         for ((promise, violations), subject) in self.violations.iter().zip(PROMISE_SUBJECTS) {
             promises.push(build_row![
@@ -28,6 +42,10 @@ impl Report {
                 self.checked[promise]
             ]);
         }
+        promises
+    }
+
+    fn build_message_table(&self) -> Table {
         let mut messages = vec![build_row![
             "traffic",
             "scheduled",
@@ -37,14 +55,6 @@ impl Report {
             "per second",
             "failed"
         ]];
-        let mut tasks = vec![build_row!["tasks", "completed", "failed"]];
-        let mut durations = vec![build_row!["milliseconds", "count", "p50", "p99", "max"]];
-        let mut add_duration = |name: &str, Percentiles { count, p50, p99, max }| {
-            if count > 0 {
-                let [p50, p99, max] = [p50, p99, max].map(format_milliseconds);
-                durations.push(build_row![name, count, p50, p99, max]);
-            }
-        };
         for (name, traffic) in &self.traffic {
             let name = name.escape_debug();
             messages.push(build_row![
@@ -56,6 +66,14 @@ impl Report {
                 format!("{:.1}", traffic.delivered_per_second),
                 format_counts(&traffic.failed),
             ]);
+        }
+        messages
+    }
+
+    fn build_task_table(&self) -> Table {
+        let mut tasks = vec![build_row!["tasks", "completed", "failed"]];
+        for (name, traffic) in &self.traffic {
+            let name = name.escape_debug();
             if traffic.tasks.completed > 0 || !traffic.tasks.failed.is_empty() {
                 tasks.push(build_row![
                     name,
@@ -63,6 +81,20 @@ impl Report {
                     format_counts(&traffic.tasks.failed)
                 ]);
             }
+        }
+        tasks
+    }
+
+    fn build_duration_table(&self) -> Table {
+        let mut durations = vec![build_row!["milliseconds", "count", "p50", "p99", "max"]];
+        let mut add_duration = |name: &str, Percentiles { count, p50, p99, max }| {
+            if count > 0 {
+                let [p50, p99, max] = [p50, p99, max].map(format_milliseconds);
+                durations.push(build_row![name, count, p50, p99, max]);
+            }
+        };
+        for (name, traffic) in &self.traffic {
+            let name = name.escape_debug();
             add_duration(&format!("{name}: submit delay"), traffic.submit_delay_ms);
             add_duration(&format!("{name}: handler latency"), traffic.handler_latency_ms);
             add_duration(&format!("{name}: latency"), traffic.latency_ms);
@@ -75,10 +107,17 @@ impl Report {
         add_duration("mailbox recovery", self.mailbox_recovery_ms);
         add_duration("rotation", self.rotation_ms);
         add_duration("revocation", self.revocation_ms);
+        durations
+    }
 
+    fn build_alert_table(&self) -> Table {
         let mut alerts = vec![build_row!["alert", "agents"]];
         let raised_alerts = self.alerts.iter().filter(|(_, count)| **count > 0);
         alerts.extend(raised_alerts.map(|(name, count)| build_row![name, count]));
+        alerts
+    }
+
+    fn build_forgery_table(&self) -> Table {
         let mut forgeries =
             vec![build_row!["impersonation", "sent", "rejected", "accepted", "after revocation"]];
         let Impersonation { sent, rejected, accepted, accepted_after_revocation } =
@@ -92,12 +131,20 @@ impl Report {
                 accepted_after_revocation
             ]);
         }
+        forgeries
+    }
+
+    fn build_resource_table(&self) -> Table {
         let mut resources = vec![build_row!["processes", "CPU seconds", "peak memory", "disk"]];
         for (kind, totals) in &self.resources {
             let cpu_seconds = format!("{:.1}", totals.cpu_seconds);
             let (memory, disk) = (ByteSize(totals.peak_memory_bytes), ByteSize(totals.disk_bytes));
             resources.push(build_row![kind, cpu_seconds, memory, disk]);
         }
+        resources
+    }
+
+    fn build_expectation_table(&self) -> Table {
         let mut expectations = vec![build_row!["expectation", "min", "max", "value", "result"]];
         for result in &self.expectations {
             let [min, max] = [result.min, result.max]
@@ -111,9 +158,7 @@ impl Report {
                 verdict
             ]);
         }
-        let tables =
-            [promises, messages, tasks, durations, alerts, forgeries, resources, expectations];
-        tables.into_iter().filter(|table| table.len() > 1).collect()
+        expectations
     }
 
     pub(super) fn format_verdict(&self) -> String {
