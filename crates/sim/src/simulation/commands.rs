@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use zoweave_client::types::{
-    Address, AgentInfo, AgentState, ApiError, BatchResults, IdentityInfo, OpenTaskRequest, Outcome,
-    RotateAgentsRequest, RotateRequest, SendRequest, TaskInfo,
+    Address, AgentInfo, AgentState, ApiError, BatchResults, IdentityInfo, NodeStatus,
+    OpenTaskRequest, Outcome, RotateAgentsRequest, RotateRequest, SendRequest, TaskInfo,
 };
-use zoweave_node::command::{IdentityCommand, PinsCommand, TasksCommand};
+use zoweave_hub::status::HubStatus;
+use zoweave_node::command::{IdentityCommand, MonitoringCommand, PinsCommand, TasksCommand};
+use zoweave_node::statistics::{NodeStatistics, QueueSizes};
 use zoweave_node::{Command, Reply};
 use zoweave_protocol::{AgentId, MessageId, Name, Payload, TaskId};
 use zoweave_runtime::RequestId;
@@ -83,6 +85,24 @@ impl Simulation {
         self.hubs[hub].submit_command(&mut self.world, request, command);
         self.wait_until(|simulation| simulation.hub_replies.contains_key(&request));
         self.hub_replies.remove(&request).flatten().expect("the hub is running")
+    }
+
+    #[track_caller]
+    pub fn get_hub_status(&mut self, hub: usize) -> Box<HubStatus> {
+        match self.call_hub(hub, zoweave_hub::Command::GetStatus) {
+            zoweave_hub::Reply::Status(status) => status,
+            reply => panic!("hub {hub} returned {reply:?} instead of its status"),
+        }
+    }
+
+    #[track_caller]
+    pub fn get_node_status(&mut self, node: usize) -> NodeStatus {
+        self.call_node(node, IdentityCommand::GetStatus)
+    }
+
+    #[track_caller]
+    pub fn get_queue_sizes(&mut self, node: usize) -> QueueSizes {
+        self.call_node::<Box<NodeStatistics>>(node, MonitoringCommand::GetStatistics).queues
     }
 
     /// Creates an agent, and runs until it is attached or a minute has passed.

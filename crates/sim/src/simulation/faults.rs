@@ -159,6 +159,18 @@ impl Simulation {
         self.world.network.set_filter(Some(Box::new(filter)), self.world.now);
     }
 
+    /// Sets a frame filter that applies `action` to the frames that `is_selected` accepts, given
+    /// their sender and receiver, and delivers all others.
+    pub fn filter_frames(
+        &mut self,
+        action: FrameAction,
+        is_selected: impl Fn(Host, Host, &Frame) -> bool + 'static,
+    ) {
+        self.set_frame_filter(move |sender, receiver, frame| {
+            if is_selected(sender, receiver, frame) { action } else { FrameAction::Deliver }
+        });
+    }
+
     /// Sends `frame` on each open link from `sender` to `receiver`, without the sender's machine.
     pub fn inject_frame(&mut self, sender: Host, receiver: Host, frame: impl Into<Frame>) {
         let frame = frame.into();

@@ -20,11 +20,7 @@ fn start_with_exhausted_quota() -> (Simulation, [Agent; 2], Vec<MessageIndex>) {
     let flood =
         (0..8 * SENDER_QUOTA).map(|_| simulation.send_message(&flooder, &bob, "flood")).collect();
     simulation.run_for(2 * SECOND);
-    let zoweave_hub::Reply::Status(status) =
-        simulation.call_hub(1, zoweave_hub::Command::GetStatus)
-    else {
-        panic!("hub 1 returned no status");
-    };
+    let status = simulation.get_hub_status(1);
     assert_eq!(status.backlog.total.envelope_count, SENDER_QUOTA);
     (simulation, [flooder, bob], flood)
 }

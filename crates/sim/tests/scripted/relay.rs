@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use zoweave_hub::relay::Quotas;
-use zoweave_hub::status::HubStatus;
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
 use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer, TransferAck};
 use zoweave_protocol::{
@@ -96,19 +95,12 @@ impl Fixture {
     fn drain_mailbox(&mut self) -> Vec<(Envelope, bool)> {
         self.simulation.start_stopped_hosts();
         self.simulation.run_for(Duration::from_secs(5));
-        assert_eq!(self.get_status().backlog.total.envelope_count, 0);
+        assert_eq!(self.simulation.get_hub_status(1).backlog.total.envelope_count, 0);
         self.deliveries
             .take()
             .into_iter()
             .map(|transfer| (transfer.envelope, transfer.redelivered))
             .collect()
-    }
-
-    fn get_status(&mut self) -> Box<HubStatus> {
-        match self.simulation.call_hub(1, zoweave_hub::Command::GetStatus) {
-            zoweave_hub::Reply::Status(status) => status,
-            reply => panic!("unexpected reply {reply:?}"),
-        }
     }
 }
 
@@ -152,7 +144,7 @@ fn envelope_for_a_responsive_node_is_not_stored() {
     let envelope = fixture.build_envelope(1, 1);
     fixture.send_envelope(&envelope, false).unwrap();
     assert_eq!(fixture.drain_mailbox(), [(envelope, false)]);
-    assert_eq!(fixture.get_status().relay.stored_count, 0);
+    assert_eq!(fixture.simulation.get_hub_status(1).relay.stored_count, 0);
 }
 
 #[test]
@@ -269,7 +261,7 @@ fn abandoned_mailbox_is_emptied_at_expiry() {
     let reply = fixture.simulation.call_hub(1, zoweave_hub::Command::ListMailboxes { after: None });
     assert!(matches!(reply, zoweave_hub::Reply::Mailboxes(rows) if rows[0].0 == fixture.bob.id));
     fixture.simulation.run_for(Duration::from_mins(6));
-    assert_eq!(fixture.get_status().backlog, Default::default());
+    assert_eq!(fixture.simulation.get_hub_status(1).backlog, Default::default());
 }
 
 #[test]

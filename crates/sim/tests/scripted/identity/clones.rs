@@ -110,7 +110,7 @@ fn new_secret_defeats_an_attached_clone_that_has_the_old_one() {
     assert!(call_for_agent(&mut simulation, thief.node, build_recovery(&thief)).is_err());
     simulation.run_for(10 * SECOND);
     for (node, expected) in [(0, AgentState::Attached), (thief.node, AgentState::Conflict)] {
-        let status: NodeStatus = simulation.call_node(node, IdentityCommand::GetStatus);
+        let status = simulation.get_node_status(node);
         assert_eq!(status.agent_counts, [(expected, 21)].into());
     }
     assert_eq!(list_alert_kinds(&simulation, HUB), [AlertKind::Clone]);
@@ -120,7 +120,7 @@ fn new_secret_defeats_an_attached_clone_that_has_the_old_one() {
 fn fork_own_log() -> (Simulation, Agent, Agent) {
     let (mut simulation, alice, _) = start_with_agents();
     let clone = alice.on_node(clone_node(&mut simulation, true));
-    // The event that replaces the secret reaches no hub, and the clone signs another in its place.
+    // The event that replaces the secret reaches no hub, and the clone signs another instead.
     simulation.set_frame_filter(|sender, _, frame| match frame {
         Frame::Session(SessionFrame::Login(logins))
             if sender == NODE && logins[0].tip.sequence_number == 2 =>

@@ -14,7 +14,7 @@ use super::*;
 const IDLE_AGENT_COUNT: usize = 160;
 
 fn count_attached_agents(simulation: &mut Simulation) -> usize {
-    let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
+    let status = simulation.get_node_status(0);
     status.agent_counts.get(&AgentState::Attached).map_or(0, |count| *count as usize)
 }
 
@@ -78,7 +78,7 @@ fn routine_rotations_wait_for_a_slow_hub_while_their_agents_stay_attached() {
 
     cosigners.iter().for_each(|&cosigner| simulation.resume_host(cosigner));
     simulation.wait_for_reply(rotation);
-    let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
+    let status = simulation.get_node_status(0);
     assert_eq!(status.rotating_agent_count, 0);
     assert!(list_agents(&mut simulation, 0).iter().all(|agent| agent.tip.sequence_number == 1));
 }
@@ -112,9 +112,8 @@ fn bulk_rotation_detaches_few_agents_and_lets_another_node_pass() {
 fn rotations_whose_grant_was_lost_are_requested_again_on_the_next_link() {
     let mut simulation = Simulation::start(Options::default());
     create_agents(&mut simulation, 10);
-    simulation.set_frame_filter(|_, _, frame| match frame {
-        Frame::Session(SessionFrame::GrantLogins { .. }) => FrameAction::Drop,
-        _ => FrameAction::Deliver,
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+        matches!(frame, Frame::Session(SessionFrame::GrantLogins { .. }))
     });
     let rotation = submit_rotation_of_all(&mut simulation);
     simulation.run_for(SECOND);

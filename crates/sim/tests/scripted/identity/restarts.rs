@@ -133,7 +133,7 @@ fn each_agent_reattaches_on_its_own_link_after_a_hub_wipe() {
     simulation.start_host(HUB);
     simulation.run_for(SECOND);
 
-    let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
+    let status = simulation.get_node_status(0);
     assert_eq!(status.agent_counts, [(AgentState::Attached, 50)].into());
     assert_eq!(join_count.get(), 50);
     assert_no_alerts(&simulation);
@@ -175,7 +175,7 @@ fn idle_agent_reattaches_when_only_its_own_link_closes() {
         simulation.inject_frame(HUB, NODE, SessionFrame::Leave);
         simulation.run_for(SECOND);
 
-        let status: NodeStatus = simulation.call_node(0, IdentityCommand::GetStatus);
+        let status = simulation.get_node_status(0);
         assert_eq!(status.agent_counts, [(AgentState::Attached, 2)].into());
     }
 }

@@ -11,7 +11,7 @@ use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 use super::support::*;
 
 pub(super) fn get_status(simulation: &mut Simulation, hub: usize) -> BroadcastStatus {
-    get_hub_status(simulation, hub).broadcast
+    simulation.get_hub_status(hub).broadcast
 }
 
 #[track_caller]
@@ -44,7 +44,7 @@ fn rotation_passes_a_dead_a_paused_or_a_dishonest_parent() {
         |simulation| simulation.stop_host(PARENT, StopKind::Kill),
         |simulation| simulation.pause_host(PARENT),
         |simulation| {
-            filter_frames(simulation, FrameAction::Drop, |sender, _, frame| {
+            simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
                 use BroadcastFrame::{Fetched, Publish};
                 sender == PARENT && matches!(frame, Frame::Broadcast(Publish(_) | Fetched { .. }))
             });
@@ -71,7 +71,7 @@ fn one_cosigner_publishes_for_a_dead_or_dishonest_home_hub() {
         if is_dead {
             simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
         }
-        filter_frames(&mut simulation, FrameAction::Drop, |sender, _, frame| {
+        simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
             sender == Host::Hub(ALICE_HUB) && matches!(frame, Frame::Broadcast(_))
         });
 
@@ -86,7 +86,7 @@ fn one_cosigner_publishes_for_a_dead_or_dishonest_home_hub() {
 fn cosigner_publishes_a_rotation_that_it_stored_before_a_crash() {
     let (mut simulation, alice, bob) = start_federation();
     exchange_message(&mut simulation, &alice, &bob);
-    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
     let event = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
 
     simulation.show_events(3, vec![event]);
@@ -109,7 +109,7 @@ fn restored_hub_delivers_nothing_until_it_has_merged_the_rotations() {
     simulation.restore_host(Host::Hub(BOB_HUB), &backup);
     transfer_envelope(&mut simulation, envelope);
     simulation.run_for(10 * SECOND);
-    filter_frames(&mut simulation, FrameAction::Drop, |_, _, frame| {
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
         matches!(frame, Frame::Broadcast(BroadcastFrame::Fetched { .. }))
     });
     simulation.heal_partitions();
@@ -123,7 +123,7 @@ fn restored_hub_delivers_nothing_until_it_has_merged_the_rotations() {
 #[test]
 fn hub_stops_waiting_for_neighbors_that_never_answer() {
     let (mut simulation, alice, bob) = start_federation();
-    filter_frames(&mut simulation, FrameAction::Drop, |_, _, frame| {
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
         matches!(frame, Frame::Broadcast(BroadcastFrame::Compared { .. }))
     });
     simulation.restart_host(Host::Hub(BOB_HUB), StopKind::Kill);
@@ -152,7 +152,7 @@ fn restored_hub_fetches_only_what_it_lacks() {
 #[test]
 fn bulletin_of_a_former_hub_reaches_every_hub() {
     let (mut simulation, alice, bob) = start_federation();
-    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
     let content = BulletinContent::Rotations(vec![corrupt_event(&inception, 1)]);
     let bulletin =
         Bulletin::sign(&content, simulation.wall_time(), &SigningKey::from_seed([3; 32]));
@@ -169,7 +169,7 @@ fn cosigner_publishes_a_rotation_whose_bulletin_is_misdated() {
     let offset = 2 * Settings::default().notice_ttl - 30 * SECOND;
     for is_backdated in [true, false] {
         let (mut simulation, alice, _) = start_federation();
-        let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+        let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
         let event = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
         simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
         let now = simulation.wall_time();
@@ -187,7 +187,7 @@ fn cosigner_publishes_a_rotation_whose_bulletin_is_misdated() {
 #[test]
 fn rotations_expire_after_twice_the_notice_ttl_and_evidence_does_not() {
     let (mut simulation, alice, bob) = start_federation();
-    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
     for agent in [&alice, &bob] {
         rotate_for_emergency(&mut simulation, agent);
     }
@@ -254,7 +254,7 @@ fn flood_is_limited_to_its_origin_and_does_not_block_an_emergency_rotation() {
         let (mut simulation, alice, bob) = start_federation();
         set_rotation_quota(&mut simulation, QUOTA_BYTES);
         let old_keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
-        let bob_inception = copy_keys(&mut simulation, &bob, BOB_HUB).log.remove(0);
+        let bob_inception = query_inception(&mut simulation, &bob, BOB_HUB);
         for variant in 1..=40 {
             let content = BulletinContent::Rotations(vec![corrupt_event(&bob_inception, variant)]);
             publish_bulletin(&mut simulation, flooding_hub, BOB_HUB, content);

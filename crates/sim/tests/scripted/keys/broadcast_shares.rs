@@ -102,7 +102,7 @@ fn flooding_invitation_displaces_only_its_own_rotations_and_is_named_in_an_alert
 fn cosigners_distinguish_invitations_without_the_home_hub() {
     let (mut simulation, alice, _) = start_with_small_quota();
     let flooder = invite_agent(&mut simulation, ALICE_HUB);
-    let mut event = copy_keys(&mut simulation, &flooder, ALICE_HUB).log.remove(0);
+    let mut event = query_inception(&mut simulation, &flooder, ALICE_HUB);
     simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
 
     for _ in 0..FLOOD_ROTATION_COUNT {
@@ -136,7 +136,7 @@ fn hub_with_many_flooding_invitations_displaces_no_other_group() {
             FLOOD_ROTATION_COUNT / 8,
         );
     }
-    let mut event = copy_keys(&mut simulation, &dave, dave_hub).log.remove(0);
+    let mut event = query_inception(&mut simulation, &dave, dave_hub);
     simulation.stop_host(Host::Hub(dave_hub), StopKind::Kill);
 
     // No cosigner publishes this early for a connected home hub.
@@ -175,7 +175,7 @@ fn thief_of_a_signing_key_cannot_charge_the_agent_to_a_used_share() {
     let (mut simulation, alice, _) = start_with_small_quota();
     let flooder = invite_agent(&mut simulation, ALICE_HUB);
     exhaust_shares(&mut simulation, &flooder);
-    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
     simulation.stop_host(Host::Node(0), StopKind::Graceful);
     let backup = simulation.take_backup(Host::Node(0));
     let thief = simulation.clone_node(0, &backup, false);
@@ -214,7 +214,7 @@ fn invitation_that_forks_its_agents_displaces_no_other_evidence() {
     agents.push(alice);
 
     for agent in &agents {
-        let inception = copy_keys(&mut simulation, agent, ALICE_HUB).log.remove(0);
+        let inception = query_inception(&mut simulation, agent, ALICE_HUB);
         rotate_for_emergency(&mut simulation, agent);
         simulation.show_events(ALICE_HUB, vec![build_fork(&simulation, agent, &inception)]);
         simulation.run_for(SECOND);
@@ -270,7 +270,7 @@ fn report_beyond_the_share_is_broadcast_by_the_group_of_the_forked_agent() {
     };
     let carol_hub = (0..HUB_COUNT).find(is_outside_group).unwrap();
     let carol = invite_agent(&mut simulation, carol_hub);
-    let inception = copy_keys(&mut simulation, &carol, carol_hub).log.remove(0);
+    let inception = query_inception(&mut simulation, &carol, carol_hub);
     let branches = [RotationKind::Ordinary, RotationKind::Retire]
         .map(|kind| build_rotation(&simulation, &carol, &inception, kind));
     let home = simulation.hub_id(OTHER_HUB);

@@ -31,7 +31,7 @@ fn submit_rotations(simulation: &mut Simulation, agents: &[Agent]) {
 fn burst_is_published_once_by_a_slow_home_hub_or_by_a_cosigner() {
     for action in [FrameAction::Hold, FrameAction::Drop] {
         let (mut simulation, agents) = start_with_pinned_agents();
-        filter_frames(&mut simulation, action, |sender, _, frame| {
+        simulation.filter_frames(action, |sender, _, frame| {
             sender == Host::Hub(ALICE_HUB) && matches!(frame, Frame::Broadcast(_))
         });
 

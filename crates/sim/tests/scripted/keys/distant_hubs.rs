@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use zoweave_client::types::RotateRequest;
-use zoweave_hub::{Command, Reply};
 use zoweave_protocol::Frame;
 use zoweave_protocol::wire::{BroadcastFrame, LookupFrame, RelayFrame};
 use zoweave_sim::{Agent, FrameAction, Host, MessageIndex, Options, Simulation, StopKind};
@@ -24,15 +23,15 @@ fn start_distant_pair() -> (Simulation, Agent, Agent, usize) {
 }
 
 fn has_link_from_alice(simulation: &mut Simulation, hub: usize) -> bool {
-    matches!(simulation.call_hub(ALICE_HUB, Command::GetStatus), Reply::Status(status)
-        if status.peers.iter().any(|peer| peer.id == simulation.hub_id(hub) && peer.is_connected))
+    let peers = simulation.get_hub_status(ALICE_HUB).peers;
+    peers.iter().any(|peer| peer.id == simulation.hub_id(hub) && peer.is_connected)
 }
 
 #[test]
 fn only_an_urgent_rotation_goes_directly_over_an_open_link() {
     for request in [RotateRequest::emergency(false), RotateRequest::default()] {
         let (mut simulation, alice, _, hub) = start_distant_pair();
-        filter_frames(&mut simulation, FrameAction::Hold, move |sender, receiver, _| {
+        simulation.filter_frames(FrameAction::Hold, move |sender, receiver, _| {
             receiver == Host::Hub(hub) && matches!(sender, Host::Hub(other) if other != ALICE_HUB)
         });
         let is_urgent = request.emergency;

@@ -85,7 +85,7 @@ fn fork_shown_to_a_partitioned_hub_is_reported_after_the_partition() {
 fn fork_in_a_bulletin_is_reported() {
     let mut fixture = Fixture::new();
     // Bob's node does not get the event, so the group alone must find the fork.
-    filter_frames(&mut fixture.simulation, FrameAction::Drop, |_, _, frame| {
+    fixture.simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
         matches!(frame, Frame::Broadcast(BroadcastFrame::LaterEvents(_)))
     });
     let content = BulletinContent::Rotations(vec![fixture.fork.clone()]);
@@ -125,7 +125,7 @@ fn fork_in_a_push_is_reported() {
 #[test]
 fn fork_in_an_envelope_is_reported_although_the_node_crashes_first() {
     let mut fixture = Fixture::new();
-    filter_frames(&mut fixture.simulation, FrameAction::Drop, |_, _, frame| {
+    fixture.simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
         matches!(frame, Frame::Broadcast(BroadcastFrame::Evidence(_)))
     });
     let keys = SenderKeys { log: vec![fixture.fork.clone()], ..fixture.keys.clone() };

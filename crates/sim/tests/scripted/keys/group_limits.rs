@@ -15,7 +15,7 @@ fn cosigner_cannot_add_logs_or_forks_to_the_group() {
     let (mut simulation, alice, _) = start_federation();
     let home = simulation.hub_id(ALICE_HUB);
     let inception = RotationSecret::from_bytes([9; 32]).build_inception("uninvited", home);
-    let alice_inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let alice_inception = query_inception(&mut simulation, &alice, ALICE_HUB);
     let rotation = build_rotation(&simulation, &alice, &alice_inception, RotationKind::Ordinary);
     simulation.stop_host(Host::Node(0), StopKind::Graceful);
     let evidence = build_foreign_evidence(home, 1);
@@ -63,7 +63,7 @@ fn cosigner_stops_serving_only_the_group_that_is_over_its_quota() {
     assert!(count_refusals(&mut simulation, COSIGNER, Limit::GroupBytes) > 0);
 
     // It refuses a rotation, so it must not sign the earlier tip either.
-    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
     let rotation = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
     assert_eq!(
         simulation.show_events(COSIGNER, vec![rotation]).outcome,
@@ -88,7 +88,7 @@ fn cosigner_stops_serving_only_the_group_that_is_over_its_quota() {
     for is_disk_full in [true, false] {
         simulation.set_disk_full(Host::Hub(COSIGNER), is_disk_full);
         simulation.run_for(30 * SECOND);
-        let status = get_hub_status(&mut simulation, COSIGNER);
+        let status = simulation.get_hub_status(COSIGNER);
         let group = status.groups.iter().find(|group| group.home == simulation.hub_id(ALICE_HUB));
         assert_eq!(group.unwrap().is_current, !is_disk_full);
     }

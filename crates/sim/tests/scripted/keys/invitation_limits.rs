@@ -87,7 +87,7 @@ fn false_events_of_another_hub_do_not_use_up_the_reads_of_a_watching_node() {
     let peers = ["bob", "carol"].map(|name| simulation.create_agent(peer_node, name));
     for peer in &peers {
         exchange_message(&mut simulation, &alice, peer);
-        let mut event = copy_keys(&mut simulation, peer, 1).log.remove(0);
+        let mut event = query_inception(&mut simulation, peer, 1);
         let versions = (0..MAX_LATER_EVENT_SPAN).flat_map(|_| {
             event = build_rotation(&simulation, peer, &event, RotationKind::Ordinary);
             [1, 2].map(|variant| corrupt_event(&event, variant))

@@ -75,7 +75,7 @@ fn pin_survives_a_restart_and_needs_no_hub() {
     rotate_for_emergency(&mut simulation, &alice);
     exchange_message(&mut simulation, &alice, &bob);
 
-    filter_frames(&mut simulation, FrameAction::Drop, |_, _, frame| {
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
         matches!(frame, Frame::Broadcast(BroadcastFrame::LaterEvents(_)))
     });
     simulation.restart_host(Host::Node(bob.node), StopKind::PowerLoss);
@@ -97,7 +97,7 @@ fn node_that_was_offline_updates_its_pins_before_it_claims() {
         simulation.rotate_agent(&alice, RotateRequest::default());
     }
     simulation.run_for(SECOND);
-    filter_frames(&mut simulation, FrameAction::Hold, |_, _, frame| {
+    simulation.filter_frames(FrameAction::Hold, |_, _, frame| {
         matches!(frame, Frame::Broadcast(BroadcastFrame::LaterEvents(_)))
     });
     simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
@@ -167,7 +167,7 @@ fn sender_is_checked_through_its_cosigners_while_its_hub_is_away() {
 #[test]
 fn rotation_that_overtakes_a_receipt_delays_nothing_and_raises_no_alert() {
     let (mut simulation, alice, bob) = start_federation();
-    filter_frames(&mut simulation, FrameAction::Hold, |_, receiver, frame| {
+    simulation.filter_frames(FrameAction::Hold, |_, receiver, frame| {
         matches!(frame, Frame::Relay(RelayFrame::Transfer(transfers))
             if receiver == Host::Node(1) && transfers[0].envelope.header.kind == EnvelopeKind::Receipt)
     });

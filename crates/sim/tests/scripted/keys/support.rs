@@ -7,8 +7,6 @@ use std::time::Duration;
 use rand::SeedableRng;
 use zoweave_client::types::{EventData, RotateRequest};
 use zoweave_hub::limits::Limit;
-use zoweave_hub::status::HubStatus;
-use zoweave_hub::{Command, Reply};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::content::MessageContent;
 use zoweave_protocol::key_log::RotationKind;
@@ -60,15 +58,8 @@ pub fn set_rotation_quota(simulation: &mut Simulation, quota_bytes: u64) {
     }
 }
 
-pub fn get_hub_status(simulation: &mut Simulation, hub: usize) -> Box<HubStatus> {
-    let Reply::Status(status) = simulation.call_hub(hub, Command::GetStatus) else {
-        panic!("hub {hub} returned no status");
-    };
-    status
-}
-
 pub fn count_refusals(simulation: &mut Simulation, hub: usize, limit: Limit) -> u64 {
-    get_hub_status(simulation, hub).refusal_counts.get(&limit).copied().unwrap_or(0)
+    simulation.get_hub_status(hub).refusal_counts.get(&limit).copied().unwrap_or(0)
 }
 
 /// Returns a hub without a node that `cosigner` cosigns for.
@@ -100,6 +91,10 @@ pub fn copy_keys(simulation: &mut Simulation, agent: &Agent, home: usize) -> Sen
     let AnswerStatus::Noticed(notice) = answer.status else { panic!("no notice in {answer:?}") };
     let keys = get_secret(simulation, agent).derive_keys(&agent.name, notice.tip.sequence_number);
     SenderKeys { log: answer.events, notice, signing_key: keys.signing_key }
+}
+
+pub fn query_inception(simulation: &mut Simulation, agent: &Agent, home: usize) -> KeyEvent {
+    copy_keys(simulation, agent, home).log.remove(0)
 }
 
 /// Signs an event after `prior` with the agent's rotation secret.
@@ -270,17 +265,6 @@ pub fn has_pin(simulation: &Simulation, node: usize, agent: &Agent, sequence_num
         matches!(event, EventData::PinAdvanced { peer, tip, .. }
             if *peer == agent.id && tip.sequence_number == sequence_number)
     })
-}
-
-/// Applies `action` to the frames that `select` picks by sender, receiver and content.
-pub fn filter_frames(
-    simulation: &mut Simulation,
-    action: FrameAction,
-    select: impl Fn(Host, Host, &Frame) -> bool + 'static,
-) {
-    simulation.set_frame_filter(move |sender, receiver, frame| {
-        if select(sender, receiver, frame) { action } else { FrameAction::Deliver }
-    });
 }
 
 /// Returns the running sum of `measure` over all frames.

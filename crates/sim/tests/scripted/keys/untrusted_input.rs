@@ -5,8 +5,7 @@ use std::sync::Arc;
 use zoweave_client::types::{
     BatchResults, CardRequest, ForAgent, Listing, MessageInfo, Outcome, RotateRequest, SendRequest,
 };
-use zoweave_node::command::{DirectoryCommand, MonitoringCommand, OutboxCommand};
-use zoweave_node::statistics::NodeStatistics;
+use zoweave_node::command::{DirectoryCommand, OutboxCommand};
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent};
 use zoweave_protocol::content::{MessageContent, TaskPart};
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
@@ -128,7 +127,7 @@ fn false_stale_verdicts_cannot_fill_the_key_log() {
 fn unsigned_padding_is_not_forwarded_with_a_bulletin() {
     const PADDING_BYTES: usize = 1 << 20;
     let (mut simulation, alice, _) = start_federation();
-    let inception = copy_keys(&mut simulation, &alice, ALICE_HUB).log.remove(0);
+    let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
     let content = BulletinContent::Rotations(vec![corrupt_event(&inception, 1)]);
     let bulletin = Bulletin::sign(&content, simulation.wall_time(), simulation.hub_key(2));
     let direct_recipients = [8 * PADDING_BYTES].into_iter().collect();
@@ -216,9 +215,8 @@ fn later_copies_cannot_exceed_the_inbox_share_of_their_sender() {
         let frame = RelayFrame::Transfer(transfers.collect());
         simulation.send_frame(link, frame);
         simulation.run_for(SECOND);
-        let statistics: Box<NodeStatistics> =
-            simulation.call_node(bob.node, MonitoringCommand::GetStatistics);
-        (statistics.queues.inbox_message_count, statistics.queues.inbox_bytes)
+        let queues = simulation.get_queue_sizes(bob.node);
+        (queues.inbox_message_count, queues.inbox_bytes)
     };
     let awaited = MessageContent::default();
     let unread = MessageContent { queue: Some("unread".parse().unwrap()), ..awaited.clone() };

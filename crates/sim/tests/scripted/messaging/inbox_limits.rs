@@ -1,8 +1,7 @@
 //! No sender or hub can make a node store so much that others are shut out.
 
 use zoweave_client::types::{Access, AccessRule, Address};
-use zoweave_node::command::{ContactsCommand, MonitoringCommand};
-use zoweave_node::statistics::NodeStatistics;
+use zoweave_node::command::ContactsCommand;
 
 use super::*;
 
@@ -17,9 +16,8 @@ fn flood_inbox(
     let request = SendRequest { queue, ..SendRequest::new(recipient.address.clone(), "flood") };
     assert_eq!(send_burst(simulation, sender, &request, count), count);
     simulation.run_for(SETTLE_TIME);
-    let statistics: Box<NodeStatistics> =
-        simulation.call_node(recipient.node, MonitoringCommand::GetStatistics);
-    statistics.queues.inbox_message_count
+    let queues = simulation.get_queue_sizes(recipient.node);
+    queues.inbox_message_count
 }
 
 #[test]

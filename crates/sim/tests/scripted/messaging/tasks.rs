@@ -206,9 +206,8 @@ fn open_task_survives_a_node_crash_while_a_restarted_hub_delays_idle_agents() {
     let (mut simulation, alice, bob) = start_pair();
     let task = start_task(&mut simulation, &bob, &alice);
     simulation.run_for(Duration::from_secs(30));
-    simulation.set_frame_filter(|_, _, frame| match frame {
-        Frame::Session(SessionFrame::GrantLogins { .. }) => FrameAction::Drop,
-        _ => FrameAction::Deliver,
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+        matches!(frame, Frame::Session(SessionFrame::GrantLogins { .. }))
     });
 
     for host in [Host::Hub(0), Host::Node(0)] {
