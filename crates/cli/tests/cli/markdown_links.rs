@@ -1,4 +1,4 @@
-//! Every relative link in the Markdown files leads to an existing file and heading.
+//! The relative links and the source paths in the Markdown files lead to existing files and headings.
 
 use std::path::{Path, PathBuf};
 
@@ -69,4 +69,19 @@ fn every_relative_link_resolves() {
         .map(|(page, link)| format!("{}: {link}", page.display()))
         .collect();
     assert!(broken_links.is_empty(), "broken links:\n{}", broken_links.join("\n"));
+}
+
+#[test]
+fn every_source_path_of_the_architecture_page_exists() {
+    let paths =
+        Vec::from_iter(parse_page("../../docs/architecture.md".as_ref()).into_iter().filter_map(
+            |event| match event {
+                Event::Code(text) if text.contains("/src/") => Some(Path::new("..").join(&*text)),
+                _ => None,
+            },
+        ));
+    assert!(!paths.is_empty());
+    for path in paths {
+        assert!(path.exists(), "{} does not exist", path.display());
+    }
 }
