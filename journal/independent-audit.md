@@ -58,7 +58,43 @@ All used the debug build on one machine with 8 cores, at a load average of 28 to
 
 A scripted move, restore and cut-off gave the lookup error before its fix, and `withheld` and then `unverifiable` after it.
 
+## The second audit
+
+After the work on speed and limits, the promises were listed again from the documents alone. That added five faults to the
+default run, two to the long runs, two experiments and nine checks. Again no run processed a message twice or out of
+order, showed a notice for an old tip, or missed a fork.
+
+| Finding | Seeds | Result |
+|---|---|---|
+| All hubs were restored to before a federation change. They stayed at version 1, although the nodes had version 4. After `notice_ttl`, all mail of the hub whose group had changed stopped, while it was ready and its agents were attached. | 102 | Open. |
+| In the same state, `federation publish` failed with "none has version 4". | 104 | Open. |
+| A task update was accepted just after a backup and never transmitted. The restored node rightly attached without a recovery, so the update was lost as `sender_restored` and the task stayed open. | 102 | P3 holds as worded. The audit's application now sends such an update again. |
+| `restore` accepted a flipped bit at 31 of 60 positions in one segment, although it claimed to verify the whole backup. | 11 | Those bytes are not restored. The runbook now says so, and the audit compares the result with that of the intact backup. |
+
+The first two need a federation change and a later restore of all hubs, which only `--duration` produces. The third
+needs a backup within milliseconds of a send, and a slow link: the mixed streams supply both.
+
+| Design question | Choice |
+|---|---|
+| Can a prompt resend be seen under load? | No: other mail, rotations and notice renewals all cause resends. It has a quiet federation of its own, which waits beside the main run until the timer is 55 s away. In three runs the message was there within 11 ms of the poll; the bound is 30 s. |
+| Does backpressure belong in the default run? | No: it starts only above 1,024 messages a second, which a busy machine may not reach. One run had 191,684 refusals. |
+| How is a missing event told from a late one? | Without a timeout. An outcome is due if it was final before the send of another message whose outcome the reader got. |
+| How are early answers made likely to be wrong? | Two cosigners miss a rotation, and are then the only current ones that the restored hub and node can reach. |
+
+One hub seemed to die while it was paused. The shell that had started the audit had exited, and a stopped member of an
+orphaned process group gets SIGHUP. The harness now reports such an exit code at once.
+
+| Code | Runs | Result |
+|---|---|---|
+| `1a42ad6` | Seeds 1, 3 to 13, and 101 to 104 with `--duration` 170 to 240; 102 twice, with `--long-faults --rate 60` | 13 of 17 passed. The others are the four findings. |
+| `b014962` | Seeds 11 and 14 to 16 | 4 of 4 passed |
+| `790206e` | Seeds 1 and 18; `--seed 17 --long-faults`; `--seed 19 --overload`; `--seed 105 --duration 160` | 5 of 5 passed |
+
+On 8 shared cores, one default run took 52 s before these additions. With them it took 73 to 80 s at best, and up to
+256 s beside four other runs and builds. Two runs confined to 2 of those cores passed in 213 and 218 s.
+
 ## Next
 
 The mutations falsify the history, not the product. Only the checks behind the findings above have been seen to fail
-against a faulty binary. The scenario lacks federation changes, clock skew and disk faults, and no hub is dishonest.
+against a faulty binary. The scenario lacks full disks and quotas, and no hub is dishonest. The resend experiment stops two
+random cosigners, which need not be those that the sender's hub has asked to watch.
