@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use zoweave_client::types::EventData;
 use zoweave_protocol::{AgentId, FailureReason, Instant, TaskId, TaskState};
 
 use super::message_model::Message;
@@ -17,6 +18,8 @@ const EXPIRY_ROUNDING_ERROR: Duration = Duration::from_millis(1);
 pub(super) struct CauseCheck {
     /// The nodes whose consumer may have lost a claim.
     interrupted_nodes: BTreeSet<usize>,
+    /// The agents that have recovered or were blocked.
+    interrupted_agents: BTreeSet<AgentId>,
     /// The tasks that an application has tried to end.
     closed_tasks: BTreeSet<TaskId>,
 }
@@ -42,6 +45,10 @@ impl Check<'_> for CauseCheck {
             Observation::ConsumerStopped { node }
             | Observation::Paused { host: Host::Node(node) } => {
                 self.interrupted_nodes.insert(node);
+            }
+            Observation::Attached { agent: id, fence: 1.., .. }
+            | Observation::NodeEvent { event: EventData::AgentState { id, .. }, .. } => {
+                self.interrupted_agents.insert(id);
             }
             _ => {}
         }
@@ -95,7 +102,8 @@ impl CauseCheck {
     }
 
     fn may_have_lost_claim(&self, model: &Model, agent: AgentId) -> bool {
-        model.may_have_recovered(agent)
+        (self.interrupted_agents.contains(&agent) && model.may_have_recovered(agent))
+            || model.is_cloned(agent)
             || model.list_nodes(agent).iter().any(|node| self.interrupted_nodes.contains(node))
     }
 }

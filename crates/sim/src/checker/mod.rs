@@ -1,7 +1,8 @@
 //! Checks promises P1 to P5, and the absence of false alerts, at every record of a history.
 //!
-//! The checks use what peers and applications saw, and what the faults did. They never ask a
-//! machine for its opinion. Where the documented limits allow a violation, [`Model`] says so.
+//! The checks use what peers and applications saw, and what the faults did. Where the documented
+//! limits allow a violation, [`Model`] says so. A hub's own report that it has caught up only ends
+//! such an exemption.
 
 mod alerts;
 mod causes;

@@ -2,7 +2,7 @@
 //!
 //! Moments are indexes into the history. Index 0 also stands for "never".
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zoweave_protocol::{
@@ -44,9 +44,10 @@ pub(crate) struct HostModel {
 
 #[derive(Default)]
 struct GroupModel {
-    /// The members that were restored and are not known to have caught up since.
-    restored_members: BTreeSet<HubId>,
-    /// When the home hub and `t` cosigners were last all among those.
+    /// The latest restore of each member that is not known to have caught up since.
+    restored_members: BTreeMap<HubId, usize>,
+    /// The latest restore of the home hub that overlapped those of `t` cosigners. The hub still holds
+    /// what it has signed since, also before it caught up on all agents.
     loss_index: usize,
     /// When two cosigners were last among those.
     double_restore_index: usize,
@@ -295,12 +296,16 @@ impl<'a> Model<'a> {
         let groups = self.federations.iter().flat_map(|federation| federation.groups());
         for group in groups.filter(|group| group.contains(hub)) {
             let model = self.groups.entry(group.home).or_default();
-            model.restored_members.insert(hub);
-            let is_home_restored = model.restored_members.contains(&group.home);
-            let cosigner_count =
-                group.cosigners.iter().filter(|hub| model.restored_members.contains(hub)).count();
-            if is_home_restored && cosigner_count >= group.threshold() {
-                model.loss_index = index;
+            model.restored_members.insert(hub, index);
+            let cosigner_count = group
+                .cosigners
+                .iter()
+                .filter(|hub| model.restored_members.contains_key(hub))
+                .count();
+            if let Some(&home_restore_index) = model.restored_members.get(&group.home)
+                && cosigner_count >= group.threshold()
+            {
+                model.loss_index = home_restore_index;
             }
             if cosigner_count >= group.cosigners.len().min(2) {
                 model.double_restore_index = index;

@@ -58,7 +58,7 @@ impl Simulation {
         self.control_host(host, |process, world| process.resume(world));
     }
 
-    /// Copies the durable rows. Writes that no output waits for become durable within about 100 ms.
+    /// Copies the durable rows. Writes that no output waits for become durable within about 1 s.
     pub fn take_backup(&mut self, host: Host) -> Backup {
         self.control_host(host, |process, world| process.hardware().take_backup(world))
     }

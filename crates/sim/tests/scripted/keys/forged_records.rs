@@ -1,15 +1,16 @@
 //! A cosigner that reports records and counters which the home hub never wrote.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use zoweave_client::types::AgentState;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
-use zoweave_protocol::wire::GroupFrame;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::wire::lookup::AnswerStatus;
-use zoweave_protocol::{Frame, OwnerTag, StateVersion};
+use zoweave_protocol::wire::session::Verdict;
+use zoweave_protocol::wire::{GroupFrame, SessionFrame};
+use zoweave_protocol::{Attachment, Epoch, Frame, InvitationId, OwnerTag, ProcessId, StateVersion};
 use zoweave_sim::{Agent, Backup, FrameAction, Host, Simulation, StopKind};
 
 use super::support::*;
@@ -119,4 +120,49 @@ fn cosigner_cannot_make_the_home_hub_withhold_notices() {
     simulation.run_for(SECOND);
     let status = simulation.query_hub(ALICE_HUB, alice.id).status;
     assert!(matches!(status, AnswerStatus::Noticed(_)), "{status:?}");
+}
+
+/// The forgery has no proof and extreme values, and reaches a current home hub during a round.
+#[test]
+fn record_from_one_cosigner_cannot_disable_an_agent_or_its_restore_detection() {
+    let last_epoch = Epoch { move_count: 0, start_number: u64::MAX, counter: u64::MAX };
+    for sequence_number in [0, u32::MAX] {
+        let (mut simulation, alice, bob) = start_federation();
+        let attachment = Attachment {
+            epoch: last_epoch,
+            process_id: ProcessId::MIN,
+            sequence_number,
+            fence: sequence_number,
+            final_version: Some(StateVersion::default()),
+            invitation: InvitationId::MIN,
+        };
+        let update = AgentUpdate::new(alice.id, simulation.get_agent_info(&alice).tip);
+        let updates = vec![AgentUpdate { record: attachment.into(), ..update }];
+        let injection_count = Rc::new(Cell::new(0));
+        let count = injection_count.clone();
+        let home = simulation.hub_id(ALICE_HUB);
+        simulation.set_frame_filter(move |sender, receiver, frame| {
+            if let Frame::Group(frame) = frame
+                && let GroupBody::Reply(reply) = &mut frame.body
+                && (sender, receiver, frame.home) == (DISHONEST_HUB, HOME, home)
+            {
+                *reply = GroupReply::Corrections(updates.clone());
+                count.update(|count| count + 1);
+            }
+            if let Frame::Session(SessionFrame::LoginReplies(replies)) = frame {
+                assert!(!matches!(replies[0].verdict,
+                    Verdict::Attached { epoch, .. } if epoch == last_epoch));
+            }
+            FrameAction::Deliver
+        });
+        simulation.create_agent(0, "starts-a-round");
+        simulation.run_for(SECOND);
+        assert!(injection_count.get() > 0);
+
+        simulation.restart_host(NODE, StopKind::Graceful);
+        simulation.run_for(SECOND);
+
+        assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 0);
+        exchange_message(&mut simulation, &alice, &bob);
+    }
 }
