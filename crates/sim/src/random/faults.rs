@@ -4,13 +4,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_node::keyring::KeyringStorage;
-use zoweave_protocol::wire::GroupFrame;
-use zoweave_protocol::wire::group::{GroupBody, GroupRequest};
-use zoweave_protocol::{AgentId, Frame, RotationSecret};
+use zoweave_protocol::{AgentId, RotationSecret};
 
 use super::Driver;
 use super::profile::choose_weighted;
-use crate::{Backup, ConsumerMode, FrameAction, Host, Observation, StopKind};
+use crate::{Backup, ConsumerMode, Host, Observation, StopKind};
 
 const MAX_CLONE_COUNT: usize = 2;
 
@@ -71,9 +69,7 @@ impl Driver {
         let probability = self.choose_item(&[0.6, 1.0]);
         for host in (0..self.simulation.hub_count()).map(Host::Hub) {
             if self.rng.random_bool(probability) {
-                let mut states = self.simulation.list_disk_states(host).into_iter();
-                let backup = states.rfind(|state| state.history_length <= history_length);
-                self.restore_host(host, &backup.unwrap_or_default());
+                self.restore_host_to_index(host, history_length);
             }
         }
     }
@@ -89,6 +85,16 @@ impl Driver {
         let backup = self.choose_backup(Host::Node(node));
         self.restore_host(Host::Node(node), &backup);
         self.stop_host(Host::Hub(self.find_home_hub(node)));
+    }
+
+    /// Restores a node, and its home hub to no later moment, so that only the cosigners can detect it.
+    pub(super) fn restore_node_and_hub(&mut self) {
+        let node = self.choose_node();
+        let backup = self.choose_backup(Host::Node(node));
+        self.restore_host(Host::Node(node), &backup);
+        let earlier_length = self.rng.random_range(..=backup.history_length);
+        let history_length = self.choose_item(&[0, earlier_length, backup.history_length]);
+        self.restore_host_to_index(Host::Hub(self.find_home_hub(node)), history_length);
     }
 
     /// Brings back the data that one of the last restores replaced.
@@ -159,27 +165,6 @@ impl Driver {
         let delay = Duration::from_millis(1 << self.rng.random_range(8..15));
         self.simulation.delay_frames(sender, receiver, delay);
         self.simulation.reset_links(sender, receiver);
-    }
-
-    /// For the rest of the run, hubs drop group requests, as they do when their queues are full. The
-    /// last hub falls behind, and no pull of hub 0 ends. So after a restore it serves agents one by
-    /// one, as only a large hub would otherwise.
-    pub(super) fn overload_group_members(&mut self) {
-        let lagging_hub = Host::Hub(self.simulation.hub_count() - 1);
-        let do_others_drop_reads: bool = self.rng.random();
-        self.simulation.set_frame_filter(move |sender, receiver, frame| {
-            let Frame::Group(GroupFrame { body: GroupBody::Request(request), .. }) = frame else {
-                return FrameAction::Deliver;
-            };
-            let is_dropped = match request {
-                GroupRequest::Fetch(_) => [Host::Hub(0), lagging_hub].contains(&sender),
-                GroupRequest::Propose(_) => receiver == lagging_hub,
-                GroupRequest::ReadLogs(_) => receiver != lagging_hub && do_others_drop_reads,
-                _ => false,
-            };
-            if is_dropped { FrameAction::Drop } else { FrameAction::Deliver }
-        });
-        self.repairs.push((u32::MAX, Repair::ClearFrameFilter));
     }
 
     /// Most steps keep all clocks within `max_clock_skew` of each other.
@@ -363,6 +348,13 @@ impl Driver {
         }
         self.simulation.request_stop(host, kind);
         self.schedule_start(host, (kind == StopKind::Graceful).into());
+    }
+
+    /// Restores the state that the disk had when the history had `history_length` records.
+    fn restore_host_to_index(&mut self, host: Host, history_length: usize) {
+        let mut states = self.simulation.list_disk_states(host).into_iter();
+        let backup = states.rfind(|state| state.history_length <= history_length);
+        self.restore_host(host, &backup.unwrap_or_default());
     }
 
     fn restore_host(&mut self, host: Host, backup: &Backup) {

@@ -9,7 +9,7 @@ use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply};
 use zoweave_protocol::wire::lookup::Submission;
 use zoweave_protocol::wire::relay::Transfer;
-use zoweave_protocol::wire::{BroadcastFrame, GroupFrame, LookupFrame, RelayFrame};
+use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame};
 use zoweave_protocol::{
     AgentId, Credentials, EnvelopeHeader, EnvelopeKind, Frame, KeyEvent, KeyState, MessageId,
     Notice, OwnerTag, RotationReason, RotationSecret, StateVersion, Statement, codec,
@@ -152,18 +152,6 @@ impl Driver {
                 updates.extend(forgeries.collect::<Vec<_>>());
             }
             FrameAction::Deliver
-        });
-        self.repairs.push((u32::MAX, Repair::ClearFrameFilter));
-    }
-
-    /// Stops the broadcast for the rest of the run. It spreads most events before a round does, and
-    /// P1 must hold without it.
-    pub(super) fn suppress_bulletins(&mut self) {
-        self.simulation.set_frame_filter(|_, _, frame| match frame {
-            Frame::Broadcast(BroadcastFrame::Publish(_) | BroadcastFrame::Offer(_)) => {
-                FrameAction::Drop
-            }
-            _ => FrameAction::Deliver,
         });
         self.repairs.push((u32::MAX, Repair::ClearFrameFilter));
     }

@@ -9,6 +9,7 @@ mod dishonest_home;
 mod faults;
 mod federation;
 mod forgery;
+mod frame_loss;
 mod healing;
 mod profile;
 mod sweep;
@@ -28,6 +29,7 @@ use zoweave_runtime::LinkId;
 
 use self::dishonest_home::DishonestHome;
 use self::faults::Repair;
+use self::frame_loss::FrameLoss;
 use self::profile::{Action, Profile, Trigger, Wait};
 pub use self::sweep::{Sweep, SweepReport};
 use crate::checker::{Property, Violation};
@@ -79,6 +81,7 @@ struct Driver {
     federations: Vec<Federation>,
     forks: Vec<Vec<KeyEvent>>,
     dishonest_home: Option<DishonestHome>,
+    frame_loss: FrameLoss,
     /// Each active fault's repair, and how many more actions precede it.
     repairs: Vec<(u32, Repair)>,
     /// The disk states of each host at the start of each action.
@@ -114,6 +117,7 @@ impl Driver {
             federations: Vec::new(),
             forks: Vec::new(),
             dishonest_home: None,
+            frame_loss: FrameLoss::default(),
             repairs: Vec::new(),
             discarded_states: Vec::new(),
             deferred_actions: Vec::new(),
@@ -124,6 +128,7 @@ impl Driver {
 
     fn run(&mut self) -> Result<(), (Property, String)> {
         self.create_agents();
+        self.profile.initial_faults.iter().for_each(|inject_fault| inject_fault(self));
         for host in self.simulation.hosts() {
             self.simulation.list_disk_states(host);
         }
@@ -166,6 +171,9 @@ impl Driver {
             config.inbox_capacity = self.profile.inbox_capacity;
         }
         self.simulation.start_stopped_hosts();
+        if self.profile.has_initial_lag {
+            self.overload_cosigner();
+        }
         for (index, &node) in self.profile.agent_nodes.iter().enumerate() {
             self.agents.push(self.simulation.create_agent(node, &format!("agent{index}")));
         }
