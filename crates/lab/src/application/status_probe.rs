@@ -4,6 +4,8 @@
 
 use std::sync::Arc;
 
+use zoweave_client::types::AgentState;
+
 use super::Application;
 use crate::check::STATUS_PROBE_LEAD_TIME;
 use crate::history::{Change, convert_to_time};
@@ -15,8 +17,10 @@ impl Application {
             let probe_time = convert_to_time(step.at) - STATUS_PROBE_LEAD_TIME;
             if step.processes.contains(&process.key) && probe_time >= recorder.now() {
                 recorder.sleep_until(probe_time).await;
-                if process.client.get_status().await.is_ok_and(|status| !status.ready) {
-                    recorder.record_change(process.key, Change::Attaching);
+                if let Ok(status) = process.client.get_status().await
+                    && let Some(&agent_count) = status.agent_counts.get(&AgentState::Attaching)
+                {
+                    recorder.record_change(process.key, Change::Attaching { agent_count });
                 }
             }
         }

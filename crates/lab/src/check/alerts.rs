@@ -13,8 +13,8 @@ use crate::report::{Category, compute_timeline_interval};
 
 /// How long a node and its hub's group must be unimpaired for an attach or a detach to be complete.
 const SETTLING_TIME: Time = 5 * SECOND;
-/// Replaces [`SETTLING_TIME`] for a node that was seen to be attaching, as at a very large hub.
-const MAX_REATTACHMENT_TIME: Time = 30 * SECOND;
+/// Extends [`SETTLING_TIME`] for a node that was seen to be attaching, for each agent of its hub.
+const ATTACH_TIME_PER_AGENT: Time = SECOND / 1000;
 /// How long before a node's planned fault the lab reads its status.
 pub const STATUS_PROBE_LEAD_TIME: Time = SECOND / 2;
 /// A process that was suspended for longer acts as if it had restarted.
@@ -57,6 +57,8 @@ struct Explainer<'a> {
     index: &'a Index<'a>,
     /// When each original node was first cloned.
     clone_times: HashMap<u32, Time>,
+    /// The node, the time and the agent of each `unconfirmed` alert that a node raised.
+    unconfirmed_alerts: BTreeSet<(u32, Time, u32)>,
 }
 
 impl<'a> Explainer<'a> {
@@ -71,7 +73,17 @@ impl<'a> Explainer<'a> {
                 *time = rollback.stopped.min(*time);
             }
         }
-        Self { index, clone_times }
+        let unconfirmed_alerts = index.lines.iter().filter_map(|line| match line.record {
+            Record::Alert(Alert {
+                kind: AlertKind::Unconfirmed,
+                process: ProcessKey::Node(node),
+                time,
+                agent,
+                ..
+            }) => Some((node, time, agent?)),
+            _ => None,
+        });
+        Self { index, clone_times, unconfirmed_alerts: unconfirmed_alerts.collect() }
     }
 
     fn is_explained(&self, alert: &Alert) -> bool {
@@ -119,6 +131,21 @@ impl<'a> Explainer<'a> {
         outages
     }
 
+    /// Returns how long after a start of `hub` the agent may have been unattached at `stop_time`.
+    fn compute_attach_time(&self, agent: u32, hub: u32, stop_time: Time) -> Time {
+        let (topology, node) = (self.index.topology, self.index.topology.find_node(agent));
+        let faults = self.index.faults.get_node(node);
+        let mut stop_times = faults.list_restarts(MAX_SUSPENSION).map(|stop| stop.start);
+        let next_stop_time = stop_times.find(|time| *time > stop_time).unwrap_or(NEVER);
+        let alerts = self.unconfirmed_alerts.range((node, stop_time, 0)..(node, next_stop_time, 0));
+        let was_attaching = faults.attaching_counts.iter().any(|&(time, agent_count)| {
+            (stop_time - 4 * STATUS_PROBE_LEAD_TIME..=stop_time).contains(&time)
+                && alerts.clone().count() as u64 <= agent_count
+        });
+        let agent_count = if was_attaching { topology.find_hub_agents(hub).len() } else { 0 };
+        SETTLING_TIME + ATTACH_TIME_PER_AGENT * agent_count as Time
+    }
+
     /// Returns whether the node and its hub both stopped, with no time in between for the hub to
     /// write the detach or for the node to attach again.
     fn has_joint_failure(&self, agent: u32, hub: u32, time: Time) -> bool {
@@ -141,11 +168,7 @@ impl<'a> Explainer<'a> {
                     let (settled, second_stop) = if node_stop.start < hub_stop.start {
                         (group_outages.find_deadline(noticed, SETTLING_TIME), hub_stop.start)
                     } else {
-                        let probe_start = node_stop.start - 4 * STATUS_PROBE_LEAD_TIME;
-                        let was_attaching = (node_faults.attaching_times.iter())
-                            .any(|time| (probe_start..=node_stop.start).contains(time));
-                        let duration =
-                            if was_attaching { MAX_REATTACHMENT_TIME } else { SETTLING_TIME };
+                        let duration = self.compute_attach_time(agent, hub, node_stop.start);
                         (attach_outages.find_deadline(hub_stop.start, duration), node_stop.start)
                     };
                     second_stop <= settled + index.clock_error || is_group_restored()

@@ -24,8 +24,8 @@ pub(super) struct ProcessFaults {
     pub unreachable: Intervals,
     pub rollbacks: Vec<Rollback>,
     pub corruption_times: Vec<Time>,
-    /// When a node reported agents that still awaited their attach.
-    pub attaching_times: Vec<Time>,
+    /// When a node reported agents that still awaited their attach, and how many.
+    pub attaching_counts: Vec<(Time, u64)>,
     /// The time and the new offset of each change of the wall clock.
     pub clock_steps: Vec<(Time, Time)>,
 }
@@ -133,7 +133,9 @@ impl ProcessFaults {
                     faults.impaired.add_interval(time..end);
                     faults.unreachable.add_interval(time..end);
                 }
-                Change::Attaching => faults.attaching_times.push(time),
+                Change::Attaching { agent_count } => {
+                    faults.attaching_counts.push((time, agent_count))
+                }
                 Change::Corrupted => faults.corruption_times.push(time),
                 Change::Skewed { offset } => faults.clock_steps.push((time, offset)),
                 Change::Started

@@ -152,7 +152,9 @@ pub enum Change {
         recovered_event_count: u64,
     },
     /// Shortly before a planned fault, a node reported agents that still await their attach.
-    Attaching,
+    Attaching {
+        agent_count: u64,
+    },
     Paused,
     Resumed,
     Disconnected,
