@@ -4,7 +4,7 @@ use zoweave_protocol::Instant;
 use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport, GroupReport};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::federation::{FederationUpdater, read_version};
+use zoweave_runtime::federation::{FederationUpdater, build_version_reply};
 
 use crate::links::LinkRole;
 use crate::lookup::Limiter;
@@ -16,7 +16,10 @@ const HUBS_PER_TOKEN: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct FederationUpdates {
-    updater: FederationUpdater,
+    hub_updater: FederationUpdater,
+    /// After a restore of all hubs, only nodes have the later versions. They are asked separately,
+    /// so that those which do not answer cannot delay an update from a hub.
+    node_updater: FederationUpdater,
 }
 
 impl FederationUpdates {
@@ -45,14 +48,12 @@ impl FederationUpdates {
                 }
             }
             FederationFrame::Request { version } => {
-                let file = read_version(&context.io.store, version).map(Box::new);
-                let reply =
-                    file.map_or(FederationFrame::Missing { version }, FederationFrame::File);
+                let reply = build_version_reply(&context.io.store, version);
                 limiter.charge_reply(context, link, &reply);
                 context.io.send_early(link, reply);
             }
             FederationFrame::File(file) => self.apply_file(context, link, *file),
-            FederationFrame::Missing { .. } => self.updater.remove_source(link),
+            FederationFrame::Missing { .. } => self.remove_source(link),
             FederationFrame::RequestReport => {
                 context.io.send(link, FederationFrame::Report(build_report(context, witness)));
             }
@@ -62,35 +63,49 @@ impl FederationUpdates {
         }
     }
 
-    /// Only hubs count as sources, so that strangers cannot delay an update by not answering.
+    /// Strangers are no sources, so that they cannot delay an update by not answering.
     pub fn handle_peer_version(&mut self, context: &mut Context, link: LinkId, version: u32) {
-        if let Some(LinkRole::InboundHub(_) | LinkRole::OutboundHub(_)) =
-            context.links.get_role(link)
-        {
-            self.updater.handle_announcement(context.federation, link, version);
-            if version > context.federation.version() {
-                context.emit(Event::FederationAnnounced { version });
+        match context.links.get_role(link) {
+            Some(LinkRole::InboundHub(_) | LinkRole::OutboundHub(_)) => {
+                self.hub_updater.handle_announcement(context.federation, link, version);
+                if version > context.federation.version() {
+                    context.emit(Event::FederationAnnounced { version });
+                }
             }
+            Some(LinkRole::Node) => {
+                self.node_updater.handle_announcement(context.federation, link, version);
+            }
+            Some(LinkRole::Stranger) | None => {}
         }
     }
 
     pub fn handle_event(&mut self, event: &Event) {
         if let Event::LinkClosed { link } = *event {
-            self.updater.remove_source(link);
+            self.remove_source(link);
         }
     }
 
     pub fn flush(&mut self, context: &mut Context) {
-        self.updater.flush(context.io, context.federation);
+        self.hub_updater.flush(context.io, context.federation);
+        self.node_updater.flush(context.io, context.federation);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.updater.next_timeout()
+        self.hub_updater.next_timeout().into_iter().chain(self.node_updater.next_timeout()).min()
+    }
+
+    fn remove_source(&mut self, link: LinkId) {
+        self.hub_updater.remove_source(link);
+        self.node_updater.remove_source(link);
     }
 
     fn apply_file(&mut self, context: &mut Context, link: LinkId, file: FederationFile) {
         let version = file.version;
-        match self.updater.apply_file(&mut context.io.store, context.federation, file) {
+        let updater = match context.links.get_role(link) {
+            Some(LinkRole::Node) => &mut self.node_updater,
+            _ => &mut self.hub_updater,
+        };
+        match updater.apply_file(&mut context.io.store, context.federation, file) {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => return context.reject_link(link, error.to_string()),

@@ -1,4 +1,4 @@
-//! Receives new versions of the federation file from hubs.
+//! Receives new versions of the federation file from hubs, and returns them to a restored hub.
 //!
 //! The home hub normally supplies them. While it is unreachable, perhaps because its address has
 //! changed, the node asks another hub from time to time.
@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use zoweave_protocol::Instant;
+use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::{FederationFrame, Hello};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::federation::FederationUpdater;
+use zoweave_runtime::federation::{FederationUpdater, build_version_reply};
 
 use crate::links::dial_hub;
 use crate::{Context, Event};
@@ -23,16 +24,26 @@ pub(crate) struct FederationUpdates {
     poll_at: Option<Instant>,
     /// A link to another hub, whose hello names its version.
     poll_link: Option<LinkId>,
+    /// The links whose hello named an earlier version than this node has.
+    outdated_links: HashSet<LinkId>,
 }
 
 impl FederationUpdates {
     pub fn start(context: &Context) -> Self {
         let poll_at = Some(context.io.now.monotonic + POLL_INTERVAL);
-        Self { updater: FederationUpdater::default(), poll_at, poll_link: None }
+        Self {
+            updater: FederationUpdater::default(),
+            poll_at,
+            poll_link: None,
+            outdated_links: HashSet::default(),
+        }
     }
 
     pub fn handle_hello(&mut self, context: &Context, link: LinkId, hello: Hello) {
         self.updater.handle_announcement(context.federation, link, hello.federation_version);
+        if hello.federation_version < context.federation.version() {
+            self.outdated_links.insert(link);
+        }
     }
 
     pub fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: FederationFrame) {
@@ -48,12 +59,16 @@ impl FederationUpdates {
                     self.updater.remove_source(link);
                 }
             }
+            FederationFrame::Request { version } if self.outdated_links.contains(&link) => {
+                context.io.send_early(link, build_version_reply(&context.io.store, version));
+            }
             _ => self.updater.remove_source(link),
         }
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId) {
         self.updater.remove_source(link);
+        self.outdated_links.swap_remove(&link);
         self.poll_link.take_if(|poll_link| *poll_link == link);
     }
 
@@ -61,6 +76,10 @@ impl FederationUpdates {
         if let Event::PrimaryLinkChanged { link } = event {
             self.poll_at = link.is_none().then(|| context.io.now.monotonic + POLL_INTERVAL);
             self.close_poll_link(context);
+            if let Some(link) = link.filter(|link| self.outdated_links.contains(link)) {
+                let version = context.federation.version();
+                context.io.send_early(link, FederationFrame::Announce { version });
+            }
         }
     }
 

@@ -7,11 +7,11 @@ use crate::{Digest, HubId};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum FederationFrame {
-    /// From a hub that has applied a later version than its hello named.
+    /// From a hub that has applied a later version than its hello named, or from a node whose hub is behind.
     Announce {
         version: u32,
     },
-    /// From anyone to a hub. Answered by `File`, or by `Missing`.
+    /// To a hub, or to a node that has announced. Answered by `File`, or by `Missing`.
     Request {
         version: u32,
     },

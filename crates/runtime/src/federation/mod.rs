@@ -55,6 +55,12 @@ pub fn read_version(store: &Store, version: u32) -> Option<FederationFile> {
     store.get(&VERSIONS, &version)
 }
 
+/// Returns the answer to [`FederationFrame::Request`].
+pub fn build_version_reply(store: &Store, version: u32) -> FederationFrame {
+    let file = read_version(store, version).map(Box::new);
+    file.map_or(FederationFrame::Missing { version }, FederationFrame::File)
+}
+
 impl FederationUpdater {
     /// The peer on `link` has `version`, according to its hello or an announcement.
     pub fn handle_announcement(&mut self, federation: &Federation, link: LinkId, version: u32) {
@@ -75,7 +81,6 @@ impl FederationUpdater {
         }
         *federation = federation.verify_successor(file)?;
         store.put(&VERSIONS, &federation.version(), federation.file());
-        self.sources.retain(|_, version| *version > federation.version());
         self.request = None;
         tracing::info!(version = federation.version(), "applied a new federation version");
         Ok(true)
@@ -92,6 +97,7 @@ impl FederationUpdater {
         if self.request.is_some_and(|(_, deadline)| deadline > now) {
             return;
         }
+        self.sources.retain(|_, version| *version > federation.version());
         let first_link = self.request.map_or(LinkId(0), |(link, _)| LinkId(link.0 + 1));
         let source = self.sources.range(first_link..).chain(&self.sources).next();
         self.request = source.map(|(&link, _)| (link, now + REQUEST_TIMEOUT));

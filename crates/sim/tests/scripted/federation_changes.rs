@@ -205,3 +205,24 @@ fn advance_clocks_past_notice_ttl(simulation: &mut Simulation) {
     let offset_ms = Settings::default().notice_ttl.as_millis() as i64 + 1000;
     simulation.hosts().for_each(|host| simulation.set_clock_offset(host, offset_ms));
 }
+
+#[test]
+fn hubs_that_were_all_restored_get_later_versions_from_their_nodes() {
+    let options = Options { hub_count: 8, node_hubs: vec![0, 1], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    let hubs = (0..8).map(Host::Hub);
+    let backups = Vec::from_iter(hubs.clone().map(|hub| simulation.take_backup(hub)));
+    remove_hubs(&mut simulation, &[6, 7]);
+    simulation.run_for(Duration::from_secs(1));
+
+    hubs.clone().for_each(|hub| simulation.stop_host(hub, StopKind::Kill));
+    hubs.zip(&backups).for_each(|(hub, backup)| simulation.restore_host(hub, backup));
+    simulation.run_for(Duration::from_secs(10));
+
+    for hub in 0..6 {
+        assert_eq!(fetch_report(&mut simulation, hub).version, 3);
+    }
+    let message = simulation.send_message(&alice, &bob, "after the restore");
+    simulation.assert_delivered(message);
+}
