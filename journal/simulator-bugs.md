@@ -129,15 +129,18 @@ The first 15,000 seeds passed the stricter checker. The next 40,000 also covered
 | 2 | The checker took a proposal as proof that a home hub had caught up. That ended with [catch-up per agent](catch-up-per-agent.md). |
 | 3 | Our new rule was wrong. It wanted a cause for `restored` since the agent's last recovery, but a move can wait across a recovery, and a retried task fails for any recovery within `message_ttl`. |
 
-## A removal that no seed finds
+## A second reading of the changed tests
 
-The random runs do not find the removal of `AgentReadNeedsQuorum`. A simulated hub has few agents, so its pulls end about when it
-could first serve one. We added a fault that drops group requests, then a profile that concentrates on it, and then kept a quorum alive
-under it. Traces now show a restored hub that serves agents one by one, and that reads an outdated record. Still no seed failed, in
-8,000 and then in 4 more minutes.
+We compared the tests and checkers with those of `8357f52`. Three changes had lost strictness, and we restored it:
 
-In the trace that we followed, the agent was idle, and so did not log in before the hub was current. The next thing to try is a restore
-that is always followed by a message. `LoginMarkerReplicatesWithLog` is close to the same state: its first seed is now 184,973.
+| Change | What it excused | Now |
+|---|---|---|
+| A home hub counts as restored until it is current for all agents. | Restores of `t` cosigners excused the loss of what the hub had signed since its own restore, and still held. | Only facts from before that restore count as lost. |
+| `outcome_unknown` needs a cause for a recovery. | The recovery itself no longer had to happen. | It needs both. |
+| Forgeries with a copied proof replaced the test of a record's bounds. | No test sent a current hub a record without a proof, or with the largest fence. | Both kinds are tested. |
+
+The catch-up test's limit rose from 700 to 930 bytes per log, by the size of a record proof. We measured 792, so the test still
+fails if a fifth of the logs come twice.
 
 ## Failures that were no bugs
 

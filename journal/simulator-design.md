@@ -30,6 +30,31 @@ earlier seeds had missed (simulator-bugs.md).
 Narrow subsets have a cost: `HomeHubRechecksTip` and `ColdStartNumberNeverRepeats` were found in the first 2,000 seeds
 before that change, and not in 4,000 after it.
 
+## Reaching the catch-up per agent
+
+After [that change](catch-up-per-agent.md), no seed exposed the removal of `AgentReadNeedsQuorum`, and `LoginMarkerReplicatesWithLog`
+took 184,973 seeds. A simulated hub has few agents, so its pulls end about when it could first serve one. A fault that drops group
+requests, and a profile for it, made hubs read outdated records, but still no seed failed in 8,000.
+
+We first blamed idle agents, which do not log in before the hub is current. The larger obstacle is that an outdated record is usually
+harmless: without a final version the verdict is `unconfirmed`, and the node recovers. A wrong attach needs a record with a final
+version, or none at all, at both the restored hub and the first cosigner that answers.
+
+The rows add up. Each figure counts the failing seeds when only the profile concerned is drawn.
+
+| Change | `AgentReadNeedsQuorum` | `LoginMarkerReplicatesWithLog` |
+|---|---|---|
+| Stalled pulls, a lagging cosigner, dropped log reads and dropped bulletins overlap; each had replaced the other's filter. A node is restored together with its hub. A profile for cold starts. | 0 of 300 | 1 of 400 |
+| The cosigner can lag from before the agents exist, and the hub's backup can be older than the node's, or empty. | 1 of 300 | Not measured |
+| These faults are active from the first action, the lagging cosigner always answers reads, and they are drawn again less often. | 16 of 500 | 1 of 600 |
+| The cold-start profile redraws the dropped log reads often again. | Unchanged | 6 of 1,000 |
+
+Node faults made no clear difference to the second rule: 8 of 1,000 with partitions only, and 7 with none. Among all profiles, the first
+failing seeds were then 441 and 2,726. With all rules in place, 4,000 seeds passed.
+
+As before, we tuned the driver while we knew the removals. The other profiles now get 81% of the seeds instead of 96%, so the test
+runs 1,200 seeds instead of 1,000.
+
 ## Masked removals
 
 | Removal | Masked by | What we did |
