@@ -11,7 +11,7 @@ use zoweave_client::types::{
 };
 
 use super::measure_ms;
-use super::pair::Pair;
+use super::pair::{Pair, collect_accepted};
 use crate::results::Results;
 
 const PAYLOAD_BYTES: usize = 1024;
@@ -113,8 +113,11 @@ async fn time_list_commands(session: &mut Session) -> Result<()> {
     let Pair { alice, bob, .. } = &session.pair;
     let request = OpenTaskRequest::new(bob.address.clone(), "work");
     let batch = vec![ForAgent { agent: alice.name.clone(), request }; 500];
-    for _ in 0..size / batch.len() {
-        session.pair.sender().open_tasks(&batch).await?;
+    let mut remaining_count = size;
+    while remaining_count > 0 {
+        let items = &batch[..batch.len().min(remaining_count)];
+        remaining_count -=
+            collect_accepted(session.pair.sender().open_tasks(items).await?).await?.len();
     }
     session.time_command("task list", "--node node-0", ("submitted", size)).await?;
     Ok(())

@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use tokio::task::JoinSet;
 use zoweave::local::WAIT_TIMEOUT;
 use zoweave_client::types::{
-    AgentInfo, ErrorCode, ForAgent, MessageKey, MessageState, OutcomesRequest, Payload,
-    PollRequest, SendRequest, SettleRequest, SettleStatus, Settlement, WaitCondition,
+    AgentInfo, BatchResults, ErrorCode, ForAgent, MessageKey, MessageState, OutcomesRequest,
+    Payload, PollRequest, SendRequest, SettleRequest, SettleStatus, Settlement, WaitCondition,
 };
 use zoweave_client::{Client, generate_name, to_milliseconds};
 
@@ -84,20 +84,11 @@ impl Pair {
                 ),
             };
             let batch = numbers.clone().take(compute_batch_size(size_bytes));
-            let mut is_refused = false;
-            for result in
-                self.sender().send_messages(&Vec::from_iter(batch.map(build_item))).await?
-            {
-                match result {
-                    Err(error) if error.code == ErrorCode::Backpressure => is_refused = true,
-                    result => {
-                        (last_message, numbers.start) = (Some(result?.key()), numbers.start + 1)
-                    }
-                }
-            }
-            if is_refused {
-                tokio::time::sleep(BACKPRESSURE_DELAY).await;
-            }
+            let results =
+                self.sender().send_messages(&Vec::from_iter(batch.map(build_item))).await?;
+            let outcomes = collect_accepted(results).await?;
+            numbers.start += outcomes.len();
+            last_message = outcomes.last().map(|outcome| outcome.key()).or(last_message);
         }
         last_message.context("numbers is empty")
     }
@@ -164,4 +155,14 @@ pub fn build_payload(number: usize, size_bytes: usize) -> Payload {
 
 fn compute_batch_size(size_bytes: usize) -> usize {
     (TARGET_BATCH_BYTES / size_bytes).clamp(1, MAX_BATCH_SIZE)
+}
+
+/// Returns the items that met no backpressure. If any did, it first waits for [`BACKPRESSURE_DELAY`].
+pub async fn collect_accepted<T>(mut results: BatchResults<T>) -> Result<Vec<T>> {
+    let item_count = results.len();
+    results.retain(|result| !matches!(result, Err(error) if error.code == ErrorCode::Backpressure));
+    if results.len() < item_count {
+        tokio::time::sleep(BACKPRESSURE_DELAY).await;
+    }
+    Ok(results.into_iter().collect::<Result<_, _>>()?)
 }
