@@ -66,8 +66,8 @@ order, showed a notice for an old tip, or missed a fork.
 
 | Finding | Seeds | Result |
 |---|---|---|
-| All hubs were restored to before a federation change. They stayed at version 1, although the nodes had version 4. After `notice_ttl`, all mail of the hub whose group had changed stopped, while it was ready and its agents were attached. | 102 | Open. |
-| In the same state, `federation publish` failed with "none has version 4". | 104 | Open. |
+| All hubs were restored to before a federation change. They stayed at version 1, although the nodes had version 4. After `notice_ttl`, all mail of the hub whose group had changed stopped, while it was ready and its agents were attached. | 102 | Fixed in `6fe041a`: a node announces its version to a hub that is behind, and serves it. |
+| In the same state, `federation publish` failed with "none has version 4". | 104 | The same fix. |
 | A task update was accepted just after a backup and never transmitted. The restored node rightly attached without a recovery, so the update was lost as `sender_restored` and the task stayed open. | 102 | P3 holds as worded. The audit's application now sends such an update again. |
 | `restore` accepted a flipped bit at 31 of 60 positions in one segment, although it claimed to verify the whole backup. | 11 | Those bytes are not restored. The runbook now says so, and the audit compares the result with that of the intact backup. |
 
@@ -89,6 +89,7 @@ orphaned process group gets SIGHUP. The harness now reports such an exit code at
 | `1a42ad6` | Seeds 1, 3 to 13, and 101 to 104 with `--duration` 170 to 240; 102 twice, with `--long-faults --rate 60` | 13 of 17 passed. The others are the four findings. |
 | `b014962` | Seeds 11 and 14 to 16 | 4 of 4 passed |
 | `790206e` | Seeds 1 and 18; `--seed 17 --long-faults`; `--seed 19 --overload`; `--seed 105 --duration 160` | 5 of 5 passed |
+| `6fe041a`, with all fixes | `--seed 102 --long-faults --duration 240 --rate 60`; `--seed 104 --duration 220` | 2 of 2 passed |
 
 On 8 shared cores, one default run took 52 s before these additions. With them it took 73 to 80 s at best, and up to
 256 s beside four other runs and builds. Two runs confined to 2 of those cores passed in 213 and 218 s.
