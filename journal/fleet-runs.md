@@ -34,6 +34,8 @@ Pins were flat from minute 4. Keys live for ten minutes, and the block cache fol
 as long. But the certificates of long expired notices stayed until their cache was full, at about 2 MiB per node. Every
 cache of the message path now also evicts by age. In the next run the nodes had 277, 280, 280, 282, 283 and 274 MiB in
 the two-minute intervals from minute 18; the old code, on the same machine, rose from 289 to 303 by minute 32.
+A later run was less clear: 285, 290, 290, 294, 296, 293 and 297 MiB. The live heap was flat at 107 to 118 MiB, so we
+attribute the rest to the allocator, without proof. A soak of several hours would settle it.
 `steady_state.rs` in the simulator now compares each process's heap and store after 12 and after 24 minutes.
 
 **Disk in the soak.** Between minutes 17 and 31 (of two runs), only the tables of key events and pins grew by more than
@@ -104,3 +106,18 @@ only from its sender's home hub, which spares it a signature check per envelope.
 `message_ttl` of a day instead of two minutes, they would have waited for the links.
 
 The same machines delayed the sharded check by over a minute, because every host fetches from every other.
+
+## One core per machine was too little
+
+For a second run we chose 1,000 machines with one core. A rehearsal on 40 such machines, with the same load per hub and
+all 208 rotations a second, had passed: the burst saturated them, yet its p99 was 1,260 ms. We took that for enough slack.
+It was not. The rehearsal lacked what grows with the hub count: tunnels and links to every other machine, and a lab that
+draws the whole federation's traffic on each host. Before the rotations, the median machine was 55% busy against 31%.
+
+This time we first probed all pairs with plain TCP connections. 106 machines lost many of their tunnels from that alone,
+so we ran 894 hubs on the others, with the full load. Under load, 22 more lost tunnels; the probe had probably caused
+failures rather than found bad machines. 4,938 messages expired, and the burst had a median latency of 6.5 s.
+
+92 expiries, on 64 hosts, were observed after 3 to 12 s, all during or just after the burst. We do not know whether the
+nodes or the lab were late: the history has only the lab's time of an outcome. Recording the node's time too is the first
+step. The next run should have 2 cores a machine, which costs twice the machine time, a third of it for starting them.
