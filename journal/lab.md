@@ -77,6 +77,16 @@ which failed in 4 of 8 runs on two busy cores, at 84% to 89%. The histories show
 and at the takeover, whose number follows the latency. That bound asserted speed, so it was replaced by three that do
 not. The full-size file keeps its 99.5%.
 
+## When `unconfirmed` is no false alert
+
+The checker assumed that every agent has reattached 5 s after its hub's start. A large restored hub takes up to 18 s for its
+idle agents, and a node that crashes meanwhile rightly reports `unconfirmed`. The lab now reads a node's status just before
+each planned fault.
+
+The first version allowed 30 s for any node that was not ready. A second reader found that too wide: one unattached agent
+excused all of its node's, at a hub of any size. Now the alerts may not outnumber the agents that were attaching, and the
+time grows by 1 ms per agent of the hub. That is still wider than 5 s, and the final form has had no second reader.
+
 ## Fuzzing and the wire format
 
 Strategies written per frame type would have gone stale with each change of a frame. A serde deserializer that invents

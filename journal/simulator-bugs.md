@@ -142,6 +142,17 @@ We compared the tests and checkers with those of `8357f52`. Three changes had lo
 The catch-up test's limit rose from 700 to 930 bytes per log, by the size of a record proof. We measured 792, so the test still
 fails if a fifth of the logs come twice.
 
+## A signer that has left the group
+
+The driver that reaches agent reads fails 3 of 120,000 seeds (50074245, 50088301 and 50088917 at `6fe041a`). All three have
+one course. In a group with three cosigners, a lagging one misses a round. One of the two that signed is then removed, and
+the home hub and the other are restored before the lagging one has copied the fact. Twice a wiped node did not get its agent
+back. Once a restored node repeated a recovery with the same fence, which the checker reports as P3.
+
+No member has the fact, so no larger read quorum helps. It is the known limit, with a removal in the role of a restore, and
+the guarantees now say so. The checker counts only restores. We did not widen its exemption in a hurry, so these seeds still
+fail. A remedy in the product would be to keep a leaving cosigner as a source of catch-up until the group has settled.
+
 ## Failures that were no bugs
 
 | Seed showed | Why it is allowed |
