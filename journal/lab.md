@@ -85,7 +85,8 @@ each planned fault.
 
 The first version allowed 30 s for any node that was not ready. A second reader found that too wide: one unattached agent
 excused all of its node's, at a hub of any size. Now the alerts may not outnumber the agents that were attaching, and the
-time grows by 1 ms per agent of the hub. That is still wider than 5 s, and the final form has had no second reader.
+time grows by 1 ms per agent of the hub. A third reader found that a further restart ended the count, which is fixed.
+Both judge the rule justified by the protocol, but it is wider than the old one: a count does not say which agents were attaching.
 
 ## Fuzzing and the wire format
 

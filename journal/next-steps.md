@@ -7,6 +7,7 @@ The checks are recorded in [independent-audit.md](independent-audit.md), [securi
 | Miss | What we know | Next step |
 |---|---|---|
 | 3 of 120,000 simulator seeds fail. | A fact is lost if one signer leaves the group and the others are restored ([simulator-bugs.md](simulator-bugs.md)). | Catch up from a leaving cosigner until the group has settled. Model the rest in the checker, with a second reader. |
+| The simulator's frame faults cancel each other, and its lagging cosigner always drops `Confirm`. | They share one frame filter, so some combinations are never tried. | Compose the filters, and drop `Confirm` at random. |
 | No run of the design target has passed. | With 3 cores per two hubs, 1,207 messages expired behind broken tunnels. With one core per hub, the burst saturated the machines: 4,938 expired, and 92 expiries were observed late ([fleet-runs.md](fleet-runs.md)). | Find out whether the nodes or the lab were late; `fleet/uneven` on throttled cores sometimes shows it too. Then use 500 machines with at least 3 cores, and leave out those that fail the probe of all pairs. |
 | Some runs on separate machines predate the last changes. | They are the soak, `fleet/uneven`, `fleet/machine-faults` and the hub counts on 32 cores. The last `hub-restore` on 40 machines had too little setup time. | Repeat them. Make the soak longer, since resident memory still rose by 2% in its last ten minutes. |
 | A dishonest home hub can keep its agents' emergency rotations out of the broadcast, and block their moves, by flooding. | It can invent agents, so no share protects the real ones. [security-review.md](security-review.md) has these and five smaller findings. | Let peers that pin an agent ask its cosigners. Exempt moves from the group's quota. |

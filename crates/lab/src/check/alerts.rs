@@ -132,12 +132,11 @@ impl<'a> Explainer<'a> {
     }
 
     /// Returns how long after a start of `hub` the agent may have been unattached at `stop_time`.
-    fn compute_attach_time(&self, agent: u32, hub: u32, stop_time: Time) -> Time {
+    fn compute_attach_time(&self, agent: u32, hub: u32, stop_time: Time, alert_time: Time) -> Time {
         let (topology, node) = (self.index.topology, self.index.topology.find_node(agent));
         let faults = self.index.faults.get_node(node);
-        let mut stop_times = faults.list_restarts(MAX_SUSPENSION).map(|stop| stop.start);
-        let next_stop_time = stop_times.find(|time| *time > stop_time).unwrap_or(NEVER);
-        let alerts = self.unconfirmed_alerts.range((node, stop_time, 0)..(node, next_stop_time, 0));
+        let alerts =
+            self.unconfirmed_alerts.range((node, stop_time, 0)..=(node, alert_time, u32::MAX));
         let was_attaching = faults.attaching_counts.iter().any(|&(time, agent_count)| {
             (stop_time - 4 * STATUS_PROBE_LEAD_TIME..=stop_time).contains(&time)
                 && alerts.clone().count() as u64 <= agent_count
@@ -168,7 +167,7 @@ impl<'a> Explainer<'a> {
                     let (settled, second_stop) = if node_stop.start < hub_stop.start {
                         (group_outages.find_deadline(noticed, SETTLING_TIME), hub_stop.start)
                     } else {
-                        let duration = self.compute_attach_time(agent, hub, node_stop.start);
+                        let duration = self.compute_attach_time(agent, hub, node_stop.start, time);
                         (attach_outages.find_deadline(hub_stop.start, duration), node_stop.start)
                     };
                     second_stop <= settled + index.clock_error || is_group_restored()

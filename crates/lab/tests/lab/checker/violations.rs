@@ -240,18 +240,21 @@ fn joint_failure_of_a_node_and_its_hub_explains_only_unconfirmed() {
 
 #[test]
 fn node_crash_long_after_its_hubs_explains_unconfirmed_only_if_the_node_was_attaching() {
-    let count_false_alerts = |probe_second, agent_count, crash_second| {
-        let probe = build_change(probe_second, Node(0), Change::Attaching { agent_count });
-        let alert = build_alert(crash_second + 3, Node(0), AlertKind::Unconfirmed);
-        let records =
-            [build_restart(5, Hub(0)), build_restart(crash_second, Node(0)), vec![probe, alert]];
-        let history = format_history(&records.concat()).replace("agents = 2,", "agents = 30000,");
+    let count_false_alerts = |probe_second, agent_count, crash_seconds: &[Time]| {
+        let mut records = build_restart(5, Hub(0));
+        records.push(build_change(probe_second, Node(0), Change::Attaching { agent_count }));
+        for &second in crash_seconds {
+            records.extend(build_restart(second, Node(0)));
+            records.push(build_alert(second + 3, Node(0), AlertKind::Unconfirmed));
+        }
+        let history = format_history(&records).replace("agents = 2,", "agents = 30000,");
         check_text(&history).report["false_alerts"].clone()
     };
-    assert_eq!(count_false_alerts(19, 1, 20), 0);
-    assert_eq!(count_false_alerts(19, 0, 20), 1);
-    assert_eq!(count_false_alerts(15, 1, 20), 1);
-    assert_eq!(count_false_alerts(29, 1, 30), 1);
+    assert_eq!(count_false_alerts(19, 1, &[20]), 0);
+    assert_eq!(count_false_alerts(19, 1, &[20, 40]), 1);
+    assert_eq!(count_false_alerts(19, 0, &[20]), 1);
+    assert_eq!(count_false_alerts(15, 1, &[20]), 1);
+    assert_eq!(count_false_alerts(29, 1, &[30]), 1);
 }
 
 #[test]
