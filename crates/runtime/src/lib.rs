@@ -10,6 +10,7 @@ pub mod machine;
 pub mod monitoring;
 pub mod network;
 pub mod process;
+pub mod scheduling;
 pub mod store;
 pub mod stranger;
 pub mod timers;

@@ -11,6 +11,7 @@ use zoweave_protocol::{Digest, Frame, Instant, InvitationId, Now, PublicKey};
 pub use self::runner::{Runner, Step};
 pub use self::step_tracker::StepTracker;
 use crate::monitoring::DriverStatistics;
+use crate::scheduling::StepBudget;
 use crate::store::Store;
 
 /// A deterministic state machine: it takes time from `io.now` and randomness from `io.rng`.
@@ -112,6 +113,7 @@ pub struct Io<R> {
     pub now: Now,
     pub store: Store,
     pub rng: ChaCha20Rng,
+    pub budget: StepBudget,
     /// Set while the disk is almost out of space. The machine then refuses work that adds data.
     pub is_disk_full: bool,
     /// How much more the disk takes before it counts as full, as of at most a second ago.
@@ -129,6 +131,7 @@ impl<R> Io<R> {
             now,
             store,
             rng: ChaCha20Rng::from_seed(rng_seed),
+            budget: StepBudget::default(),
             is_disk_full: false,
             usable_disk_bytes: u64::MAX,
             statistics: DriverStatistics::default(),

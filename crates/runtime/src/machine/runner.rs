@@ -1,6 +1,7 @@
 //! The step loop, and the rule that an effect becomes visible only after its cause is durable.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use zoweave_protocol::{Instant, Now};
 
@@ -70,6 +71,7 @@ impl<M: Machine> Runner<M> {
         self.live_links.clear();
         self.closing_links.clear();
         self.io.now = now;
+        self.io.budget.begin_step();
         self.io.rng = rand::SeedableRng::from_seed(rng_seed);
         self.machine = M::start(config, &mut self.io);
         if self.is_stop_requested {
@@ -85,6 +87,7 @@ impl<M: Machine> Runner<M> {
         inputs: impl IntoIterator<Item = Input<M::Command>>,
     ) -> Step<M::Reply> {
         self.io.now = now;
+        self.io.budget.begin_step();
         for input in inputs {
             match &input {
                 Input::LinkOpened { link, .. } | Input::Frame { link, .. }
@@ -126,6 +129,10 @@ impl<M: Machine> Runner<M> {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
+        if self.io.budget.has_deferred_job() {
+            // A later time than this step's, so that virtual time advances too.
+            return Some(self.io.now.monotonic + Duration::from_micros(1));
+        }
         self.machine.next_timeout()
     }
 

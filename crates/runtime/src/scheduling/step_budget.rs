@@ -1,0 +1,116 @@
+//! Limits the work of one step, so that no backlog delays the inputs that arrive meanwhile.
+//!
+//! Work is counted, not timed, which keeps the state machines deterministic.
+
+use std::ops::Add;
+
+/// CPU time, in units of roughly a microsecond.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Cost(usize);
+
+impl Cost {
+    /// Reading or writing `row_count` small rows.
+    pub const fn of_rows(row_count: usize) -> Self {
+        Self(row_count * 2)
+    }
+
+    /// Making or verifying `signature_count` signatures, or as many key exchanges.
+    pub const fn of_signatures(signature_count: usize) -> Self {
+        Self(signature_count * 40)
+    }
+
+    /// Copying, hashing or encrypting `byte_count` bytes.
+    pub const fn of_bytes(byte_count: usize) -> Self {
+        Self(byte_count.div_ceil(512))
+    }
+}
+
+impl Add for Cost {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
+    }
+}
+
+/// Names a kind of work that can span several steps.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Job(pub &'static str);
+
+/// What each job has spent in the current step.
+///
+/// Jobs run until they have spent [`Self::STEP_LIMIT`] together. Each may still spend an eighth of
+/// that, so a job that runs early in a step cannot starve a later one. The runner starts another
+/// step at once after one that deferred a job, so a job needs no timer to resume.
+#[derive(Debug, Default)]
+pub struct StepBudget {
+    job_costs: Vec<(Job, Cost)>,
+    total_cost: Cost,
+    has_deferred_job: bool,
+}
+
+impl StepBudget {
+    pub const STEP_LIMIT: Cost = Cost(8000);
+    const MIN_JOB_SHARE: Cost = Cost(Self::STEP_LIMIT.0 / 8);
+
+    /// Charges `cost` and returns true, or defers `job` to the next step. Call it only with work
+    /// at hand. The last charge may exceed the limit, so an item of any size makes progress.
+    pub fn try_charge(&mut self, job: Job, cost: Cost) -> bool {
+        let is_exhausted = self.is_exhausted(job);
+        if is_exhausted {
+            self.has_deferred_job = true;
+        } else {
+            self.charge(job, cost);
+        }
+        !is_exhausted
+    }
+
+    /// Charges work whose cost is known only afterwards, or that cannot be deferred.
+    pub fn charge(&mut self, job: Job, cost: Cost) {
+        self.total_cost = self.total_cost + cost;
+        match self.job_costs.iter_mut().find(|(charged, _)| *charged == job) {
+            Some((_, job_cost)) => *job_cost = *job_cost + cost,
+            None => self.job_costs.push((job, cost)),
+        }
+    }
+
+    pub fn is_exhausted(&self, job: Job) -> bool {
+        let has_spent_share =
+            |&(charged, cost): &(Job, Cost)| charged == job && cost >= Self::MIN_JOB_SHARE;
+        self.total_cost >= Self::STEP_LIMIT && self.job_costs.iter().any(has_spent_share)
+    }
+
+    pub fn has_deferred_job(&self) -> bool {
+        self.has_deferred_job
+    }
+
+    pub fn total_cost(&self) -> Cost {
+        self.total_cost
+    }
+
+    pub fn begin_step(&mut self) {
+        self.job_costs.clear();
+        (self.total_cost, self.has_deferred_job) = Default::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_admitted(budget: &mut StepBudget, job: Job) -> usize {
+        (0..100_000).take_while(|_| budget.try_charge(job, Cost::of_signatures(1))).count()
+    }
+
+    #[test]
+    fn later_job_keeps_a_share_of_an_exhausted_step() {
+        let mut budget = StepBudget::default();
+        assert_eq!(count_admitted(&mut budget, Job("first")), 200);
+        assert_eq!(count_admitted(&mut budget, Job("second")), 25);
+        assert!(budget.has_deferred_job());
+
+        budget.begin_step();
+        assert!(budget.try_charge(Job("second"), Cost::of_bytes(1 << 30)));
+        assert!(budget.is_exhausted(Job("second")) && !budget.has_deferred_job());
+    }
+}
