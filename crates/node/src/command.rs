@@ -67,6 +67,7 @@ define_union! {
         Identity(Box<IdentityInfo>),
         Evidence(EvidenceExport),
         EvidencePage(Page<EvidenceInfo>),
+        Submitted(BatchResults<SubmissionResult>),
         Sent(BatchResults<Outcome>),
         Outcomes(Vec<Outcome>),
         Message(MessageInfo),
@@ -160,6 +161,8 @@ pub enum InboxCommand {
 
 #[derive(Debug, Clone)]
 pub enum TasksCommand {
+    /// [`Reply::Submitted`], once the accepted items are durable.
+    Submit(SubmissionBatch<Submission>),
     /// [`Reply::TasksChanged`], once the changes are durable.
     Open(Vec<ForAgent<OpenTaskRequest>>),
     /// [`Reply::TasksChanged`], once the changes are durable. A repeated idempotency key succeeds

@@ -15,6 +15,7 @@ mod identity;
 mod inbox;
 pub mod limits;
 mod message;
+mod submission;
 mod task;
 
 pub use address::*;
@@ -27,6 +28,7 @@ pub use event::*;
 pub use identity::*;
 pub use inbox::*;
 pub use message::*;
+pub use submission::*;
 pub use task::*;
 pub use zoweave_protocol::{
     AgentId, Alert, AlertKind, Digest, Failure, FailureReason, HubId, MessageId, Name, Payload,

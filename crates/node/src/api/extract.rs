@@ -14,7 +14,9 @@ use zoweave_client::collect_body;
 use zoweave_client::types::limits::{
     MAX_BATCH_ITEMS, MAX_BODY_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_WAIT_MS,
 };
-use zoweave_client::types::{ApiError, Batch, BatchResults, ErrorCode, Payload};
+use zoweave_client::types::{
+    ApiError, Batch, BatchResults, ErrorCode, Payload, Submission, SubmissionBatch,
+};
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 
@@ -47,6 +49,9 @@ pub(super) struct IdempotencyHeader(
 /// The items of a [`Batch`], so that one malformed item fails alone.
 pub(super) struct BatchItems<T>(pub BatchResults<T>);
 
+/// As [`BatchItems`], for a [`SubmissionBatch`].
+pub(super) struct SubmissionItems(pub SubmissionBatch<Result<Submission, ApiError>>);
+
 /// Ignores `Content-Type`, so that `curl -d` needs no header.
 impl<S: Send + Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Json<T> {
     type Rejection = HttpError;
@@ -66,16 +71,45 @@ impl<S: Send + Sync, T: DeserializeOwned + Send + 'static> FromRequest<S> for Ba
     }
 }
 
+impl<S: Send + Sync> FromRequest<S> for SubmissionItems {
+    type Rejection = HttpError;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, HttpError> {
+        let body = read_body(request).await?;
+        Ok(convert_body(body.len(), move || Self::parse(&body)).await?)
+    }
+}
+
 impl<T: DeserializeOwned> BatchItems<T> {
     fn parse(body: &[u8]) -> Result<Self, ApiError> {
-        if let Ok(Batch::<T> { items }) = serde_json::from_slice(body) {
-            check_item_count("items", &items)?;
-            return Ok(Self(items.into_iter().map(Ok).collect()));
-        }
-        let Batch::<&RawValue> { items } = parse_json(body)?;
+        let items = match serde_json::from_slice(body) {
+            Ok(Batch::<T> { items }) => items.into_iter().map(Ok).collect(),
+            Err(_) => parse_items(&parse_json::<Batch<_>>(body)?.items)?,
+        };
         check_item_count("items", &items)?;
-        Ok(Self(items.iter().map(|item| parse_json(item.get().as_bytes())).collect()))
+        Ok(Self(items))
     }
+}
+
+impl SubmissionItems {
+    fn parse(body: &[u8]) -> Result<Self, ApiError> {
+        let batch = if let Ok(SubmissionBatch { agent, blocked_streams, items }) =
+            serde_json::from_slice(body)
+        {
+            SubmissionBatch { agent, blocked_streams, items: items.into_iter().map(Ok).collect() }
+        } else {
+            let SubmissionBatch { agent, blocked_streams, items } = parse_json(body)?;
+            SubmissionBatch { agent, blocked_streams, items: parse_items(&items)? }
+        };
+        check_item_count("items", &batch.items)?;
+        Ok(Self(batch))
+    }
+}
+
+/// The slow path of a batch, which a malformed item selects.
+fn parse_items<T: DeserializeOwned>(items: &[&RawValue]) -> Result<BatchResults<T>, ApiError> {
+    check_item_count("items", items)?;
+    Ok(items.iter().map(|item| parse_json(item.get().as_bytes())).collect())
 }
 
 /// An empty body is an empty object.

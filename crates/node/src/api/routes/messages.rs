@@ -54,14 +54,18 @@ async fn send_messages(
     Ok(build_batch_response(run_send(&caller, items).await?))
 }
 
+pub(super) fn check_send(request: &SendRequest) -> Result<(), ApiError> {
+    check_lifetime("ttl_ms", request.ttl_ms)?;
+    check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+}
+
 async fn run_send(
     caller: &Caller,
     items: BatchResults<ForAgent<SendRequest>>,
 ) -> Result<BatchResults<Outcome>, ApiError> {
     let check_item = |ForAgent { agent, request }: &ForAgent<SendRequest>| {
         caller.require_agent(agent)?;
-        check_lifetime("ttl_ms", request.ttl_ms)?;
-        check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+        check_send(request)
     };
     caller.run_batch(items, check_item, OutboxCommand::Send).await
 }

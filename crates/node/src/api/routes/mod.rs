@@ -9,6 +9,7 @@ mod inbox;
 mod messages;
 mod rotations;
 mod status;
+mod submissions;
 mod tasks;
 
 use std::sync::Arc;
@@ -36,6 +37,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(messages::build_routes())
         .merge(inbox::build_routes())
         .merge(tasks::build_routes())
+        .merge(submissions::build_routes())
         .merge(identities::build_routes())
         .merge(contacts::build_routes())
         .merge(directory::build_routes())

@@ -47,14 +47,18 @@ async fn open_tasks(
     Ok(build_batch_response(run_open(&caller, items).await?))
 }
 
+pub(super) fn check_opening(request: &OpenTaskRequest) -> Result<(), ApiError> {
+    check_lifetime("timeout_ms", request.timeout_ms)?;
+    check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+}
+
 async fn run_open(
     caller: &Caller,
     items: BatchResults<ForAgent<OpenTaskRequest>>,
 ) -> Result<BatchResults<TaskChange>, ApiError> {
     let check_item = |ForAgent { agent, request }: &ForAgent<OpenTaskRequest>| {
         caller.require_agent(agent)?;
-        check_lifetime("timeout_ms", request.timeout_ms)?;
-        check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+        check_opening(request)
     };
     caller.run_batch(items, check_item, TasksCommand::Open).await
 }
@@ -85,13 +89,17 @@ async fn update_tasks(
     Ok(build_batch_response(run_update(&caller, items).await?))
 }
 
+pub(super) fn check_update(request: &UpdateTaskRequest) -> Result<(), ApiError> {
+    check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+}
+
 async fn run_update(
     caller: &Caller,
     items: BatchResults<TaskUpdate>,
 ) -> Result<BatchResults<TaskChange>, ApiError> {
     let check_item = |TaskUpdate { agent, request, .. }: &TaskUpdate| {
         caller.require_agent(agent)?;
-        check_message(&request.payload, request.idempotency_key.as_deref(), request.retry)
+        check_update(request)
     };
     caller.run_batch(items, check_item, TasksCommand::Update).await
 }

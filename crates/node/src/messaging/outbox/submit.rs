@@ -70,7 +70,7 @@ impl Outbox {
         items.into_iter().map(|item| self.send_message(services, item)).collect()
     }
 
-    fn send_message(
+    pub fn send_message(
         &mut self,
         services: &mut Services,
         ForAgent { agent: agent_name, request }: ForAgent<SendRequest>,

@@ -11,6 +11,7 @@ use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::{AgentId, FailureReason, Instant, Name, TaskId, TaskState, Timestamp};
 use zoweave_runtime::RequestId;
 
+use super::submissions::apply_submissions;
 use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, may_set_state};
 use crate::command::TasksCommand;
 use crate::contacts;
@@ -44,6 +45,7 @@ impl TaskCommands {
     ) {
         let now = services.now().monotonic;
         let reply = match command {
+            TasksCommand::Submit(batch) => apply_submissions(services, outbox, batch).into(),
             TasksCommand::Open(items) => {
                 let results = items.into_iter().map(|item| open_task(services, outbox, item));
                 results.collect::<BatchResults<_>>().into()
@@ -88,7 +90,7 @@ impl TaskCommands {
     }
 }
 
-fn open_task(
+pub(super) fn open_task(
     services: &mut Services,
     outbox: &mut Outbox,
     ForAgent { agent: agent_name, request }: ForAgent<OpenTaskRequest>,
@@ -152,7 +154,7 @@ fn open_task(
     build_change(services, id, message)
 }
 
-fn update_task(
+pub(super) fn update_task(
     services: &mut Services,
     outbox: &mut Outbox,
     TaskUpdate { agent: agent_name, task: id, request }: TaskUpdate,
@@ -221,7 +223,7 @@ fn build_change(
     Ok(TaskChange { task: task.to_info(id), message })
 }
 
-fn find_task(
+pub(super) fn find_task(
     services: &mut Services,
     agent_name: &Name,
     id: TaskId,

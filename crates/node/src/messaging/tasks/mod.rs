@@ -5,6 +5,7 @@
 //! backup never knew of it.
 
 mod commands;
+mod submissions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
