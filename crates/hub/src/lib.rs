@@ -13,6 +13,7 @@ pub mod limits;
 mod links;
 mod lookup;
 mod machine;
+mod migrations;
 pub mod relay;
 pub mod server;
 mod sessions;

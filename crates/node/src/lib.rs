@@ -15,6 +15,7 @@ pub mod keyring;
 mod links;
 mod machine;
 mod messaging;
+mod migrations;
 mod pins;
 pub mod server;
 pub mod statistics;

@@ -7,9 +7,10 @@ use zoweave::local::Topology;
 use zoweave_client::types::{SendRequest, TaskState};
 use zoweave_protocol::Timestamp;
 use zoweave_runtime::files::read_text;
-use zoweave_runtime::store::disk::FORMAT_VERSION;
 
 use crate::support::*;
+
+const RELEASED_FORMAT_VERSIONS: [u32; 1] = [1];
 
 /// Sets each process's clock back to the fixture's creation, so that nothing in it has expired.
 fn extract_fixture(version: u32) -> TestFederation {
@@ -32,7 +33,7 @@ fn extract_fixture(version: u32) -> TestFederation {
 
 #[tokio::test]
 async fn stores_of_each_format_version_keep_their_contents() {
-    for version in 1..=FORMAT_VERSION {
+    for version in RELEASED_FORMAT_VERSIONS {
         let mut federation = extract_fixture(version);
         let [first_hub, second_hub] = &mut federation.hubs[..] else { unreachable!() };
         tokio::try_join!(first_hub.start(), second_hub.start()).unwrap();

@@ -15,6 +15,7 @@ use zoweave_runtime::{Handle, ServerError, http};
 
 pub use self::directory::{HubDirectory, NewHub};
 pub use self::invitations::InvitationRecord;
+use crate::migrations::MIGRATIONS;
 use crate::{Command, Hub, Reply};
 
 /// Runs the hub until `stop_signal` completes or its store fails.
@@ -30,7 +31,8 @@ pub async fn run_hub(
         directory.common.alert_webhook.clone().map(|url| Webhook::new(url, source)).transpose()?;
     let admin_listener = bind_listener(directory.admin_listen)?;
     let server = Some((config.key.clone(), bind_listener(directory.listen)?));
-    let options = DriverOptions { server, ..DriverOptions::from(&directory.common) };
+    let options =
+        DriverOptions { server, migrations: MIGRATIONS, ..DriverOptions::from(&directory.common) };
 
     let mut stop_signal = std::pin::pin!(stop_signal);
     let driver = tokio::select! {

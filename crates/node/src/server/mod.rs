@@ -13,6 +13,7 @@ use zoweave_runtime::{Handle, RequestError, ServerError, http};
 
 pub use self::directory::NodeDirectory;
 use crate::command::MonitoringCommand;
+use crate::migrations::MIGRATIONS;
 use crate::{Command, Node, Reply, api};
 
 /// Runs the node until `stop_signal` completes or its store fails.
@@ -28,10 +29,12 @@ pub async fn run_node(
     let webhook =
         directory.common.alert_webhook.clone().map(|url| Webhook::new(url, source)).transpose()?;
     let listener = bind_listener(directory.listen)?;
+    let options =
+        DriverOptions { migrations: MIGRATIONS, ..DriverOptions::from(&directory.common) };
 
     let mut stop_signal = std::pin::pin!(stop_signal);
     let driver = tokio::select! {
-        result = Driver::<Node>::start(config, DriverOptions::from(&directory.common)) => result?,
+        result = Driver::<Node>::start(config, options) => result?,
         () = &mut stop_signal => return Ok(()),
     };
     tracing::info!(listen = %directory.listen, "node started");

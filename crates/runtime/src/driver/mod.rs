@@ -9,7 +9,7 @@ mod handle;
 
 use std::future::pending;
 use std::net::TcpListener;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, MAX_INVITATION_BUFFER_BYTES, Network};
 use crate::process::generate_seed;
 use crate::store::disk::{self, Writer, WriterStatus};
-use crate::store::{CommitNumber, Store, StoreError};
+use crate::store::{CommitNumber, Migration, Store, StoreError, migrate_store};
 
 /// A process that did not run for this long may be a restored memory snapshot.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
@@ -44,6 +44,7 @@ const FINAL_DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct DriverOptions {
     pub data_directory: PathBuf,
+    pub migrations: &'static [Migration],
     /// A hub's key and the socket on which it accepts links. The key also identifies its dials.
     pub server: Option<(SigningKey, TcpListener)>,
     pub clock_offset_file: Option<PathBuf>,
@@ -55,6 +56,7 @@ impl DriverOptions {
     pub fn new(data_directory: PathBuf) -> Self {
         Self {
             data_directory,
+            migrations: &[],
             server: None,
             clock_offset_file: None,
             suspension_threshold: SUSPENSION_THRESHOLD,
@@ -96,7 +98,7 @@ pub struct Driver<M: Machine> {
 impl<M: Machine> Driver<M> {
     /// Opens the store and starts the machine. On a full disk it waits for space.
     pub async fn start(config: M::Config, options: DriverOptions) -> Result<Self, StoreError> {
-        let (store, writer) = open_store_when_writable(&options.data_directory).await?;
+        let (store, writer) = open_store_when_writable(&options).await?;
         let client_key = options.server.as_ref().map(|(key, _)| key.clone());
         let listener = options.server.map(|(key, socket)| LinkListener::new(socket, &key));
         let clock = Clock::new(options.clock_offset_file);
@@ -361,14 +363,21 @@ impl<M: Machine> Driver<M> {
     }
 }
 
-async fn open_store_when_writable(directory: &Path) -> Result<(Store, Writer), StoreError> {
-    let mut result = disk::open_store(directory);
+async fn open_store_when_writable(options: &DriverOptions) -> Result<(Store, Writer), StoreError> {
+    let mut result = open_migrated_store(options).await;
     if let Err(error @ StoreError::DiskFull) = &result {
-        tracing::error!(directory = %directory.display(), "{error}; waiting for free space");
+        let directory = options.data_directory.display();
+        tracing::error!(%directory, "{error}; waiting for free space");
     }
     while let Err(StoreError::DiskFull) = result {
         tokio::time::sleep(MAINTENANCE_INTERVAL).await;
-        result = disk::open_store(directory);
+        result = open_migrated_store(options).await;
     }
     result
+}
+
+async fn open_migrated_store(options: &DriverOptions) -> Result<(Store, Writer), StoreError> {
+    let (mut store, mut writer) = disk::open_store(&options.data_directory)?;
+    migrate_store(&mut store, &mut writer, options.migrations).await?;
+    Ok((store, writer))
 }

@@ -8,6 +8,7 @@ pub mod disk;
 mod error;
 mod key;
 pub mod memory;
+mod migration;
 mod table;
 pub(crate) mod table_ids;
 
@@ -23,6 +24,7 @@ use self::arena::Arena;
 pub use self::error::StoreError;
 pub use self::key::{Key, KeyPrefix};
 pub use self::memory::{MemoryDisk, Snapshot};
+pub use self::migration::{Migration, MigrationBatch, Progress, migrate_store};
 pub use self::table::Table;
 pub use self::table_ids::TableId;
 
@@ -194,9 +196,16 @@ impl Store {
             return Vec::new();
         }
         let rows = self.check_read(self.backend.scan(range, direction, limit)).unwrap_or_default();
-        let decode_row =
-            |(key, value): Row| Some((K::decode_key(&mut &key[1..])?, codec::decode(&value).ok()?));
-        self.check_decoded(table, rows.into_iter().map(decode_row).collect()).unwrap_or_default()
+        let rows = rows.into_iter().map(|row| self.decode_row(table, row));
+        rows.collect::<Option<_>>().unwrap_or_default()
+    }
+
+    fn decode_row<K: Key, V: DeserializeOwned>(
+        &self,
+        table: &Table<K, V>,
+        (key, value): Row,
+    ) -> Option<(K, V)> {
+        self.check_decoded(table, K::decode_key(&mut &key[1..]).zip(codec::decode(&value).ok()))
     }
 
     fn check_decoded<K, V, T>(&self, table: &Table<K, V>, decoded: Option<T>) -> Option<T> {

@@ -28,6 +28,7 @@ define_table_ids! {
     NEXT_ALERT_NUMBER = 2,
     FEDERATION_VERSIONS = 20,
     FIRST_UNDELIVERED_ALERT = 120,
+    MIGRATION_PROGRESS = 250,
 }
 
 impl TableId {

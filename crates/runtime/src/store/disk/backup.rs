@@ -36,9 +36,10 @@ pub enum CopySource {
 /// every row. It only reads `source`, and needs no cooperation from a process that has it open.
 pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), StoreError> {
     let (source, target) = (DataDirectory(source.into()), DataDirectory(target.into()));
-    if source.read_format_version()?.is_none() {
+    // Read before the rows: a migration tolerates an outdated version, but not a premature one.
+    let Some(format_version) = source.read_format_version()? else {
         return Err(StoreError::NotFound { directory: source.0 });
-    }
+    };
     let mut snapshot = take_snapshot(&source);
     for _ in 1..MAX_SNAPSHOT_ATTEMPTS {
         snapshot = snapshot.or_else(|_| take_snapshot(&source));
@@ -55,7 +56,7 @@ pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), 
         copy.replace_runs(0..0, run);
     }
     copy.write_manifest(&target)?;
-    target.complete_creation()
+    target.complete_creation(format_version)
 }
 
 fn take_snapshot(directory: &DataDirectory) -> Result<(Tree, RecoveredLog), StoreError> {

@@ -10,8 +10,9 @@ use crate::files;
 use crate::monitoring::DiskSpace;
 use crate::store::StoreError;
 
-/// Raise it with any change to the file layout, a table's key or a stored value's encoding.
-pub const FORMAT_VERSION: u32 = 1;
+/// Raise it with any change to the file layout, a table's key or a stored value's encoding
+/// that follows a release, and add a [`Migration`](crate::store::Migration) for the changed rows.
+pub const FORMAT_VERSION: u32 = 2;
 
 const SEGMENT_PREFIX: &str = "segment-";
 
@@ -80,11 +81,15 @@ impl DataDirectory {
     }
 
     /// Adds the empty log and then the format version to a directory with a new manifest.
-    pub fn complete_creation(&self) -> Result<(), StoreError> {
+    pub fn complete_creation(&self, format_version: u32) -> Result<(), StoreError> {
         for generation in [0, 1] {
             LogFile::create(&self.get_log_path(generation), generation)?;
         }
-        Ok(files::replace_file(&self.format_path(), &(format_version_line(FORMAT_VERSION) + "\n"))?)
+        self.write_format_version(format_version)
+    }
+
+    pub fn write_format_version(&self, version: u32) -> Result<(), StoreError> {
+        Ok(files::replace_file(&self.format_path(), &(format_version_line(version) + "\n"))?)
     }
 }
 

@@ -44,14 +44,16 @@ pub fn open_store(path: &Path) -> Result<(Store, Writer), StoreError> {
     files::create_private_directory(path)?;
     let directory = DataDirectory(path.to_owned());
     let lock = directory.acquire_lock()?;
-    if directory.read_format_version()?.is_none() {
+    let format_version = directory.read_format_version()?;
+    if format_version.is_none() {
         if !directory.manifest_path().try_exists()? {
             Tree::default().write_manifest(&directory)?;
         }
-        directory.complete_creation()?;
+        directory.complete_creation(FORMAT_VERSION)?;
     }
     let layers = SharedLayers::default();
-    let writer = Writer::start(directory, lock, layers.clone())?;
+    let writer =
+        Writer::start(directory, lock, format_version.unwrap_or(FORMAT_VERSION), layers.clone())?;
     Ok((Store::new(Reader::new(layers)), writer))
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 
-use super::directory::DataDirectory;
+use super::directory::{DataDirectory, FORMAT_VERSION};
 use super::log::{Generation, LogFile, compute_write_size};
 use super::reader::SharedLayers;
 use super::recovery::RecoveredLog;
@@ -41,6 +41,8 @@ pub struct Writer {
     generation_started_at: Instant,
     /// How many of the two log files a large generation may have grown. Reuse shrinks them.
     large_file_count: u8,
+    directory: DataDirectory,
+    format_version: u32,
     _directory_lock: File,
 }
 
@@ -48,6 +50,7 @@ impl Writer {
     pub(super) fn start(
         directory: DataDirectory,
         directory_lock: File,
+        format_version: u32,
         layers: SharedLayers,
     ) -> Result<Self, StoreError> {
         // A killed process can leave its last manifest renamed but not synced.
@@ -61,7 +64,7 @@ impl Writer {
 
         directory.retain_segments(|number| tree.segments.contains_key(&number))?;
         let log = LogFile::resume(&directory.get_log_path(generation), &current)?;
-        let threads = StoreThreads::start(directory, log, tree)?;
+        let threads = StoreThreads::start(directory.clone(), log, tree)?;
         if let Some(memtable) = frozen {
             let checkpoint = Checkpoint { generation: generation - 1, memtable };
             let _ = threads.checkpoint_requests.send(CheckpointRequest::Write(checkpoint));
@@ -76,10 +79,23 @@ impl Writer {
             generation_bytes: current.end_position as usize,
             generation_started_at: Instant::now(),
             large_file_count: 0,
+            directory,
+            format_version,
             _directory_lock: directory_lock,
         };
         writer.adopt_latest_tree();
         Ok(writer)
+    }
+
+    pub fn format_version(&self) -> u32 {
+        self.format_version
+    }
+
+    /// Durably marks the store as having [`FORMAT_VERSION`].
+    pub(crate) fn raise_format_version(&mut self) -> Result<(), StoreError> {
+        self.directory.write_format_version(FORMAT_VERSION)?;
+        self.format_version = FORMAT_VERSION;
+        Ok(())
     }
 
     /// Buffers `batch` until the next sync.

@@ -1,6 +1,7 @@
 //! The store on a real file system.
 
 mod faults;
+mod migration;
 mod model;
 
 use std::collections::BTreeMap;
@@ -116,6 +117,11 @@ fn write_files(files: &Files) -> TempDir {
     directory
 }
 
+fn write_format_version(directory: &Path, version: u32) {
+    let line = format!("zoweave-store {version} {:08x}\n", crc32fast::hash(&version.to_le_bytes()));
+    std::fs::write(directory.join("FORMAT"), line).unwrap();
+}
+
 #[test]
 fn open_store_is_locked() {
     let directory = tempfile::tempdir().unwrap();
@@ -128,8 +134,7 @@ fn newer_format_is_refused_unchanged() {
     let directory = tempfile::tempdir().unwrap();
     open_store(directory.path()).unwrap();
     let found = FORMAT_VERSION + 1;
-    let line = format!("zoweave-store {found} {:08x}\n", crc32fast::hash(&found.to_le_bytes()));
-    std::fs::write(directory.path().join("FORMAT"), line).unwrap();
+    write_format_version(directory.path(), found);
     let files = read_files(directory.path());
 
     let expected = StoreError::NewerFormat { found, supported: FORMAT_VERSION };

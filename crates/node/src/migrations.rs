@@ -1,0 +1,6 @@
+//! The passes that rewrite the rows of a node's older store formats.
+
+use zoweave_runtime::store::Migration;
+
+/// In the order in which they run. Each is defined beside the table that it rewrites.
+pub const MIGRATIONS: &[Migration] = &[];
