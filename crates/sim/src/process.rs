@@ -308,8 +308,9 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
             self.perform_outputs(world, outputs);
         } else if run.next_step.is_some_and(|time| time <= world.now) {
             run.runner.io_mut().is_disk_full = self.hardware.is_disk_full;
-            run.runner.io_mut().usable_disk_bytes =
-                if self.hardware.is_disk_full { 0 } else { u64::MAX };
+            let available_bytes = if self.hardware.is_disk_full { 0 } else { u64::MAX };
+            run.runner.io_mut().usable_disk_bytes = available_bytes;
+            run.runner.io_mut().store.set_available_bytes(available_bytes);
             let now = self.hardware.read_clocks(world, run.started_at);
             let step = run.runner.step(now, run.inputs.drain(..));
             self.finish_step(world, step);

@@ -338,6 +338,7 @@ impl<M: Machine> Driver<M> {
         let usable_bytes = measure_usable_bytes(&self.data_directory);
         self.runner.io_mut().usable_disk_bytes = usable_bytes;
         let is_full = self.is_writer_blocked || usable_bytes == 0;
+        self.runner.io_mut().store.set_available_bytes(if is_full { 0 } else { usable_bytes });
         let directory = self.data_directory.display();
         match (std::mem::replace(&mut self.runner.io_mut().is_disk_full, is_full), is_full) {
             (false, true) => {

@@ -7,6 +7,7 @@ mod arena;
 pub mod disk;
 mod error;
 mod key;
+mod ledger;
 pub mod memory;
 mod migration;
 mod table;
@@ -23,6 +24,8 @@ use zoweave_protocol::codec;
 use self::arena::Arena;
 pub use self::error::StoreError;
 pub use self::key::{Key, KeyPrefix};
+use self::ledger::Ledger;
+pub use self::ledger::{Account, AccountKind, AdmissionError, Usage};
 pub use self::memory::{MemoryDisk, Snapshot};
 pub use self::migration::{Migration, MigrationBatch, Progress, migrate_store};
 pub use self::table::Table;
@@ -44,6 +47,14 @@ pub struct Write {
     pub key: Bytes,
     /// `None` deletes the row.
     pub value: Option<Bytes>,
+}
+
+impl Write {
+    /// Returns its size in the redo log.
+    pub fn compute_size(&self) -> usize {
+        let value_size = self.value.as_ref().map_or(0, |value| size_of::<u32>() + value.len());
+        size_of::<u32>() + self.key.len() + size_of::<u8>() + value_size
+    }
 }
 
 /// Encoded keys from `start` up to but excluding `end`.
@@ -91,6 +102,7 @@ pub(crate) trait Backend: Send {
 pub struct Store {
     backend: Box<dyn Backend>,
     arena: Arena,
+    ledger: Ledger,
     writes: Vec<Write>,
     last_commit: CommitNumber,
     error: OnceCell<StoreError>,
@@ -101,6 +113,7 @@ impl Store {
         Self {
             backend: Box::new(backend),
             arena: Arena::default(),
+            ledger: Ledger::new(),
             writes: Vec::new(),
             last_commit: 0,
             error: OnceCell::new(),
@@ -171,6 +184,7 @@ impl Store {
 
     /// Returns the writes since the previous call. The runner calls it at the end of each step.
     pub fn take_batch(&mut self) -> Option<Batch> {
+        self.write_changed_accounts();
         if self.writes.is_empty() {
             return None;
         }
@@ -181,6 +195,7 @@ impl Store {
     fn write<K: Key, V>(&mut self, table: &Table<K, V>, key: &K, value: Option<Bytes>) {
         let key = self.arena.allocate_with(|buffer| table.append_key(key, buffer));
         let write = Write { key, value };
+        self.ledger.charge_write(&write);
         self.backend.apply(write.clone());
         self.writes.push(write);
     }

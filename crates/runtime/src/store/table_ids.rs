@@ -29,6 +29,7 @@ define_table_ids! {
     FEDERATION_VERSIONS = 20,
     FIRST_UNDELIVERED_ALERT = 120,
     MIGRATION_PROGRESS = 250,
+    LEDGER_USAGE = 251,
 }
 
 impl TableId {

@@ -3,5 +3,6 @@
 mod config;
 mod disk_store;
 mod driver;
+mod ledger;
 mod runner;
 mod test_machine;

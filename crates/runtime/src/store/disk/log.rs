@@ -205,12 +205,6 @@ pub fn read_generation(path: &Path) -> Result<Generation, StoreError> {
     Ok(header.ok_or_else(|| report_damage(path, "has an invalid header"))?.generation)
 }
 
-/// Returns the size of `write` in a record.
-pub fn compute_write_size(write: &Write) -> usize {
-    let value_size = write.value.as_ref().map_or(0, |value| size_of::<u32>() + value.len());
-    size_of::<u32>() + write.key.len() + size_of::<u8>() + value_size
-}
-
 impl FileHeader {
     fn new(generation: Generation, previous_length: u64) -> Self {
         Self { generation, previous_length, min_length: 0, marker: rand::random() }

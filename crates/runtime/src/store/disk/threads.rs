@@ -14,11 +14,11 @@ use tokio::sync::watch;
 
 use super::compaction::{Compaction, select_run_count, write_memtable};
 use super::directory::DataDirectory;
-use super::log::{Generation, LogFile, compute_write_size};
+use super::log::{Generation, LogFile};
 use super::memtable::Memtable;
 use super::segment::{Pointer, Segment, SegmentWriter};
 use super::tree::Tree;
-use crate::store::{Batch, CommitNumber, StoreError};
+use crate::store::{Batch, CommitNumber, StoreError, Write};
 
 const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// Checkpoints wait for the compactions at this many runs, which bounds the cost of a read.
@@ -154,7 +154,7 @@ impl Shared {
             if let Some(last_batch) = batches.last() {
                 let writes = batches.iter().flat_map(|batch| &batch.writes);
                 self.retry_while_full(|| log.append(writes.clone()))?;
-                let byte_count: usize = writes.map(compute_write_size).sum();
+                let byte_count: usize = writes.map(Write::compute_size).sum();
                 self.status.send_modify(|status| {
                     status.durable_commit = last_batch.commit;
                     status.durable_bytes += byte_count;

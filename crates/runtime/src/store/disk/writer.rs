@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 
 use super::directory::{DataDirectory, FORMAT_VERSION};
-use super::log::{Generation, LogFile, compute_write_size};
+use super::log::{Generation, LogFile};
 use super::reader::SharedLayers;
 use super::recovery::RecoveredLog;
 use super::threads::{Checkpoint, CheckpointRequest, LogRequest, StoreThreads, WriterStatus};
 use super::tree::Tree;
 use super::tree_reader::TreeReader;
 use crate::files;
-use crate::store::{Batch, CommitNumber, StoreError};
+use crate::store::{Batch, CommitNumber, StoreError, Write};
 
 /// A generation ends when its rows take this much memory.
 const MAX_MEMTABLE_BYTES: usize = 16 << 20;
@@ -100,7 +100,7 @@ impl Writer {
 
     /// Buffers `batch` until the next sync.
     pub fn append(&mut self, batch: Batch) {
-        let byte_count: usize = batch.writes.iter().map(compute_write_size).sum();
+        let byte_count: usize = batch.writes.iter().map(Write::compute_size).sum();
         self.appended_bytes += byte_count;
         self.generation_bytes += byte_count;
         self.buffered_batches.push(batch);
