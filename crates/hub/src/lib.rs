@@ -24,6 +24,7 @@ mod witness;
 pub use command::{Command, Reply};
 pub use context::HubConfig;
 pub use machine::Hub;
+pub use migrations::MIGRATIONS;
 pub use sessions::SessionLimits;
 pub use witness::{GroupStatus, WitnessStatus};
 

@@ -26,6 +26,7 @@ pub use context::NodeConfig;
 pub use identity::{StoredKeys, read_log, read_stored_keys};
 pub use machine::Node;
 pub use messaging::read_claims;
+pub use migrations::MIGRATIONS;
 
 use context::Context;
 use event::Event;

@@ -1,12 +1,15 @@
 //! Opens the directories that `scripts/create-store-fixture` archived for each store format.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
 use zoweave::local::Topology;
 use zoweave_client::types::{SendRequest, TaskState};
 use zoweave_protocol::Timestamp;
 use zoweave_runtime::files::read_text;
+use zoweave_runtime::store::{Migration, Snapshot, disk, migrate_store};
 
 use crate::support::*;
 
@@ -15,9 +18,12 @@ const RELEASED_FORMAT_VERSIONS: [u32; 1] = [1];
 /// Sets each process's clock back to the fixture's creation, so that nothing in it has expired.
 fn extract_fixture(version: u32) -> TestFederation {
     let directory = tempfile::tempdir().unwrap();
-    let archive = format!("tests/fixtures/store-format-{version}.tar.gz");
-    let status = Command::new("tar").args(["-xof", &archive, "-C"]).arg(directory.path()).status();
-    assert!(status.unwrap().success(), "scripts/create-store-fixture creates {archive}");
+    for suffix in ["", "-backups"] {
+        let archive = format!("tests/fixtures/store-format-{version}{suffix}.tar.gz");
+        let status =
+            Command::new("tar").args(["-xof", &archive, "-C"]).arg(directory.path()).status();
+        assert!(status.unwrap().success(), "scripts/create-store-fixture creates {archive}");
+    }
 
     let created_at_ms = read_text(&directory.path().join("created_at_ms")).unwrap();
     let age_ms =
@@ -32,9 +38,16 @@ fn extract_fixture(version: u32) -> TestFederation {
 }
 
 #[tokio::test]
-async fn stores_of_each_format_version_keep_their_contents() {
-    for version in RELEASED_FORMAT_VERSIONS {
+async fn stores_and_backups_of_each_format_version_keep_their_contents() {
+    let cases = RELEASED_FORMAT_VERSIONS.map(|version| [(version, false), (version, true)]);
+    for (version, is_restored) in cases.concat() {
         let mut federation = extract_fixture(version);
+        for (role, index) in [("hub", 0), ("hub", 1), ("node", 0), ("node", 1)] {
+            if is_restored {
+                let arguments = format!("{role} restore {role}-{index} backups/{role}-{index}");
+                run_command(federation.path(), &arguments);
+            }
+        }
         let [first_hub, second_hub] = &mut federation.hubs[..] else { unreachable!() };
         tokio::try_join!(first_hub.start(), second_hub.start()).unwrap();
         federation.nodes[1].start().await.unwrap();
@@ -61,6 +74,50 @@ async fn stores_of_each_format_version_keep_their_contents() {
         for client in [alice.client(), bob.client()] {
             assert_eq!(client.list_tasks(None).await.unwrap()[0].state, TaskState::Submitted);
             assert_eq!(list_node_alerts(client).await, []);
+        }
+        federation.stop().await.unwrap();
+    }
+}
+
+/// Returns whether `strace` killed the process before it had opened and migrated its store.
+fn run_until_call(role: &str, directory: &Path, system_call: &str, call_number: usize) -> bool {
+    let mut command = Command::new("strace");
+    command.args(["--follow-forks", "--output=/dev/null"]).arg(format!("--trace={system_call}"));
+    command.arg(format!("--inject={system_call}:signal=KILL:when={call_number}"));
+    command.args([EXECUTABLE, role, "run", "--stop-on-stdin-close"]).arg(directory);
+    command.envs(["ZOWEAVE_LISTEN", "ZOWEAVE_ADMIN_LISTEN"].map(|name| (name, "127.0.0.1:0")));
+    command.env("ZOWEAVE_LOG", "debug").stdin(Stdio::piped()).stderr(Stdio::piped());
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let has_opened_store = lines.any(|line| line.unwrap().contains("opened the store"));
+    let status = child.wait().unwrap();
+    assert!(has_opened_store || status.code().is_none(), "the {role} failed with {status}");
+    !has_opened_store
+}
+
+async fn read_migrated_rows(directory: &Path, migrations: &[Migration]) -> Snapshot {
+    let (mut store, mut writer) = disk::open_store(&directory.join("data")).unwrap();
+    migrate_store(&mut store, &mut writer, migrations).await.unwrap();
+    store.take_snapshot().unwrap()
+}
+
+#[tokio::test]
+async fn migration_yields_the_same_rows_after_a_kill_at_any_write() {
+    for (role, name, migrations) in
+        [("hub", "hub-1", zoweave_hub::MIGRATIONS), ("node", "node-0", zoweave_node::MIGRATIONS)]
+    {
+        let expected = read_migrated_rows(&extract_fixture(1).path().join(name), migrations).await;
+        for system_call in ["pwrite64", "fdatasync", "fsync", "/^rename"] {
+            for call_number in 1.. {
+                let fixture = extract_fixture(1);
+                let directory = &fixture.path().join(name);
+                if !run_until_call(role, directory, system_call, call_number) {
+                    assert!(call_number > 1, "the migration makes no call of {system_call}");
+                    break;
+                }
+                let rows = read_migrated_rows(directory, migrations).await;
+                assert!(rows == expected, "{name}, killed at {system_call} {call_number}");
+            }
         }
     }
 }

@@ -380,5 +380,6 @@ async fn open_store_when_writable(options: &DriverOptions) -> Result<(Store, Wri
 async fn open_migrated_store(options: &DriverOptions) -> Result<(Store, Writer), StoreError> {
     let (mut store, mut writer) = disk::open_store(&options.data_directory)?;
     migrate_store(&mut store, &mut writer, options.migrations).await?;
+    tracing::debug!(format_version = writer.format_version(), "opened the store");
     Ok((store, writer))
 }

@@ -25,6 +25,18 @@ impl Snapshot {
     }
 }
 
+impl Store {
+    /// Reads all rows into memory.
+    pub fn take_snapshot(&self) -> Result<Snapshot, StoreError> {
+        let mut rows = BTreeMap::new();
+        for table_number in 0..u8::MAX {
+            let range = KeyRange { start: vec![table_number], end: vec![table_number + 1] };
+            rows.extend(self.backend.scan(range, Direction::Ascending, usize::MAX)?);
+        }
+        Ok(Snapshot { rows: Arc::new(rows) })
+    }
+}
+
 impl Backend for Snapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         Ok(self.rows.get(key).cloned())
