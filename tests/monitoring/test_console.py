@@ -124,7 +124,7 @@ def test_hub_restore_shows_its_progress(deployment: Deployment, page: Page) -> N
         process.kill()
         expect(health).to_have_text(expected)
 
-    shutil.rmtree(hub.directory / "data")
+    run_zoweave("hub", "restore", hub.directory, "--empty")
     hub.start()
     expect(health).to_have_text("Recovering")
     expect(page.locator(".steps .neutral").first).to_contain_text("Merge key state")

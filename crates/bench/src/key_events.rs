@@ -9,7 +9,7 @@ use zoweave_protocol::key_log::{
     KeyState, RotationKind, RotationReason, RotationSecret, Statement, merge_events,
 };
 use zoweave_protocol::{AgentId, KeyEvent, SigningKey, codec};
-use zoweave_runtime::store::disk::open_store;
+use zoweave_runtime::store::disk::{create_store, open_store};
 use zoweave_runtime::{Table, TableId};
 
 use crate::process::read_cpu_seconds;
@@ -62,6 +62,7 @@ async fn measure_zoweave_rate(logs: &[Vec<KeyEvent>], store_directory: &Path) ->
     let encoded_events: Vec<_> = (0..LOG_LENGTH)
         .flat_map(|index| logs.iter().map(move |log| codec::encode(&log[index])))
         .collect();
+    create_store(store_directory)?;
     let (mut store, mut writer) = open_store(store_directory)?;
     let (start, cpu_seconds_before) = (Instant::now(), read_cpu_seconds(&[std::process::id()]));
     for batch in encoded_events.chunks(EVENTS_PER_COMMIT) {

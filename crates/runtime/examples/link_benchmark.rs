@@ -44,6 +44,7 @@ impl Machine for Echo {
 async fn main() -> Result<(), Box<dyn Error>> {
     process::raise_descriptor_limit();
     let (directory, key) = (tempfile::tempdir()?, SigningKey::from_seed(process::generate_seed()));
+    zoweave_runtime::store::disk::create_store(directory.path())?;
     let listener = bind_listener("127.0.0.1:0".parse()?)?;
     let (address, public_key) = (listener.local_addr()?, key.public_key());
     let options = DriverOptions {

@@ -151,6 +151,11 @@ impl CommonConfig {
         Ok(secrets_directory)
     }
 
+    /// Keeps a store that the operator has put in `data_directory`.
+    pub fn create_store(&self) -> std::io::Result<()> {
+        crate::store::disk::create_store(&self.data_directory).map_err(std::io::Error::other)
+    }
+
     /// Loads the federation file, which must list every name in `peer_addresses`.
     pub fn load_federation(&self) -> Result<Federation, ConfigError> {
         let path = self.federation_file.clone();

@@ -1,4 +1,4 @@
-//! `backup` and `restore`, for hubs and nodes alike.
+//! `backup` and `restore`, for hubs and nodes alike, and `backup verify`.
 //!
 //! A backup is a data directory plus a manifest. Both commands build their result in a temporary
 //! directory and then rename it, so an interruption never leaves a partial store under the final name.
@@ -47,6 +47,15 @@ pub struct RestoreArguments {
     no_wait: bool,
 }
 
+#[derive(Debug, clap::Subcommand)]
+pub enum BackupCommand {
+    /// Check every row of a backup, and change nothing
+    Verify {
+        /// A directory that `hub backup` or `node backup` created, or a snapshot of a data directory
+        backup: PathBuf,
+    },
+}
+
 /// Whose data a store holds.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -60,6 +69,25 @@ pub enum Owner {
 struct Manifest {
     owner: Owner,
     created_at: Timestamp,
+}
+
+impl BackupCommand {
+    pub fn run(self, output: Output) -> Result<()> {
+        let Self::Verify { backup } = self;
+        let describe_failure = || format!("{} cannot be restored", backup.display());
+        let manifest = read_manifest(&backup).with_context(describe_failure)?;
+        let format_version = disk::verify_store(&backup).with_context(describe_failure)?;
+
+        let mut text = format!("{} is intact, in store format {format_version}.", backup.display());
+        if let Some(Manifest { owner, created_at }) = &manifest {
+            text += &format!(" It is a backup of {owner} from {created_at}.");
+        }
+        let (owner, created_at) =
+            manifest.map(|manifest| (manifest.owner, manifest.created_at)).unzip();
+        let value =
+            json!({ "format_version": format_version, "owner": owner, "created_at": created_at });
+        output.print(&value, text)
+    }
 }
 
 impl BackupArguments {
@@ -87,26 +115,28 @@ impl RestoreArguments {
         data_directory: &Path,
         output: Output,
     ) -> Result<()> {
-        let has_previous_data = data_directory.try_exists()?;
         files::create_private_directory(data_directory)?;
         // If the data directory is a symbolic link to another disk, the data stays on that disk.
         let data_directory = data_directory.canonicalize()?;
-        let _lock =
+        let lock =
             disk::lock_store(&data_directory).context("stop the process before restoring it")?;
 
-        let staging = create_staging_directory(&data_directory)?;
-        if let Some(backup) = &self.backup {
-            (check_owner(backup, owner).and_then(|()| {
-                Ok(disk::copy_store(backup, staging.path(), disk::CopySource::Backup)?)
-            }))
-            .with_context(|| format!("cannot restore {}; nothing was changed", backup.display()))?;
-        }
+        let mut entries = data_directory.read_dir()?;
+        let has_files =
+            entries.any(|entry| !entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
         let suffix = format!("replaced-{}", Timestamp::from(SystemTime::now())).replace(':', "");
-        let previous = has_previous_data.then(|| data_directory.with_added_extension(suffix));
-        if let Some(previous) = &previous {
-            files::rename_durably(&data_directory, previous)?;
+        let previous = has_files.then(|| data_directory.with_added_extension(suffix));
+        if self.empty && !has_files {
+            // The directory may be the mount point of a new volume, which cannot be renamed.
+            drop(lock);
+            disk::create_store(&data_directory)?;
+        } else {
+            let staging = self.stage_store(owner, &data_directory)?;
+            if let Some(previous) = &previous {
+                files::rename_durably(&data_directory, previous)?;
+            }
+            files::rename_durably(staging.path(), &data_directory)?;
         }
-        files::rename_durably(staging.path(), &data_directory)?;
 
         let previous = previous.map(|path| path.display().to_string());
         let note = previous.as_ref().map(|path| format!("The previous data is in {path}.\n"));
@@ -117,6 +147,18 @@ impl RestoreArguments {
 
     pub fn should_wait(&self) -> bool {
         self.wait || (!self.no_wait && std::io::stdout().is_terminal())
+    }
+
+    fn stage_store(&self, owner: Owner, data_directory: &Path) -> Result<TempDir> {
+        let staging = create_staging_directory(data_directory)?;
+        match &self.backup {
+            Some(backup) => (check_owner(backup, owner).and_then(|()| {
+                Ok(disk::copy_store(backup, staging.path(), disk::CopySource::Backup)?)
+            }))
+            .with_context(|| format!("cannot restore {}; nothing was changed", backup.display()))?,
+            None => disk::create_store(staging.path())?,
+        }
+        Ok(staging)
     }
 }
 
@@ -129,12 +171,15 @@ impl std::fmt::Display for Owner {
     }
 }
 
-/// A volume snapshot has no manifest, so its owner cannot be checked.
-fn check_owner(backup: &Path, expected: Owner) -> Result<()> {
+/// A volume snapshot has no manifest.
+fn read_manifest(backup: &Path) -> Result<Option<Manifest>> {
     let path = backup.join(MANIFEST_FILE);
-    if path.try_exists()? {
-        let Manifest { owner, .. } =
-            serde_json::from_str(&files::read_text(&path)?).context(MANIFEST_FILE)?;
+    let parse_file = || serde_json::from_str(&files::read_text(&path)?).context(MANIFEST_FILE);
+    path.try_exists()?.then(parse_file).transpose()
+}
+
+fn check_owner(backup: &Path, expected: Owner) -> Result<()> {
+    if let Some(Manifest { owner, .. }) = read_manifest(backup)? {
         match (&owner, &expected) {
             (Owner::Hub(id), Owner::Hub(expected_id)) if id == expected_id => {}
             (Owner::Node(tags), Owner::Node(expected_tags)) => ensure!(

@@ -79,6 +79,9 @@ enum Command {
     Hub(hub::HubCommand),
     /// Find problems of a hub or node, and say what to do
     Doctor(doctor::DoctorCommand),
+    /// Verify the backups of hubs and nodes
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
     /// Export and verify key logs
     #[command(subcommand)]
     Log(key_files::LogCommand),
@@ -126,6 +129,7 @@ impl Command {
             Self::Node(command) => command.run(output).await?,
             Self::Hub(command) => command.run(output).await?,
             Self::Doctor(command) => return command.run(output).await,
+            Self::Backup(command) => command.run(output)?,
             Self::Log(command) => return command.run(output).await,
             Self::Evidence(command) => return command.run(output).await,
             Self::Federation(command) => command.run(output).await?,

@@ -70,6 +70,10 @@ async fn node_restore_checks_the_backup_and_keeps_the_previous_data() {
     damage_store(&root.join("damaged"), BIT_FLIPS);
     deliver_text(&alice, &bob, "after the backup").await;
 
+    assert!(run_command(root, "backup verify hub").contains("a backup of the hub with key"));
+    assert!(run_json_command(root, "backup verify intact")["owner"]["node"].is_array());
+    assert!(run_json_command(root, "backup verify node-1/data")["owner"].is_null());
+    assert_command_fails(root, "backup verify damaged", "the store is corrupt");
     let entries = list_entries(&root.join("node-1"));
     assert_command_fails(root, "node backup node-1 intact", "already exists");
     assert_command_fails(root, "node restore node-1 intact", "stop the process");
@@ -94,6 +98,28 @@ async fn node_restore_checks_the_backup_and_keeps_the_previous_data() {
     assert!(progress.contains("1 of 1 agents have a new key from a recovery"), "{progress}");
     assert_eq!(list_node_alerts(bob.client()).await, [AlertKind::Restored]);
     deliver_text(&alice, &bob, "after the restore").await;
+}
+
+#[tokio::test]
+async fn process_without_its_volume_refuses_to_start_and_loses_nothing() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let root = &federation.path().to_owned();
+    federation.stop().await.unwrap();
+    for name in ["hub-1", "node-1"] {
+        let (data_directory, volume) = (&root.join(name).join("data"), &root.join("volume"));
+        std::fs::rename(data_directory, volume).unwrap();
+        for _without_and_with_mount_point in 0..2 {
+            let error = federation.start().await.unwrap_err().to_string();
+            assert!(error.contains("data holds no store"), "{error}");
+            std::fs::create_dir_all(data_directory).unwrap();
+        }
+        // It fails unless the directory is still empty.
+        std::fs::rename(volume, data_directory).unwrap();
+    }
+
+    federation.start().await.unwrap();
+    deliver_text(&alice, &bob, "with the volume").await;
+    assert_eq!(list_node_alerts(bob.client()).await, []);
 }
 
 #[tokio::test]

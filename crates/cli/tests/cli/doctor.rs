@@ -57,6 +57,7 @@ async fn doctor_finds_problems_of_the_host() {
     for (setting, prefix, text) in [
         ("mesage_ttl = '1h'", "error configuration", "unknown key \"mesage_ttl\""),
         ("alert_webhook = 'alerts'", "error configuration", "starts with http://"),
+        ("data_directory = '~/data'", "error store", "node-0/~/data holds no store"),
         ("data_directory = 'node.toml/data'", "error disk", "cannot write to node-0/node.toml"),
     ] {
         fs::write(&config_path, format!("{setting}\n{config}")).unwrap();

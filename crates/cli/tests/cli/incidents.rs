@@ -60,7 +60,7 @@ async fn encrypted_secret_off_the_host_is_replaced_and_recovers_a_lost_disk() {
 
     run_command(path, &format!("agent rotate --all --replace-secret {options} passphrase"));
     federation.nodes[0].process.kill().await.unwrap();
-    std::fs::remove_dir_all(path.join("node-0/data")).unwrap();
+    run_command(path, "node restore node-0 --empty");
     std::fs::remove_file(path.join("node-0/secrets/rotation.journal")).unwrap();
     federation.nodes[0].start().await.unwrap();
     run_command(path, &format!("agent recover --all {options} passphrase"));

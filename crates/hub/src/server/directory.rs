@@ -42,8 +42,8 @@ impl HubDirectory {
     pub const CONFIG_FILE: &str = "hub.toml";
     pub const DESCRIPTOR_FILE: &str = "hub.json";
 
-    /// Generates a hub's key, token and configuration. It keeps a key that the operator has put in
-    /// place to get a lost hub back.
+    /// Generates a hub's key, token, configuration and store. It keeps a key that the operator has
+    /// put in place to get a lost hub back.
     pub fn create(path: &Path, hub: NewHub) -> io::Result<HubDescriptor> {
         let NewHub { name, operator, address, listen, admin_listen } = hub;
         HubDescriptor::validate_name(&name).map_err(io::Error::other)?;
@@ -62,6 +62,7 @@ impl HubDirectory {
              admin_listen = \"{admin_listen}\"\n"
         );
         files::replace_file(&path.join(Self::CONFIG_FILE), &config_text)?;
+        Self::load(path).map_err(io::Error::other)?.common.create_store()?;
         Ok(descriptor)
     }
 

@@ -5,10 +5,11 @@
 
 use std::fs::OpenOptions;
 use std::path::{Path, PathBuf};
+use std::process::Output;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::de::IgnoredAny;
 use tokio::process::Child;
@@ -97,7 +98,11 @@ impl Process {
     pub async fn start(self: &Arc<Self>, generation: Option<u64>) -> Result<()> {
         let control = self.control.lock().await;
         let is_superseded = generation.is_some_and(|generation| generation != control.generation);
-        if is_superseded || self.get_state().pid.is_some() { Ok(()) } else { self.spawn_child() }
+        if is_superseded || self.get_state().pid.is_some() {
+            return Ok(());
+        }
+        self.create_missing_store().await?;
+        self.spawn_child()
     }
 
     /// Returns the generation for the matching [`Self::start`].
@@ -222,6 +227,18 @@ impl Process {
         }
     }
 
+    /// A process that is new or was wiped refuses to start without a store.
+    async fn create_missing_store(&self) -> Result<()> {
+        if !self.data_directory().exists() {
+            let mut command = self.workspace.create_command();
+            command.args([self.key.kind(), "restore", "--empty"]).arg(&self.directory);
+            let Output { status, stderr, .. } = command.output().await?;
+            let message = String::from_utf8_lossy(&stderr);
+            ensure!(status.success(), "cannot create the store of {}: {message}", self.key);
+        }
+        Ok(())
+    }
+
     fn spawn_child(self: &Arc<Self>) -> Result<()> {
         let log = OpenOptions::new().create(true).append(true).open(self.directory.join("log"))?;
         let mut command = self.workspace.create_command();
@@ -270,6 +287,7 @@ impl Process {
         let generation = control.generation;
         if self.get_state().is_corrupted && self.get_state().pid.is_none() {
             self.wipe_data()?;
+            self.create_missing_store().await?;
             return self.spawn_child();
         }
         drop(control);

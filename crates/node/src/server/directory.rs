@@ -28,8 +28,8 @@ pub struct NodeDirectory {
 impl NodeDirectory {
     pub const CONFIG_FILE: &str = "node.toml";
 
-    /// Generates a node's token and configuration. It generates a rotation secret too, unless the
-    /// operator has put one in place to get an earlier node's agents back.
+    /// Generates a node's token, configuration and store. It generates a rotation secret too,
+    /// unless the operator has put one in place to get an earlier node's agents back.
     pub fn create(
         path: &Path,
         federation: &Federation,
@@ -55,7 +55,8 @@ impl NodeDirectory {
         files::replace_file(&federation_path, &federation.file().to_json())?;
         let config_text =
             format!("# docs/configuration.md describes every key.\nlisten = \"{listen}\"\n");
-        files::replace_file(&path.join(Self::CONFIG_FILE), &config_text)
+        files::replace_file(&path.join(Self::CONFIG_FILE), &config_text)?;
+        Self::load(path).map_err(io::Error::other)?.common.create_store()
     }
 
     pub fn load(path: &Path) -> Result<Self, ConfigError> {

@@ -23,6 +23,7 @@ pub struct Tables {
 
 impl Tables {
     pub fn open(directory: &Path) -> Result<Self> {
+        disk::create_store(directory)?;
         let (store, writer) = disk::open_store(directory)?;
         let next_position = store.scan_reverse(&ENVELOPES, .., 1).pop().map_or(0, |row| row.0 + 1);
         Ok(Self { store, writer, next_position })

@@ -18,7 +18,10 @@ pub enum StoreError {
          upgrade zoweave (nothing was changed)"
     )]
     NewerFormat { found: u32, supported: u32 },
-    #[error("{directory} holds no store")]
+    #[error(
+        "{directory} holds no store; if a volume belongs there, mount it, and otherwise see \
+         docs/runbooks/repair.md#missing-store"
+    )]
     NotFound { directory: PathBuf },
     #[error("storage I/O failed: {detail}; see docs/runbooks/repair.md")]
     Io { detail: String },

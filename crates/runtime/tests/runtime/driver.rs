@@ -12,6 +12,7 @@ use zoweave_runtime::network::{ClientLink, MAX_UNAUTHENTICATED_FRAME_BYTES, bind
 use zoweave_runtime::store::StoreError;
 use zoweave_runtime::{Handle, Input, LinkId, RequestError};
 
+use crate::disk_store::create_empty_store;
 use crate::test_machine::{Command, LOGIN, LOGOUT, TestMachine, build_frame, increment_counter};
 
 struct Server {
@@ -53,7 +54,7 @@ impl Server {
 
 #[tokio::test]
 async fn handshake_proves_both_keys_and_yields_one_binding() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let mut server = Server::start(directory.path()).await;
     let other_key = SigningKey::from_seed([2; 32]);
     let mut links = Vec::new();
@@ -74,7 +75,7 @@ async fn handshake_proves_both_keys_and_yields_one_binding() {
 
 #[tokio::test]
 async fn large_frame_needs_authentication_and_close_delivers_queued_frames() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let server = Server::start(directory.path()).await;
     let large_frame = build_frame(&"x".repeat(8 * MAX_UNAUTHENTICATED_FRAME_BYTES));
 
@@ -94,7 +95,7 @@ async fn large_frame_needs_authentication_and_close_delivers_queued_frames() {
 
 #[tokio::test]
 async fn simultaneous_handshakes_all_complete() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let server = Server::start(directory.path()).await;
     let mut links = futures_util::future::join_all((0..300).map(|_| server.connect(None))).await;
     for link in &mut links {
@@ -105,7 +106,7 @@ async fn simultaneous_handshakes_all_complete() {
 
 #[tokio::test]
 async fn state_survives_a_stop_and_dropped_request_is_cancelled() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let mut server = Server::start(directory.path()).await;
     tokio::select! {
         _ = server.handle.request(|_, _| {}) => panic!("the command has no reply"),
@@ -123,7 +124,7 @@ async fn state_survives_a_stop_and_dropped_request_is_cancelled() {
 
 #[tokio::test]
 async fn suspension_drops_links_and_requests_but_keeps_the_store() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let mut options = DriverOptions::new(directory.path().into());
     options.suspension_threshold = Duration::from_secs(4);
     let server = Server::start_with_options(options).await;
@@ -140,7 +141,7 @@ async fn suspension_drops_links_and_requests_but_keeps_the_store() {
 
 #[tokio::test]
 async fn passive_end_answers_keepalives_beyond_the_idle_timeout() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let mut server = Server::start(directory.path()).await;
     let mut link = server.connect(None).await;
     assert!(matches!(server.inputs.recv().await, Some(Input::LinkOpened { link: LinkId(1), .. })));
@@ -157,7 +158,7 @@ async fn passive_end_answers_keepalives_beyond_the_idle_timeout() {
 
 #[tokio::test]
 async fn copy_of_the_generator_does_not_predict_later_output() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let server = Server::start(directory.path()).await;
     let read_seed: Command = |io, request| {
         io.reply(request, u64::from_le_bytes(*io.rng.get_seed().first_chunk().unwrap()))

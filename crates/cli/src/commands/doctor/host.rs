@@ -56,7 +56,11 @@ pub fn check_file_modes(report: &mut Report, config: &CommonConfig) {
 }
 
 pub fn check_disk(report: &mut Report, data_directory: &Path) {
-    // The first start creates the data directory.
+    if let Err(error) = zoweave_runtime::store::disk::read_format_version(data_directory) {
+        let remedy = "mount the volume, correct data_directory, or run `restore`";
+        report.add_error("store", error, remedy);
+    }
+    // `restore` creates a missing data directory.
     let directory = data_directory.ancestors().find(|path| path.exists()).unwrap_or(".".as_ref());
     let is_full = measure_usable_bytes(directory) == 0;
     match DiskSpace::measure(directory).and_then(|space| Ok((space, measure_sync(directory)?))) {

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
+use std::sync::mpsc::sync_channel;
 
 use super::compaction::write_memtable;
 use super::directory::DataDirectory;
@@ -37,14 +37,8 @@ pub enum CopySource {
 pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), StoreError> {
     let (source, target) = (DataDirectory(source.into()), DataDirectory(target.into()));
     // Read before the rows: a migration tolerates an outdated version, but not a premature one.
-    let Some(format_version) = source.read_format_version()? else {
-        return Err(StoreError::NotFound { directory: source.0 });
-    };
-    let mut snapshot = take_snapshot(&source);
-    for _ in 1..MAX_SNAPSHOT_ATTEMPTS {
-        snapshot = snapshot.or_else(|_| take_snapshot(&source));
-    }
-    let (tree, RecoveredLog { previous, current, .. }) = snapshot?;
+    let format_version = source.read_format_version()?;
+    let (tree, RecoveredLog { previous, current, .. }) = take_snapshot(&source)?;
     let mut segment = SegmentWriter::create(&target, 0)?;
     segment.max_cached_bytes = MAX_CACHED_BYTES;
     let merged_run = copy_runs(tree, segment, kind)?;
@@ -59,10 +53,24 @@ pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), 
     target.complete_creation(format_version)
 }
 
+/// Reads everything that [`copy_store`] would, and writes nothing. Returns the format version.
+pub fn verify_store(path: &Path) -> Result<u32, StoreError> {
+    let directory = DataDirectory(path.into());
+    let format_version = directory.read_format_version()?;
+    let (tree, RecoveredLog { previous, current, .. }) = take_snapshot(&directory)?;
+    for contents in previous.into_iter().chain([current]) {
+        contents.replay()?;
+    }
+    read_rows(tree, CopySource::Backup, |_| Ok(()))?;
+    Ok(format_version)
+}
+
 fn take_snapshot(directory: &DataDirectory) -> Result<(Tree, RecoveredLog), StoreError> {
-    let tree = Tree::load(directory)?;
-    let log = RecoveredLog::read(directory, tree.generation)?;
-    Ok((tree, log))
+    let read_files = || {
+        let tree = Tree::load(directory)?;
+        RecoveredLog::read(directory, tree.generation).map(|log| (tree, log))
+    };
+    (1..MAX_SNAPSHOT_ATTEMPTS).fold(read_files(), |result, _| result.or_else(|_| read_files()))
 }
 
 /// Merges all runs into one that needs no other segment. One thread reads while another writes.
@@ -72,7 +80,8 @@ fn copy_runs(
     kind: CopySource,
 ) -> Result<Option<NewRun>, StoreError> {
     let (sender, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
-    let reader = std::thread::Builder::new().spawn(move || read_rows(tree, kind, sender))?;
+    let send_batch = move |batch| sender.send(batch).map_err(std::io::Error::other);
+    let reader = std::thread::Builder::new().spawn(move || read_rows(tree, kind, send_batch))?;
     let mut writer = RunWriter::new(segment);
     for batch in batches {
         let fields = &mut batch.as_slice();
@@ -85,11 +94,14 @@ fn copy_runs(
 }
 
 /// Sends the rows in key order, as keys and values with length prefixes.
-fn read_rows(tree: Tree, kind: CopySource, batches: SyncSender<Vec<u8>>) -> Result<(), StoreError> {
+fn read_rows(
+    tree: Tree,
+    kind: CopySource,
+    send_batch: impl Fn(Vec<u8>) -> std::io::Result<()>,
+) -> Result<(), StoreError> {
     let (reader, range) = (TreeReader::new_sequential(Arc::new(tree)), KeyRange::all_tables());
     let cursors = reader.open_cursors(&range, Direction::Ascending);
     let mut cursor = MergedCursor::new(cursors, Direction::Ascending)?;
-    let send_batch = |batch| batches.send(batch).map_err(std::io::Error::other);
     let mut batch = Vec::new();
     while let Some((key, value)) = cursor.read_row()? {
         let Some(bytes) = reader.load_value(value)? else { continue };

@@ -39,7 +39,8 @@ impl DataDirectory {
 
     /// Returns a lock that lasts until it is dropped or the process ends.
     pub fn acquire_lock(&self) -> Result<File, StoreError> {
-        let directory = File::open(&self.0)?;
+        let directory =
+            File::open(&self.0).map_err(|error| self.convert_open_error(&self.0, error))?;
         match directory.try_lock() {
             Ok(()) => Ok(directory),
             Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory: self.0.clone() }),
@@ -47,12 +48,9 @@ impl DataDirectory {
         }
     }
 
-    /// Returns the supported format version, or `None` if no store was completely created here.
-    pub fn read_format_version(&self) -> Result<Option<u32>, StoreError> {
-        let bytes = match std::fs::read(self.format_path()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            result => result?,
-        };
+    pub fn read_format_version(&self) -> Result<u32, StoreError> {
+        let path = &self.format_path();
+        let bytes = std::fs::read(path).map_err(|error| self.convert_open_error(path, error))?;
         let text = String::from_utf8_lossy(&bytes);
         let found = (text.split(' ').nth(1).and_then(|word| word.parse().ok()))
             .filter(|version| text.trim_end() == format_version_line(*version))
@@ -60,7 +58,14 @@ impl DataDirectory {
         if found > FORMAT_VERSION {
             return Err(StoreError::NewerFormat { found, supported: FORMAT_VERSION });
         }
-        Ok(Some(found))
+        Ok(found)
+    }
+
+    fn convert_open_error(&self, path: &Path, error: std::io::Error) -> StoreError {
+        if error.kind() == ErrorKind::NotFound && !self.manifest_path().exists() {
+            return StoreError::NotFound { directory: self.0.clone() };
+        }
+        convert_read_error(path, error)
     }
 
     /// Deletes the segments that an interrupted checkpoint or compaction left.

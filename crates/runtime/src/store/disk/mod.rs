@@ -29,7 +29,7 @@ mod writer;
 
 use std::path::Path;
 
-pub use self::backup::{CopySource, copy_store};
+pub use self::backup::{CopySource, copy_store, verify_store};
 use self::directory::DataDirectory;
 pub use self::directory::FORMAT_VERSION;
 use self::reader::{Reader, SharedLayers};
@@ -39,22 +39,33 @@ pub use self::writer::Writer;
 use super::{Store, StoreError};
 use crate::files;
 
-/// Opens or creates the store in `path`, and locks it until the writer is dropped.
-pub fn open_store(path: &Path) -> Result<(Store, Writer), StoreError> {
+/// Creates an empty store in `path`, unless there is a store already.
+pub fn create_store(path: &Path) -> Result<(), StoreError> {
     files::create_private_directory(path)?;
     let directory = DataDirectory(path.to_owned());
-    let lock = directory.acquire_lock()?;
-    let format_version = directory.read_format_version()?;
-    if format_version.is_none() {
-        if !directory.manifest_path().try_exists()? {
+    let _lock = directory.acquire_lock()?;
+    match directory.read_format_version() {
+        Err(StoreError::NotFound { .. }) => {
             Tree::default().write_manifest(&directory)?;
+            directory.complete_creation(FORMAT_VERSION)
         }
-        directory.complete_creation(FORMAT_VERSION)?;
+        result => result.map(drop),
     }
+}
+
+/// Opens the store in `path`, and locks it until the writer is dropped. It never creates one: an
+/// empty store in place of an unmounted volume would make every agent recover.
+pub fn open_store(path: &Path) -> Result<(Store, Writer), StoreError> {
+    let directory = DataDirectory(path.to_owned());
+    let lock = directory.acquire_lock()?;
     let layers = SharedLayers::default();
-    let writer =
-        Writer::start(directory, lock, format_version.unwrap_or(FORMAT_VERSION), layers.clone())?;
+    let writer = Writer::start(directory, lock, layers.clone())?;
     Ok((Store::new(Reader::new(layers)), writer))
+}
+
+/// Fails unless `path` holds a store that this program can open.
+pub fn read_format_version(path: &Path) -> Result<u32, StoreError> {
+    DataDirectory(path.to_owned()).read_format_version()
 }
 
 /// Keeps any process from opening the store in `path` until the result is dropped.

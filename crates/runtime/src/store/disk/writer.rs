@@ -50,9 +50,9 @@ impl Writer {
     pub(super) fn start(
         directory: DataDirectory,
         directory_lock: File,
-        format_version: u32,
         layers: SharedLayers,
     ) -> Result<Self, StoreError> {
+        let format_version = directory.read_format_version()?;
         // A killed process can leave its last manifest renamed but not synced.
         files::sync_parent_directory(&directory.manifest_path())?;
         let tree = Tree::load(&directory)?;

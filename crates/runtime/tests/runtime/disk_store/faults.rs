@@ -9,7 +9,8 @@ use zoweave_runtime::store::StoreError;
 use zoweave_runtime::store::disk::open_store;
 
 use super::{
-    Files, Fixture, Model, TABLES, read_all_rows, read_files, read_stored_rows, write_files,
+    Files, Fixture, Model, TABLES, create_empty_store, read_all_rows, read_files, read_stored_rows,
+    write_files,
 };
 
 fn read_rows_from_files(files: &Files) -> Result<Model, StoreError> {
@@ -38,7 +39,7 @@ async fn record_states() -> Vec<(Files, Model)> {
 async fn power_loss_during_a_commit_leaves_all_of_it_or_none() {
     const SECTOR_BYTES: usize = 512;
     const MARKER_BYTES: usize = 8;
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let (mut store, mut writer) = open_store(directory.path()).unwrap();
     let mut commit_value = async |byte| {
         store.put(&TABLES[0], &(0, 0), &vec![byte; 700].into());

@@ -14,7 +14,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tempfile::TempDir;
 use zoweave_runtime::store::StoreError;
-use zoweave_runtime::store::disk::{CopySource, FORMAT_VERSION, Writer, copy_store, open_store};
+use zoweave_runtime::store::disk::{
+    CopySource, FORMAT_VERSION, Writer, copy_store, create_store, open_store, verify_store,
+};
 use zoweave_runtime::{Store, Table, TableId};
 
 type RowKey = (u8, u16);
@@ -35,7 +37,7 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        Self::open((TempDir::new().unwrap(), Model::default()))
+        Self::open((create_empty_store(), Model::default()))
     }
 
     async fn close(mut self) -> (TempDir, Model) {
@@ -91,6 +93,12 @@ impl Fixture {
     }
 }
 
+pub fn create_empty_store() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    create_store(directory.path()).unwrap();
+    directory
+}
+
 fn read_all_rows(store: &Store) -> Model {
     TABLES.map(|table| store.scan(&table, .., usize::MAX).into_iter().collect())
 }
@@ -124,15 +132,14 @@ fn write_format_version(directory: &Path, version: u32) {
 
 #[test]
 fn open_store_is_locked() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = create_empty_store();
     let _open = open_store(directory.path()).unwrap();
     assert!(matches!(open_store(directory.path()), Err(StoreError::Locked { .. })));
 }
 
 #[test]
 fn newer_format_is_refused_unchanged() {
-    let directory = tempfile::tempdir().unwrap();
-    open_store(directory.path()).unwrap();
+    let directory = create_empty_store();
     let found = FORMAT_VERSION + 1;
     write_format_version(directory.path(), found);
     let files = read_files(directory.path());
@@ -162,6 +169,22 @@ async fn deleted_values_return_their_disk_space_although_each_segment_keeps_one(
     };
     fixture.wait_until(is_compact).await;
     assert!(read_all_rows(&fixture.store) == fixture.model);
+}
+
+#[tokio::test]
+async fn verification_finds_a_damaged_value_that_a_start_does_not_read() {
+    let mut fixture = Fixture::new();
+    fixture.write_row(0, (0, 0), Some(vec![7; 10_000]));
+    fixture.append_batch();
+    fixture.complete_checkpoint().await;
+    let mut files = read_files(fixture.close().await.0.path());
+    assert_eq!(verify_store(write_files(&files).path()), Ok(FORMAT_VERSION));
+
+    files.get_mut(Path::new("segment-0")).unwrap()[5_000] ^= 1;
+
+    let directory = write_files(&files);
+    assert!(matches!(verify_store(directory.path()), Err(StoreError::Corrupt { .. })));
+    assert!(read_files(directory.path()) == files);
 }
 
 #[tokio::test]
