@@ -149,9 +149,24 @@ one course. In a group with three cosigners, a lagging one misses a round. One o
 the home hub and the other are restored before the lagging one has copied the fact. Twice a wiped node did not get its agent
 back. Once a restored node repeated a recovery with the same fence, which the checker reports as P3.
 
-No member has the fact, so no larger read quorum helps. It is the known limit, with a removal in the role of a restore, and
-the guarantees now say so. The checker counts only restores. We did not widen its exemption in a hurry, so these seeds still
-fail. A remedy in the product would be to keep a leaving cosigner as a source of catch-up until the group has settled.
+No member has the fact, so no larger read quorum helps. We first wrote the case into the guarantees as a limit, which was
+wrong: the fact still existed, on the disk of an honest hub that nobody asked.
+
+| Option | Result |
+|---|---|
+| `publish` checks that the remaining cosigners hold everything | Racy. The leaving cosigner signs until the version reaches it. |
+| A removed hub stays a source | The file no longer has its address or accepts its key, and its operator has been told to stop it. |
+| Mark a hub as leaving in the file | Changes the signed format of every existing file. |
+| Two versions: out of the groups, then out of the file once they are settled. A cold start also reads the former cosigner. | Chosen. It needs no new field, and covers `replace-cosigner` too. |
+
+Only a cold start needs the former cosigner, because the transitional `r` current cosigners always include a signer.
+The price is that a group which needs a cold start while its former cosigner is dead waits until the maintainers remove that
+hub with `--skip-group-checks`. That is the moment at which a fact can really be lost, and now someone decides it.
+
+The three seeds pass with the fix, but that proves little: the extra version changes their course, and they also pass
+without the new rule. The scripted tests fail without it.
+
+The lab and the audit missed the case because their cosigners never lag: a change settles within milliseconds there.
 
 ## Failures that were no bugs
 

@@ -27,6 +27,7 @@ define_rules! {
     AgentReadNeedsQuorum,
     ReadQuorumExcludesRecoveringMembers,
     CosignerConfirmsReplication,
+    ColdStartReadsFormerCosigner,
     LoginAfterColdStart,
     ColdStartNumberNeverRepeats,
     LoginMarkerReplicatesWithLog,

@@ -89,7 +89,7 @@ async fn hubs_join_change_address_and_leave_under_traffic() {
     federation.hubs.remove(2).process.kill().await.unwrap();
     plan_and_sign(directory, "remove-hub", "hub-2");
     run_command(directory, PUBLISH);
-    wait_for_version(&federation.hubs, 4).await;
+    wait_for_version(&federation.hubs, 5).await;
     rotate_key(&alice).await;
     traffic.stop_and_verify().await;
 
@@ -101,10 +101,10 @@ async fn hubs_join_change_address_and_leave_under_traffic() {
     let resolved =
         resolve_agent(first_version, &settings, alice.id(), first_version.hubs()[1].id).await;
     assert!(
-        matches!(resolved.unwrap().status, ResolvedStatus::Verified(notice) if notice.federation_version() == 4)
+        matches!(resolved.unwrap().status, ResolvedStatus::Verified(notice) if notice.federation_version() == 5)
     );
     let fetched = run_command(directory, "federation fetch node-1/federation.json");
-    assert!(fetched.ends_with("Version 4 is signed and valid."), "{fetched}");
+    assert!(fetched.ends_with("Version 5 is signed and valid."), "{fetched}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -118,7 +118,7 @@ async fn two_lost_cosigners_are_replaced_in_steps_under_traffic() {
     run_command(directory, "federation replace-cosigner federation.json hub-0 hub-2 --with hub-7");
     plan_and_sign(directory, "remove-hub", "hub-2 hub-3");
     run_command(directory, PUBLISH);
-    wait_for_version(&federation.hubs, 4).await;
+    wait_for_version(&federation.hubs, 5).await;
 
     // Of the first five cosigners of hub-0, only hub-1 remains.
     for index in [3, 2] {
@@ -201,7 +201,7 @@ async fn removed_hub_reports_its_removal() {
     let federation = TestFederation::start(3, 0).await;
     plan_and_sign(federation.path(), "remove-hub", "hub-2");
     run_command(federation.path(), PUBLISH);
-    wait_for_version(&federation.hubs, 2).await;
+    wait_for_version(&federation.hubs, 3).await;
     let status = run_command(federation.path(), "hub status hub-2");
     assert!(status.contains("removed from the federation"), "{status}");
 }

@@ -118,22 +118,27 @@ impl<R: Role + ?Sized> Member<R> {
     /// already fetching the newer one, after which the requester sends its requests again.
     pub fn enqueue_frame(&mut self, inbound: InboundFrame) {
         let group = &self.replica.group;
-        if group.contains(inbound.peer) && group.version == inbound.frame.federation_version {
+        let is_reply = matches!(inbound.frame.body, GroupBody::Reply(_));
+        let is_authorized = group.contains(inbound.peer)
+            || (self.is_peer(inbound.peer) && is_reply && !inbound.belongs_to_round());
+        if is_authorized && group.version == inbound.frame.federation_version {
             self.frames.push(inbound);
             self.request_flush();
         }
     }
 
     pub fn handle_connect(&mut self, context: &mut Context, peer: HubId) {
-        if self.replica.group.contains(peer) {
+        if self.is_peer(peer) {
             self.catch_up.restart_pull(context, &self.replica, peer);
-            self.role.handle_connect(context, &self.replica, peer);
             self.request_flush();
+        }
+        if self.replica.group.contains(peer) {
+            self.role.handle_connect(context, &self.replica, peer);
         }
     }
 
     pub fn handle_disconnect(&mut self, peer: HubId) {
-        if self.replica.group.contains(peer) {
+        if self.is_peer(peer) {
             self.catch_up.cancel_pull(peer);
             self.catch_up.agent_reads.remove_cosigner(peer);
             self.downloads.cancel_requests(peer);
@@ -228,8 +233,18 @@ impl<R: Role + ?Sized> Member<R> {
         self.due_at = timeouts.into_iter().flatten().fold(catch_up.next_timeout(), Instant::min);
     }
 
+    fn is_peer(&self, hub: HubId) -> bool {
+        self.replica.group.contains(hub) || self.replica.group.former_cosigner() == Some(hub)
+    }
+
     fn contact_peers(&mut self, context: &mut Context) {
-        for peer in self.replica.group.clone().members() {
+        let group = self.replica.group.clone();
+        if !group.contains(context.hub_id) {
+            return;
+        }
+        let former_cosigner = (group.former_cosigner())
+            .filter(|_| group.home == context.hub_id && !self.replica.is_settled());
+        for peer in group.members().chain(former_cosigner) {
             // A round after a quiet period must not wait for handshakes.
             context.keep_hub_connected(peer);
             self.handle_connect(context, peer);

@@ -58,6 +58,8 @@ const STOP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct Witness {
     own: Member<Home>,
     cosigned: Vec<Member<Cosigner>>,
+    /// The groups whose last change removed this hub. It only answers their pulls.
+    former: Vec<Member<Cosigner>>,
     deferred_events: DeferredEvents,
     announcements: Announcements,
     budget: Budget,
@@ -89,6 +91,7 @@ impl Witness {
         let mut witness = Self {
             own,
             cosigned: Vec::new(),
+            former: Vec::new(),
             deferred_events: DeferredEvents::default(),
             announcements: Announcements::default(),
             budget: Budget::new(now),
@@ -160,7 +163,13 @@ impl Witness {
             stop.idle_at = context.io.now.monotonic + STOP_IDLE_TIMEOUT;
         }
         let home = inbound.frame.home;
-        if let Some(member) = self.members_mut().find(|member| member.replica.group.home == home) {
+        if let Some(member) =
+            self.former.iter_mut().find(|member| member.replica.group.home == home)
+        {
+            member.enqueue_frame(inbound);
+        } else if let Some(member) =
+            self.members_mut().find(|member| member.replica.group.home == home)
+        {
             member.enqueue_frame(inbound);
         }
     }
@@ -200,6 +209,11 @@ impl Witness {
             self.cosigned.rotate_left(1);
         }
         self.pull_budget.renew(now, false);
+        for member in &mut self.former {
+            member.process_frames(context, &mut self.pull_budget);
+            member.advance_pulls(context, &mut self.pull_budget);
+            member.flush(context, &mut self.pull_budget, None);
+        }
         if !self.members().any(|member| member.is_due(now)) {
             return;
         }
@@ -224,6 +238,7 @@ impl Witness {
         let earliest = self.budget.next_renewal();
         let stop_timeouts = self.stop.iter().flat_map(|stop| [stop.idle_at, stop.deadline]);
         (self.members().map(|member| member.next_timeout().max(earliest)))
+            .chain(self.former.iter().map(|member| member.next_timeout().max(earliest)))
             .chain(stop_timeouts.filter(|timeout| *timeout >= earliest))
             .min()
     }
@@ -251,6 +266,9 @@ impl Witness {
             member.update_group(context, group.clone());
             self.cosigned.push(member);
         }
+        self.former = (federation.groups().filter(|group| group.former_cosigner() == Some(hub)))
+            .map(|group| Member::start(context, group.clone(), Cosigner::default()))
+            .collect();
     }
 
     fn serve_caught_up_agents(&mut self, context: &mut Context) {
@@ -317,6 +335,6 @@ fn get_own_group(context: &Context) -> Group {
     let (home, version) = (context.hub_id, context.federation.version());
     context.federation.get_group(home).cloned().unwrap_or_else(|| {
         tracing::warn!(version, "this hub is no longer in the federation, and signs no notices");
-        Group { home, cosigners: Vec::new(), version, previous_cosigner_count: None }
+        Group { home, cosigners: Vec::new(), version, previous_cosigners: Vec::new() }
     })
 }

@@ -37,8 +37,8 @@ pub struct Group {
     pub cosigners: Vec<HubId>,
     /// The federation version that last changed `cosigners`. Rounds and notices name it.
     pub version: u32,
-    /// The size of the group before that change. Absent if the group has never changed.
-    pub previous_cosigner_count: Option<usize>,
+    /// The cosigners before that change. Empty if the group has never changed.
+    pub previous_cosigners: Vec<HubId>,
 }
 
 /// The cosigners that a hub had in some version.
@@ -58,12 +58,10 @@ impl Federation {
             file.hubs.iter().enumerate().map(|(index, hub)| (hub.name.clone(), index)).collect();
         let groups = (file.resolve_cosigners().into_iter().zip(&file.hubs))
             .map(|((home, cosigners), hub)| {
-                let previous_cosigner_count =
-                    hub.former_groups.last().map(|group| group.cosigners.len());
-                (
-                    home,
-                    Group { home, cosigners, version: hub.group_version, previous_cosigner_count },
-                )
+                let previous_group = hub.former_groups.last();
+                let previous_cosigners =
+                    previous_group.map(|group| group.cosigners.clone()).unwrap_or_default();
+                (home, Group { home, cosigners, version: hub.group_version, previous_cosigners })
             })
             .collect();
         Ok(Self(Arc::new(Indexed { file, groups, indexes_by_name })))
@@ -148,7 +146,13 @@ impl Group {
     /// The larger of `r` before and after the group's last change. It applies until `t` cosigners
     /// have caught up under the new version.
     pub fn transitional_read_quorum(&self) -> usize {
-        self.previous_cosigner_count.map_or(0, compute_read_quorum).max(self.read_quorum())
+        compute_read_quorum(self.previous_cosigners.len()).max(self.read_quorum())
+    }
+
+    /// The cosigner that the group's last change removed. Until that change is settled, it can be
+    /// the only hub that still stores a witnessed fact.
+    pub fn former_cosigner(&self) -> Option<HubId> {
+        self.previous_cosigners.iter().copied().find(|hub| !self.cosigners.contains(hub))
     }
 
     /// The home hub, then the cosigners.

@@ -116,24 +116,36 @@ impl Plan<'_> {
         }
     }
 
-    /// Removes one hub per version, since several of them may cosign for one group.
+    /// Takes one hub per version out of its groups, since several may cosign for one group. They stay
+    /// listed until the last version, so that those groups can still copy what they signed.
     fn remove_hubs(&mut self, names: &[String]) -> Result<(), FederationError> {
         let names: Vec<String> =
             names.iter().map(|name| self.base.find_name(name)).collect::<Result<_, _>>()?;
+        let hub_count = self.base.hubs.iter().filter(|hub| !names.contains(&hub.name)).count();
+        if hub_count < 2 {
+            return Err(FederationError::TooFewHubs { hub_count });
+        }
         for name in &names {
             let mut draft = self.create_draft();
-            draft.hubs.remove(draft.find_index(name)?);
             let affected_groups: Vec<usize> = (0..draft.hubs.len())
                 .filter(|&home| draft.hubs[home].cosigners.contains(name))
+                .filter(|&home| !names.contains(&draft.hubs[home].name))
                 .collect();
-            draft.hubs.iter_mut().for_each(|hub| hub.cosigners.retain(|cosigner| cosigner != name));
+            if affected_groups.is_empty() {
+                continue;
+            }
+            for &home in &affected_groups {
+                draft.hubs[home].cosigners.retain(|cosigner| cosigner != name);
+            }
             let mut assignment = Assignment::new(&mut draft.hubs);
             for home in affected_groups {
                 assignment.add_cosigner(home, &names);
             }
             self.push_version(draft)?;
         }
-        Ok(())
+        let mut draft = self.create_draft();
+        draft.hubs.retain(|hub| !names.contains(&hub.name));
+        self.push_version(draft)
     }
 
     fn create_draft(&self) -> FederationFile {

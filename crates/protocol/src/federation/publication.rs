@@ -28,6 +28,16 @@ pub enum UnsafeStep {
          or pass --abandon-agents"
     )]
     HasAgents { hub: String },
+    #[error(
+        "the version removes {cosigner}, which still cosigns for {hub}; delete the plan, and plan \
+         the removal again"
+    )]
+    RemovesCosigner { hub: String, cosigner: String },
+    #[error(
+        "the group of {hub} is not settled, and may lack what {cosigner} signed; start {cosigner} \
+         and the group's members, or pass --skip-group-checks if they are lost for good"
+    )]
+    RemovesSource { hub: String, cosigner: String },
 }
 
 pub fn list_unsafe_steps(
@@ -39,13 +49,23 @@ pub fn list_unsafe_steps(
     let is_available = |hub: &&HubId| reports.contains_key(hub) || current.get_hub(**hub).is_none();
     let has_quorum =
         |group: &Group| group.cosigners.iter().filter(is_available).count() >= group.threshold();
+    let is_removed = |hub| current.get_hub(hub).is_some() && next.get_hub(hub).is_none();
     let check_group = |(old, hub): (&Group, String)| {
         let Some(new) = next.get_group(old.home) else {
             let has_agents = list_group_reports(old, reports).all(|report| report.has_agents);
             return has_agents.then_some(UnsafeStep::HasAgents { hub });
         };
-        let is_settled = old.previous_cosigner_count.is_none()
+        let is_settled = old.previous_cosigners.is_empty()
             || list_group_reports(old, reports).any(|report| report.is_settled);
+        if let Some(&cosigner) = old.cosigners.iter().find(|cosigner| is_removed(**cosigner)) {
+            let cosigner = current.format_hub_name(cosigner);
+            return Some(UnsafeStep::RemovesCosigner { hub, cosigner });
+        }
+        if let Some(cosigner) = old.former_cosigner().filter(|hub| is_removed(*hub) && !is_settled)
+        {
+            let cosigner = current.format_hub_name(cosigner);
+            return Some(UnsafeStep::RemovesSource { hub, cosigner });
+        }
         if new != old && !is_settled {
             return Some(UnsafeStep::NotSettled { hub, threshold: old.threshold() });
         }

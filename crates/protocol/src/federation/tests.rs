@@ -122,10 +122,24 @@ fn new_hub_changes_no_full_group() {
 #[test]
 fn removed_hubs_are_replaced_one_at_a_time_and_never_by_each_other() {
     let change = FederationChange::RemoveHubs(vec!["hub1".into(), "hub6".into()]);
-    let [first, second] = apply_change(&create_file(9, 9), change).try_into().unwrap();
+    let [first, second, third] = apply_change(&create_file(9, 9), change).try_into().unwrap();
     assert!(!first.hubs()[0].cosigners.contains(&"hub6".to_owned()));
-    assert_eq!(second.hubs().len(), 7);
-    assert!(second.groups().all(|group| group.cosigners.len() == 5));
+    assert_eq!([second.hubs().len(), third.hubs().len()], [9, 7]);
+    assert!(third.groups().all(|group| group.cosigners.len() == 5));
+}
+
+#[test]
+fn hub_is_not_removed_before_the_groups_that_it_has_left_are_settled() {
+    let base = Federation::new(create_file(3, 3)).unwrap();
+    let change = FederationChange::RemoveHubs(vec!["hub2".into()]);
+    let [departure, removal] = apply_change(base.file(), change).try_into().unwrap();
+    let (hub, cosigner) = ("hub0".to_owned(), "hub2".to_owned());
+    for (current, expected) in [
+        (&departure, UnsafeStep::RemovesSource { hub: hub.clone(), cosigner: cosigner.clone() }),
+        (&base, UnsafeStep::RemovesCosigner { hub, cosigner }),
+    ] {
+        assert_eq!(list_unsafe_steps(current, &removal, &Reports::new())[0], expected);
+    }
 }
 
 #[test]

@@ -5,32 +5,50 @@
 
 use rand::RngExt;
 use zoweave_node::keyring::{JournalEntry, KeyringStorage};
-use zoweave_protocol::federation::{FederationChange, Reports, list_unsafe_steps};
+use zoweave_protocol::federation::{FederationChange, FederationFile, Reports, list_unsafe_steps};
 use zoweave_protocol::wire::FederationFrame;
 use zoweave_protocol::{Federation, Frame, HubDescriptor, HubEntry};
 
 use super::Driver;
 use crate::{Host, Observation, Simulation, StopKind};
 
+/// This many rounds of reports outlast the catch-up of a group without faults.
+const SETTLEMENT_POLL_COUNT: usize = 4;
+
+impl Simulation {
+    /// Gives the checker the next version of the federation file.
+    pub fn record_publication(&mut self, federation: Federation) {
+        self.world.record_observation(Observation::FederationPublished { federation });
+    }
+}
+
 impl Driver {
-    /// Publishes the first version of a random change, unless the hubs' reports make that unsafe.
+    /// Publishes the versions of a random change, until the hubs' reports make one unsafe.
     pub(super) fn change_federation(&mut self) {
         let current = self.get_latest_federation().clone();
         let change = self.draw_change(&current);
-        let Ok(mut files) = current.file().plan_change(change, self.simulation.wall_time()) else {
-            return;
-        };
-        let mut file = files.swap_remove(0);
+        let files = current.file().plan_change(change, self.simulation.wall_time());
+        for (index, file) in files.into_iter().flatten().enumerate() {
+            let attempt_count = if index == 0 { 1 } else { SETTLEMENT_POLL_COUNT };
+            if !(0..attempt_count).any(|_| self.try_publish_version(file.clone())) {
+                return;
+            }
+        }
+    }
+
+    fn try_publish_version(&mut self, mut file: FederationFile) -> bool {
+        let current = self.get_latest_federation().clone();
         file.sign(&Simulation::maintainer_key());
         let next = current.verify_successor(file).expect("a planned version is valid");
         let reports = self.collect_reports(&current);
-        if list_unsafe_steps(&current, &next, &reports).is_empty() {
+        let is_safe = list_unsafe_steps(&current, &next, &reports).is_empty();
+        if is_safe {
             let hub = self.choose_item(&self.list_member_hubs());
             self.federations.push(next.clone());
-            let observation = Observation::FederationPublished { federation: next };
-            self.simulation.world.record_observation(observation);
+            self.simulation.record_publication(next);
             self.send_versions(hub);
         }
+        is_safe
     }
 
     /// Gives every remaining hub the latest version, and stops the removed hubs for good.

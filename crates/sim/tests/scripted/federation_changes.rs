@@ -14,7 +14,7 @@ use zoweave_protocol::federation::{FederationChange, FederationFile};
 use zoweave_protocol::notice::{Cosignature, EntrySet, RoundCertificate, RoundHeader};
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport};
 use zoweave_protocol::wire::lookup::{AnswerStatus, LookupFrame};
-use zoweave_protocol::{AlertKind, Frame, HubDescriptor, HubEntry, Settings};
+use zoweave_protocol::{AlertKind, Federation, Frame, HubDescriptor, HubEntry, Settings};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 /// Publishes the first version that `change` needs at `hub`, and returns it.
@@ -26,6 +26,7 @@ pub fn publish_change(
 ) -> FederationFile {
     let mut file = base.plan_change(change, base.issued_at).unwrap().remove(0);
     file.sign(&Simulation::maintainer_key());
+    simulation.record_publication(Federation::new(file.clone()).unwrap());
     let link = simulation.connect(hub, None);
     simulation.send_frame(link, FederationFrame::File(file.clone().into()));
     let announcement = Frame::Federation(FederationFrame::Announce { version: file.version });
@@ -65,7 +66,8 @@ fn wait_until_settled(simulation: &mut Simulation, file: &FederationFile) {
 
 fn remove_hubs(simulation: &mut Simulation, hubs: &[usize]) {
     let mut file = simulation.federation().file().clone();
-    for hub in hubs {
+    // A hub leaves its groups in one version, and the federation in the next.
+    for hub in hubs.iter().flat_map(|hub| [hub; 2]) {
         file = publish_change(
             simulation,
             0,
@@ -108,7 +110,7 @@ fn run_random_changes(seed: u64) {
         assert!(rotated.witnessed, "seed {seed} step {step}");
         let change = draw_change(&mut rng, simulation.federation().hubs(), &file);
         let request = simulation.send_message(&alice, &bob, format!("request {step}"));
-        file = publish_change(&mut simulation, 1, &file, change);
+        file = publish_change(&mut simulation, 1, &file, change.clone());
         let reply = simulation.send_message(&bob, &alice, format!("reply {step}"));
         for hub in [rng.random_range(2..8), 0] {
             simulation.run_for(Duration::from_micros(rng.random_range(0..8000)));
@@ -118,6 +120,10 @@ fn run_random_changes(seed: u64) {
             assert_eq!(notice.tip, rotated.tip, "seed {seed} step {step}");
         }
         wait_until_settled(&mut simulation, &file);
+        if matches!(&change, FederationChange::RemoveHubs(names) if file.hubs.iter().any(|hub| hub.name == names[0]))
+        {
+            file = publish_change(&mut simulation, 1, &file, change);
+        }
         [request, reply].into_iter().for_each(|message| simulation.assert_delivered(message));
     }
     let alerts = simulation.history().list_alerts();
@@ -184,6 +190,7 @@ fn node_without_its_home_hub_gets_new_versions_from_another_hub() {
 #[test]
 fn removed_hub_that_missed_its_removal_redials_with_backoff() {
     let mut simulation = Simulation::start(Options::default());
+    simulation.run_for(Duration::from_secs(1));
     simulation.stop_host(Host::Hub(5), StopKind::Kill);
     remove_hubs(&mut simulation, &[5]);
     let dial_count = Rc::new(Cell::new(0));
@@ -221,7 +228,7 @@ fn hubs_that_were_all_restored_get_later_versions_from_their_nodes() {
     simulation.run_for(Duration::from_secs(10));
 
     for hub in 0..6 {
-        assert_eq!(fetch_report(&mut simulation, hub).version, 3);
+        assert_eq!(fetch_report(&mut simulation, hub).version, 5);
     }
     let message = simulation.send_message(&alice, &bob, "after the restore");
     simulation.assert_delivered(message);

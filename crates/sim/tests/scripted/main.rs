@@ -3,6 +3,7 @@
 mod conditions;
 mod counterexamples;
 mod federation_changes;
+mod former_cosigners;
 mod identity;
 mod keys;
 mod limits;

@@ -120,13 +120,20 @@ async fn wait_until_safe(
         }
         let is_waived = |step: &UnsafeStep| match step {
             UnsafeStep::HasAgents { .. } => options.abandon_agents,
-            UnsafeStep::NotSettled { .. } | UnsafeStep::LosesQuorum { .. } => {
-                options.skip_group_checks
-            }
+            UnsafeStep::NotSettled { .. }
+            | UnsafeStep::RemovesSource { .. }
+            | UnsafeStep::LosesQuorum { .. } => options.skip_group_checks,
+            UnsafeStep::RemovesCosigner { .. } => false,
         };
-        match list_unsafe_steps(current, next, &reports).into_iter().find(|step| !is_waived(step)) {
+        // A hub leaves its groups before its removal, which must not be refused only afterwards.
+        let mut steps = list_unsafe_steps(current, &versions[versions.len() - 1], &reports);
+        steps.retain(|step| matches!(step, UnsafeStep::HasAgents { .. }));
+        steps.extend(list_unsafe_steps(current, next, &reports));
+        match steps.into_iter().find(|step| !is_waived(step)) {
             None => return Ok(()),
-            Some(UnsafeStep::NotSettled { hub, .. }) if started_at.elapsed() < options.timeout => {
+            Some(UnsafeStep::NotSettled { hub, .. } | UnsafeStep::RemovesSource { hub, .. })
+                if started_at.elapsed() < options.timeout =>
+            {
                 if announced_step.replace(hub.clone()).as_ref() != Some(&hub) {
                     eprintln!("Waiting for the cosigners of {hub} to catch up.");
                 }

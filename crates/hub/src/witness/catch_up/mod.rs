@@ -18,6 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::RngExt;
+use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::group::{
     Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
 };
@@ -97,7 +98,9 @@ impl CatchUp {
         self.cancel_pull(peer);
         let is_caught_up = |member| self.merged.get(&member) == Some(&MemberState::CaughtUp);
         let is_finished = is_caught_up(self.member) && replica.is_settled();
-        if !is_finished && !is_caught_up(peer) {
+        let is_source = replica.group.contains(self.member) && replica.group.contains(peer)
+            || self.find_unread_former_cosigner(context, replica) == Some(peer);
+        if is_source && !is_finished && !is_caught_up(peer) {
             self.start_pull(context, replica, peer);
         }
     }
@@ -148,6 +151,7 @@ impl CatchUp {
         if let Some(pull) = self.pulls.get_mut(&peer)
             && pull.handle_summary(context, request_id, summary.state, differing_buckets)
             && summary.state.is_current()
+            && replica.group.cosigners.contains(&peer)
             && (self.member, self.state()) == (replica.group.home, MemberState::Recovering)
         {
             self.agent_reads.add_cosigner(peer);
@@ -226,12 +230,31 @@ impl CatchUp {
             return None;
         }
         let quorum = find_quorum(&replica.group, replica.read_quorum(), self.member, &self.merged)?;
+        if quorum == Quorum::ColdStart
+            && self.find_unread_former_cosigner(context, replica).is_some()
+        {
+            return None;
+        }
         self.merged.insert(self.member, MemberState::CaughtUp);
         self.agent_reads = AgentReads::default();
         for subscriber in std::mem::take(&mut self.subscribers).into_values() {
             subscriber.send_reply(context, GroupReply::CaughtUp);
         }
         Some(quorum)
+    }
+
+    /// A cold start needs every hub that can be the last to store a fact. Until a change is settled,
+    /// those include the cosigner that it removed.
+    fn find_unread_former_cosigner(&self, context: &Context, replica: &Replica) -> Option<HubId> {
+        let is_needed = (self.member, self.state())
+            == (replica.group.home, MemberState::Recovering)
+            && !replica.is_settled()
+            && !mutation::is_removed(Rule::ColdStartReadsFormerCosigner);
+        replica.group.former_cosigner().filter(|hub| {
+            is_needed
+                && context.federation.get_hub(*hub).is_some()
+                && !self.merged.contains_key(hub)
+        })
     }
 
     fn record_settlement(&self, store: &mut Store, replica: &mut Replica) {

@@ -69,7 +69,7 @@ mod tests {
         let members = || (0..).map(|index| HubId([index; 32])).zip(states.chars());
         let cosigners = members().skip(1).map(|(hub, _)| hub).collect();
         let group =
-            Group { home: HubId::MIN, cosigners, version: 1, previous_cosigner_count: None };
+            Group { home: HubId::MIN, cosigners, version: 1, previous_cosigners: Vec::new() };
         let (member, _) = members().find(|(_, state)| matches!(state, '*' | 'T')).unwrap();
         let merged = members().filter_map(|(hub, state)| match state {
             '*' | 'r' => Some((hub, MemberState::Recovering)),

@@ -151,7 +151,7 @@ impl Replica {
 
     /// Whether `t` cosigners are known to have caught up since the group's last change.
     pub fn is_settled(&self) -> bool {
-        self.group.previous_cosigner_count.is_none()
+        self.group.previous_cosigners.is_empty()
             || self.counters().settled_version >= self.group.version
     }
 

@@ -12,18 +12,19 @@ use super::network::{Network, START_TIME};
 use crate::HubConfig;
 use crate::witness::{AgentStatus, WitnessStatus};
 
-/// Publishes a change of one version at hub 1, and returns that version.
+/// Publishes the next version that `change` needs at hub 1, and returns that version.
 fn publish_change(network: &mut Network, change: FederationChange) -> FederationFile {
     let base = network.run_step(1, |_, context| context.federation.clone());
-    let [mut file] = base.file().plan_change(change, START_TIME).unwrap().try_into().unwrap();
+    let mut file = base.file().plan_change(change, START_TIME).unwrap().remove(0);
     file.sign(&get_maintainer_key());
     network.publish_version(1, &file);
     network.run_until_settled();
     file
 }
 
-fn remove_hub(network: &mut Network, hub: usize) {
-    publish_change(network, FederationChange::RemoveHubs(vec![describe_hub(hub).name]));
+fn remove_hub(network: &mut Network, hub: usize) -> [FederationFile; 2] {
+    let change = FederationChange::RemoveHubs(vec![describe_hub(hub).name]);
+    [(); 2].map(|()| publish_change(network, change.clone()))
 }
 
 fn is_settled(network: &mut Network) -> bool {
@@ -148,8 +149,7 @@ fn home_hub_that_caught_up_under_an_obsolete_version_catches_up_again() {
     network.add_hub(HubConfig::new(get_hub_key(2), Federation::new(addition.clone()).unwrap()));
     network.start_hub(2);
     network.run_until_settled();
-    let removal =
-        publish_change(&mut network, FederationChange::RemoveHubs(vec![describe_hub(1).name]));
+    let removal = remove_hub(&mut network, 1);
     let agent = network.create_agents(1).remove(0);
     network.restore_hubs(&[0, 1], &backups);
     network.run_until_settled();
@@ -157,7 +157,7 @@ fn home_hub_that_caught_up_under_an_obsolete_version_catches_up_again() {
 
     network.hold_frames(|_, _, body| matches!(body, GroupBody::Reply(GroupReply::Fetched { .. })));
     network.publish_version(0, &addition);
-    network.publish_version(0, &removal);
+    removal.iter().for_each(|file| network.publish_version(0, file));
     network.run_until_settled();
     assert!(!can_decide_logins(&mut network));
     assert_eq!(network.get_agent_status(agent.id), AgentStatus::Withheld);

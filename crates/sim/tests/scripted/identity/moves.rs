@@ -233,7 +233,9 @@ fn backup_from_before_a_move_recovers_without_the_old_hub() {
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 3);
 
     let base = simulation.federation().file().clone();
-    publish_change(&mut simulation, 3, &base, FederationChange::RemoveHubs(vec!["hub0".into()]));
+    let removal = FederationChange::RemoveHubs(vec!["hub0".into()]);
+    let departure = publish_change(&mut simulation, 3, &base, removal.clone());
+    publish_change(&mut simulation, 3, &departure, removal);
     simulation.run_for(SECOND);
     for (backup, expected_fence) in [(backup, 4), (Backup::default(), 5)] {
         simulation.restore_host(NODE, &backup);

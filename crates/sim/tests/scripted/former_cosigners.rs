@@ -1,0 +1,83 @@
+//! A fact whose only remaining copy is at a cosigner that has left the group.
+//!
+//! Hub 3 lags, so hubs 0, 1 and 2 sign. Then hub 2 leaves, and hubs 0 and 1 are restored.
+
+use std::time::Duration;
+
+use zoweave_client::types::{AgentInfo, AgentState};
+use zoweave_node::Reply;
+use zoweave_node::command::IdentityCommand;
+use zoweave_protocol::Frame;
+use zoweave_protocol::federation::FederationChange;
+use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_sim::{Agent, Backup, FrameAction, Host, Options, Simulation, StopKind};
+
+use crate::federation_changes::publish_change;
+
+const NODE: Host = Host::Node(0);
+const RESTORED_HUBS: [Host; 2] = [Host::Hub(0), Host::Hub(1)];
+
+/// `create_fact` gets an agent that all hubs hold, and returns the agent of its fact. Asserts that
+/// this agent attaches with `expected_fence` after the restores, and only because of hub 2.
+#[track_caller]
+fn assert_fact_survives(
+    is_node_wiped: bool,
+    expected_fence: u32,
+    create_fact: fn(&mut Simulation, Agent) -> Agent,
+) {
+    assert_rule_is_needed(Rule::ColdStartReadsFormerCosigner, || {
+        let options = Options { hub_count: 4, node_hubs: vec![0], ..Options::default() };
+        let mut simulation = Simulation::start(options);
+        let known_agent = simulation.create_agent(0, "known");
+        simulation.run_for(Duration::from_secs(2));
+        let hub_backups = RESTORED_HUBS.map(|hub| (hub, simulation.take_backup(hub)));
+        let node_backup =
+            if is_node_wiped { Backup::default() } else { simulation.take_backup(NODE) };
+        simulation.filter_frames(FrameAction::Drop, |_, receiver, frame| match frame {
+            Frame::Group(_) => receiver == Host::Hub(3),
+            Frame::Broadcast(_) => true,
+            _ => false,
+        });
+        let agent = create_fact(&mut simulation, known_agent);
+        let base = simulation.federation().file().clone();
+        publish_change(
+            &mut simulation,
+            0,
+            &base,
+            FederationChange::RemoveHubs(vec!["hub2".into()]),
+        );
+        simulation.run_for(Duration::from_secs(2));
+
+        for host in RESTORED_HUBS.into_iter().chain([NODE]) {
+            simulation.stop_host(host, StopKind::Kill);
+        }
+        simulation
+            .filter_frames(FrameAction::Drop, |_, _, frame| matches!(frame, Frame::Broadcast(_)));
+        hub_backups.iter().for_each(|(hub, backup)| simulation.restore_host(*hub, backup));
+        simulation.restore_host(NODE, &node_backup);
+        simulation.run_for(Duration::from_mins(1));
+
+        let reply: Reply = simulation.call_node(0, IdentityCommand::Get { agent: agent.name });
+        let state = AgentInfo::try_from(reply).ok().map(|info| (info.state, info.fence));
+        state == Some((AgentState::Attached, expected_fence)) && simulation.check_promises().is_ok()
+    });
+}
+
+#[test]
+fn wiped_node_gets_its_agent_back() {
+    assert_fact_survives(true, 1, |simulation, _| simulation.create_agent(0, "new"));
+}
+
+#[test]
+fn node_with_a_backup_from_before_a_creation_gets_its_agent_back() {
+    assert_fact_survives(false, 1, |simulation, _| simulation.create_agent(0, "new"));
+}
+
+#[test]
+fn restored_node_does_not_repeat_the_fence_of_a_recovery() {
+    assert_fact_survives(false, 2, |simulation, agent| {
+        simulation.restore_host(NODE, &Backup::default());
+        assert_eq!(simulation.wait_for_state(&agent, AgentState::Attached).fence, 1);
+        agent
+    });
+}
