@@ -8,6 +8,7 @@ use zoweave_runtime::machine::LinkId;
 use crate::witness::LogSource;
 
 #[derive(Debug, Clone)]
+#[expect(clippy::large_enum_variant, reason = "a box would cost an allocation per witnessed agent")]
 pub enum Event {
     // From links.
     /// The link that this hub dialed to `hub` is open.
@@ -28,16 +29,17 @@ pub enum Event {
     PeerAppliedFederation { hub: HubId },
 
     // From the witness.
-    /// The recovering hub has caught up on `agent` and has its start number, so it may attach it.
-    AgentCurrent { agent: AgentId },
+    /// The hub has caught up on `agent` ahead of the others in the group of `home`.
+    AgentCurrent { home: HubId, agent: AgentId },
     /// The hub has caught up and replicated its start number, so it may attach agents.
     WitnessCurrent,
-    /// The current hub has caught up again after a change of its cosigners, so it may attach agents.
-    WitnessResumed,
+    /// The hub has caught up on all agents of `home` after a change of the cosigners or the view.
+    WitnessResumed { home: HubId },
     /// A higher `cold_start_number` has surfaced. Notices are withheld until agents log in again.
     LoginsRequired,
     /// `t` cosigners store `tip` and `attachment`, and `tip` is still the latest.
     AgentWitnessed {
+        home: HubId,
         agent: AgentId,
         tip: Tip,
         attachment: Option<Attachment>,

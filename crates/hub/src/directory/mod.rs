@@ -126,7 +126,7 @@ fn update_card(
     card: Option<&Card>,
 ) {
     if let Some(card) = card {
-        let entry = witness.get_hosted_agent(context, agent);
+        let entry = witness.get_hosted_agent(context, context.hub_id, agent);
         let Some(entry) = entry.filter(|entry| entry.key_state.tip == card.tip) else { return };
         if let Err(error) = card.content.check_limits() {
             return context.reject_link(link, error.to_string());
@@ -143,6 +143,6 @@ fn update_card(
 }
 
 fn is_card_current(context: &Context, witness: &Witness, card: &Card) -> bool {
-    let entry = witness.get_hosted_agent(context, card.agent);
+    let entry = witness.get_hosted_agent(context, context.hub_id, card.agent);
     entry.is_some_and(|entry| entry.key_state.tip == card.tip && !entry.is_duplicitous)
 }

@@ -76,8 +76,10 @@ impl Lookup {
 
     pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match event {
-            Event::WitnessCurrent | Event::WitnessResumed => self.held_queries.mark_all_changed(),
-            Event::AgentCurrent { agent }
+            Event::WitnessCurrent | Event::WitnessResumed { .. } => {
+                self.held_queries.mark_all_changed()
+            }
+            Event::AgentCurrent { agent, .. }
             | Event::AgentWitnessed { agent, .. }
             | Event::LogExtended { agent, .. } => {
                 self.held_queries.mark_changed(*agent);

@@ -174,7 +174,8 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
     let notice_wait = (mode == QueryMode::AwaitNotice).then_some(MAX_NOTICE_WAIT);
     let is_behind =
         |own_tip: Tip| known_tip.is_some_and(|tip| tip.sequence_number > own_tip.sequence_number);
-    let is_agent_current = home == context.hub_id && witness.poll_agent_current(agent);
+    let is_agent_current =
+        home == context.hub_id && witness.poll_agent_current(context.hub_id, agent);
     let (status, timeout) = match (witness.get_agent_status(context, agent), mode) {
         (AgentStatus::Duplicitous, _) => {
             let evidence = witness.get_evidence(context, agent);
@@ -206,12 +207,12 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
         }
         (AgentStatus::Unverifiable, _) => (AnswerStatus::Unverifiable, notice_wait),
         (AgentStatus::Active, _) => {
-            let notice = witness.get_notice(context, agent);
+            let notice = witness.get_notice(context, context.hub_id, agent);
             // An attached agent renews its own notice well before this age.
             let renewal_time =
                 context.io.now.wall - 2 * context.config.settings.notice_refresh_interval();
             if notice.as_ref().is_none_or(|notice| notice.issued_at() < renewal_time) {
-                witness.request_notice(context, agent);
+                witness.request_notice(context, context.hub_id, agent);
             }
             match notice {
                 Some(notice) => {

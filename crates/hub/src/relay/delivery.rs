@@ -49,7 +49,7 @@ impl Routes<'_> {
     pub(super) fn is_unknown(&self, context: &Context, destination: Destination) -> bool {
         let Destination::Mailbox(agent) = destination else { return false };
         self.witness.status() == WitnessStatus::Current
-            && self.witness.get_hosted_agent(context, agent).is_none()
+            && self.witness.get_hosted_agent(context, context.hub_id, agent).is_none()
     }
 }
 

@@ -177,7 +177,7 @@ impl Relay {
                 self.restarts.watch_hub(context, hub);
             }
             // Only after its catch-up does the hub know whom to tell of each waiting mailbox.
-            Event::BroadcastSynchronized | Event::WitnessCurrent | Event::WitnessResumed => {
+            Event::BroadcastSynchronized | Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.scheduler.wake_all()
             }
             Event::LinkClosed { link } => {

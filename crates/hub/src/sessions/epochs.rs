@@ -52,7 +52,7 @@ impl Sessions {
     /// Returns the agent's last epoch, with its last reported version if that is known.
     pub(super) fn get_last_attachment(&self, entry: &AgentEntry) -> Option<Attachment> {
         let served = self.sessions.get(&entry.key_state.agent).map(Session::to_final_attachment);
-        entry.record.attachment.into_iter().chain(served).max_by_key(|attachment| attachment.epoch)
+        entry.attachment().into_iter().chain(served).max_by_key(|attachment| attachment.epoch)
     }
 
     /// Continues the epoch of the same process and key on the login's link, if there is one.
@@ -72,7 +72,9 @@ impl Sessions {
             return false;
         }
         if session.is_recorded {
-            let Some(notice) = witness.get_notice(context, agent) else { return false };
+            let Some(notice) = witness.get_notice(context, context.hub_id, agent) else {
+                return false;
+            };
             self.witnessed_attaches.push((epoch, notice));
         } else if session.state != SessionState::Attaching {
             return false;
@@ -117,7 +119,7 @@ impl Sessions {
                 .then_some(attachment),
             registration: is_new_registration.then(|| registration.clone()),
         };
-        witness.record_login(context, agent, record);
+        witness.record_login(context, context.hub_id, agent, record);
 
         if self.sessions.get(&agent).is_some_and(|previous| previous.link != pending.link) {
             self.notify_node(agent);
@@ -198,7 +200,7 @@ impl Sessions {
         for agent in agents {
             if let Some(session) = self.get_attached_session(agent, link) {
                 session.is_notice_requested = true;
-                witness.request_notice(context, agent);
+                witness.request_notice(context, context.hub_id, agent);
             }
         }
     }
@@ -220,7 +222,12 @@ impl Sessions {
         agent: AgentId,
     ) {
         if let Some(session) = self.remove_session(agent) {
-            witness.propose_record(context, agent, session.to_final_attachment().into());
+            witness.propose_record(
+                context,
+                context.hub_id,
+                agent,
+                session.to_final_attachment().into(),
+            );
             self.wake_logins(agent);
         }
     }

@@ -135,7 +135,7 @@ impl Sessions {
         pending: &PendingLogin,
     ) -> Result<(), LoginRefusal> {
         let (login, now) = (&pending.login, context.io.now.monotonic);
-        let Some(entry) = witness.get_hosted_agent(context, login.agent) else {
+        let Some(entry) = witness.get_hosted_agent(context, context.hub_id, login.agent) else {
             if context.io.is_disk_full {
                 return Err(LoginRefusal::DiskFull);
             }

@@ -70,8 +70,8 @@ impl Sessions {
         pending: &mut PendingLogin,
     ) -> Option<()> {
         let Login { agent, tip, .. } = pending.login;
-        let is_current = witness.poll_agent_current(agent);
-        let entry = witness.get_hosted_agent(context, agent);
+        let is_current = witness.poll_agent_current(context.hub_id, agent);
+        let entry = witness.get_hosted_agent(context, context.hub_id, agent);
         let may_be_duplicitous = entry.as_ref().is_none_or(|entry| entry.is_duplicitous);
         let evidence = may_be_duplicitous.then(|| witness.get_evidence(context, agent)).flatten();
         let verdict = match (evidence, entry) {
@@ -140,7 +140,7 @@ impl Sessions {
             self.send_verdict(pending, Verdict::Refused(LoginRefusal::InvalidProof));
             return Some(());
         }
-        witness.poll_agent_current(agent).then_some(())?;
+        witness.poll_agent_current(context.hub_id, agent).then_some(())?;
         if self.is_outdated_login(pending) {
             self.send_verdict(pending, Verdict::Retry);
             return Some(());
@@ -248,7 +248,7 @@ fn require_witnessed_tip(
     pending: &PendingLogin,
 ) -> Option<()> {
     if !pending.is_tip_witnessed {
-        witness.request_notice(context, pending.login.agent);
+        witness.request_notice(context, context.hub_id, pending.login.agent);
     }
     pending.is_tip_witnessed.then_some(())
 }

@@ -176,11 +176,11 @@ impl Sessions {
     ) {
         match event {
             Event::LinkClosed { link } => self.handle_link_closed(context, *link),
-            Event::AgentCurrent { agent } => {
+            Event::AgentCurrent { agent, .. } => {
                 self.wake_logins(*agent);
                 self.repeat_announcement(context, witness, *agent);
             }
-            Event::WitnessCurrent | Event::WitnessResumed => {
+            Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.waiting_mail.provisional_processes = HashMap::default();
                 self.due_agents.extend(self.waiting_logins.keys())
             }
@@ -193,7 +193,7 @@ impl Sessions {
                     self.suspend_session(context, agent);
                 }
             }
-            Event::AgentWitnessed { agent, tip, attachment, notice } => {
+            Event::AgentWitnessed { agent, tip, attachment, notice, .. } => {
                 self.handle_witnessed_epoch(*agent, *attachment, notice.as_ref());
                 self.handle_witnessed_tip(*agent, *tip);
                 if attachment.is_some_and(|attachment| attachment.final_version.is_some()) {

@@ -39,7 +39,8 @@ impl Sessions {
         let next = page.get(MAX_BATCH_LENGTH - 1).copied();
         let read_count = 1 + all_agents.len() + READS_PER_LISTED_AGENT * page.len();
         let describe_agent = |agent| {
-            let registration = witness.get_hosted_agent(context, agent)?.record.registration?;
+            let registration =
+                witness.get_hosted_agent(context, context.hub_id, agent)?.record.registration?;
             Some(RegisteredAgent {
                 inception: witness.get_hosted_inception(context, agent)?,
                 registration,

@@ -59,7 +59,9 @@ impl Sessions {
     ) {
         let attachment = get_attachment(context, witness, agent);
         let processes = &mut self.waiting_mail.provisional_processes;
-        if !witness.poll_agent_current(agent) && processes.len() < MAX_PROVISIONAL_AGENT_COUNT {
+        if !witness.poll_agent_current(context.hub_id, agent)
+            && processes.len() < MAX_PROVISIONAL_AGENT_COUNT
+        {
             processes.insert(agent, attachment.map(|attachment| attachment.process_id));
         }
         let Some(attachment) = attachment else { return };
@@ -75,5 +77,5 @@ impl Sessions {
 }
 
 fn get_attachment(context: &Context, witness: &Witness, agent: AgentId) -> Option<Attachment> {
-    witness.get_hosted_agent(context, agent)?.record.attachment
+    witness.get_hosted_agent(context, context.hub_id, agent)?.attachment()
 }

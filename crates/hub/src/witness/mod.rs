@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use zoweave_protocol::key_log::Evidence;
 use zoweave_protocol::wire::GroupFrame;
-use zoweave_protocol::{AgentId, AgentRecord, Group, Instant};
+use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant};
 use zoweave_runtime::LinkId;
 
 use self::announcements::Announcements;
@@ -105,37 +105,52 @@ impl Witness {
     /// Returns whether the hub may attach `agent` and sign for it. If not, it catches up on `agent`
     /// ahead of the others. [`Event::AgentCurrent`], [`Event::WitnessCurrent`] or
     /// [`Event::WitnessResumed`] announces the change.
-    pub fn poll_agent_current(&mut self, agent: AgentId) -> bool {
+    pub fn poll_agent_current(&mut self, home: HubId, agent: AgentId) -> bool {
+        if !self.is_primary(home) {
+            return false;
+        }
         self.own.prioritize_agent(agent);
         self.own.role.is_current_for(agent)
     }
 
     /// As [`Self::propose_record`], and notes that the agent has proved its current key. That ends
     /// the withholding of its notice after a cold start.
-    pub fn record_login(&mut self, context: &mut Context, agent: AgentId, record: AgentRecord) {
+    pub fn record_login(
+        &mut self,
+        context: &mut Context,
+        home: HubId,
+        agent: AgentId,
+        record: AgentRecord,
+    ) {
         let login_marker = self.own.replica.counters().cold_start_number;
-        self.propose_entry(context, agent, &record, login_marker);
+        self.propose_entry(context, home, agent, &record, login_marker);
     }
 
     /// Merges `record` into the stored one at once, and repeats rounds until `t` cosigners store
     /// the agent's tip and record. [`Event::AgentWitnessed`] follows, unless this hub's own group
     /// does not hold the agent or the agent is duplicitous.
-    pub fn propose_record(&mut self, context: &mut Context, agent: AgentId, record: AgentRecord) {
-        self.propose_entry(context, agent, &record, 0);
+    pub fn propose_record(
+        &mut self,
+        context: &mut Context,
+        home: HubId,
+        agent: AgentId,
+        record: AgentRecord,
+    ) {
+        self.propose_entry(context, home, agent, &record, 0);
     }
 
     /// Starts a round for `agent` unless one is in progress. [`Event::AgentWitnessed`] follows, as
     /// for [`Self::propose_record`].
-    pub fn request_notice(&mut self, context: &mut Context, agent: AgentId) {
+    pub fn request_notice(&mut self, context: &mut Context, home: HubId, agent: AgentId) {
         if !self.own.role.has_proposal(agent) {
-            self.propose_record(context, agent, AgentRecord::default());
+            self.propose_record(context, home, agent, AgentRecord::default());
         }
     }
 
     /// A retired agent has no further round, which would replace the receipts that a restore lost.
     pub fn add_retirement_receipts(&mut self, context: &mut Context, agent: AgentId) {
         if self.status() == WitnessStatus::Current
-            && let Some(entry) = self.get_hosted_agent(context, agent)
+            && let Some(entry) = self.get_hosted_agent(context, context.hub_id, agent)
             && entry.key_state.is_retired()
         {
             self.own.replica.add_receipts(context, vec![entry]);
@@ -285,10 +300,14 @@ impl Witness {
     fn propose_entry(
         &mut self,
         context: &mut Context,
+        home: HubId,
         agent: AgentId,
         record: &AgentRecord,
         login_marker: u64,
     ) {
+        if !self.is_primary(home) {
+            return;
+        }
         let store = &mut context.io.store;
         let Some(entry) = self.own.replica.get_entry(store, agent) else { return };
         self.own.replica.merge_record(store, entry, record, login_marker);

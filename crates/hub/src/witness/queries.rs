@@ -123,9 +123,20 @@ impl Witness {
         self.find_agent(context, agent).map(|(_, entry)| entry)
     }
 
-    /// Returns the agent's entry in the hub's own group.
-    pub fn get_hosted_agent(&self, context: &Context, agent: AgentId) -> Option<AgentEntry> {
-        self.own.replica.get_entry(&context.io.store, agent)
+    /// Whether this hub attaches the agents of `home`.
+    pub fn is_primary(&self, home: HubId) -> bool {
+        self.own.replica.group.home == home
+    }
+
+    /// Returns the agent's entry in the group of `home`.
+    pub fn get_hosted_agent(
+        &self,
+        context: &Context,
+        home: HubId,
+        agent: AgentId,
+    ) -> Option<AgentEntry> {
+        let member = self.members().find(|member| member.replica.group.home == home)?;
+        member.replica.get_entry(&context.io.store, agent)
     }
 
     pub fn get_hosted_inception(&self, context: &Context, agent: AgentId) -> Option<KeyEvent> {
@@ -174,8 +185,8 @@ impl Witness {
     }
 
     /// Returns a notice for the agent's stored tip that recipients accept now, if the hub has one.
-    pub fn get_notice(&self, context: &Context, agent: AgentId) -> Option<Notice> {
-        self.own.role.get_notice(context, agent).cloned()
+    pub fn get_notice(&self, context: &Context, home: HubId, agent: AgentId) -> Option<Notice> {
+        self.own.role.get_notice(context, agent).filter(|_| self.is_primary(home)).cloned()
     }
 
     /// Returns at most `limit` events from sequence number `from` on. At the home hub,

@@ -93,7 +93,7 @@ impl Home {
     pub fn mark_agent_current(&mut self, context: &mut Context, agent: AgentId) {
         self.current_agents.insert(agent);
         self.rounds.resume_agent(agent);
-        context.emit(Event::AgentCurrent { agent });
+        context.emit(Event::AgentCurrent { home: context.hub_id, agent });
     }
 
     pub fn count_proposals(&self) -> usize {
@@ -171,7 +171,13 @@ impl Home {
             let (agent, tip, attachment) = (update.agent, update.tip, update.record.attachment);
             let notice = notices.next_if(|notice| notice.index == index);
             self.notices.extend(notice.clone().map(|notice| (agent, notice)));
-            context.emit(Event::AgentWitnessed { agent, tip, attachment, notice });
+            context.emit(Event::AgentWitnessed {
+                home: replica.group.home,
+                agent,
+                tip,
+                attachment,
+                notice,
+            });
         }
         self.rounds.close_entries(round_id, approved);
     }
@@ -212,7 +218,7 @@ impl Role for Home {
     fn handle_caught_up(&mut self, context: &mut Context, replica: &mut Replica, quorum: Quorum) {
         self.is_caught_up = true;
         if self.is_current {
-            context.emit(Event::WitnessResumed);
+            context.emit(Event::WitnessResumed { home: replica.group.home });
         }
         if quorum == Quorum::ColdStart {
             // The cosigners that were current when this process chose its numbers have restarted.

@@ -21,7 +21,9 @@ use zoweave_protocol::key_log::{KeyEvent, KeyState};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProof, RecordVerifier};
 use zoweave_protocol::wire::group::{GroupCounters, SignedCounters};
-use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, OwnerTag, SigningKey, Tip, parallel};
+use zoweave_protocol::{
+    AgentId, AgentRecord, Attachment, Group, HubId, OwnerTag, SigningKey, Tip, parallel,
+};
 use zoweave_runtime::{Store, Table};
 
 use self::buckets::BucketIndex;
@@ -330,6 +332,11 @@ impl Replica {
 }
 
 impl AgentEntry {
+    /// The agent's latest epoch.
+    pub fn attachment(&self) -> Option<Attachment> {
+        self.record.attachment
+    }
+
     pub(super) fn log_length(&self) -> u32 {
         self.key_state.tip.sequence_number + 1
     }

@@ -16,7 +16,7 @@ fn is_pull_reply(receiver: usize, body: &GroupBody) -> bool {
 }
 
 fn request_prioritized_tip(network: &mut Network, agent: AgentId) -> Option<Tip> {
-    network.run_step(0, |witness, _| witness.poll_agent_current(agent));
+    network.run_step(0, |witness, context| witness.poll_agent_current(context.hub_id, agent));
     network.request_notice_tip(agent)
 }
 
@@ -102,8 +102,11 @@ fn agent_reads_continue_after_a_full_reply() {
     network.hold_frames(|_, receiver, body| is_pull_reply(receiver, body));
     network.restore_hubs(&[0], &[Snapshot::default()]);
     let count_current_agents = |network: &mut Network| {
-        network.run_step(0, |witness, _| {
-            agents.iter().filter(|agent| witness.poll_agent_current(agent.id)).count()
+        network.run_step(0, |witness, context| {
+            agents
+                .iter()
+                .filter(|agent| witness.poll_agent_current(context.hub_id, agent.id))
+                .count()
         })
     };
     assert_eq!(count_current_agents(&mut network), 0);
@@ -138,7 +141,8 @@ fn agent_reads_continue_after_a_full_reply_that_another_cosigner_has_sent_too() 
     network.hold_frames(|_, receiver, body| is_pull_reply(receiver, body));
     network.restore_hubs(&[0], &[Snapshot::default()]);
     for agent in &agents {
-        network.run_step(0, |witness, _| witness.poll_agent_current(agent.id));
+        network
+            .run_step(0, |witness, context| witness.poll_agent_current(context.hub_id, agent.id));
     }
     for agent in &agents {
         assert_eq!(network.request_notice_tip(agent.id), Some(agent.tip()));

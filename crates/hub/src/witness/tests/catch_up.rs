@@ -47,7 +47,7 @@ fn restored_home_hub_recovers_the_record_before_it_is_current() {
         let final_version = Some(StateVersion { epoch: attachment.epoch, counter: 7 });
         let detached = AgentRecord::from(Attachment { final_version, ..attachment });
         network.run_step(0, |witness, context| {
-            witness.propose_record(context, agent.id, detached.clone())
+            witness.propose_record(context, context.hub_id, agent.id, detached.clone())
         });
         network.run_until_settled();
         network.restore_hubs(&[0], &backups);
@@ -77,7 +77,8 @@ fn restored_home_hub_signs_the_new_tip_with_two_signers_down() {
     network.rotate_with_minimal_quorum(&mut agent);
     [1, 2].into_iter().for_each(|hub| network.kill_hub(hub));
     network.restore_hubs(&[0], &backups);
-    network.run_step(0, |witness, context| witness.request_notice(context, agent.id));
+    network
+        .run_step(0, |witness, context| witness.request_notice(context, context.hub_id, agent.id));
     network.run_until_settled();
     assert_eq!(network.list_signed_sequence_numbers(agent.id), [1]);
 }
@@ -115,8 +116,9 @@ fn wiped_home_hub_recovers_long_logs_and_registrations() {
             encrypted_name: EncryptedName("name".into()),
         };
         let record = AgentRecord { attachment: None, registration: Some(registration) };
-        network
-            .run_step(0, |witness, context| witness.propose_record(context, agents[0].id, record));
+        network.run_step(0, |witness, context| {
+            witness.propose_record(context, context.hub_id, agents[0].id, record)
+        });
     }
     for is_wiped in [false, true] {
         if is_wiped {

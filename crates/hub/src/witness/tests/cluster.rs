@@ -144,7 +144,7 @@ impl Network {
         let counter = self.now.0;
         self.run_step(hub, |witness, context| {
             let KeyState { tip, move_count, .. } =
-                witness.get_hosted_agent(context, agent).unwrap().key_state;
+                witness.get_hosted_agent(context, context.hub_id, agent).unwrap().key_state;
             let attachment = Attachment {
                 epoch: Epoch { move_count, start_number: witness.start_number().unwrap(), counter },
                 process_id: ProcessId::MIN,
@@ -153,7 +153,7 @@ impl Network {
                 final_version: None,
                 invitation: InvitationId::MIN,
             };
-            witness.record_login(context, agent, AgentRecord::from(attachment));
+            witness.record_login(context, context.hub_id, agent, AgentRecord::from(attachment));
             attachment
         })
     }
@@ -161,7 +161,7 @@ impl Network {
     /// Returns the tip of the notice that `hub` serves, after a recipient's checks.
     pub fn get_notice_tip(&mut self, hub: usize, agent: AgentId) -> Option<Tip> {
         self.run_step(hub, |witness, context| {
-            let notice = witness.get_notice(context, agent)?;
+            let notice = witness.get_notice(context, context.hub_id, agent)?;
             let expected = ExpectedNotice { agent, tip: notice.tip, home: context.hub_id };
             let (settings, now) = (&context.config.settings, context.io.now.wall);
             Some(
@@ -176,7 +176,7 @@ impl Network {
     /// Asks the home hub for a notice, as a stranger's lookup does, and returns its tip.
     pub fn request_notice_tip(&mut self, agent: AgentId) -> Option<Tip> {
         self.run_until_settled();
-        self.run_step(0, |witness, context| witness.request_notice(context, agent));
+        self.run_step(0, |witness, context| witness.request_notice(context, context.hub_id, agent));
         self.run_until_settled();
         self.get_notice_tip(0, agent)
     }

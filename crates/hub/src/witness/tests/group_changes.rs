@@ -202,7 +202,9 @@ fn new_home_hub_cannot_choose_the_invitation_that_the_old_group_charges() {
     agent.append_event(RotationKind::Move(network.get_hub_id(1)));
     network.show_events(1, &agent.log);
     let foreign = Attachment { invitation: InvitationId::MAX, ..network.log_in_agent(1, agent.id) };
-    network.run_step(1, |witness, context| witness.record_login(context, agent.id, foreign.into()));
+    network.run_step(1, |witness, context| {
+        witness.record_login(context, context.hub_id, agent.id, foreign.into())
+    });
     agent.append_event(RotationKind::Ordinary);
     network.show_events(1, &agent.log);
     network.run_until_settled();

@@ -33,7 +33,8 @@ fn rotation_takes_two_round_trips_and_a_refresh_takes_one() {
     network.run_for(2 * round_trip);
     assert_eq!(network.list_signed_sequence_numbers(agent.id), [1]);
 
-    network.run_step(0, |witness, context| witness.request_notice(context, agent.id));
+    network
+        .run_step(0, |witness, context| witness.request_notice(context, context.hub_id, agent.id));
     network.run_for(round_trip);
     assert_eq!(network.list_signed_sequence_numbers(agent.id), [1, 1]);
 }
@@ -72,7 +73,9 @@ fn home_hub_signs_nothing_before_the_cosigners() {
         let (mut network, mut agent, _) = Network::start_with_agent();
         network.hold_frames(|_, receiver, _| receiver == 0);
         network.rotate_agent(&mut agent);
-        network.run_step(0, |witness, context| witness.get_notice(context, agent.id).is_none())
+        network.run_step(0, |witness, context| {
+            witness.get_notice(context, context.hub_id, agent.id).is_none()
+        })
     });
 }
 
@@ -134,9 +137,9 @@ fn contested_and_incomplete_entries_do_not_delay_their_round() {
         )
     });
     network.run_step(0, |witness, context| {
-        agents
-            .iter()
-            .for_each(|agent| witness.propose_record(context, agent.id, Default::default()));
+        agents.iter().for_each(|agent| {
+            witness.propose_record(context, context.hub_id, agent.id, Default::default())
+        });
     });
     network.run_for(2 * network.one_way_delay);
     let signed: Vec<_> =
