@@ -1,12 +1,13 @@
 //! One hub or node process with its disk and its clocks. It does the job of the server's driver.
 
+use std::collections::VecDeque;
 use std::fmt::Debug;
 
 use rand::RngExt;
 use zoweave_protocol::{Instant, Now, PublicKey, Timestamp};
 use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::driver::{LAZY_SYNC_DELAY, STOP_TIMEOUT, SUSPENSION_THRESHOLD};
-use zoweave_runtime::machine::{Runner, Step};
+use zoweave_runtime::machine::{Runner, Step, WorkItem};
 use zoweave_runtime::store::{CommitNumber, MemoryDisk, Snapshot};
 use zoweave_runtime::{Input, LinkId, Machine, Output, RequestId};
 
@@ -77,6 +78,8 @@ struct Run<M: Machine> {
     /// When the running sync ends, and how many batches it covers.
     sync: Option<(Instant, usize)>,
     lazy_sync_deadline: Option<Instant>,
+    /// The running worker tasks, in the order of their completion.
+    work_items: VecDeque<(Instant, WorkItem)>,
     next_alert_number: u64,
 }
 
@@ -128,8 +131,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
     fn push_input(&mut self, world: &mut World, input: Input<M::Command>) {
         let Some(run) = &mut self.run else { return };
         run.inputs.push(input);
-        let deadline = world.draw_deadline(|timing| &timing.step_delay);
-        run.next_step = Some(run.next_step.unwrap_or(deadline).min(deadline));
+        run.request_step(world);
         self.schedule_next_event(world);
     }
 
@@ -140,6 +142,11 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
             run.record_new_alerts(world, self.host);
         }
         assert!(run.runner.io().store.error().is_none(), "{:?} cannot read its store", self.host);
+        for item in run.runner.io_mut().workers.take_started_items() {
+            let end = world.draw_deadline(|timing| &timing.worker_delay);
+            let index = run.work_items.partition_point(|(other_end, _)| *other_end <= end);
+            run.work_items.insert(index, (end, item));
+        }
         let timeout = run.runner.next_timeout();
         run.next_step = timeout.map(|time| run.started_at + time.duration_since(Instant(0)));
         if run.next_step.is_some_and(|time| time <= world.now) {
@@ -195,7 +202,8 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
             }
         }
         let sync_end = run.sync.map(|(time, _)| time);
-        let times = [run.next_step, sync_end, run.lazy_sync_deadline, run.stop_deadline];
+        let work_end = run.work_items.front().map(|(time, _)| *time);
+        let times = [run.next_step, sync_end, work_end, run.lazy_sync_deadline, run.stop_deadline];
         self.next_event_time = times.into_iter().flatten().min();
     }
 
@@ -234,7 +242,8 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
         let store = self.hardware.disk.open_store();
         let next_alert_number = AlertLog::load(&store).next_number();
         let now = self.hardware.read_clocks(world, world.now);
-        let (runner, step) = Runner::start(self.config.clone(), store, now, world.rng.random());
+        let (mut runner, step) = Runner::start(self.config.clone(), store, now, world.rng.random());
+        runner.io_mut().workers.max_inline_cost = world.timing.max_inline_cost;
         self.run = Some(Run {
             runner,
             started_at: world.now,
@@ -246,6 +255,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
             immediate_step_count: 0,
             sync: None,
             lazy_sync_deadline: None,
+            work_items: VecDeque::new(),
             next_alert_number,
         });
         self.finish_step(world, step);
@@ -306,6 +316,9 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
         if let Some((_, batch_count)) = run.sync.take_if(|(time, _)| *time <= world.now) {
             let outputs = run.runner.mark_durable(self.hardware.sync_disk(world, batch_count));
             self.perform_outputs(world, outputs);
+        } else if let Some((_, item)) = run.work_items.pop_front_if(|(end, _)| *end <= world.now) {
+            item();
+            run.request_step(world);
         } else if run.next_step.is_some_and(|time| time <= world.now) {
             run.runner.io_mut().is_disk_full = self.hardware.is_disk_full;
             let available_bytes = if self.hardware.is_disk_full { 0 } else { u64::MAX };
@@ -348,6 +361,11 @@ impl Hardware {
 }
 
 impl<M: Machine> Run<M> {
+    fn request_step(&mut self, world: &mut World) {
+        let deadline = world.draw_deadline(|timing| &timing.step_delay);
+        self.next_step = Some(self.next_step.unwrap_or(deadline).min(deadline));
+    }
+
     /// Returns whether a caller was still waiting for `request`.
     fn close_request(&mut self, request: RequestId) -> bool {
         self.open_requests.extract_if(.., |open| *open == request).count() > 0

@@ -8,6 +8,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zoweave_protocol::{Frame, Instant, PublicKey, Timestamp};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::machine::Workers;
+use zoweave_runtime::scheduling::Cost;
 
 use crate::history::{History, Observation};
 use crate::monitor::FrameMonitor;
@@ -37,6 +39,10 @@ pub struct Timing {
     /// From an input to the step that handles it. Inputs that arrive meanwhile share the step.
     pub step_delay: RangeInclusive<Duration>,
     pub sync_latency: RangeInclusive<Duration>,
+    /// From the start of a worker task to its completion.
+    pub worker_delay: RangeInclusive<Duration>,
+    /// A lower value sends small payloads through the workers too. It applies from the next start.
+    pub max_inline_cost: Cost,
     /// From the start of an application's handler to its acknowledgement.
     pub handler_duration: RangeInclusive<Duration>,
 }
@@ -49,6 +55,8 @@ impl Default for Timing {
             bulk_delay: to_range(0, 500),
             step_delay: to_range(10, 100),
             sync_latency: to_range(500, 2000),
+            worker_delay: to_range(100, 5000),
+            max_inline_cost: Workers::MAX_INLINE_COST,
             handler_duration: to_range(0, 1000),
         }
     }

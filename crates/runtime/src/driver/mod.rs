@@ -6,6 +6,7 @@
 mod clock;
 mod disk_space;
 mod handle;
+mod worker_pool;
 
 use std::future::pending;
 use std::net::TcpListener;
@@ -23,6 +24,7 @@ use self::clock::Clock;
 pub use self::disk_space::measure_usable_bytes;
 use self::handle::Requests;
 pub use self::handle::{Handle, RequestError};
+use self::worker_pool::WorkerPool;
 use crate::config::CommonConfig;
 use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, MAX_INVITATION_BUFFER_BYTES, Network};
@@ -78,6 +80,7 @@ pub struct Driver<M: Machine> {
     network: Network,
     listener: Option<LinkListener>,
     requests: Requests<M::Command, M::Reply>,
+    worker_pool: WorkerPool,
     writer: Writer,
     writer_status: watch::Receiver<WriterStatus>,
     data_directory: PathBuf,
@@ -111,6 +114,7 @@ impl<M: Machine> Driver<M> {
             network: Network::new(client_key),
             listener: listener.transpose()?,
             requests: Requests::new(),
+            worker_pool: WorkerPool::new(),
             writer_status: writer.subscribe(),
             writer,
             data_directory: options.data_directory,
@@ -202,7 +206,9 @@ impl<M: Machine> Driver<M> {
     }
 
     fn has_work(&self) -> bool {
-        let has_input = self.network.has_event() || self.requests.has_request();
+        let has_input = self.network.has_event()
+            || self.requests.has_request()
+            || self.worker_pool.has_completion();
         (has_input && self.writer.has_capacity())
             || self.listener.as_ref().is_some_and(LinkListener::has_connection)
             || self.compute_deadline() <= self.clock.read_monotonic_time()
@@ -214,6 +220,7 @@ impl<M: Machine> Driver<M> {
         tokio::select! {
             _ = self.writer_status.changed() => {}
             () = self.network.wait_for_event(), if has_capacity => {}
+            () = self.worker_pool.wait_for_completion() => {}
             () = self.requests.wait_for_request(), if has_capacity || self.is_writer_blocked => {}
             Some(()) = OptionFuture::from(connection) => {}
         }
@@ -237,7 +244,8 @@ impl<M: Machine> Driver<M> {
         }
         let now = self.clock.read_time();
         self.writer.advance_checkpoints();
-        if self.inputs.is_empty() && now.monotonic < self.compute_deadline() {
+        let has_completion = has_capacity && self.worker_pool.take_completions();
+        if self.inputs.is_empty() && !has_completion && now.monotonic < self.compute_deadline() {
             self.network.finish_step();
             return Ok(());
         }
@@ -288,6 +296,7 @@ impl<M: Machine> Driver<M> {
             self.sync_deadline = None;
         }
         self.machine_deadline = self.runner.next_timeout();
+        self.worker_pool.submit_items(self.runner.io_mut().workers.take_started_items());
         self.perform_outputs(step.outputs);
         self.network.finish_step();
         Ok(())

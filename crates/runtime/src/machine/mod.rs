@@ -3,6 +3,7 @@
 
 mod runner;
 mod step_tracker;
+mod workers;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -10,6 +11,7 @@ use zoweave_protocol::{Digest, Frame, Instant, InvitationId, Now, PublicKey};
 
 pub use self::runner::{Runner, Step};
 pub use self::step_tracker::StepTracker;
+pub use self::workers::{WorkItem, WorkerTask, Workers};
 use crate::monitoring::DriverStatistics;
 use crate::scheduling::StepBudget;
 use crate::store::Store;
@@ -114,6 +116,7 @@ pub struct Io<R> {
     pub store: Store,
     pub rng: ChaCha20Rng,
     pub budget: StepBudget,
+    pub workers: Workers,
     /// Set while the disk is almost out of space. The machine then refuses work that adds data.
     pub is_disk_full: bool,
     /// How much more the disk takes before it counts as full, as of at most a second ago.
@@ -132,6 +135,7 @@ impl<R> Io<R> {
             store,
             rng: ChaCha20Rng::from_seed(rng_seed),
             budget: StepBudget::default(),
+            workers: Workers::default(),
             is_disk_full: false,
             usable_disk_bytes: u64::MAX,
             statistics: DriverStatistics::default(),

@@ -13,7 +13,8 @@ use crate::store::{Batch, CommitNumber, Store};
 /// The caller repeats these actions:
 ///
 /// 1. Call [`Runner::step`] when inputs arrive or [`Runner::next_timeout`] passes.
-/// 2. Write `step.batch` to the disk, in order, and perform `step.outputs`.
+/// 2. Write `step.batch` to the disk, in order, and perform `step.outputs`. Run the started tasks of
+///    `io.workers`, and another step after each.
 /// 3. While [`Runner::is_waiting_for_sync`], sync the disk and perform the outputs that
 ///    [`Runner::mark_durable`] returns. Further steps may run during the sync.
 pub struct Runner<M: Machine> {
@@ -159,6 +160,7 @@ impl<M: Machine> Runner<M> {
         let mut durable_outputs = std::mem::take(&mut self.io.durable_outputs);
         if self.io.store.error().is_some() {
             // The machine took a failed read for a missing row, so none of its decisions is valid.
+            self.io.workers.take_started_items();
             return Step { batch: None, outputs: Vec::new() };
         }
         for output in outputs.iter().chain(&durable_outputs) {

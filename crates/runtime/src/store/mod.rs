@@ -4,6 +4,7 @@
 //! discards that step's writes and outputs, so no decision based on the failure takes effect.
 
 mod arena;
+mod deferred;
 pub mod disk;
 mod error;
 mod key;
@@ -22,6 +23,8 @@ use serde::de::DeserializeOwned;
 use zoweave_protocol::codec;
 
 use self::arena::Arena;
+pub use self::deferred::DeferredValue;
+use self::deferred::ValueSource;
 pub use self::error::StoreError;
 pub use self::key::{Key, KeyPrefix};
 use self::ledger::Ledger;
@@ -86,6 +89,10 @@ pub(crate) type Row = (Bytes, Bytes);
 /// The rows as the machine sees them, including writes that are not yet durable.
 pub(crate) trait Backend: Send {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+
+    fn get_deferred(&self, key: &[u8]) -> Result<Option<ValueSource>, StoreError> {
+        Ok(self.get(key)?.map(ValueSource::Memory))
+    }
 
     /// Returns the first `limit > 0` rows of a non-empty `range` of one table, in `direction`.
     fn scan(

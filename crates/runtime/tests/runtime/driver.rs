@@ -1,6 +1,7 @@
 //! A machine on real sockets, clocks and disks.
 
 use std::path::Path;
+use std::sync::Barrier;
 use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot};
@@ -13,7 +14,9 @@ use zoweave_runtime::store::StoreError;
 use zoweave_runtime::{Handle, Input, LinkId, RequestError};
 
 use crate::disk_store::create_empty_store;
-use crate::test_machine::{Command, LOGIN, LOGOUT, TestMachine, build_frame, increment_counter};
+use crate::test_machine::{
+    Command, LOGIN, LOGOUT, REPLY_TASKS, TestMachine, build_frame, increment_counter,
+};
 
 struct Server {
     address: String,
@@ -166,4 +169,25 @@ async fn copy_of_the_generator_does_not_predict_later_output() {
     let copied_seed = server.handle.request(read_seed).await.unwrap();
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_ne!(server.handle.request(read_seed).await.unwrap(), copied_seed);
+}
+
+#[tokio::test]
+async fn machine_keeps_running_beside_a_blocked_worker_task() {
+    static BARRIER: Barrier = Barrier::new(2);
+    let directory = create_empty_store();
+    let mut server = Server::start(directory.path()).await;
+    let blocked_request = server.handle.request(|io, request| {
+        let task = io.workers.start_blocking_call(|| {
+            BARRIER.wait();
+            7
+        });
+        REPLY_TASKS.with_borrow_mut(|tasks| tasks.push((request, task)));
+    });
+    let other_request = async {
+        server.inputs.recv().await;
+        let reply = server.handle.request(increment_counter).await;
+        BARRIER.wait();
+        reply
+    };
+    assert_eq!(tokio::join!(blocked_request, other_request), (Ok(7), Ok(1)));
 }

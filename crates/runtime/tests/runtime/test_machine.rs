@@ -1,8 +1,11 @@
 //! A machine that records its inputs, echoes frames and executes closures as commands.
 
+use std::cell::RefCell;
+
 use tokio::sync::mpsc::UnboundedSender;
 use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::{Frame, Instant};
+use zoweave_runtime::machine::WorkerTask;
 use zoweave_runtime::{Input, Io, Machine, RequestId, Table, TableId};
 
 pub const COUNTER: Table<(), u64> = Table::new(TableId::new(1, "counter"));
@@ -12,6 +15,11 @@ pub const LOGIN: &str = "login";
 pub const LOGOUT: &str = "logout";
 
 pub type Command = fn(&mut Io<u64>, RequestId);
+
+thread_local! {
+    /// The machine answers each request with the result of its task.
+    pub static REPLY_TASKS: RefCell<Vec<(RequestId, WorkerTask<u64>)>> = RefCell::default();
+}
 
 pub struct TestMachine {
     inputs: UnboundedSender<Input<Command>>,
@@ -44,7 +52,15 @@ impl Machine for TestMachine {
         let _ = self.inputs.send(input);
     }
 
-    fn flush(&mut self, _io: &mut Io<u64>) {}
+    fn flush(&mut self, io: &mut Io<u64>) {
+        REPLY_TASKS.with_borrow_mut(|tasks| {
+            for (request, task) in tasks {
+                if let Some(reply) = task.take_result() {
+                    io.reply(*request, reply);
+                }
+            }
+        });
+    }
 
     fn next_timeout(&self) -> Option<Instant> {
         None

@@ -13,6 +13,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use zoweave_protocol::Settings;
 use zoweave_protocol::settings::SettingOverrides;
+use zoweave_runtime::scheduling::Cost;
 
 use super::Driver;
 use crate::monitor::Activity;
@@ -312,6 +313,8 @@ fn draw_settings(rng: &mut ChaCha8Rng) -> Settings {
 }
 
 fn draw_timing(rng: &mut ChaCha8Rng) -> Timing {
+    let max_inline_cost =
+        Cost::of_bytes(choose_weighted(rng, &[(0, 1), (1 << 10, 1), (128 << 10, 2)]));
     let mut draw_range = |maximums_us: &[(u64, u32)]| -> RangeInclusive<Duration> {
         let maximum = Duration::from_micros(choose_weighted(rng, maximums_us));
         maximum / 20..=maximum
@@ -321,6 +324,8 @@ fn draw_timing(rng: &mut ChaCha8Rng) -> Timing {
         bulk_delay: draw_range(&[(0, 3), (2000, 2), (100_000, 1)]),
         step_delay: draw_range(&[(100, 3), (2000, 1)]),
         sync_latency: draw_range(&[(200, 2), (2000, 4), (30_000, 2)]),
+        worker_delay: draw_range(&[(1000, 3), (20_000, 1)]),
+        max_inline_cost,
         handler_duration: draw_range(&[(0, 2), (2000, 3), (200_000, 1)]),
     }
 }

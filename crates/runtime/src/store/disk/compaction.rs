@@ -101,7 +101,11 @@ impl Compaction {
             }
             match value {
                 Value::External(pointer) if self.copied_segments.contains(&pointer.segment) => {
-                    writer.push_value(key, &self.tree.read(pointer)?)?;
+                    match self.tree.read(pointer) {
+                        Ok(bytes) => writer.push_value(key, &bytes)?,
+                        Err(StoreError::Corrupt { .. }) => writer.push_damaged_value(key)?,
+                        Err(error) => return Err(error),
+                    }
                 }
                 _ => write_row(&reader, self.run_count, &mut writer, key, value)?,
             }

@@ -8,8 +8,9 @@ use bytes::Bytes;
 use super::empty_ranges::EmptyRanges;
 use super::memtable::Memtable;
 use super::merge::MergedCursor;
+use super::run::Value;
 use super::tree_reader::TreeReader;
-use crate::store::{Backend, Direction, KeyRange, Row, StoreError, Write};
+use crate::store::{Backend, Direction, KeyRange, Row, StoreError, ValueSource, Write};
 
 /// Passing fewer deletions than this is cheaper than remembering them.
 const MIN_REMEMBERED_DELETION_COUNT: usize = 16;
@@ -40,6 +41,11 @@ impl SharedLayers {
 impl Layers {
     fn iterate_memtables(&self) -> impl Iterator<Item = &Memtable> {
         std::iter::once(&self.active).chain(self.frozen.as_deref())
+    }
+
+    /// The inner `None` is a deletion.
+    fn find_in_memtables(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.iterate_memtables().find_map(|memtable| memtable.get(key)).cloned()
     }
 
     /// Also returns the number of deletions that precede the first row.
@@ -77,10 +83,25 @@ impl Reader {
 impl Backend for Reader {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let layers = self.layers.lock();
-        if let Some(value) = layers.iterate_memtables().find_map(|memtable| memtable.get(key)) {
-            return Ok(value.clone());
+        if let Some(value) = layers.find_in_memtables(key) {
+            return Ok(value);
         }
         layers.runs.find_value(0, key, |value| layers.runs.load_value(value))
+    }
+
+    fn get_deferred(&self, key: &[u8]) -> Result<Option<ValueSource>, StoreError> {
+        let layers = self.layers.lock();
+        if let Some(value) = layers.find_in_memtables(key) {
+            return Ok(value.map(ValueSource::Memory));
+        }
+        layers.runs.find_value(0, key, |value| match value {
+            Value::External(pointer) => {
+                let segment = layers.runs.tree.get_segment(pointer)?.clone();
+                let read = Box::new(move || segment.read(pointer));
+                Ok(Some(ValueSource::File { byte_count: pointer.length as usize, read }))
+            }
+            _ => Ok(layers.runs.load_value(value)?.map(ValueSource::Memory)),
+        })
     }
 
     fn scan(

@@ -107,6 +107,12 @@ impl RunWriter {
         self.push_buffered_value(key)
     }
 
+    /// Stands in for a value that failed its checksum, so that only its readers get the error.
+    pub fn push_damaged_value(&mut self, key: &[u8]) -> Result<(), StoreError> {
+        let pointer = self.segment.append(&[])?;
+        self.push_pointer(key, pointer.invert_checksum())
+    }
+
     /// Hides an older run's value of `value_length` bytes.
     pub fn push_deletion(&mut self, key: &[u8], value_length: u64) -> Result<(), StoreError> {
         self.run.deleted_block_bytes += key.len() as u64;

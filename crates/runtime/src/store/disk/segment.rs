@@ -29,6 +29,12 @@ pub struct Pointer {
     checksum: u32,
 }
 
+impl Pointer {
+    pub fn invert_checksum(self) -> Self {
+        Self { checksum: !self.checksum, ..self }
+    }
+}
+
 #[derive(Debug)]
 pub struct Segment {
     file: File,

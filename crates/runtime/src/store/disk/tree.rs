@@ -64,10 +64,13 @@ impl Tree {
     }
 
     pub fn read(&self, pointer: Pointer) -> Result<Vec<u8>, StoreError> {
-        let segment = self.segments.get(&pointer.segment).ok_or_else(|| {
+        self.get_segment(pointer)?.read(pointer)
+    }
+
+    pub fn get_segment(&self, pointer: Pointer) -> Result<&Arc<Segment>, StoreError> {
+        self.segments.get(&pointer.segment).ok_or_else(|| {
             StoreError::from_corruption(format!("the manifest lacks segment {}", pointer.segment))
-        });
-        segment?.read(pointer)
+        })
     }
 
     /// Replaces the runs at `indexes` with `new_run`, and returns the segments that this frees.

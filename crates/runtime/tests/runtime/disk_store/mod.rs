@@ -188,6 +188,37 @@ async fn verification_finds_a_damaged_value_that_a_start_does_not_read() {
 }
 
 #[tokio::test]
+async fn damaged_payload_fails_only_its_own_deferred_read() {
+    let mut fixture = Fixture::new();
+    for index in 0..2 {
+        fixture.write_row(0, (0, index), Some(vec![7; 10_000]));
+    }
+    fixture.append_batch();
+    fixture.complete_checkpoint().await;
+    let (directory, model) = fixture.close().await;
+    let mut files = read_files(directory.path());
+    files.get_mut(Path::new("segment-0")).unwrap()[5_000] ^= 1;
+    let mut fixture = Fixture::open((write_files(&files), model));
+
+    // The fourth run starts a compaction, which would move both values.
+    for seed in 0..3 {
+        fixture.write_random_batch(seed);
+        fixture.complete_checkpoint().await;
+    }
+    fixture.wait_until(|fixture| !fixture.directory.path().join("segment-1").exists()).await;
+    let [damaged, intact] =
+        [0, 1].map(|index| fixture.store.get_deferred(&TABLES[0], &(0, index)).unwrap());
+    assert!(matches!(damaged.load(), Err(StoreError::Corrupt { .. })));
+    assert!(intact.load().unwrap() == [7; 10_000][..]);
+
+    fixture.write_row(0, (0, 0), None);
+    fixture.append_batch();
+    fixture.complete_checkpoint().await;
+    assert!(read_all_rows(&fixture.store) == fixture.model);
+    assert_eq!(verify_store(fixture.directory.path()), Ok(FORMAT_VERSION));
+}
+
+#[tokio::test]
 async fn files_with_rows_are_private_even_in_a_public_directory() {
     let mut fixture = Fixture::new();
     fixture.write_row(0, (0, 0), Some(b"private key".into()));
