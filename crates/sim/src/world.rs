@@ -107,9 +107,9 @@ impl World {
         let mut observations = Vec::new();
         self.monitor.inspect_frame(path, &frame, |observation| observations.push(observation));
         observations.into_iter().for_each(|observation| self.record_observation(observation));
-        let arrival = self.draw_deadline(|timing| &timing.link_latency);
+        let latency = self.rng.random_range(self.timing.link_latency.clone());
         let bulk_delay = self.rng.random_range(self.timing.bulk_delay.clone());
-        self.network.send_frame(host, link, frame, arrival, bulk_delay);
+        self.network.send_frame(host, link, frame, self.now, latency, bulk_delay);
     }
 
     pub fn record_observation(&mut self, observation: Observation) {

@@ -62,7 +62,7 @@ impl Network {
         proxies.map(|(&(_, hub), proxy)| (hub, proxy.address))
     }
 
-    /// Begins or ends a `partition`, `disconnect` or `delay`. Overlapping faults add up.
+    /// Begins or ends a fault of the network. Overlapping faults add up.
     pub fn set_fault(&self, plan: &Plan, keys: &Keys, step: &Step, is_active: bool) {
         let update = |condition: &mut Condition| match *plan.get_action(step) {
             Action::Delay { round_trip, jitter, .. } if is_active => {
@@ -72,6 +72,11 @@ impl Network {
             Action::Delay { round_trip, jitter, .. } => {
                 condition.delay -= round_trip / 2;
                 condition.jitter -= jitter / 2;
+            }
+            Action::LimitBandwidth { bytes_per_second, .. } => {
+                let picoseconds = (1e12 / bytes_per_second.0 as f64) as i64;
+                condition.picoseconds_per_byte +=
+                    if is_active { picoseconds } else { -picoseconds };
             }
             _ => condition.cut_count += if is_active { 1 } else { -1 },
         };
@@ -90,13 +95,17 @@ impl Network {
     }
 }
 
-/// Returns the source and destination of the bytes that the step cuts or delays.
+/// Returns the source and destination of the bytes that the step cuts, delays or limits.
 fn list_directions(plan: &Plan, keys: &Keys, step: &Step) -> BTreeSet<(ProcessKey, ProcessKey)> {
     let action = plan.get_action(step);
     let list_peer_hubs = |process| match (action, process) {
         (Action::Partition { .. }, _) => step.other_hubs.clone(),
-        (Action::Delay { .. }, _) => (0..plan.topology.hub_count).collect(),
-        (Action::Disconnect { .. }, ProcessKey::Node(node)) => list_dialed_hubs(plan, keys, node),
+        (Action::Delay { .. } | Action::LimitBandwidth { .. }, ProcessKey::Hub(_)) => {
+            (0..plan.topology.hub_count).collect()
+        }
+        (Action::Disconnect { .. } | Action::LimitBandwidth { .. }, ProcessKey::Node(node)) => {
+            list_dialed_hubs(plan, keys, node)
+        }
         _ => Vec::new(),
     };
     let mut directions = BTreeSet::new();

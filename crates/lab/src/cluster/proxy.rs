@@ -1,4 +1,4 @@
-//! A TCP proxy that cuts or delays each direction of a link.
+//! A TCP proxy that cuts, delays or limits each direction of a link.
 //!
 //! A cut holds the bytes and closes nothing, as a network that drops packets does. The processes
 //! must notice it through their own timeouts. If they do not, the bytes arrive after the heal, like
@@ -13,6 +13,8 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
 const MAX_CHUNK_BYTES: usize = 64 << 10;
+/// With a bandwidth limit a chunk takes at most this long, so that bytes arrive evenly.
+const MAX_CHUNK_DURATION: Duration = Duration::from_millis(10);
 /// The chunks in transit in one direction. The links' own windows are smaller, so a delay does not
 /// limit throughput.
 const MAX_CHUNK_COUNT: usize = 4096;
@@ -28,6 +30,8 @@ pub struct Condition {
     pub cut_count: i32,
     pub delay: Duration,
     pub jitter: Duration,
+    /// The inverse of the bandwidth of each connection. 0 means no limit.
+    pub picoseconds_per_byte: i64,
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -93,8 +97,17 @@ async fn forward_bytes(
     let (sender, mut receiver) = mpsc::channel::<(Instant, Vec<u8>)>(MAX_CHUNK_COUNT);
     let read_conditions = conditions.clone();
     let read_chunks = async move {
+        let mut transmitted_at = Instant::now();
         loop {
-            let chunk = read_chunk(&reader).await;
+            let _ = reader.readable().await;
+            let seconds_per_byte =
+                get_condition(&read_conditions.borrow()).picoseconds_per_byte as f64 / 1e12;
+            let max_bytes = (MAX_CHUNK_DURATION.as_secs_f64() / seconds_per_byte) as usize;
+            let chunk = read_chunk(&reader, max_bytes.clamp(1, MAX_CHUNK_BYTES)).await;
+            // The allowance makes up for timers that fire late.
+            transmitted_at = transmitted_at.max(Instant::now() - MAX_CHUNK_DURATION)
+                + Duration::from_secs_f64(chunk.len() as f64 * seconds_per_byte);
+            sleep_unless_due(transmitted_at).await;
             let is_last = chunk.is_empty();
             let Condition { delay, jitter, .. } = get_condition(&read_conditions.borrow());
             let due = Instant::now() + delay + jitter.mul_f64(rand::random());
@@ -117,9 +130,9 @@ async fn forward_bytes(
 }
 
 /// Returns no bytes once the connection has ended. An idle connection holds no buffer.
-async fn read_chunk(reader: &OwnedReadHalf) -> Vec<u8> {
+async fn read_chunk(reader: &OwnedReadHalf, max_bytes: usize) -> Vec<u8> {
     while reader.readable().await.is_ok() {
-        let mut buffer = Vec::with_capacity(MAX_CHUNK_BYTES);
+        let mut buffer = Vec::with_capacity(max_bytes);
         let result = reader.try_read_buf(&mut buffer);
         if !result.is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock) {
             buffer.shrink_to_fit();
@@ -142,14 +155,29 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_one_way_cut_holds_bytes_until_it_heals() -> anyhow::Result<()> {
+    async fn connect_through_proxy()
+    -> anyhow::Result<(TcpStream, TcpStream, watch::Sender<LinkConditions>)> {
         let server_listener = TcpListener::bind("127.0.0.1:0").await?;
         let proxy_listener = std::net::TcpListener::bind("127.0.0.1:0")?;
-        let mut client = TcpStream::connect(proxy_listener.local_addr()?).await?;
+        let client = TcpStream::connect(proxy_listener.local_addr()?).await?;
         let link = start_proxy(proxy_listener, server_listener.local_addr()?.to_string())?;
-        let (mut server, _) = server_listener.accept().await?;
+        Ok((client, server_listener.accept().await?.0, link))
+    }
 
+    #[tokio::test]
+    async fn bandwidth_limit_paces_the_bytes() -> anyhow::Result<()> {
+        let (mut client, mut server, link) = connect_through_proxy().await?;
+        link.send_modify(|link| link.to_server.picoseconds_per_byte = 10_000_000);
+        let (start, mut bytes) = (Instant::now(), vec![0; 20_000]);
+        client.write_all(&bytes).await?;
+        server.read_exact(&mut bytes).await?;
+        assert!(start.elapsed() >= Duration::from_millis(200) - MAX_CHUNK_DURATION);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_one_way_cut_holds_bytes_until_it_heals() -> anyhow::Result<()> {
+        let (mut client, mut server, link) = connect_through_proxy().await?;
         let delay = Duration::from_millis(50);
         link.send_modify(|link| (link.to_server.cut_count, link.to_client.delay) = (1, delay));
         let start = Instant::now();

@@ -98,6 +98,7 @@ impl Executor {
             Action::Partition { .. }
             | Action::Disconnect { .. }
             | Action::Delay { .. }
+            | Action::LimitBandwidth { .. }
             | Action::SlowConsumer { .. } => {
                 self.set_condition(step_index, true).await;
                 let executor = self.clone();

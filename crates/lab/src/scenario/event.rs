@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
@@ -66,6 +67,13 @@ pub enum Action {
         round_trip: Duration,
         #[serde(default, with = "humantime_serde")]
         jitter: Duration,
+        #[serde(default, with = "humantime_serde")]
+        heal_after: Option<Duration>,
+    },
+    LimitBandwidth {
+        hubs: Option<HubSelector>,
+        nodes: Option<Selector>,
+        bytes_per_second: ByteSize,
         #[serde(default, with = "humantime_serde")]
         heal_after: Option<Duration>,
     },
@@ -146,6 +154,7 @@ impl Action {
             Self::Partition { .. } => "partition",
             Self::Disconnect { .. } => "disconnect",
             Self::Delay { .. } => "delay",
+            Self::LimitBandwidth { .. } => "limit_bandwidth",
             Self::Backup { .. } => "backup",
             Self::Restore { .. } => "restore",
             Self::Wipe { .. } => "wipe",
@@ -166,6 +175,7 @@ impl Action {
             Self::Kill { hubs, .. }
             | Self::Start { hubs, .. }
             | Self::Pause { hubs, .. }
+            | Self::LimitBandwidth { hubs, .. }
             | Self::Backup { hubs, .. }
             | Self::Restore { hubs, .. }
             | Self::SkewClock { hubs, .. }
@@ -184,6 +194,7 @@ impl Action {
             Self::Kill { nodes, .. }
             | Self::Start { nodes, .. }
             | Self::Pause { nodes, .. }
+            | Self::LimitBandwidth { nodes, .. }
             | Self::Backup { nodes, .. }
             | Self::Restore { nodes, .. }
             | Self::SkewClock { nodes, .. }
@@ -224,6 +235,7 @@ impl Action {
             | Self::Partition { heal_after: duration, .. }
             | Self::Disconnect { heal_after: duration, .. }
             | Self::Delay { heal_after: duration, .. }
+            | Self::LimitBandwidth { heal_after: duration, .. }
             | Self::SlowConsumer { heal_after: duration, .. }
             | Self::Impersonate { heal_after: duration, .. } => duration,
             Self::Restore { restart_after, .. }

@@ -115,6 +115,9 @@ fn validate_event(event: &Event, hub_count: u32) -> Result<(), String> {
     )?;
     match *action {
         Action::Impersonate { rate, .. } => require_non_negative("rate", rate),
+        Action::LimitBandwidth { bytes_per_second, .. } => {
+            require_condition(bytes_per_second.0 > 0, "bytes_per_second must be at least 1")
+        }
         Action::Move { to, .. } => require_hub_index("to", to, hub_count),
         _ => Ok(()),
     }

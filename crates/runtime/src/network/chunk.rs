@@ -16,7 +16,7 @@ pub const KEEPALIVE_CHUNK: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 
 const HEADER_BYTES: usize = 3;
 /// A full chunk fills one TLS record.
-const MAX_CHUNK_BYTES: usize = (16 << 10) - HEADER_BYTES;
+pub const MAX_CHUNK_BYTES: usize = (16 << 10) - HEADER_BYTES;
 /// The lower two bits hold the index of the lane.
 const FINAL_FLAG: u8 = 4;
 
@@ -46,7 +46,8 @@ impl SendQueue {
     pub fn take_chunks(&mut self, target_bytes: usize) -> Vec<u8> {
         let mut buffer = Vec::with_capacity(target_bytes.min(2 * self.byte_count));
         while buffer.len() < target_bytes
-            && let lane = self.select_lane()
+            && let numbers = self.lanes.0.each_ref().map(|frames| Some(frames.front()?.0))
+            && let lane = select_lane(numbers, self.is_background_turn)
             && let Some((_, frame)) = self.lanes[lane].front_mut()
         {
             let length = frame.remaining().min(MAX_CHUNK_BYTES);
@@ -61,17 +62,19 @@ impl SendQueue {
         }
         buffer
     }
+}
 
-    /// Control frames go first. A background frame alternates with the bulk frames that follow it.
-    fn select_lane(&self) -> Lane {
-        match self.lanes.0.each_ref().map(|frames| frames.front().map(|(number, _)| number)) {
-            [Some(_), ..] => Lane::Control,
-            [_, Some(bulk), Some(background)] if background < bulk && self.is_background_turn => {
-                Lane::Background
-            }
-            [_, Some(_), _] => Lane::Bulk,
-            _ => Lane::Background,
+/// Returns the lane of the next chunk, given the number of each lane's first frame in the order of
+/// all pushes. Control frames go first. A background frame alternates with the bulk frames that
+/// follow it.
+pub fn select_lane(frame_numbers: [Option<u64>; 3], is_background_turn: bool) -> Lane {
+    match frame_numbers {
+        [Some(_), ..] => Lane::Control,
+        [_, Some(bulk), Some(background)] if background < bulk && is_background_turn => {
+            Lane::Background
         }
+        [_, Some(_), _] => Lane::Bulk,
+        _ => Lane::Background,
     }
 }
 

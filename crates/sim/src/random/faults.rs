@@ -8,6 +8,7 @@ use zoweave_protocol::{AgentId, RotationSecret};
 
 use super::Driver;
 use super::profile::choose_weighted;
+use crate::network::FilterKey;
 use crate::{Backup, ConsumerMode, Host, Observation, StopKind};
 
 const MAX_CLONE_COUNT: usize = 2;
@@ -22,7 +23,7 @@ pub(super) enum Repair {
     FreeDisk(Host),
     ReturnSecrets(usize, Vec<RotationSecret>),
     ResumeConsumer(usize),
-    ClearFrameFilter,
+    RemoveFilter(FilterKey),
 }
 
 impl Driver {
@@ -246,7 +247,9 @@ impl Driver {
             Repair::ResumeConsumer(node) => {
                 simulation.set_consumer_mode(node, ConsumerMode::Acknowledge);
             }
-            Repair::ClearFrameFilter => simulation.clear_frame_filter(),
+            Repair::RemoveFilter(key) => {
+                simulation.world.network.set_filter(key, None, simulation.world.now);
+            }
         }
     }
 

@@ -17,6 +17,7 @@ use zoweave_protocol::{
 
 use super::Driver;
 use super::faults::Repair;
+use crate::network::FilterKey;
 use crate::{Agent, FrameAction, Host, Observation};
 
 /// No hub uses this tag for a transfer of its own.
@@ -108,7 +109,8 @@ impl Driver {
         let dishonest_hub = Host::Hub(self.choose_hub());
         let mut rng = ChaCha8Rng::from_rng(&mut self.rng);
         let mut recorded: Vec<(Host, Transfer)> = Vec::new();
-        self.simulation.set_frame_filter(move |sender, receiver, frame| {
+        let key = FilterKey::EnvelopeTampering(dishonest_hub);
+        self.set_filter(key, move |sender, receiver, frame| {
             if let (true, Frame::Relay(RelayFrame::Transfer(transfers))) =
                 (sender == dishonest_hub, frame)
             {
@@ -132,14 +134,15 @@ impl Driver {
             }
             FrameAction::Deliver
         });
-        self.schedule_repair(1, Repair::ClearFrameFilter);
+        self.schedule_repair(1, Repair::RemoveFilter(key));
     }
 
     /// For the rest of the run, one hub changes the records that it reports as a cosigner.
     pub(super) fn tamper_with_records(&mut self) {
         let hub = self.rng.random_range(..self.simulation.hub_count());
         let (hub_id, mut rng) = (self.simulation.hub_id(hub), ChaCha8Rng::from_rng(&mut self.rng));
-        self.simulation.set_frame_filter(move |sender, _, frame| {
+        let key = FilterKey::RecordTampering(Host::Hub(hub));
+        self.set_filter(key, move |sender, _, frame| {
             if let Frame::Group(GroupFrame { home, body: GroupBody::Reply(reply), .. }) = frame
                 && sender == Host::Hub(hub)
                 && *home != hub_id
@@ -153,7 +156,7 @@ impl Driver {
             }
             FrameAction::Deliver
         });
-        self.repairs.push((u32::MAX, Repair::ClearFrameFilter));
+        self.repairs.push((u32::MAX, Repair::RemoveFilter(key)));
     }
 
     /// Returns the log on the disk of the agent's node, and the node's secrets.

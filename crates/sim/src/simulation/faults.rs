@@ -1,5 +1,6 @@
 //! Faults of processes, disks, clocks, links and applications.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use zoweave_protocol::Frame;
 
 use super::{NodeHost, Simulation};
 use crate::application::Call;
+use crate::network::FilterKey;
 use crate::process::Control;
 use crate::{Backup, ConsumerMode, FrameAction, Host, Observation, StopKind};
 
@@ -150,13 +152,18 @@ impl Simulation {
         self.world.network.delay_packets(sender, receiver, delay);
     }
 
+    /// Limits each link from `sender` to `receiver`, in that direction. 0 removes the limit.
+    pub fn set_bandwidth(&mut self, sender: Host, receiver: Host, bytes_per_second: u64) {
+        self.world.network.set_bandwidth((sender, receiver), NonZeroU64::new(bytes_per_second));
+    }
+
     /// Shows `filter` each frame's sender and receiver, and the frame, which it may change.
     /// It can see a held frame several times.
     pub fn set_frame_filter(
         &mut self,
         filter: impl FnMut(Host, Host, &mut Frame) -> FrameAction + 'static,
     ) {
-        self.world.network.set_filter(Some(Box::new(filter)), self.world.now);
+        self.world.network.set_filter(FilterKey::Script, Some(Box::new(filter)), self.world.now);
     }
 
     /// Sets a frame filter that applies `action` to the frames that `is_selected` accepts, given
@@ -181,7 +188,7 @@ impl Simulation {
 
     /// Releases the held frames.
     pub fn clear_frame_filter(&mut self) {
-        self.world.network.set_filter(None, self.world.now);
+        self.world.network.set_filter(FilterKey::Script, None, self.world.now);
     }
 
     pub fn set_consumer_mode(&mut self, node: usize, mode: ConsumerMode) {

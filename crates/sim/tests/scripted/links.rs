@@ -64,3 +64,22 @@ fn held_frame_arrives_after_its_sender_has_restarted() {
         wait_for_hello(&mut simulation, new_link)
     );
 }
+
+#[test]
+fn bandwidth_limit_delays_a_large_message_but_not_a_small_one_of_another_sender() {
+    const BYTES_PER_SECOND: usize = 1 << 20;
+    let mut simulation = Simulation::start(Options::default());
+    let [alice, carol] = ["alice", "carol"].map(|name| simulation.create_agent(0, name));
+    let bob = simulation.create_agent(1, "bob");
+    simulation.set_bandwidth(Host::Node(0), HUB, BYTES_PER_SECOND as u64);
+    let start = simulation.now();
+    let large = simulation.send_message(&alice, &bob, "x".repeat(BYTES_PER_SECOND / 2).as_str());
+    simulation.run_for(Duration::from_millis(100));
+    let small = simulation.send_message(&carol, &bob, "small");
+
+    for (message, expected_ms) in [(small, 100..300), (large, 500..700)] {
+        simulation.assert_delivered(message);
+        let elapsed = simulation.now().duration_since(start);
+        assert!(expected_ms.contains(&elapsed.as_millis()), "{elapsed:?}");
+    }
+}

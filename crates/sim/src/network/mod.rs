@@ -3,8 +3,11 @@
 //! A link delivers each lane in order and loses frames only by closing. A partition or a pause
 //! stalls it, and an end that hears nothing for long enough times out.
 
+mod transmitter;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use zoweave_protocol::wire::Lane;
@@ -13,6 +16,7 @@ use zoweave_runtime::LinkId;
 use zoweave_runtime::machine::Liveness;
 use zoweave_runtime::network::{KEEPALIVE_INTERVAL, MAX_SILENT_INTERVALS, TCP_PROBE_DELAY};
 
+use self::transmitter::Transmitter;
 use crate::Host;
 
 /// Background frames are delayed this many times as long as bulk frames, which thus overtake them.
@@ -30,6 +34,16 @@ pub enum FrameAction {
 
 pub(crate) type FrameFilter = Box<dyn FnMut(Host, Host, &mut Frame) -> FrameAction>;
 
+/// Filters with different keys compose: a frame passes them in this order, until one does not
+/// deliver it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum FilterKey {
+    Script,
+    FrameLoss,
+    EnvelopeTampering(Host),
+    RecordTampering(Host),
+}
+
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "frames are the most frequent variant")]
 pub(crate) enum Packet {
@@ -45,6 +59,8 @@ pub(crate) struct EndId(u64);
 struct End {
     host: Host,
     state: EndState,
+    /// What the peer has yet to send to this end.
+    transmitter: Transmitter,
     /// Ordered by arrival time.
     inbound: VecDeque<(Instant, Packet)>,
     silent_interval_count: u32,
@@ -86,12 +102,16 @@ pub(crate) struct Network {
     connection_count: u64,
     /// When to look at an end's inbound queue.
     arrivals: BinaryHeap<Reverse<(Instant, EndId)>>,
+    /// When the transmitter of an end completes its chunk.
+    chunk_ends: BinaryHeap<Reverse<(Instant, EndId)>>,
     next_keepalive: Instant,
+    /// Bytes per second of each link, by sender and receiver.
+    bandwidths: BTreeMap<(Host, Host), NonZeroU64>,
     /// Pairs of sender and receiver.
     blocked_paths: BTreeSet<(Host, Host)>,
     /// Hosts that are paused or without power.
     silent_hosts: BTreeSet<Host>,
-    filter: Option<FrameFilter>,
+    filters: BTreeMap<FilterKey, FrameFilter>,
 }
 
 impl EndId {
@@ -155,6 +175,7 @@ impl Network {
                 End {
                     host,
                     state,
+                    transmitter: Transmitter::default(),
                     inbound,
                     silent_interval_count: 0,
                     is_reset: false,
@@ -185,16 +206,25 @@ impl Network {
         host: Host,
         link: LinkId,
         frame: Frame,
-        arrival: Instant,
+        now: Instant,
+        latency: Duration,
         bulk_delay: Duration,
     ) {
         let Some(&end) = self.open_ends.get(&(host, link)) else { return };
-        let arrival = match frame.lane() {
-            Lane::Control => arrival,
-            Lane::Bulk => arrival + bulk_delay,
-            Lane::Background => arrival + BACKGROUND_DELAY_FACTOR * bulk_delay,
+        let latency = match frame.lane() {
+            Lane::Control => latency,
+            Lane::Bulk => latency + bulk_delay,
+            Lane::Background => latency + BACKGROUND_DELAY_FACTOR * bulk_delay,
         };
-        self.enqueue_packet(end.peer(), Packet::Frame(frame), arrival);
+        let (id, packet) = (end.peer(), Packet::Frame(frame));
+        let is_busy = self.ends[&id].transmitter.is_busy();
+        if !is_busy && self.get_bandwidth(id).is_none() {
+            return self.schedule_arrival(id, packet, now + latency);
+        }
+        self.ends.entry(id).and_modify(|end| end.transmitter.push_packet(packet, latency));
+        if !is_busy {
+            self.transmit_chunk(id, now);
+        }
     }
 
     pub fn set_liveness(&mut self, host: Host, link: LinkId, liveness: Liveness) {
@@ -223,6 +253,7 @@ impl Network {
         for id in self.find_ends(|own, other| (own, other) == (host, peer)) {
             self.ends.entry(id).and_modify(|end| {
                 end.inbound.clear();
+                end.transmitter = Transmitter::default();
                 // The host notices this even behind a partition.
                 end.is_reset = true;
             });
@@ -262,8 +293,18 @@ impl Network {
         }
     }
 
-    pub fn set_filter(&mut self, filter: Option<FrameFilter>, now: Instant) {
-        self.filter = filter;
+    pub fn set_bandwidth(&mut self, path: (Host, Host), bytes_per_second: Option<NonZeroU64>) {
+        match bytes_per_second {
+            Some(bytes_per_second) => self.bandwidths.insert(path, bytes_per_second),
+            None => self.bandwidths.remove(&path),
+        };
+    }
+
+    pub fn set_filter(&mut self, key: FilterKey, filter: Option<FrameFilter>, now: Instant) {
+        match filter {
+            Some(filter) => self.filters.insert(key, filter),
+            None => self.filters.remove(&key),
+        };
         self.retry_stalled_packets(now);
     }
 
@@ -273,8 +314,8 @@ impl Network {
     }
 
     pub fn next_event_time(&self) -> Instant {
-        let next_arrival = self.arrivals.peek().map(|Reverse((time, _))| *time);
-        next_arrival.unwrap_or(self.next_keepalive).min(self.next_keepalive)
+        let events = [&self.arrivals, &self.chunk_ends].into_iter().filter_map(BinaryHeap::peek);
+        events.map(|Reverse((time, _))| *time).fold(self.next_keepalive, Instant::min)
     }
 
     /// Handles the event at [`Self::next_event_time`], and returns the packet that it delivers.
@@ -282,6 +323,13 @@ impl Network {
         if self.next_keepalive <= now {
             self.next_keepalive = now + KEEPALIVE_INTERVAL;
             self.check_keepalives(now);
+            return None;
+        }
+        if let Some(&Reverse((time, id))) = self.chunk_ends.peek()
+            && time <= now
+        {
+            self.chunk_ends.pop();
+            self.transmit_chunk(id, now);
             return None;
         }
         let Reverse((_, id)) = self.arrivals.pop()?;
@@ -323,9 +371,12 @@ impl Network {
         let (mut index, mut held_lane) = (0, None);
         while let Some((_, packet)) = end.inbound.get_mut(index).filter(|(time, _)| *time <= now) {
             let lane = packet.lane();
-            let action = match (packet, &mut self.filter) {
+            let action = match packet {
                 _ if held_lane.is_some_and(|held_lane| held_lane <= lane) => FrameAction::Hold,
-                (Packet::Frame(frame), Some(filter)) => filter(sender, end.host, frame),
+                Packet::Frame(frame) => (self.filters.values_mut())
+                    .map(|filter| filter(sender, end.host, frame))
+                    .find(|action| *action != FrameAction::Deliver)
+                    .unwrap_or(FrameAction::Deliver),
                 _ => FrameAction::Deliver,
             };
             match action {
@@ -362,7 +413,11 @@ impl Network {
             end.silent_interval_count = if is_silent { end.silent_interval_count + 1 } else { 0 };
             if end.silent_interval_count > MAX_SILENT_INTERVALS {
                 self.arrivals.push(Reverse((now, id)));
-            } else if !is_silent && peer_state == EndState::Closed && end.inbound.is_empty() {
+            } else if !is_silent
+                && peer_state == EndState::Closed
+                && end.inbound.is_empty()
+                && !end.transmitter.is_busy()
+            {
                 self.enqueue_packet(id, Packet::Close, now);
             }
         }
@@ -374,6 +429,33 @@ impl Network {
     }
 
     fn enqueue_packet(&mut self, id: EndId, packet: Packet, arrival: Instant) {
+        match self.ends.get_mut(&id) {
+            Some(end) if end.transmitter.is_busy() => {
+                end.transmitter.push_packet(packet, Duration::ZERO);
+            }
+            _ => self.schedule_arrival(id, packet, arrival),
+        }
+    }
+
+    /// Ends the current chunk towards the end `id`, and starts the next.
+    fn transmit_chunk(&mut self, id: EndId, now: Instant) {
+        let bytes_per_second = self.get_bandwidth(id).unwrap_or(NonZeroU64::MAX);
+        let Some(End { transmitter, .. }) = self.ends.get_mut(&id) else { return };
+        let sent = transmitter.finish_chunk();
+        if let Some(duration) = transmitter.start_chunk(bytes_per_second) {
+            self.chunk_ends.push(Reverse((now + duration, id)));
+        }
+        if let Some((packet, latency)) = sent {
+            self.schedule_arrival(id, packet, now + latency);
+        }
+    }
+
+    /// Returns the limit towards the end `id`, in bytes per second.
+    fn get_bandwidth(&self, id: EndId) -> Option<NonZeroU64> {
+        self.bandwidths.get(&(self.ends.get(&id.peer())?.host, self.ends[&id].host)).copied()
+    }
+
+    fn schedule_arrival(&mut self, id: EndId, packet: Packet, arrival: Instant) {
         let Some(End { inbound, .. }) = self.ends.get_mut(&id) else { return };
         let predecessor =
             (inbound.iter().rev()).find(|(_, earlier)| earlier.lane() <= packet.lane());
