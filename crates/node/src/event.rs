@@ -30,8 +30,10 @@ pub enum Event {
     VersionConfirmed {
         agent: AgentId,
     },
-    /// A local agent was created or has rotated.
-    AgentKeysAdded,
+    /// The stored log of a local agent has begun or grown.
+    AgentKeysAdded {
+        agent: AgentId,
+    },
     /// This step is the agent's recovery commit: its open tasks end, their unfinished messages
     /// fail, and its unfinished inbox messages become dead letters.
     AgentRecovered {

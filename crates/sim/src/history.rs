@@ -139,7 +139,7 @@ pub enum Observation {
     ConsumerStopped {
         node: usize,
     },
-    /// The sender and the id of each durable claim of the node whose `PinAdvanced` events follow.
+    /// The sender and the id of each durable claim of the node whose key events follow.
     ClaimsHeld {
         claims: Vec<(AgentId, MessageId)>,
     },

@@ -18,8 +18,8 @@ use crate::run::parse_forgery_id;
 
 impl Application {
     pub(super) async fn follow_events(self: Arc<Self>) {
-        use EventType::{Alert, EnvelopeRejected, Outcome, PinAdvanced, Recovery, Task};
-        let types = vec![Outcome, Task, PinAdvanced, EnvelopeRejected, Recovery, Alert];
+        use EventType::{Alert, EnvelopeRejected, Outcome, PinAdvanced, Recovery, Rotation, Task};
+        let types = vec![Outcome, Task, PinAdvanced, Rotation, EnvelopeRejected, Recovery, Alert];
         let mut request = EventsRequest { types, ..Default::default() };
         loop {
             let Err(_) = self.read_events(&mut request).await;
@@ -55,7 +55,8 @@ impl Application {
             match event.data {
                 EventData::Outcome(outcome) => outcomes.push(outcome),
                 EventData::Task(task) => self.record_task_state(&task),
-                EventData::PinAdvanced { peer, tip, .. } => {
+                EventData::PinAdvanced { peer, tip, .. }
+                | EventData::Rotation { id: peer, tip, .. } => {
                     if let Some(agent) = self.context.cluster.keys.find_agent(peer) {
                         let advanced = recorder.convert_timestamp(event.time);
                         recorder.append(Pin { time, agent, node, tip: tip.into(), advanced });

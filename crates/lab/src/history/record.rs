@@ -280,7 +280,7 @@ pub struct Rotation {
     pub witnessed: bool,
 }
 
-/// A node reported that it has seen a peer's rotation.
+/// A node reported a rotation of a peer or of its own agent.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Pin {
     pub time: Time,

@@ -335,6 +335,7 @@ impl Agent {
         tables::write_event(store, event);
         self.stored.key_state =
             KeyState { fence: self.fence(), ..KeyState::from_verified_event(event) };
+        context.emit(Event::AgentKeysAdded { agent: self.id() });
     }
 
     pub(super) fn save(&self, store: &mut Store) {

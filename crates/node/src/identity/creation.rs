@@ -106,7 +106,7 @@ impl Identity {
         let agent = Agent::new(stored, StateVersion::default());
         tables::write_event(&mut context.io.store, inception);
         agent.save(&mut context.io.store);
-        context.emit(Event::AgentKeysAdded);
+        context.emit(Event::AgentKeysAdded { agent: agent.id() });
         self.add_agent(context, agent);
     }
 

@@ -17,8 +17,8 @@ use zoweave_protocol::{
 use super::agent::{Departure, build_registration};
 use super::login_queue::GrantState;
 use super::{Identity, RecoveryCause, Timer, tables};
+use crate::Context;
 use crate::keyring::{Change, JournalEntry};
-use crate::{Context, Event};
 
 /// How long an urgent rotation waits for a reachable hub to attach the agent. Rotating while
 /// detached ends the agent's tasks, which a verdict that is on its way would avoid.
@@ -223,7 +223,6 @@ impl Identity {
             tip: event.tip(),
             emergency,
         });
-        context.emit(Event::AgentKeysAdded);
         self.continue_rotation(context, job);
         if event.is_retirement() {
             self.report_blocked(context, id);

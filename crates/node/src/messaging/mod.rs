@@ -197,7 +197,7 @@ impl Pipeline {
                 self.outbox.resend_from_agent(agent);
                 self.inbox.handle_attach(services, agent);
             }
-            Event::AgentKeysAdded => self.transmitter.discard_process_keys(),
+            Event::AgentKeysAdded { .. } => self.transmitter.discard_process_keys(),
             Event::AgentDetached { agent } => {
                 // A crash of this node before the next attach can end the agent's tasks.
                 if services.tasks.list_open_tasks(agent).next().is_some() {

@@ -25,7 +25,7 @@ pub use self::resolver::{Resolution, ResolveError};
 pub use self::sender::{SenderCheck, VerifiedSender};
 use self::table::PinTable;
 use self::watch::WatchList;
-use crate::{Context, Event};
+use crate::{Context, Event, read_log};
 
 pub struct Pins {
     table: PinTable,
@@ -90,6 +90,7 @@ impl Pins {
                     self.watch_list.queue_report(context, agent);
                 }
             }
+            Event::AgentKeysAdded { agent } => self.merge_own_log(context, *agent),
             Event::OwnDuplicityFound { evidence } => {
                 self.report_evidence(context, evidence.clone())
             }
@@ -114,6 +115,31 @@ impl Pins {
 
     /// Verifies consecutive `events`, and advances or creates the pin of `agent`.
     fn merge_log(
+        &mut self,
+        context: &mut Context,
+        agent: AgentId,
+        events: &[KeyEvent],
+    ) -> MergeOutcome {
+        let outcome = self.merge_into_pin(context, agent, events);
+        if outcome != MergeOutcome::Known {
+            self.merge_own_log(context, agent);
+        }
+        outcome
+    }
+
+    /// Advances the pin of a local agent to its stored log, which is ahead of every hub's.
+    fn merge_own_log(&mut self, context: &mut Context, agent: AgentId) {
+        let Some(tip) = self.table.get_tip(&context.io.store, agent) else { return };
+        // A gap means that the pin is on another branch. The whole log then yields the evidence.
+        for first in [tip.sequence_number, 0] {
+            let events = read_log(&context.io.store, agent, first, usize::MAX);
+            if !matches!(self.merge_into_pin(context, agent, &events), MergeOutcome::Gap { .. }) {
+                break;
+            }
+        }
+    }
+
+    fn merge_into_pin(
         &mut self,
         context: &mut Context,
         agent: AgentId,

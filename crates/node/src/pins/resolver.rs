@@ -266,7 +266,7 @@ impl Pins {
             && let Some(event) = table::get_event(&context.io.store, agent, tip.sequence_number + 1)
         {
             let submission = Submission { tag: 0, agent, home, events: vec![event] };
-            context.io.send_early(link, LookupFrame::Show(vec![submission]));
+            context.io.send(link, LookupFrame::Show(vec![submission]));
         }
     }
 

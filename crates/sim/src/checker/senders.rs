@@ -16,8 +16,8 @@ type Claims = Vec<(AgentId, MessageId)>;
 #[derive(Default)]
 pub(super) struct SenderCheck {
     verifier: NoticeVerifier,
-    /// Each sequence number of a peer that each node has told its application of, and the messages
-    /// that the node had claimed by then.
+    /// By node and agent, the sequence number of each `pin_advanced` or `rotation` event, and the
+    /// messages that the node had claimed by then.
     pins: BTreeMap<(usize, AgentId), Vec<(u32, Claims)>>,
     /// From the latest [`Observation::ClaimsHeld`].
     claims: Claims,
@@ -28,7 +28,11 @@ pub(super) struct SenderCheck {
 impl Check<'_> for SenderCheck {
     fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
         match record.observation {
-            Observation::NodeEvent { node, event: EventData::PinAdvanced { peer, tip, .. } } => {
+            Observation::NodeEvent {
+                node,
+                event:
+                    EventData::PinAdvanced { peer, tip, .. } | EventData::Rotation { id: peer, tip, .. },
+            } => {
                 self.pins
                     .entry((node, peer))
                     .or_default()

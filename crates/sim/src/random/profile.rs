@@ -219,7 +219,7 @@ impl Profile {
         let (settings, timing) = (draw_settings(rng), draw_timing(rng));
         Self {
             options: Options { seed, hub_count, node_hubs, settings, timing },
-            agent_nodes: (0..node_count).chain(rng.random_ratio(1, 5).then_some(0)).collect(),
+            agent_nodes: (0..node_count).chain(rng.random_ratio(1, 3).then_some(0)).collect(),
             agents_per_link: if rng.random() { NonZeroUsize::MIN } else { NonZeroUsize::MAX },
             inbox_capacity: choose_weighted(rng, &[(2, 1), (1000, 5)]),
             has_initial_lag: focus == Focus::SlowCatchUp && rng.random_ratio(3, 4),

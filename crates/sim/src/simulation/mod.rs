@@ -332,10 +332,9 @@ impl Simulation {
         let NodeHost { process, application, .. } = &mut self.nodes[node];
         for (request, reply) in std::mem::take(&mut process.replies) {
             if let Some(zoweave_node::Reply::Events(response)) = &reply
-                && response
-                    .events
-                    .iter()
-                    .any(|event| matches!(event.data, EventData::PinAdvanced { .. }))
+                && response.events.iter().any(|event| {
+                    matches!(event.data, EventData::PinAdvanced { .. } | EventData::Rotation { .. })
+                })
             {
                 let claims = read_claims(&process.hardware().disk.take_snapshot().open_store());
                 self.world.record_observation(Observation::ClaimsHeld { claims });

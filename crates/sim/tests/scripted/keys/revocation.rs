@@ -4,7 +4,7 @@ use zoweave_client::types::RotateRequest;
 use zoweave_protocol::bulletin::BulletinContent;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::settings::SettingOverrides;
-use zoweave_protocol::wire::{BroadcastFrame, RelayFrame};
+use zoweave_protocol::wire::{BroadcastFrame, RelayFrame, SessionFrame};
 use zoweave_protocol::{EnvelopeKind, Frame, Settings};
 use zoweave_sim::{ConsumerMode, FrameAction, Host, Options, StopKind};
 
@@ -21,6 +21,39 @@ fn rotation_is_pushed_to_a_pinning_node_and_revokes_the_key() {
         assert!(simulation.run_until(SECOND / 10, |simulation| has_pin(simulation, 1, &alice, 1)));
         assert_rejected(send_with_keys(&mut simulation, &old_keys, &bob, 2), "revoked");
         assert_eq!(simulation.history().list_alerts(), []);
+    }
+}
+
+#[test]
+fn own_rotation_revokes_the_key_for_the_agents_of_the_same_node() {
+    // The node pins the sender when the envelope arrives.
+    for arrives_before_rotation in [true, false] {
+        let (mut simulation, alice, _) = start_federation();
+        let carol = simulation.create_agent(alice.node, "carol");
+        simulation.set_consumer_mode(carol.node, ConsumerMode::Idle);
+        simulation.filter_frames(FrameAction::Hold, move |_, receiver, frame| {
+            !arrives_before_rotation
+                && receiver == Host::Node(0)
+                && matches!(frame, Frame::Relay(RelayFrame::Transfer(_)))
+        });
+        let message = simulation.send_message(&alice, &carol, "hello");
+        simulation.run_for(SECOND / 5);
+
+        // No hub receives the event, so none can push it to the node.
+        let is_key_event = |frame: &Frame| {
+            matches!(frame, Frame::Session(SessionFrame::Login(_)) | Frame::Lookup(_))
+        };
+        simulation.submit_rotation(&alice, RotateRequest::emergency(false));
+        simulation.clear_frame_filter();
+        simulation.filter_frames(FrameAction::Drop, move |_, _, frame| is_key_event(frame));
+        simulation.run_for(SECOND / 5);
+        simulation.set_consumer_mode(carol.node, ConsumerMode::Acknowledge);
+        simulation.run_for(SECOND);
+        assert!(simulation.history().list_handled_messages(carol.node).is_empty());
+
+        simulation.clear_frame_filter();
+        simulation.restart_host(Host::Node(alice.node), StopKind::Graceful);
+        simulation.assert_delivered(message);
     }
 }
 
