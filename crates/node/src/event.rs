@@ -1,24 +1,35 @@
 //! What one component of the node tells the others. Every component sees each event within the
 //! step that emitted it, so their reactions commit together.
 
-use zoweave_protocol::{AgentId, Evidence, HubId};
+use zoweave_client::types::ApiError;
+use zoweave_protocol::{AgentId, Evidence};
 use zoweave_runtime::LinkId;
+
+use crate::links::SlotId;
 
 #[derive(Debug, Clone)]
 pub enum Event {
-    // From links and identity.
-    /// A home hub accepted the node's invitation on a new link.
+    // From links.
+    /// A serving hub accepted the node's invitation on a new link.
     LinkUp {
-        hub: HubId,
+        slot: SlotId,
         /// Set on the first link to each process of the hub.
         is_hub_restarted: bool,
     },
+    /// The slot's link closed, or its dial failed.
+    SlotClosed {
+        slot: SlotId,
+        was_joined: bool,
+    },
+    /// A joined link closed. Its agents are detached by now.
     LinkDown {
         link: LinkId,
     },
     PrimaryLinkChanged {
         link: Option<LinkId>,
     },
+
+    // From identity.
     /// The agent's current state version is confirmed by now.
     AgentAttached {
         agent: AgentId,
@@ -42,6 +53,15 @@ pub enum Event {
     /// The agent entered `needs_secret`, `conflict`, `duplicitous` or `retired`, and its tasks end.
     AgentBlocked {
         agent: AgentId,
+    },
+    /// A login was refused, a quorum of cosigners stores the tip, or a departure is complete.
+    AgentStatusChanged {
+        agent: AgentId,
+    },
+    /// The agent's pending rotation was canceled.
+    RotationFailed {
+        agent: AgentId,
+        error: ApiError,
     },
     NoticeRenewed {
         agent: AgentId,

@@ -2,6 +2,7 @@
 //!
 //! [`Node`] is a state machine without I/O. The server and the simulator both drive it.
 
+mod agents;
 pub mod api;
 pub mod command;
 mod contacts;
@@ -23,7 +24,7 @@ mod table_ids;
 
 pub use command::{Command, Reply};
 pub use context::NodeConfig;
-pub use identity::{StoredKeys, read_log, read_stored_keys};
+pub use identity::keys::{StoredKeys, read_log, read_stored_keys};
 pub use machine::Node;
 pub use messaging::read_claims;
 pub use migrations::MIGRATIONS;

@@ -1,4 +1,4 @@
-//! The node's links to its agents' home hubs.
+//! The node's links to the hubs that serve its agents' groups.
 //!
 //! Agents are assigned to slots of at most `agents_per_link` agents, and each slot keeps one link
 //! open. While a hub is unreachable only one slot dials it, so thousands of links cost the same as
@@ -26,6 +26,16 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// A hub that refused the invitation will refuse it again.
 const REFUSED_REDIAL_DELAY: Duration = Duration::from_secs(5);
 
+/// The member of a group that attaches the group's agents and relays for them. A link serves one
+/// group, so a hub that serves two gets separate links.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct ServingHub {
+    /// Identifies the group. Key logs, notices and envelope headers name this hub.
+    pub home: HubId,
+    /// The hub that the node dials.
+    pub member: HubId,
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SlotId {
     hub_index: usize,
@@ -41,7 +51,7 @@ pub struct JoinedLink {
 
 #[derive(Default)]
 pub struct Links {
-    hubs: HashMap<HubId, HubLinks>,
+    hubs: HashMap<ServingHub, HubLinks>,
     connections: HashMap<LinkId, Connection>,
     join_timers: Timers<LinkId>,
     primary_link: Option<LinkId>,
@@ -97,27 +107,32 @@ impl Links {
         self.primary_link
     }
 
-    /// Returns the hub at the other end, if `link` is a link to a home hub.
-    pub fn get_hub(&self, link: LinkId) -> Option<HubId> {
+    /// A group is served by its home hub.
+    pub fn select_serving_hub(&self, home: HubId) -> ServingHub {
+        ServingHub { home, member: home }
+    }
+
+    /// Returns the hub at the other end, if `link` belongs to a slot.
+    pub fn get_hub(&self, link: LinkId) -> Option<ServingHub> {
         Some(self.get_slot_hub(self.connections.get(&link)?.slot))
     }
 
-    /// Returns why the latest link to `hub` closed, unless one has joined since.
-    pub fn get_last_error(&self, hub: HubId) -> Option<&str> {
-        self.hubs.get(&hub)?.last_error.as_deref()
+    /// Returns why the latest link for the group of `home` closed, unless one has joined since.
+    pub fn get_last_error(&self, home: HubId) -> Option<&str> {
+        self.hubs.get(&self.select_serving_hub(home))?.last_error.as_deref()
     }
 
-    pub(crate) fn get_slot_hub(&self, slot: SlotId) -> HubId {
-        self.hubs[slot.hub_index].invitation.hub
+    pub(crate) fn get_slot_hub(&self, slot: SlotId) -> ServingHub {
+        self.hubs.keys()[slot.hub_index]
     }
 
     pub(crate) fn get_joined_link(&self, slot: SlotId) -> Option<JoinedLink> {
         self.hubs[slot.hub_index].slots[slot.index].joined
     }
 
-    /// Returns the link of the first slot of `hub`.
-    pub(crate) fn get_first_link(&self, hub: HubId) -> Option<LinkId> {
-        Some(self.hubs.get(&hub)?.slots.first()?.joined?.link)
+    /// Returns the link of the first slot for the group of `home`.
+    pub(crate) fn get_first_link(&self, home: HubId) -> Option<LinkId> {
+        Some(self.hubs.get(&self.select_serving_hub(home))?.slots.first()?.joined?.link)
     }
 
     pub(crate) fn list_joined_links(&self) -> impl Iterator<Item = LinkId> {
@@ -128,14 +143,15 @@ impl Links {
         self.hubs[slot.hub_index].slots[slot.index].agents.iter().copied()
     }
 
-    pub(crate) fn has_invitation(&self, hub: HubId) -> bool {
-        self.hubs.contains_key(&hub)
+    pub(crate) fn has_invitation(&self, home: HubId) -> bool {
+        self.hubs.contains_key(&self.select_serving_hub(home))
     }
 
     /// Uses `invitation` for all further links to its hub.
     pub(crate) fn set_invitation(&mut self, invitation: Invitation, now: Instant) {
         let outage = Some(Outage { started_at: now, next_dial_at: now });
-        if let Some(hub) = self.hubs.get_mut(&invitation.hub) {
+        let serving_hub = self.select_serving_hub(invitation.hub);
+        if let Some(hub) = self.hubs.get_mut(&serving_hub) {
             hub.invitation = invitation;
             hub.outage = hub.outage.take().and(outage);
             return;
@@ -149,12 +165,13 @@ impl Links {
             process_id: None,
             last_error: None,
         };
-        self.hubs.insert(hub.invitation.hub, hub);
+        self.hubs.insert(serving_hub, hub);
     }
 
-    /// Opens a link to `hub` although it may have no agent.
-    pub(crate) fn connect_to_hub(&mut self, hub: HubId) {
-        if let Some(hub) = self.hubs.get_mut(&hub) {
+    /// Opens a link for the group of `home`, although that may have no agent of this node.
+    pub(crate) fn connect_to_group(&mut self, home: HubId) {
+        let serving_hub = self.select_serving_hub(home);
+        if let Some(hub) = self.hubs.get_mut(&serving_hub) {
             hub.activate_slot(0);
         }
     }
@@ -163,7 +180,7 @@ impl Links {
     pub(crate) fn assign_agent(
         &mut self,
         agent: AgentId,
-        hub: HubId,
+        hub: ServingHub,
         agents_per_link: usize,
     ) -> Option<SlotId> {
         let (hub_index, _, hub) = self.hubs.get_full_mut(&hub)?;
@@ -194,6 +211,7 @@ impl Links {
     /// Moves `slot` ahead of the idle slots if it is waiting to dial.
     pub(crate) fn prioritize_agent(&mut self, agent: AgentId, slot: SlotId) {
         self.hubs[slot.hub_index].slots[slot.index].prioritized_agents.insert(agent);
+        self.resume_slot(slot);
         let queue = &mut self.hubs[slot.hub_index].dial_queue;
         if queue.remove(&(DialPriority::Idle, slot.index)) {
             queue.insert((DialPriority::WaitingWork, slot.index));
@@ -228,12 +246,15 @@ impl Links {
         }
     }
 
-    /// Returns the slot whose agents can now log in.
-    pub(crate) fn handle_joined(&mut self, context: &mut Context, link: LinkId) -> Option<SlotId> {
-        let Connection { slot, binding, hub_process_id, .. } = *self.connections.get(&link)?;
+    pub(crate) fn handle_joined(&mut self, context: &mut Context, link: LinkId) {
+        let Some(&Connection { slot, binding: Some(binding), hub_process_id, .. }) =
+            self.connections.get(&link)
+        else {
+            return;
+        };
         let hub = &mut self.hubs[slot.hub_index];
-        if hub.slots[slot.index].joined.replace(JoinedLink { link, binding: binding? }).is_some() {
-            return None;
+        if hub.slots[slot.index].joined.replace(JoinedLink { link, binding }).is_some() {
+            return;
         }
         self.join_timers.cancel(&link);
         hub.dialing_count -= 1;
@@ -243,25 +264,24 @@ impl Links {
         }
         let previous_process_id = std::mem::replace(&mut hub.process_id, hub_process_id);
         let is_hub_restarted = previous_process_id != hub_process_id;
-        context.emit(Event::LinkUp { hub: hub.invitation.hub, is_hub_restarted });
+        context.emit(Event::LinkUp { slot, is_hub_restarted });
         self.select_primary_link(context);
-        Some(slot)
     }
 
-    /// Returns the slot whose agents have lost their link. If `is_hub_needed`, the hub is dialed
-    /// again even without agents.
+    /// Dials again if the slot has agents.
     pub(crate) fn handle_link_closed(
         &mut self,
         context: &mut Context,
         link: LinkId,
         reason: String,
-        is_hub_needed: bool,
-    ) -> Option<SlotId> {
-        let Connection { slot, refusal, .. } = self.connections.swap_remove(&link)?;
+    ) {
+        let Some(Connection { slot, refusal, .. }) = self.connections.swap_remove(&link) else {
+            return;
+        };
         self.join_timers.cancel(&link);
         let hub = &mut self.hubs[slot.hub_index];
         hub.schedule_redial(context, slot.index, refusal.is_some());
-        if !(hub.has_agents_for(slot.index) || (is_hub_needed && slot.index == 0)) {
+        if !hub.has_agents_for(slot.index) {
             hub.slots[slot.index].is_active = false;
             hub.dial_queue.retain(|(_, index)| *index != slot.index);
         }
@@ -269,13 +289,14 @@ impl Links {
             tracing::warn!(hub = %hub.invitation.hub, ?reason, "no link to the home hub");
         }
         hub.last_error = Some(refusal.unwrap_or(reason));
-        if hub.slots[slot.index].joined.take().is_none() {
+        let was_joined = hub.slots[slot.index].joined.take().is_some();
+        context.emit(Event::SlotClosed { slot, was_joined });
+        if was_joined {
+            context.emit(Event::LinkDown { link });
+            self.select_primary_link(context);
+        } else {
             hub.dialing_count -= 1;
-            return None;
         }
-        context.emit(Event::LinkDown { link });
-        self.select_primary_link(context);
-        Some(slot)
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context) {
@@ -284,12 +305,12 @@ impl Links {
         while let Some(link) = self.join_timers.pop_due(now) {
             context.io.close(link);
         }
-        for (hub_index, (&hub_id, hub)) in self.hubs.iter_mut().enumerate() {
+        for (hub_index, (serving_hub, hub)) in self.hubs.iter_mut().enumerate() {
             while !self.is_stopping
                 && hub.get_next_dial_time().is_some_and(|time| time <= now)
                 && let Some((_, index)) = hub.dial_queue.pop_first()
             {
-                let Some(link) = dial_hub(context, hub_id) else {
+                let Some(link) = dial_hub(context, serving_hub.member) else {
                     hub.last_error = Some("the hub is not in the federation file".to_owned());
                     hub.schedule_redial(context, index, true);
                     break;
@@ -316,7 +337,7 @@ impl Links {
     /// if its hub has none of the node's agents, and another connected hub has some.
     fn select_primary_link(&mut self, context: &mut Context) {
         let link = (self.hubs.iter())
-            .filter_map(|(&id, hub)| Some((self.get_first_link(id)?, hub)))
+            .filter_map(|(serving_hub, hub)| Some((self.get_first_link(serving_hub.home)?, hub)))
             .max_by_key(|&(link, hub)| (hub.has_agents_for(0), self.primary_link == Some(link)))
             .map(|(link, _)| link);
         if std::mem::replace(&mut self.primary_link, link) != link {

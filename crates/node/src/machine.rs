@@ -1,14 +1,16 @@
 //! The node's state machine: routes inputs and events to its components.
 
-use zoweave_protocol::wire::LookupFrame;
+use zoweave_protocol::wire::{LookupFrame, SessionFrame};
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
+use crate::agents::{self, AgentCommands};
 use crate::command::{EventsCommand, MonitoringCommand};
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
 use crate::identity::Identity;
+use crate::links::Links;
 use crate::messaging::{Messaging, MessagingInput};
 use crate::pins::Pins;
 use crate::statistics::NodeStatistics;
@@ -22,7 +24,9 @@ pub struct Node {
 
 /// A component calls only those that precede it here.
 struct Components {
+    links: Links,
     identity: Identity,
+    agents: AgentCommands,
     pins: Pins,
     directory: Directory,
     messaging: Messaging,
@@ -58,7 +62,9 @@ impl Machine for Node {
 
     fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
+            self.components.links.next_timeout(),
             self.components.identity.next_timeout(),
+            self.components.agents.next_timeout(),
             self.components.pins.next_timeout(),
             self.components.directory.next_timeout(),
             self.shared.event_log.next_timeout(),
@@ -75,8 +81,14 @@ impl Machine for Node {
 
 impl Components {
     fn start(context: &mut Context) -> Self {
+        let mut links = Links::default();
+        let mut identity = Identity::start(context, &mut links);
+        let services =
+            &mut agents::Services { context, links: &mut links, identity: &mut identity };
         Self {
-            identity: Identity::start(context),
+            agents: AgentCommands::start(services),
+            links,
+            identity,
             pins: Pins::start(context),
             federation: FederationUpdates::start(context),
             directory: Directory::default(),
@@ -86,17 +98,17 @@ impl Components {
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
         match input {
-            Input::LinkOpened { link, binding, .. } => {
-                self.identity.links.handle_link_opened(link, binding)
-            }
+            Input::LinkOpened { link, binding, .. } => self.links.handle_link_opened(link, binding),
             Input::LinkClosed { link, reason } => {
                 self.federation.handle_link_closed(link);
-                self.identity.handle_link_closed(context, link, reason)
+                self.links.handle_link_closed(context, link, reason);
+                self.identity.handle_link_closed(context, link);
             }
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
             Input::Command { request, command } => self.handle_command(context, request, command),
             Input::CommandCancelled { request } => {
-                self.identity.finish_request(context, request);
+                let (agents, services) = &mut self.borrow_agents(context);
+                agents.cancel_command(services, request);
                 context.event_log.cancel_poll(request);
                 self.pass_to_messaging(context, MessagingInput::CommandCancelled(request));
             }
@@ -110,13 +122,18 @@ impl Components {
         }
         match frame {
             Frame::Federation(frame) => self.federation.handle_frame(context, link, frame),
-            // Only a home hub may speak to the other components.
-            _ if self.identity.links.get_hub(link).is_none() => {
+            // Only frames of a serving hub reach the other components.
+            _ if self.links.get_hub(link).is_none() => {
                 self.identity.handle_cosigner_frame(context, link, frame);
             }
-            Frame::Hello(hello) => self.identity.links.handle_hello(link, hello),
-            Frame::Error(error) => self.identity.links.handle_error(link, error),
-            Frame::Session(frame) => self.identity.handle_frame(context, link, frame),
+            Frame::Hello(hello) => self.links.handle_hello(link, hello),
+            Frame::Error(error) => self.links.handle_error(link, error),
+            Frame::Session(SessionFrame::Joined) => self.links.handle_joined(context, link),
+            Frame::Session(SessionFrame::Registrations { owner_tag, agents: page, next }) => {
+                let (agents, services) = &mut self.borrow_agents(context);
+                agents.discovery.handle_registrations(services, link, owner_tag, page, next);
+            }
+            Frame::Session(frame) => self.identity.handle_frame(context, &self.links, link, frame),
             Frame::Broadcast(frame) => self.pins.handle_broadcast_frame(context, link, frame),
             Frame::Lookup(LookupFrame::Answer(answers)) => {
                 self.pins.handle_answers(context, answers)
@@ -134,9 +151,18 @@ impl Components {
 
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
         match command {
-            Command::Identity(command) => self.identity.handle_command(context, request, command),
+            Command::Identity(command) => {
+                let (agents, services) = &mut self.borrow_agents(context);
+                agents.handle_command(services, request, command);
+            }
             Command::Directory(command) => {
-                self.directory.handle_command(context, &self.identity, request, command);
+                self.directory.handle_command(
+                    context,
+                    &self.links,
+                    &self.identity,
+                    request,
+                    command,
+                );
             }
             Command::Pins(command) => {
                 self.pins.handle_command(context, &self.identity, request, command)
@@ -172,8 +198,22 @@ impl Components {
         }
     }
 
+    fn borrow_agents<'a, 'b>(
+        &'a mut self,
+        context: &'a mut Context<'b>,
+    ) -> (&'a mut AgentCommands, agents::Services<'a, 'b>) {
+        let Self { links, identity, agents, .. } = self;
+        (agents, agents::Services { context, links, identity })
+    }
+
     fn pass_to_messaging(&mut self, context: &mut Context, input: MessagingInput) {
-        self.messaging.handle_input(context, &mut self.identity, &mut self.pins, input);
+        self.messaging.handle_input(
+            context,
+            &self.links,
+            &mut self.identity,
+            &mut self.pins,
+            input,
+        );
     }
 
     /// Returns whether there was an event.
@@ -181,7 +221,9 @@ impl Components {
         let has_events = !context.events.is_empty();
         while let Some(event) = context.events.pop_front() {
             self.federation.handle_event(context, &event);
-            self.identity.handle_event(context, &event);
+            self.identity.handle_event(context, &mut self.links, &event);
+            let (agents, services) = &mut self.borrow_agents(context);
+            agents.handle_event(services, &event);
             self.pins.handle_event(context, &event);
             self.directory.handle_event(context, &self.identity, &event);
             self.pass_to_messaging(context, MessagingInput::Event(&event));
@@ -191,11 +233,14 @@ impl Components {
 
     fn flush(&mut self, context: &mut Context) {
         self.federation.flush(context);
-        self.messaging.flush(context, &mut self.identity, &mut self.pins);
+        self.messaging.flush(context, &self.links, &mut self.identity, &mut self.pins);
         self.directory.flush(context, &mut self.pins);
-        // These two send what the components above have queued with them.
+        let (agents, services) = &mut self.borrow_agents(context);
+        agents.flush(services);
+        // These three send what the components above have queued with them.
         self.pins.flush(context);
-        self.identity.flush(context);
+        self.identity.flush(context, &mut self.links);
+        self.links.flush(context);
         self.messaging.send_transfers(context);
         context.event_log.flush(context.io, context.alerts);
     }

@@ -18,6 +18,7 @@ use zoweave_runtime::{RequestId, Table, Timers};
 use self::search::Searches;
 use crate::command::DirectoryCommand;
 use crate::identity::Identity;
+use crate::links::Links;
 use crate::pins::Pins;
 use crate::{Context, Event, table_ids};
 
@@ -40,6 +41,7 @@ impl Directory {
     pub fn handle_command(
         &mut self,
         context: &mut Context,
+        links: &Links,
         identity: &Identity,
         request: RequestId,
         command: DirectoryCommand,
@@ -49,7 +51,7 @@ impl Directory {
                 self.set_card(context, identity, request, agent, card)
             }
             DirectoryCommand::Search(search) => {
-                self.searches.start_search(context, identity.links(), request, search)
+                self.searches.start_search(context, links, request, search)
             }
         };
         if let Err(error) = result {

@@ -78,7 +78,8 @@ impl Searches {
         let link = (links.get_primary_link()).ok_or_else(|| {
             ApiError::new(ErrorCode::Unavailable, "the node has no link to its hub")
         })?;
-        let unasked_hubs = select_hubs(context, hub.as_deref(), links.get_hub(link))?;
+        let unasked_hubs =
+            select_hubs(context, hub.as_deref(), links.get_hub(link).map(|hub| hub.member))?;
         let (now, response) = (context.io.now.monotonic, SearchResponse::default());
         let (deadline, open_hubs) = (now + SEARCH_TIMEOUT, Vec::new());
         let search = Search { link, query, limit, deadline, unasked_hubs, open_hubs, response };

@@ -1,8 +1,7 @@
-//! Shows an agent's tip directly to the cosigners of its group, without the home hub.
+//! Submits an agent's tip directly to the cosigners of its group, without the home hub.
 //!
 //! This spreads an emergency rotation when the home hub is down or dishonest, and stores a move in
-//! the old group. The answers also replace an attach as the permission to sign the next event: `t`
-//! cosigners store the tip, and `r` current ones know no later event.
+//! the old group. The answers also replace an attach as the source of a [`SigningPermit`].
 
 use std::time::Duration;
 
@@ -15,21 +14,22 @@ use zoweave_protocol::{AgentId, Frame, HubId, Instant, Tip};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Identity;
-use super::agent::{Agent, Mode};
-use crate::{Context, links};
+use super::keys::{Controller, Keys, Phase, SigningPermit};
+use super::sessions::Sessions;
+use crate::{Context, Event, links};
 
 /// Follows a failed dial, and an answer that a cosigner is recovering or over its rate limit.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A link that has carried no answer for this long is idle or dead, and is closed.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACK_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long, the home hub's acknowledgement ends the attempts to reach the cosigners.
 const MAX_REDUNDANT_DURATION: Duration = Duration::from_mins(1);
 
 #[derive(Default)]
 pub(super) struct Cosigners {
     replications: HashMap<AgentId, Replication>,
-    peers: HashMap<HubId, Peer>,
-    timers: Timers<PeerTimer>,
+    peers: HashMap<HubId, CosignerLink>,
+    timers: Timers<Timer>,
     tag_count: u64,
 }
 
@@ -44,7 +44,7 @@ struct Replication {
 }
 
 #[derive(Default)]
-struct Peer {
+struct CosignerLink {
     link: Option<LinkId>,
     unsent: Vec<Request>,
     unanswered: HashMap<u64, Request>,
@@ -60,15 +60,16 @@ struct Request {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-enum PeerTimer {
+enum Timer {
     Retry(HubId),
     Close(LinkId),
 }
 
 impl Cosigners {
-    /// Starts to show the agent's latest tip, unless that is under way.
-    pub fn show_tip(&mut self, context: &Context, agent: &Agent) {
-        let (id, home, tip) = (agent.id(), agent.login_hub(), agent.latest_key_state().tip);
+    /// Starts to submit the agent's latest tip, unless that is under way.
+    pub fn submit_tip(&mut self, context: &Context, controller: &Controller) {
+        let (id, home, tip) =
+            (controller.id(), controller.witness_group(), controller.latest_key_state().tip);
         let Some(group) = context.federation.get_group(home) else { return };
         let group_version = group.version;
         let known =
@@ -97,27 +98,27 @@ impl Cosigners {
 
     pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
         let Some(hub) = self.find_hub(link) else { return };
-        self.timers.cancel(&PeerTimer::Close(link));
+        self.timers.cancel(&Timer::Close(link));
         let peer = &mut self.peers[&hub];
         peer.link = None;
         peer.delayed.extend(std::mem::take(&mut peer.unanswered).into_values());
-        self.timers.set_if_earlier(PeerTimer::Retry(hub), now + RETRY_DELAY);
+        self.timers.set_if_earlier(Timer::Retry(hub), now + RETRY_DELAY);
     }
 
-    pub fn flush(&mut self, context: &mut Context, agents: &HashMap<AgentId, Agent>) {
+    pub fn flush(&mut self, context: &mut Context, keys: &Keys, sessions: &Sessions) {
         let now = context.io.now.monotonic;
         while let Some(timer) = self.timers.pop_due(now) {
             match timer {
-                PeerTimer::Retry(hub) => {
+                Timer::Retry(hub) => {
                     let peer = &mut self.peers[&hub];
                     peer.unsent.extend(std::mem::take(&mut peer.delayed));
                 }
-                PeerTimer::Close(link) => context.io.close(link),
+                Timer::Close(link) => context.io.close(link),
             }
         }
         for index in 0..self.peers.len() {
             if !self.peers[index].unsent.is_empty() {
-                self.send_requests(context, agents, index);
+                self.send_requests(context, keys, sessions, index);
             }
         }
     }
@@ -133,7 +134,8 @@ impl Cosigners {
     fn send_requests(
         &mut self,
         context: &mut Context,
-        agents: &HashMap<AgentId, Agent>,
+        keys: &Keys,
+        sessions: &Sessions,
         peer_index: usize,
     ) {
         let now = context.io.now.monotonic;
@@ -145,14 +147,14 @@ impl Cosigners {
             else {
                 continue;
             };
-            let (agent, home) = (&agents[&id], replication.home);
-            let is_redundant =
-                agent.is_attached() && replication.started_at + MAX_REDUNDANT_DURATION <= now;
-            if is_redundant || agent.stored.mode == Mode::Duplicitous {
+            let (controller, home) = (&keys[id], replication.home);
+            let is_redundant = sessions[id].attachment().is_some()
+                && replication.started_at + MAX_REDUNDANT_DURATION <= now;
+            if is_redundant || matches!(controller.phase(), Phase::Duplicitous) {
                 self.replications.swap_remove(&id);
                 continue;
             }
-            let events = agent.read_events(
+            let events = controller.read_events(
                 &context.io.store,
                 first_event..=tip.sequence_number,
                 MAX_PAGE_LENGTH,
@@ -173,13 +175,13 @@ impl Cosigners {
             peer.link = peer.link.or_else(|| links::dial_hub(context, hub));
             let Some(link) = peer.link else { return peer.unanswered.clear() };
             context.io.send(link, LookupFrame::Show(submissions));
-            self.timers.set_if_earlier(PeerTimer::Close(link), now + SILENCE_TIMEOUT);
+            self.timers.set_if_earlier(Timer::Close(link), now + ACK_TIMEOUT);
         }
     }
 
     fn retry_request(&mut self, hub: HubId, request: Request, now: Instant) {
         self.peers[&hub].delayed.push(request);
-        self.timers.set_if_earlier(PeerTimer::Retry(hub), now + RETRY_DELAY);
+        self.timers.set_if_earlier(Timer::Retry(hub), now + RETRY_DELAY);
     }
 }
 
@@ -200,9 +202,7 @@ impl Identity {
                 self.handle_submission_result(context, hub, request, result);
             }
         }
-        self.cosigners
-            .timers
-            .set(PeerTimer::Close(link), context.io.now.monotonic + SILENCE_TIMEOUT);
+        self.cosigners.timers.set(Timer::Close(link), context.io.now.monotonic + ACK_TIMEOUT);
     }
 
     fn handle_submission_result(
@@ -213,11 +213,13 @@ impl Identity {
         result: SubmissionResult,
     ) {
         let Request { id, tip, first_event } = request;
-        let agent = &self.agents[&id];
-        let is_departing = agent.stored.departure.is_some();
+        let controller = &self.keys[id];
+        let is_departing = controller.departure().is_some();
         let next_event = match (result.outcome, result.tip) {
             (SubmissionOutcome::Duplicitous(evidence), _) => {
-                self.handle_evidence(context, id, evidence);
+                if self.keys[id].handle_evidence(context, evidence) {
+                    self.sessions.detach(context, id);
+                }
                 first_event
             }
             (SubmissionOutcome::Stored, Some(stored))
@@ -233,8 +235,10 @@ impl Identity {
                 }
                 first_event
             }
-            (SubmissionOutcome::Stored, Some(stored)) if !agent.is_blocked() => {
-                self.handle_later_events(context, id, &result.later_events, stored);
+            (SubmissionOutcome::Stored, Some(stored)) if controller.can_attach() => {
+                if self.keys.merge_later_events(context, id, &result.later_events, stored) {
+                    self.sessions.detach(context, id);
+                }
                 first_event
             }
             (SubmissionOutcome::Gap { first_missing }, _) => first_missing.min(tip.sequence_number),
@@ -278,18 +282,19 @@ impl Identity {
         if has_quorum {
             self.cosigners.replications.swap_remove(&id);
         }
-        let agent = &mut self.agents[&id];
-        if (agent.login_hub(), agent.latest_key_state().tip) != (home, tip) {
+        let controller = &mut self.keys[id];
+        if (controller.witness_group(), controller.latest_key_state().tip) != (home, tip) {
             return;
         }
-        agent.cosigner_count = agent.cosigner_count.max(cosigner_count);
+        controller.cosigner_count = controller.cosigner_count.max(cosigner_count);
         // A recovery that no operator forced must still ask the home hub whether the mailbox is in use.
-        let needs_inquiry =
-            agent.recovery.is_some() && agent.stored.departure.is_none() && !agent.is_taking_over();
-        if has_quorum && !needs_inquiry && !agent.is_blocked() {
-            agent.may_sign = true;
-            self.due_agents.push_front(id);
-            self.check_waiters(context, id);
+        let needs_inquiry = controller.recovery().is_some()
+            && controller.departure().is_none()
+            && !controller.is_taking_over();
+        if has_quorum && !needs_inquiry && !controller.is_blocked() {
+            controller.grant_permit(SigningPermit::new(home, tip));
+            self.sessions.schedule_first(id);
+            context.emit(Event::AgentStatusChanged { agent: id });
         }
     }
 }

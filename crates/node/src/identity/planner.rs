@@ -1,141 +1,240 @@
-//! Decides each due agent's next action from its state, and performs the actions in batches.
+//! Decides each scheduled agent's next action from its state, and performs the actions in batches.
+
+use std::time::Duration;
 
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::session::Intent;
 use zoweave_protocol::{AgentId, Instant};
+use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::agent::Mode;
-use super::login::{LOGIN_RETRY_DELAY, LoginJob};
-use super::rotation::RotationJob;
-use super::{Identity, RecoveryCause};
+use super::keys::{Phase, RecoveryCause, RotationDraft, RotationRequest, SigningPermit};
+use super::sessions::{LOGIN_RETRY_DELAY, LoginDraft};
+use super::{Identity, Timer};
 use crate::Context;
+use crate::links::Links;
 
-/// The most agents that one step creates, rotates or logs in. A rotation and its login take about
-/// 200 µs of CPU, so a batch delays other work by 100 ms on one core and far less on several.
-pub(super) const MAX_BATCH_AGENT_COUNT: usize = 512;
+const PLANNING: Job = Job("logins and rotations");
+/// Outlasts a restart of the old home hub. After it a move continues as a recovery.
+const DEPARTURE_VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[allow(clippy::large_enum_variant, reason = "an action is moved into its batch at once")]
-pub(super) enum Action {
-    LogIn(LoginJob),
-    Rotate(RotationJob),
+enum Action {
+    LogIn(LoginDraft),
+    Rotate(RotationDraft, SigningPermit),
 }
 
 impl Identity {
-    pub(super) fn run_due_agents(&mut self, context: &mut Context) {
+    pub(super) fn run_scheduled_agents(&mut self, context: &mut Context, links: &mut Links) {
         let (mut logins, mut rotations) = (Vec::new(), Vec::new());
         let mut acting_agents = HashSet::default();
-        while acting_agents.len() < MAX_BATCH_AGENT_COUNT
-            && let Some(id) = self.due_agents.pop_front()
+        while self.sessions.has_scheduled_agents()
+            && context.io.budget.try_charge(PLANNING, Cost::of_rows(1))
+            && let Some(id) = self.sessions.pop_scheduled_agent()
         {
             if acting_agents.contains(&id) {
                 continue;
             }
-            match self.plan_action(context, id) {
-                Some(Action::LogIn(job)) => logins.push(job),
-                Some(Action::Rotate(job)) => rotations.push(job),
+            match self.plan_action(context, links, id) {
+                Some(Action::LogIn(draft)) => logins.push(draft),
+                Some(Action::Rotate(draft, permit)) => rotations.push((draft, permit)),
                 None => continue,
             }
+            // A rotation takes five signatures, but a batch is signed on all cores.
+            context.io.budget.charge(PLANNING, Cost::of_signatures(1));
             acting_agents.insert(id);
         }
         // The login leaves in the step that signs the event, and so precedes any later probe reply.
-        for id in self.rotate_agents(context, rotations) {
-            logins.extend(self.prepare_attach(id));
+        for rotation in self.keys.sign_rotations(context, rotations) {
+            match rotation {
+                Ok(id) => {
+                    self.sessions.handle_rotation(context, &self.keys[id]);
+                    if self.keys[id].has_unacknowledged_emergency(&context.io.store) {
+                        self.cosigners.submit_tip(context, &self.keys[id]);
+                    }
+                    logins.extend(self.sessions.draft_attach(links, &self.keys[id]));
+                }
+                Err(id) if self.keys[id].recovery().is_some() => {
+                    self.sessions.delay_login(context, id, LOGIN_RETRY_DELAY)
+                }
+                Err(id) => self.sessions.schedule(id),
+            }
         }
-        self.send_logins(context, logins);
-        if self.due_agents.is_empty() {
-            self.due_agents.shrink_to(MAX_BATCH_AGENT_COUNT);
-        }
+        self.sessions.send_logins(context, &self.keys, logins);
     }
 
-    fn plan_action(&mut self, context: &mut Context, id: AgentId) -> Option<Action> {
-        self.assign_slot(context, id);
-        let agent = &self.agents[&id];
+    fn plan_action(
+        &mut self,
+        context: &mut Context,
+        links: &mut Links,
+        id: AgentId,
+    ) -> Option<Action> {
+        let home = self.keys.select_login_group(context.federation, id);
+        self.sessions.assign_slot(context, links, id, home);
+        let controller = &self.keys[id];
+        if !controller.has_pending_rotation() {
+            self.sessions.discard_rotation_grant(id);
+        }
+        if let Some(time) = controller.bypass_time().filter(|time| *time > context.io.now.monotonic)
+        {
+            self.timers.set(Timer::BypassHub(id), time);
+        }
         // The old hub may be dead, and its cosigners have the move too.
-        if !agent.is_blocked() && !agent.may_sign && self.secrets.find_lost_move(agent).is_some() {
-            self.cosigners.show_tip(context, agent);
+        if !controller.is_blocked()
+            && !controller.has_permit()
+            && self.keys.secrets.find_lost_move(controller).is_some()
+        {
+            self.cosigners.submit_tip(context, controller);
         }
-        match agent.stored.mode {
-            Mode::Conflict | Mode::Duplicitous => None,
-            _ if agent.stored.departure.is_some() => self.plan_departure(context, id),
-            _ if agent.key_state().is_retired() => None,
-            _ if agent.recovery.is_some() => self.plan_recovery(context, id),
-            _ if agent.rotation.is_some() => self.plan_rotation(context, id),
-            _ => self.prepare_attach(id).map(Action::LogIn),
+        match controller.phase() {
+            Phase::Conflict | Phase::Duplicitous => None,
+            _ if controller.departure().is_some() => self.plan_departure(context, links, id),
+            Phase::Retired => None,
+            Phase::Recovering(_) => self.plan_recovery(context, links, id),
+            Phase::Active if controller.has_pending_rotation() => {
+                self.plan_rotation(context, links, id)
+            }
+            Phase::Active => self.plan_attach(links, id),
         }
     }
 
-    fn plan_rotation(&mut self, context: &mut Context, id: AgentId) -> Option<Action> {
-        let Some(job) = self.prepare_rotation(id) else {
-            let error = self.build_secret_error();
-            self.cancel_rotation(context, id, &error);
+    fn plan_attach(&self, links: &Links, id: AgentId) -> Option<Action> {
+        self.sessions.draft_attach(links, &self.keys[id]).map(Action::LogIn)
+    }
+
+    fn plan_rotation(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        id: AgentId,
+    ) -> Option<Action> {
+        let Some(mut draft) = self.keys.draft_rotation(id) else {
+            let error = self.keys.secrets.build_missing_error();
+            self.keys[id].cancel_rotation(context, error);
+            self.sessions.schedule(id);
             return None;
         };
-        let is_bypassing_hub = self.is_bypassing_hub(id, context.io.now.monotonic);
-        let agent = &mut self.agents[&id];
-        // This removal includes the wait for `may_sign`, which would mask it.
-        if agent.is_attached()
-            || (is_bypassing_hub && mutation::is_removed(Rule::DetachedRotationIsRecovery))
-        {
-            let is_admitted = agent.has_urgent_rotation() || self.admit_rotation(id);
-            return is_admitted.then_some(Action::Rotate(job));
-        }
-        if is_bypassing_hub && agent.may_sign {
-            if agent.is_reattaching {
-                return Some(Action::Rotate(job));
+        let is_bypassing_hub = self.is_bypassing_hub(links, id, context.io.now.monotonic);
+        let controller = &mut self.keys[id];
+        if self.sessions[id].attachment().is_some() {
+            let home = controller.witness_group();
+            if !controller.has_urgent_rotation() && !self.sessions.poll_rotation_grant(id, home) {
+                return None;
             }
-            agent.begin_recovery(RecoveryCause::DetachedRotation);
-            return self.prepare_rotation(id).map(Action::Rotate);
+        } else if !is_bypassing_hub {
+            return self.plan_attach(links, id);
+        } else if mutation::is_removed(Rule::DetachedRotationIsRecovery) {
+            // The wait for a permit would mask this removal.
+            controller
+                .grant_permit(SigningPermit::new(controller.witness_group(), controller.tip()));
+        } else if !controller.has_permit() {
+            self.cosigners.submit_tip(context, controller);
+            return self.plan_attach(links, id);
+        } else if !self.sessions[id].is_detached_by_rotation() {
+            controller.begin_recovery(RecoveryCause::DetachedRotation);
+            draft = self.keys.draft_rotation(id)?;
         }
-        if is_bypassing_hub {
-            self.cosigners.show_tip(context, agent);
-        }
-        self.prepare_attach(id).map(Action::LogIn)
+        Some(Action::Rotate(draft, self.keys[id].take_permit()?))
     }
 
-    fn plan_recovery(&mut self, context: &mut Context, id: AgentId) -> Option<Action> {
-        let agent = &self.agents[&id];
-        let recovery = agent.recovery.as_ref()?;
-        let (tip, is_log_complete) = (recovery.key_state.tip, recovery.is_log_complete);
-        let intent = if agent.is_taking_over() { Intent::TakeOver } else { Intent::Inquire };
-        if recovery.key_state.is_retired() {
-            self.commit_recovery(context, id);
-            self.report_blocked(context, id);
+    fn plan_recovery(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        id: AgentId,
+    ) -> Option<Action> {
+        let (controller, now) = (&self.keys[id], context.io.now.monotonic);
+        let tip = controller.latest_key_state().tip;
+        let intent = if controller.is_taking_over() { Intent::TakeOver } else { Intent::Inquire };
+        if controller.latest_key_state().is_retired() {
+            self.sessions.detach(context, id);
+            self.keys.adopt_retirement(context, id);
             return None;
         }
-        let Some(job) = self.prepare_rotation(id) else {
-            if is_log_complete || self.secrets.list_secrets().next().is_none() {
-                return self.handle_missing_secret(context, id).map(Action::LogIn);
+        let Some(draft) = self.keys.draft_rotation(id) else {
+            if self.keys[id].recovery()?.has_complete_log() || self.keys.secrets.is_empty() {
+                return self.plan_without_secret(context, links, id);
             }
             // The secret may control a later tip. Logs are public, so any key gets the next page.
-            let key = self.agents[&id].stored.keys.signing_key.clone();
-            return self.prepare_login(id, tip, intent, key).map(Action::LogIn);
+            let key = self.keys[id].signing_key().clone();
+            return self.sessions.draft_login(links, id, tip, intent, key).map(Action::LogIn);
         };
-        self.leave_needs_secret(context, id);
-        if self.agents[&id].may_sign {
-            if !self.agents[&id].admit_forced_rotation(context.io.now.monotonic) {
-                self.agents[&id].may_sign = false;
-                self.delay_login(context, id, LOGIN_RETRY_DELAY);
+        if self.keys[id].leave_needs_secret(context) {
+            self.sessions.detach(context, id);
+        }
+        if let Some(permit) = self.keys[id].take_permit() {
+            if !self.keys[id].admit_forced_rotation(now) {
+                self.sessions.delay_login(context, id, LOGIN_RETRY_DELAY);
                 return None;
             }
             if mutation::is_removed(Rule::TipReachesFenceBeforeAttach) {
-                self.commit_recovery(context, id);
-                self.agents[&id].rotation.get_or_insert_default();
+                self.sessions.detach(context, id);
+                self.keys.commit_recovery(context, id);
+                self.keys[id].request_rotation(RotationRequest::default(), now);
                 return None;
             }
-            return Some(Action::Rotate(job));
+            return Some(Action::Rotate(draft, permit));
         }
-        if self.is_bypassing_hub(id, context.io.now.monotonic) {
-            self.cosigners.show_tip(context, &self.agents[&id]);
+        if self.is_bypassing_hub(links, id, now) {
+            self.cosigners.submit_tip(context, &self.keys[id]);
         }
-        let key = job.secret.derive_keys(&job.name, tip.sequence_number).signing_key;
-        self.prepare_login(id, tip, intent, key).map(Action::LogIn)
+        let key = draft.derive_prior_signing_key();
+        self.sessions.draft_login(links, id, tip, intent, key).map(Action::LogIn)
+    }
+
+    /// No available secret can sign the recovery's rotation. The hub may still clear the agent.
+    fn plan_without_secret(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        id: AgentId,
+    ) -> Option<Action> {
+        if self.keys.has_foreign_secret_change(id) {
+            self.sessions.detach(context, id);
+            self.keys[id].enter_conflict(context, "another process replaced the rotation secret");
+            return None;
+        }
+        if self.keys[id].enter_needs_secret(context) || self.keys[id].must_recover() {
+            self.sessions.delay_login(context, id, LOGIN_RETRY_DELAY);
+        }
+        self.plan_attach(links, id)
+    }
+
+    /// Completes a move or a retirement at the old group. The agent logs in at its new hub only after:
+    ///
+    /// - `t` cosigners of the old group store the event, so that group signs no further notice.
+    /// - The old home hub has compared the agent's state version with its record. The new hub has no
+    ///   record yet and would admit a stale copy. Without that verdict the agent recovers.
+    fn plan_departure(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        id: AgentId,
+    ) -> Option<Action> {
+        let controller = &mut self.keys[id];
+        let departure = controller.departure()?;
+        let is_stored =
+            controller.has_permit() || context.federation.get_group(departure.hub).is_none();
+        if !is_stored {
+            self.cosigners.submit_tip(context, controller);
+        }
+        if departure.needs_verdict {
+            let deadline = context.io.now.monotonic + DEPARTURE_VERDICT_TIMEOUT;
+            self.timers.set_if_earlier(Timer::DepartureVerdict(id), deadline);
+            return self.plan_attach(links, id);
+        }
+        self.timers.cancel(&Timer::DepartureVerdict(id));
+        if is_stored {
+            controller.finish_departure(context);
+            self.sessions.detach(context, id);
+            self.sessions.set_first_login_event(id, 0);
+        }
+        None
     }
 
     /// Returns whether the agent's pending rotation no longer waits for the home hub.
-    fn is_bypassing_hub(&self, id: AgentId, now: Instant) -> bool {
-        let agent = &self.agents[&id];
-        let bypass_at = agent.rotation.as_ref().and_then(|rotation| rotation.bypass_hub_at);
-        bypass_at.is_some_and(|time| time <= now || self.is_hub_unreachable(agent))
+    fn is_bypassing_hub(&self, links: &Links, id: AgentId, now: Instant) -> bool {
+        (self.keys[id].bypass_time())
+            .is_some_and(|time| time <= now || self.sessions[id].is_hub_unreachable(links))
     }
 }

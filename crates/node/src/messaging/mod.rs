@@ -31,6 +31,7 @@ use self::tasks::{TaskCommands, Tasks};
 use self::transport::{ReceiptQueue, Receiver, Transmitter};
 use crate::command::{InboxCommand, OutboxCommand, TasksCommand};
 use crate::identity::Identity;
+use crate::links::Links;
 use crate::pins::Pins;
 use crate::statistics::QueueSizes;
 use crate::{Context, Event};
@@ -76,12 +77,13 @@ impl Messaging {
     pub(crate) fn handle_input(
         &mut self,
         context: &mut Context,
+        links: &Links,
         identity: &mut Identity,
         pins: &mut Pins,
         input: MessagingInput,
     ) {
         let Self { tasks, receipts, pipeline } = self;
-        let services = &mut Services { context, identity, pins, tasks, receipts };
+        let services = &mut Services { context, links, identity, pins, tasks, receipts };
         match input {
             MessagingInput::Frame(link, frame) => pipeline.handle_frame(services, link, frame),
             MessagingInput::Outbox(request, command) => {
@@ -106,12 +108,13 @@ impl Messaging {
     pub(crate) fn flush(
         &mut self,
         context: &mut Context,
+        links: &Links,
         identity: &mut Identity,
         pins: &mut Pins,
     ) {
         let Self { tasks, receipts, pipeline } = self;
         let Pipeline { outbox, inbox, task_commands, transmitter, receiver } = pipeline;
-        let services = &mut Services { context, identity, pins, tasks, receipts };
+        let services = &mut Services { context, links, identity, pins, tasks, receipts };
         services.tasks.flush(services.context);
         receiver.flush(services, inbox, outbox, transmitter);
         task_commands.flush(services, outbox);

@@ -8,10 +8,12 @@ use super::tasks::Tasks;
 use super::transport::ReceiptQueue;
 use crate::Context;
 use crate::identity::{Agent, Identity};
+use crate::links::Links;
 use crate::pins::Pins;
 
 pub(super) struct Services<'a, 'b> {
     pub context: &'a mut Context<'b>,
+    pub links: &'a Links,
     pub identity: &'a mut Identity,
     pub pins: &'a mut Pins,
     pub tasks: &'a mut Tasks,

@@ -156,7 +156,7 @@ impl Outbox {
         let stream = self.streams.get(&message.build_stream_key(agent))?;
         if !services.is_attached(agent) {
             let state = services.get_agent_state(agent)?;
-            let cause = services.identity.explain_wait(services.identity.get_agent(agent)?);
+            let cause = services.identity.get_agent(agent)?.explain_wait(services.links);
             let cause = cause.unwrap_or_else(|| format!("its state is {state}"));
             return Some(format!("the sender to attach to its home hub; {cause}"));
         }

@@ -1,24 +1,42 @@
 //! The stored rows of the node's own agents.
 
+use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::AgentKeys;
 use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
-use zoweave_protocol::{AgentId, DecryptionKey, KeyEvent, KeyState, Name, StateVersion, Timestamp};
-use zoweave_runtime::{Store, Table};
+use zoweave_protocol::{AgentId, DecryptionKey, KeyEvent, KeyState, Name, Registration, Timestamp};
+use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::{Io, Store, Table};
 
-use super::agent::StoredAgent;
-use crate::table_ids;
+use super::RecoveryCause;
+use super::departure::Departure;
+use crate::{Reply, table_ids};
 
-/// Bounds the rows that one step reads or deletes.
-const PAGE_LENGTH: usize = 4096;
-
-pub(super) const AGENTS: Table<AgentId, StoredAgent> = Table::new(table_ids::AGENTS);
-pub(super) const VERSIONS: Table<AgentId, StateVersion> = Table::new(table_ids::STATE_VERSIONS);
+pub(super) const AGENTS: Table<AgentId, (StoredAgent, StoredPhase)> = Table::new(table_ids::AGENTS);
 const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::OWN_LOGS);
 const OLD_DECRYPTION_KEYS: Table<(AgentId, u32), DecryptionKey> =
     Table::new(table_ids::OLD_DECRYPTION_KEYS);
 const KEY_EXPIRIES: Table<(Timestamp, AgentId, u32), ()> = Table::new(table_ids::KEY_EXPIRIES);
-/// The store has all agents that were created at this many of the former default hubs.
-pub(super) const SEARCHED_HUB_COUNT: Table<(), usize> = Table::new(table_ids::SEARCHED_HUB_COUNT);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct StoredAgent {
+    pub name: Name,
+    pub key_state: KeyState,
+    pub keys: AgentKeys,
+    pub fence: u32,
+    pub registration: Registration,
+    /// Whether the home hub has acknowledged the tip. Until then each login carries the event.
+    pub is_acknowledged: bool,
+    pub departure: Option<Departure>,
+}
+
+/// What a restart keeps of a [`Phase`](super::Phase). The key state shows a retirement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum StoredPhase {
+    Active,
+    MustRecover(RecoveryCause),
+    Conflict,
+    Duplicitous,
+}
 
 /// The keys of one agent that a copy of a node's data directory contains.
 #[derive(Debug)]
@@ -37,7 +55,7 @@ pub fn read_stored_keys(store: &Store) -> Vec<StoredKeys> {
         keys,
         fence,
     };
-    store.scan(&AGENTS, .., usize::MAX).into_iter().map(|(_, agent)| convert(agent)).collect()
+    store.scan(&AGENTS, .., usize::MAX).into_iter().map(|(_, (agent, _))| convert(agent)).collect()
 }
 
 /// Reads at most `limit` events of an agent of this node, from the sequence number `first` on.
@@ -73,12 +91,17 @@ pub(super) fn write_old_key(
     store.put(&KEY_EXPIRIES, &(expires_at, agent, sequence_number), &());
 }
 
-/// Deletes a page of expired keys, and returns whether more may be due.
-pub(super) fn delete_expired_keys(store: &mut Store, now: Timestamp) -> bool {
-    let rows = store.scan(&KEY_EXPIRIES, ..(now, AgentId::MIN, 0), PAGE_LENGTH);
-    for (expiry @ (_, agent, sequence_number), ()) in &rows {
-        store.delete(&OLD_DECRYPTION_KEYS, &(*agent, *sequence_number));
-        store.delete(&KEY_EXPIRIES, expiry);
+/// Returns false if the step's budget ends before all expired keys are deleted.
+pub fn delete_expired_keys(io: &mut Io<Reply>) -> bool {
+    let (mut start, end) = ((Timestamp(0), AgentId::MIN, 0), (io.now.wall, AgentId::MIN, 0));
+    while let Some((expiry, ())) = io.store.scan(&KEY_EXPIRIES, start..end, 1).pop() {
+        if !io.budget.try_charge(Job("deletion of old keys"), Cost::of_rows(3)) {
+            return false;
+        }
+        let (_, agent, sequence_number) = expiry;
+        io.store.delete(&OLD_DECRYPTION_KEYS, &(agent, sequence_number));
+        io.store.delete(&KEY_EXPIRIES, &expiry);
+        start = expiry;
     }
-    rows.len() == PAGE_LENGTH
+    true
 }

@@ -1,4 +1,4 @@
-//! Holds routine rotations and the logins of idle agents until the home hub grants them.
+//! Holds routine rotations and the logins of idle agents until the serving hub grants them.
 //!
 //! An agent is detached from the moment it signs until its hub answers. Rotations that arrive faster
 //! than the hub witnesses them therefore wait here, unsigned, while their agents keep messaging.
@@ -8,32 +8,35 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_protocol::{AgentId, HubId};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Coalescer, Spacing};
 
-use super::Identity;
-use super::agent::Session;
+use super::Sessions;
 use crate::Context;
+use crate::links::Links;
 
-/// A lone rotation after a pause of this length needs no grant, which saves it a round trip.
-const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
+/// A lone rotation after this pause needs no grant, which saves it a round trip.
+const UNGRANTED_ROTATION_SPACING: Spacing = Spacing::fixed(Duration::from_secs(1));
 /// In logins. At the hub's interval between grants, 8,000 agents with a link each then take 2.5 s.
 /// Larger batches delay messages, and a node that crashes before its agents are back is `unconfirmed`.
 const IDLE_BATCH_COST: usize = 64;
 /// A handshake takes as much CPU as this many logins.
 const HANDSHAKE_COST: usize = 3;
 
-/// The logins that wait for one hub.
+/// The logins that wait for one group.
 #[derive(Default)]
 pub(super) struct LoginQueue {
     rotating_agents: VecDeque<AgentId>,
-    /// The agents without work that have lost their link. Some may have logged in since.
+    /// The agents that were attached when their link closed, until it is known whether they need a grant.
+    pub deferred_agents: Vec<AgentId>,
+    /// The deferred agents that need a grant. Some may have logged in since.
     pub idle_agents: VecDeque<AgentId>,
     /// The link of the latest request, and how many of its logins are still to be granted.
     open_request: Option<(LinkId, u32)>,
     /// More agents arrive while a request waits. The previous grant shows how many to expect.
     last_batch_length: usize,
-    idle_at: Instant,
+    ungranted_rotations: Coalescer,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -50,31 +53,35 @@ impl LoginQueue {
     }
 }
 
-impl Identity {
-    /// Returns whether the agent may sign its routine rotation now. If not, it becomes due again later.
-    pub(super) fn admit_rotation(&mut self, id: AgentId) -> bool {
-        let hub = self.agents[&id].hub();
-        let Some(rotation) = &mut self.agents[&id].rotation else { return false };
-        if rotation.grant_state == GrantState::Unrequested {
-            rotation.grant_state = GrantState::Queued;
-            self.login_queues.entry(hub).or_default().rotating_agents.push_back(id);
+impl Sessions {
+    /// Returns whether the agent may sign its routine rotation now. If not, the grant schedules it.
+    pub fn poll_rotation_grant(&mut self, id: AgentId, home: HubId) -> bool {
+        let grant = &mut self.sessions[&id].rotation_grant;
+        if *grant == GrantState::Unrequested {
+            *grant = GrantState::Queued;
+            self.login_queues.entry(home).or_default().rotating_agents.push_back(id);
         }
-        rotation.grant_state == GrantState::Granted
+        *grant == GrantState::Granted
     }
 
-    pub(super) fn request_login_grants(&mut self, context: &mut Context) {
+    pub fn discard_rotation_grant(&mut self, id: AgentId) {
+        self.sessions[&id].rotation_grant = GrantState::Unrequested;
+    }
+
+    pub fn request_login_grants(&mut self, context: &mut Context, links: &Links) {
         let now = context.io.now.monotonic;
         for index in 0..self.login_queues.len() {
-            let (&hub, queue) = self.login_queues.get_index_mut(index).expect("index is in range");
-            let Some(link) = self.links.get_first_link(hub).filter(|&link| {
+            let (&home, queue) = self.login_queues.get_index_mut(index).expect("index is in range");
+            let Some(link) = links.get_first_link(home).filter(|&link| {
                 !(queue.rotating_agents.is_empty() && queue.idle_agents.is_empty())
                     && queue.open_request.is_none_or(|(request_link, _)| request_link != link)
             }) else {
                 continue;
             };
-            let was_idle = std::mem::replace(&mut queue.idle_at, now + MIN_IDLE_DURATION) <= now;
+            let was_idle = queue.ungranted_rotations.is_due(now);
+            queue.ungranted_rotations.record_batch(UNGRANTED_ROTATION_SPACING, now, 1);
             if was_idle && queue.rotating_agents.len() == 1 && queue.idle_agents.is_empty() {
-                self.release_rotations(hub, 1);
+                self.release_rotations(home, 1);
             } else {
                 // The group stores agents in this order, so it then reads and rehashes each block once.
                 queue.rotating_agents.make_contiguous().sort_unstable();
@@ -86,37 +93,43 @@ impl Identity {
         }
     }
 
-    pub(super) fn handle_login_grant(&mut self, context: &Context, link: LinkId, max_count: u32) {
-        let Some(hub) = self.links.get_hub(link) else { return };
-        let Some(queue) = self.login_queues.get_mut(&hub) else { return };
+    pub fn handle_login_grant(
+        &mut self,
+        context: &Context,
+        links: &Links,
+        link: LinkId,
+        max_count: u32,
+    ) {
+        let Some(home) = links.get_hub(link).map(|hub| hub.home) else { return };
+        let Some(queue) = self.login_queues.get_mut(&home) else { return };
         queue.open_request = (queue.open_request)
             .filter(|&(request_link, count)| request_link == link && count > max_count)
             .map(|(_, count)| (link, count - max_count));
-        queue.idle_at = context.io.now.monotonic + MIN_IDLE_DURATION;
+        let now = context.io.now.monotonic;
+        queue.ungranted_rotations.record_batch(UNGRANTED_ROTATION_SPACING, now, 1);
         let rotation_count = (max_count as usize).saturating_sub(queue.compute_idle_cost());
-        self.release_idle_agents(context, hub);
-        self.release_rotations(hub, rotation_count);
+        self.release_idle_agents(context, home);
+        self.release_rotations(home, rotation_count);
     }
 
-    fn release_idle_agents(&mut self, context: &Context, hub: HubId) {
+    fn release_idle_agents(&mut self, context: &Context, home: HubId) {
         let agents_per_link = context.config.agents_per_link.get().min(IDLE_BATCH_COST);
         let mut remaining_count =
             IDLE_BATCH_COST * agents_per_link / (agents_per_link + HANDSHAKE_COST);
         while remaining_count > 0 {
-            let agents = &mut self.login_queues[&hub].idle_agents;
+            let agents = &mut self.login_queues[&home].idle_agents;
             let Some(id) = agents.pop_front() else { return agents.shrink_to_fit() };
-            remaining_count -= usize::from(matches!(self.agents[&id].session, Session::Deferred));
-            self.release_agent(id);
+            remaining_count -= usize::from(self.end_deferral(id));
         }
     }
 
-    fn release_rotations(&mut self, hub: HubId, max_count: usize) {
-        let queue = &mut self.login_queues[&hub];
+    fn release_rotations(&mut self, home: HubId, max_count: usize) {
+        let queue = &mut self.login_queues[&home];
         queue.last_batch_length = queue.rotating_agents.len().min(max_count);
         for id in queue.rotating_agents.drain(..queue.last_batch_length) {
-            if let Some(rotation) = &mut self.agents[&id].rotation {
-                rotation.grant_state = GrantState::Granted;
-                self.due_agents.push_back(id);
+            if let grant @ GrantState::Queued = &mut self.sessions[&id].rotation_grant {
+                *grant = GrantState::Granted;
+                self.scheduled_agents.push_back(id);
             }
         }
         if queue.rotating_agents.is_empty() {

@@ -1,0 +1,103 @@
+//! Creates agents, once [`super::discovery`] has shown which names are taken.
+
+use std::time::Duration;
+
+use zoweave_client::types::{ApiError, ErrorCode};
+use zoweave_protocol::{Name, parallel};
+use zoweave_runtime::RequestId;
+use zoweave_runtime::scheduling::{Cost, Job, Waiters};
+
+use super::requests::Condition;
+use super::{AgentCommands, Services};
+use crate::identity::keys::NewAgent;
+
+const CREATION: Job = Job("agent creation");
+/// A creation waits at least this long for the hub's list, however short its own wait is.
+const MIN_DISCOVERY_WAIT: Duration = Duration::from_secs(10);
+
+pub(super) type Creations = Waiters<(), Creation>;
+
+/// A request whose agents do not all exist yet.
+pub(super) struct Creation {
+    names: Vec<Name>,
+    created_count: usize,
+    wait: Duration,
+}
+
+impl AgentCommands {
+    pub(super) fn request_creation(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        names: Vec<Name>,
+        wait: Duration,
+    ) {
+        let creation = Creation { names, created_count: 0, wait };
+        if creation.names.iter().all(|name| services.identity.find_agent(name).is_some()) {
+            return self.finish_creation(services, request, creation, None);
+        }
+        self.discovery.discover_agents(services);
+        let deadline = services.context.io.now.monotonic + wait.max(MIN_DISCOVERY_WAIT);
+        self.creations.insert(request, Vec::new(), deadline, creation);
+    }
+
+    /// Serves the oldest request first.
+    pub(super) fn create_agents(&mut self, services: &mut Services) {
+        while let Some((request, _)) = self.creations.pop_due(services.context.io.now.monotonic) {
+            let reason = services.explain_hub_wait(&self.discovery);
+            let reason = reason.as_deref().unwrap_or("repeat the call");
+            let message = format!("not all agents were created in time: {reason}");
+            services.reply(request, ApiError::new(ErrorCode::Unavailable, message));
+        }
+        while let Some(request) = self.creations.iter().map(|(request, _)| request).min()
+            && self.discovery.is_complete(services)
+            && let Some(creation) = self.creations.get_mut(request)
+        {
+            let error = creation.create_batch(services).err();
+            if error.is_none() && creation.created_count < creation.names.len() {
+                return;
+            }
+            let creation = self.creations.remove(request).expect("the request was just listed");
+            self.finish_creation(services, request, creation, error);
+        }
+    }
+
+    /// `error` applies to the names that have no agent.
+    fn finish_creation(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        creation: Creation,
+        error: Option<ApiError>,
+    ) {
+        let find_agent = |name: &Name| match services.identity.require_agent(name) {
+            Ok(agent) => Ok((agent.id(), Condition::Created)),
+            Err(unknown_agent) => Err(error.clone().unwrap_or(unknown_agent)),
+        };
+        let conditions = creation.names.iter().map(find_agent).collect();
+        self.requests.wait_for_agents(services, request, conditions, creation.wait);
+    }
+}
+
+impl Creation {
+    fn create_batch(&mut self, services: &mut Services) -> Result<(), ApiError> {
+        let Services { context, identity, .. } = services;
+        if context.io.is_disk_full {
+            return Err(ApiError::new(ErrorCode::Backpressure, "the node's disk is full"));
+        }
+        let secrets = &mut identity.keys.secrets;
+        let secret = secrets.list_secrets().last().cloned();
+        let secret = &secret.ok_or_else(|| secrets.build_missing_error())?;
+        let hub = secrets.default_hub();
+        let names: Vec<_> = (self.names[self.created_count..].iter())
+            .take_while(|_| context.io.budget.try_charge(CREATION, Cost::of_signatures(1)))
+            .inspect(|_| self.created_count += 1)
+            .filter(|name| identity.find_agent(name).is_none())
+            .collect();
+        let inceptions = parallel::map(&names, |name| secret.build_inception(name, hub));
+        for (name, inception) in names.into_iter().cloned().zip(inceptions) {
+            identity.add_agent(context, NewAgent { name, secret, inception, recovery_cause: None });
+        }
+        Ok(())
+    }
+}

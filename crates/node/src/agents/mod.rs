@@ -1,0 +1,169 @@
+//! The local API's commands for the node's own agents: creation, rotation, moves, recovery and
+//! status. It starts the work in [`Identity`], and answers each request when its agents are done.
+
+mod creation;
+mod discovery;
+mod moves;
+mod requests;
+mod rotations;
+mod status;
+
+use zoweave_client::types::KeyLogExport;
+use zoweave_protocol::{Instant, key_log};
+use zoweave_runtime::RequestId;
+
+use self::creation::Creations;
+use self::discovery::Discovery;
+use self::moves::PendingMove;
+use self::requests::Requests;
+use crate::command::IdentityCommand;
+use crate::identity::keys::RotationRequest;
+use crate::identity::{Agent, Identity};
+use crate::keyring::Change;
+use crate::links::Links;
+use crate::{Context, Event, Reply, read_log};
+
+#[derive(Default)]
+pub(crate) struct AgentCommands {
+    pub discovery: Discovery,
+    creations: Creations,
+    pending_moves: Vec<PendingMove>,
+    requests: Requests,
+}
+
+/// The components that this one calls.
+pub(crate) struct Services<'a, 'b> {
+    pub context: &'a mut Context<'b>,
+    pub links: &'a mut Links,
+    pub identity: &'a mut Identity,
+}
+
+impl AgentCommands {
+    pub fn start(services: &mut Services) -> Self {
+        let mut commands = Self::default();
+        commands.discovery.discover_agents(services);
+        commands
+    }
+
+    pub fn handle_command(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        command: IdentityCommand,
+    ) {
+        let (conditions, wait) = match command {
+            IdentityCommand::GetStatus => {
+                let status = services.describe_node(&self.discovery);
+                return services.context.io.reply_early(request, status.into());
+            }
+            IdentityCommand::List(query) => {
+                return services.reply(request, services.list_agents(&query));
+            }
+            IdentityCommand::Get { agent } => {
+                let agent = services.identity.require_agent(&agent);
+                return services.reply(request, agent.map(|agent| services.describe_agent(agent)));
+            }
+            IdentityCommand::ExportLog { agent } => {
+                let export = services.identity.require_agent(&agent).map(Agent::id).map(|id| {
+                    let events = read_log(&services.context.io.store, id, 0, usize::MAX);
+                    KeyLogExport { id, cesr: key_log::export_cesr(&events) }
+                });
+                return services.reply(request, export);
+            }
+            IdentityCommand::WithSecrets { secrets, command } => {
+                services.identity.keys.secrets.supply_secrets(request, secrets);
+                self.discovery.discover_agents(services);
+                return self.handle_command(services, request, *command);
+            }
+            IdentityCommand::Create { names, wait } => {
+                return self.request_creation(services, request, names, wait);
+            }
+            IdentityCommand::Move { request: moves, wait } => {
+                match PendingMove::start(services, request, moves, wait) {
+                    Ok(pending_move) => self.pending_moves.push(pending_move),
+                    Err(error) => services.reply(request, error),
+                }
+                return self.start_pending_moves(services);
+            }
+            IdentityCommand::Rotate { request: rotation, wait } => {
+                (services.start_rotations(request, rotation), wait)
+            }
+            IdentityCommand::Retire { agents, wait } => {
+                let rotation =
+                    RotationRequest { change: Some(Change::Retire), ..Default::default() };
+                (
+                    Ok(agents.iter().map(|name| services.start_rotation(name, rotation)).collect()),
+                    wait,
+                )
+            }
+            IdentityCommand::Recover { agents, wait } => {
+                (Ok(agents.iter().map(|name| services.start_recovery(name)).collect()), wait)
+            }
+        };
+        match conditions {
+            Ok(conditions) => self.requests.wait_for_agents(services, request, conditions, wait),
+            Err(error) => services.reply(request, error),
+        }
+    }
+
+    /// The work that `request` started continues.
+    pub fn cancel_command(&mut self, services: &mut Services, request: RequestId) {
+        services.identity.keys.secrets.discard_supplied_secrets(request);
+        self.pending_moves.retain(|pending| pending.request != request);
+        self.creations.remove(request);
+        self.requests.cancel(request);
+    }
+
+    pub fn handle_event(&mut self, services: &mut Services, event: &Event) {
+        match *event {
+            Event::LinkUp { .. } => {
+                self.start_pending_moves(services);
+                self.discovery.request_registrations(services);
+            }
+            Event::SlotClosed { slot, was_joined } => {
+                let home = services.links.get_slot_hub(slot).home;
+                if home == services.identity.keys.secrets.default_hub()
+                    || self.discovery.is_waiting_for(home)
+                {
+                    services.links.connect_to_group(home);
+                }
+                if !was_joined {
+                    self.fail_pending_moves(services, home);
+                }
+            }
+            Event::AgentAttached { agent }
+            | Event::AgentDetached { agent }
+            | Event::AgentBlocked { agent }
+            | Event::AgentStatusChanged { agent } => {
+                self.requests.check_conditions(services, agent, None)
+            }
+            Event::RotationFailed { agent, ref error } => {
+                self.requests.check_conditions(services, agent, Some(error))
+            }
+            _ => {}
+        }
+    }
+
+    pub fn flush(&mut self, services: &mut Services) {
+        self.create_agents(services);
+        self.requests.flush(services);
+        self.discovery.flush(services);
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let timeouts = [
+            self.creations.next_deadline(),
+            self.requests.next_timeout(),
+            self.discovery.next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+}
+
+impl Services<'_, '_> {
+    /// Also erases the secrets that `request` supplied.
+    fn reply(&mut self, request: RequestId, reply: impl Into<Reply>) {
+        self.identity.keys.secrets.discard_supplied_secrets(request);
+        self.context.io.reply(request, reply.into());
+    }
+}

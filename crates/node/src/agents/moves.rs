@@ -1,0 +1,80 @@
+//! Starts moves. Nothing is signed until the new hub has accepted the node's invitation, because
+//! the event is irreversible.
+
+use std::time::Duration;
+
+use zoweave_client::types::{ApiError, ErrorCode, MoveAgentsRequest};
+use zoweave_protocol::{HubId, Invitation};
+use zoweave_runtime::RequestId;
+
+use super::{AgentCommands, Services};
+use crate::identity::keys::RotationRequest;
+use crate::keyring::{Change, JournalEntry};
+
+/// A request that waits for the first link to its new hub.
+pub(super) struct PendingMove {
+    pub request: RequestId,
+    moves: MoveAgentsRequest,
+    invitation: Invitation,
+    wait: Duration,
+}
+
+impl PendingMove {
+    /// Validates the request, and dials its hub.
+    pub fn start(
+        Services { context, links, identity }: &mut Services,
+        request: RequestId,
+        moves: MoveAgentsRequest,
+        wait: Duration,
+    ) -> Result<Self, ApiError> {
+        let invitation = (moves.request.invitation.parse::<Invitation>())
+            .map_err(|error| ApiError::invalid_request(error.to_string()))?;
+        let hub = invitation.hub;
+        if context.federation.get_hub(hub).is_none() {
+            let message = format!("the invitation's hub {hub} is not in the federation");
+            return Err(ApiError::invalid_request(message));
+        }
+        if identity.keys.secrets.is_empty() {
+            return Err(identity.keys.secrets.build_missing_error());
+        }
+        links.set_invitation(invitation.clone(), context.io.now.monotonic);
+        links.connect_to_group(hub);
+        Ok(Self { request, moves, invitation, wait })
+    }
+}
+
+impl AgentCommands {
+    pub(super) fn start_pending_moves(&mut self, services: &mut Services) {
+        let is_joined = |pending: &mut PendingMove| {
+            services.links.get_first_link(pending.invitation.hub).is_some()
+        };
+        for pending in self.pending_moves.extract_if(.., is_joined).collect::<Vec<_>>() {
+            let PendingMove { request, moves, invitation, wait } = pending;
+            let hub = invitation.hub;
+            let mut entries = vec![JournalEntry::Invitation(invitation)];
+            entries.extend(moves.all.then_some(JournalEntry::DefaultHub(hub)));
+            if let Err(error) = services.identity.keys.secrets.record_entries(&entries) {
+                services.reply(request, error);
+                continue;
+            }
+            if moves.all {
+                self.discovery.discover_agents(services);
+            }
+            let (change, may_bypass_hub) = (Some(Change::Move(hub)), moves.request.without_old_hub);
+            let rotation = RotationRequest { is_emergency: false, change, may_bypass_hub };
+            let names = services.select_names(moves.agents, moves.all);
+            let conditions =
+                names.iter().map(|name| services.start_rotation(name, rotation)).collect();
+            self.requests.wait_for_agents(services, request, conditions, wait);
+        }
+    }
+
+    /// A dial to `hub` has failed.
+    pub(super) fn fail_pending_moves(&mut self, services: &mut Services, hub: HubId) {
+        for pending in self.pending_moves.extract_if(.., |pending| pending.invitation.hub == hub) {
+            let reason = services.links.get_last_error(hub).unwrap_or_default();
+            let message = format!("cannot join the new home hub, so no agent moved: {reason}");
+            services.reply(pending.request, ApiError::new(ErrorCode::Unavailable, message));
+        }
+    }
+}

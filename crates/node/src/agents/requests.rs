@@ -1,0 +1,220 @@
+//! Requests that are answered once each of their agents meets a condition, or after their wait.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use zoweave_client::types::{AgentInfo, AgentState, ApiError, BatchResults, ErrorCode};
+use zoweave_protocol::wire::session::LoginRefusal;
+use zoweave_protocol::{AgentId, Instant};
+use zoweave_runtime::RequestId;
+use zoweave_runtime::scheduling::Waiters;
+
+use super::Services;
+use crate::identity::Agent;
+use crate::keyring::Change;
+
+/// A rotation waits at least this long for its hub's grant, however short its own wait is. A secret
+/// that came with the request is discarded after the reply.
+const MIN_GRANT_WAIT: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Condition {
+    /// The agent is attached, or in a state that only an operator can end.
+    Created,
+    Attached,
+    /// The group stores an event after `prior_sequence_number`, and the event of `change`.
+    Rotated {
+        prior_sequence_number: u32,
+        change: Option<Change>,
+    },
+}
+
+#[derive(Default)]
+pub(super) struct Requests(Waiters<AgentId, Batch>);
+
+struct Batch {
+    /// By item index.
+    results: BTreeMap<usize, Result<AgentInfo, ApiError>>,
+    /// The items without a result, by agent and item index.
+    open_items: BTreeMap<(AgentId, usize), Condition>,
+    deadline: Instant,
+    grant_deadline: Instant,
+}
+
+impl Requests {
+    pub fn wait_for_agents(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        items: BatchResults<(AgentId, Condition)>,
+        wait: Duration,
+    ) {
+        let now = services.context.io.now.monotonic;
+        // Even without a wait, the reply follows the step that plans the first batch.
+        let deadline = now + wait.max(Duration::from_millis(1));
+        let (results, open_items) = Default::default();
+        let mut batch =
+            Batch { results, open_items, deadline, grant_deadline: now + MIN_GRANT_WAIT };
+        for (index, item) in items.into_iter().enumerate() {
+            match item {
+                Ok((id, condition)) => {
+                    batch.open_items.insert((id, index), condition);
+                    batch.evaluate_items(services, id, None);
+                }
+                Err(error) => drop(batch.results.insert(index, Err(error))),
+            }
+        }
+        self.reply_or_wait(services, request, batch, deadline);
+    }
+
+    /// `rotation_error` ends the items that need an event which the agent has not signed.
+    pub fn check_conditions(
+        &mut self,
+        services: &mut Services,
+        id: AgentId,
+        rotation_error: Option<&ApiError>,
+    ) {
+        for request in self.0.list_requests(&id) {
+            let batch = self.0.get_mut(request).expect("the request was just listed");
+            batch.evaluate_items(services, id, rotation_error);
+            if batch.is_finished(services, id)
+                && let Some(batch) = self.0.remove(request)
+            {
+                batch.reply(services, request);
+            }
+        }
+    }
+
+    pub fn cancel(&mut self, request: RequestId) {
+        self.0.remove(request);
+    }
+
+    pub fn flush(&mut self, services: &mut Services) {
+        while let Some((request, batch)) = self.0.pop_due(services.context.io.now.monotonic) {
+            let deadline = batch.grant_deadline;
+            self.reply_or_wait(services, request, batch, deadline);
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.0.next_deadline()
+    }
+
+    fn reply_or_wait(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        batch: Batch,
+        deadline: Instant,
+    ) {
+        if batch.is_finished(services, AgentId::MIN) {
+            return batch.reply(services, request);
+        }
+        let agents = batch.open_items.keys().map(|&(id, _)| id).collect();
+        self.0.insert(request, agents, deadline, batch);
+    }
+}
+
+impl Batch {
+    fn evaluate_items(
+        &mut self,
+        services: &Services,
+        id: AgentId,
+        rotation_error: Option<&ApiError>,
+    ) {
+        let agent = services.get_agent(id);
+        let finished =
+            self.open_items.extract_if((id, 0)..(id, usize::MAX), |&(_, index), condition| {
+                let failure =
+                    rotation_error.filter(|_| !condition.is_signed(agent)).cloned().map(Err);
+                let result = failure.or_else(|| condition.evaluate(services, agent));
+                result.map(|result| self.results.insert(index, result)).is_some()
+            });
+        finished.for_each(drop);
+    }
+
+    /// Grants follow the order of the identifiers, so the search for a waiting agent starts at
+    /// `changed_agent`.
+    fn is_finished(&self, services: &Services, changed_agent: AgentId) -> bool {
+        let (now, start) = (services.context.io.now.monotonic, (changed_agent, 0));
+        let mut items = self.open_items.range(start..).chain(self.open_items.range(..start));
+        let awaits_grant = |(&(id, _), _)| {
+            let agent = services.get_agent(id);
+            agent.is_attached() && agent.controller.has_pending_rotation()
+        };
+        self.open_items.is_empty()
+            || (self.deadline <= now && (self.grant_deadline <= now || !items.any(awaits_grant)))
+    }
+
+    /// Replies with each agent's present state. The work that the request started continues.
+    fn reply(mut self, services: &mut Services, request: RequestId) {
+        for ((id, index), condition) in self.open_items {
+            self.results.insert(index, condition.describe_unmet(services, services.get_agent(id)));
+        }
+        services.reply(request, Vec::from_iter(self.results.into_values()));
+    }
+}
+
+impl Condition {
+    /// Returns `None` while `agent` can still meet the condition.
+    fn evaluate(self, services: &Services, agent: Agent) -> Option<Result<AgentInfo, ApiError>> {
+        let controller = agent.controller;
+        let is_blocked = controller.is_blocked() || controller.needs_secret();
+        let has_departed = controller.departure().is_none();
+        let is_final =
+            agent.is_attached() || (agent.state() == AgentState::Retired && has_departed);
+        let is_met = match self {
+            Self::Created => is_final || is_blocked,
+            Self::Attached => is_final,
+            Self::Rotated { .. } => {
+                let is_stored_without_hub = controller.has_permit()
+                    && has_departed
+                    && agent.session.is_hub_unreachable(services.links);
+                self.is_signed(agent) && (is_final || is_stored_without_hub)
+            }
+        };
+        match agent.session.last_refusal() {
+            _ if is_met => Some(Ok(services.describe_agent(agent))),
+            _ if is_blocked => Some(Err(build_state_error(agent))),
+            Some(refusal @ LoginRefusal::CreationRateLimit) => {
+                Some(Err(ApiError::new(ErrorCode::Backpressure, refusal.to_string())))
+            }
+            _ => None,
+        }
+    }
+
+    fn describe_unmet(self, services: &Services, agent: Agent) -> Result<AgentInfo, ApiError> {
+        if self.is_signed(agent) {
+            return Ok(services.describe_agent(agent));
+        }
+        let reason = agent.explain_wait(services.links);
+        let message = format!(
+            "the event of agent {:?} is still pending, and the node keeps trying: {}",
+            agent.name(),
+            reason.as_deref().unwrap_or("its group has not answered"),
+        );
+        Err(ApiError::new(ErrorCode::Timeout, message))
+    }
+
+    /// Returns whether the node has signed every event that the condition needs.
+    fn is_signed(self, agent: Agent) -> bool {
+        let Self::Rotated { prior_sequence_number, change } = self else { return true };
+        agent.tip().sequence_number > prior_sequence_number
+            && change.is_none_or(|change| agent.controller.has_made_change(change))
+    }
+}
+
+/// Says that the agent's state does not allow a request, and what the operator can do.
+pub(super) fn build_state_error(agent: Agent) -> ApiError {
+    let (name, state) = (agent.name(), agent.state());
+    let (code, advice) = match state {
+        AgentState::NeedsSecret => {
+            (ErrorCode::NeedsSecret, "; run `zoweave agent recover` with its rotation secret")
+        }
+        AgentState::Conflict => {
+            (ErrorCode::InvalidState, "; stop the other copy and run `zoweave agent recover`")
+        }
+        _ => (ErrorCode::InvalidState, ""),
+    };
+    ApiError::new(code, format!("agent {name:?} is in state {state}{advice}"))
+}

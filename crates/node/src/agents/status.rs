@@ -1,0 +1,87 @@
+//! Describes the node and its agents to the local API, with the reason for each wait.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use zoweave_client::types::{
+    Address, AgentId, AgentInfo, AgentState, ApiError, ListQuery, Name, NodeStatus, Page,
+};
+
+use super::Services;
+use super::discovery::Discovery;
+use crate::identity::Agent;
+
+impl Services<'_, '_> {
+    pub(super) fn get_agent(&self, id: AgentId) -> Agent<'_> {
+        self.identity.get_agent(id).expect("no agent is ever removed")
+    }
+
+    pub(super) fn describe_node(&mut self, discovery: &Discovery) -> NodeStatus {
+        // A progress bar polls this while 100,000 agents rotate, so it visits each only once.
+        let (mut agent_counts, mut rotating_agent_count, mut agent_reason) =
+            (BTreeMap::new(), 0, None);
+        for agent in self.identity.list_agents() {
+            *agent_counts.entry(agent.state()).or_default() += 1;
+            rotating_agent_count += usize::from(agent.controller.is_rotating());
+            agent_reason = agent_reason.or_else(|| agent.explain_wait(self.links));
+        }
+        let is_waiting = [AgentState::Attaching, AgentState::Recovering]
+            .iter()
+            .any(|state| agent_counts.contains_key(state));
+        let ready =
+            self.links.get_primary_link().is_some() && !is_waiting && discovery.is_complete(self);
+        let default_hub = self.identity.keys.secrets.default_hub();
+        NodeStatus {
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            process_id: self.context.process_id,
+            hub: self.context.federation.format_hub_name(default_hub),
+            hub_connected: self.links.get_first_link(default_hub).is_some(),
+            ready,
+            is_disk_full: self.context.io.is_disk_full,
+            has_rotation_secret: !self.identity.keys.secrets.is_empty(),
+            federation_version: self.context.federation.version().into(),
+            agent_counts,
+            rotating_agent_count,
+            wait_reason: (!ready)
+                .then(|| agent_reason.or_else(|| self.explain_hub_wait(discovery)))
+                .flatten(),
+        }
+    }
+
+    pub(super) fn list_agents(&self, query: &ListQuery) -> Result<Page<AgentInfo>, ApiError> {
+        let start = query.parse_after::<Name>()?.map_or(Bound::Unbounded, Bound::Excluded);
+        let ids = self.identity.keys.ids_by_name().range::<Name, _>((start, Bound::Unbounded));
+        let agents = ids.map(|(_, id)| self.describe_agent(self.get_agent(*id)));
+        Ok(query.collect_page(agents, |info| info.name.to_string()))
+    }
+
+    pub(super) fn describe_agent(&self, agent: Agent) -> AgentInfo {
+        let hub = self.context.federation.get_hub(agent.hub()).map(|hub| hub.name.clone());
+        AgentInfo {
+            name: agent.name().clone(),
+            id: agent.id(),
+            address: Address::Identifier { id: agent.id(), hub },
+            state: agent.state(),
+            tip: agent.tip(),
+            witnessed: agent.is_attached(),
+            cosigner_count: agent.controller.cosigner_count,
+            fence: agent.fence(),
+            wait_reason: agent.explain_wait(self.links),
+        }
+    }
+
+    /// Says what keeps the default hub from serving this node, if the node knows.
+    pub(super) fn explain_hub_wait(&self, discovery: &Discovery) -> Option<String> {
+        let default_hub = self.identity.keys.secrets.default_hub();
+        match self.links.get_last_error(default_hub) {
+            Some(error) => Some(format!("the home hub is unreachable: {error}")),
+            None if self.links.get_first_link(default_hub).is_none() => {
+                Some("the home hub has not accepted the link yet".to_owned())
+            }
+            None if !discovery.is_complete(self) => Some(
+                "the home hub has not listed this node's agents; it does so once enough of its cosigners have answered it".to_owned(),
+            ),
+            None => None,
+        }
+    }
+}

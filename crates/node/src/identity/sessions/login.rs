@@ -1,0 +1,127 @@
+//! Sends logins, and matches the hub's replies to them.
+
+use std::time::Duration;
+
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::{
+    Intent, KeyProof, LinkBatches, Login, MAX_EVENT_COUNT, Verdict,
+};
+use zoweave_protocol::{AgentId, SigningKey, Tip, parallel};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::Spacing;
+
+use super::{SentLogin, Sessions, State, Timer};
+use crate::identity::keys::{Controller, Keys};
+use crate::links::{JoinedLink, Links};
+use crate::{Context, Event};
+
+/// A hub holds a login while it recovers or lacks a quorum, so the repetition is only a safeguard.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
+/// Follows a refusal, an invalid verdict, and each verdict in the state `needs_secret`.
+pub const LOGIN_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// A login without its proof.
+pub struct LoginDraft {
+    id: AgentId,
+    link: JoinedLink,
+    tip: Tip,
+    intent: Intent,
+    key: SigningKey,
+}
+
+impl Sessions {
+    pub fn draft_attach(&self, links: &Links, controller: &Controller) -> Option<LoginDraft> {
+        let id = controller.id();
+        let intent = Intent::Attach {
+            fence: controller.fence(),
+            version: self[id].version,
+            registration: controller.registration().clone(),
+            first_receipt: controller.departure().map_or(0, |departure| departure.receipt_count),
+        };
+        self.draft_login(links, id, controller.tip(), intent, controller.signing_key().clone())
+    }
+
+    /// Returns `None` unless the agent is detached and has a link.
+    pub fn draft_login(
+        &self,
+        links: &Links,
+        id: AgentId,
+        tip: Tip,
+        intent: Intent,
+        key: SigningKey,
+    ) -> Option<LoginDraft> {
+        let link = links.get_joined_link(self[id].slot?)?;
+        matches!(self[id].state, State::Detached).then_some(LoginDraft {
+            id,
+            link,
+            tip,
+            intent,
+            key,
+        })
+    }
+
+    /// The frames wait for the commit, so they carry only durable events and versions.
+    pub fn send_logins(&mut self, context: &mut Context, keys: &Keys, drafts: Vec<LoginDraft>) {
+        let proofs = parallel::map(&drafts, |draft| {
+            KeyProof::new(&draft.key, draft.link.binding, draft.id, draft.tip)
+        });
+        let mut logins = LinkBatches::default();
+        for (draft, proof) in drafts.into_iter().zip(proofs) {
+            let LoginDraft { id, link: JoinedLink { link, .. }, tip, intent, .. } = draft;
+            let (session, last) = (&mut self.sessions[&id], tip.sequence_number);
+            let unacknowledged = (!keys[id].is_tip_acknowledged()).then_some(last);
+            let events = (session.first_login_event.take().or(unacknowledged))
+                .map(|first| keys[id].read_events(&context.io.store, first..=last, MAX_EVENT_COUNT))
+                .unwrap_or_default();
+            self.login_count += 1;
+            let number = self.login_count;
+            session.state = State::LoggingIn(SentLogin { link, number, tip });
+            self.timers.set(Timer::Login(id), context.io.now.monotonic + LOGIN_TIMEOUT);
+            logins.push(link, Login { number, agent: id, tip, intent, events, proof });
+        }
+        for (link, batch) in logins.drain() {
+            context.io.send(link, SessionFrame::Login(batch));
+        }
+    }
+
+    /// Returns the login that `verdict` answers, unless a later one has replaced it.
+    pub fn finish_login(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+        link: LinkId,
+        number: u64,
+        verdict: &Verdict,
+    ) -> Option<SentLogin> {
+        let (session, now) = (self.sessions.get_mut(&id)?, context.io.now.monotonic);
+        let State::LoggingIn(login) = session.state else { return None };
+        if (login.link, login.number) != (link, number) {
+            return None;
+        }
+        if !matches!(verdict, Verdict::NeedEvents { .. }) {
+            session.interrupt_rotation();
+        }
+        session.last_refusal = None;
+        if let Verdict::Refused(refusal) = *verdict {
+            if self.refusal_log.is_due(now) {
+                self.refusal_log.record_batch(Spacing::fixed(LOGIN_RETRY_DELAY), now, 1);
+                tracing::warn!(agent = %id, %refusal, "the hub refused a login");
+            }
+            session.last_refusal = Some(refusal);
+            context.emit(Event::AgentStatusChanged { agent: id });
+        }
+        self.detach(context, id);
+        Some(login)
+    }
+
+    /// Postpones the next login of a detached agent.
+    pub fn delay_login(&mut self, context: &Context, id: AgentId, delay: Duration) {
+        assert!(self[id].attachment().is_none(), "agent {id} is attached, and needs no login");
+        self.sessions[&id].state = State::Delayed;
+        self.timers.set(Timer::Login(id), context.io.now.monotonic + delay);
+    }
+
+    pub fn set_first_login_event(&mut self, id: AgentId, sequence_number: u32) {
+        self.sessions[&id].first_login_event = Some(sequence_number);
+    }
+}

@@ -1,0 +1,209 @@
+//! Each agent's session with the hub that serves its group: its login, epoch, notice and state
+//! version. Every change that can allow an action schedules the agent for the planner.
+
+mod grants;
+mod login;
+mod notices;
+mod reattachment;
+mod session;
+mod versions;
+
+use std::collections::VecDeque;
+use std::ops::Index;
+use std::time::Duration;
+
+use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::{AgentId, Epoch, HubId, Instant, StateVersion};
+use zoweave_runtime::scheduling::Coalescer;
+use zoweave_runtime::{LinkId, Timers};
+
+use self::grants::{GrantState, LoginQueue};
+pub use self::login::{LOGIN_RETRY_DELAY, LoginDraft};
+pub use self::session::{Attachment, SentLogin, Session};
+use self::session::{LastEpoch, State};
+use super::keys::{Controller, Keys};
+use crate::links::Links;
+use crate::{Context, Event};
+
+/// Bounds a graceful stop's wait for the detach round. The hub has stored the final versions well
+/// before, so a timeout loses them only if that hub is also restored.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Sessions {
+    sessions: HashMap<AgentId, Session>,
+    /// The agents whose next action must be planned. An agent may be in it more than once.
+    scheduled_agents: VecDeque<AgentId>,
+    /// The detached agents for which work has arrived since the last flush.
+    prioritized_agents: HashSet<AgentId>,
+    /// By the home hub of the group.
+    login_queues: HashMap<HubId, LoginQueue>,
+    login_count: u64,
+    /// A hub usually refuses all agents for one reason, so one line stands for each round of retries.
+    refusal_log: Coalescer,
+    /// The agents whose version has advanced since their last report.
+    unreported_agents: HashSet<AgentId>,
+    /// Whether a caller waits for the confirmation of an unreported version.
+    needs_confirmation: bool,
+    timers: Timers<Timer>,
+    /// Set by a graceful stop: the links whose hub has yet to confirm the detach.
+    leaving_links: Option<HashSet<LinkId>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Timer {
+    /// Ends a delay before a login, or the wait for a verdict.
+    Login(AgentId),
+    Reattach(HubId),
+    RefreshNotices,
+    Stop,
+}
+
+impl Sessions {
+    pub fn load(context: &mut Context, keys: &Keys) -> Self {
+        let mut sessions = Self::default();
+        let versions = versions::read_versions(&context.io.store);
+        sessions.sessions.reserve_exact(keys.iter().len());
+        for controller in keys.iter() {
+            sessions
+                .add_agent(controller, versions.get(&controller.id()).copied().unwrap_or_default());
+        }
+        sessions.schedule_notice_refresh(context);
+        sessions
+    }
+
+    pub fn add_agent(&mut self, controller: &Controller, version: StateVersion) {
+        // A new home hub may have an earlier part of the log, without the old hub's receipts.
+        let is_moving = !controller.is_tip_acknowledged() && controller.key_state().move_count > 0;
+        let first_login_event = is_moving.then_some(0);
+        let session = Session { version, first_login_event, ..Session::default() };
+        self.sessions.insert(controller.id(), session);
+        self.schedule(controller.id());
+    }
+
+    pub fn schedule(&mut self, id: AgentId) {
+        self.scheduled_agents.push_back(id);
+    }
+
+    pub fn schedule_first(&mut self, id: AgentId) {
+        self.scheduled_agents.push_front(id);
+    }
+
+    pub fn schedule_unattached_agents(&mut self) {
+        let unattached = self.sessions.iter().filter(|(_, session)| session.attachment().is_none());
+        self.scheduled_agents.extend(unattached.map(|(id, _)| id));
+    }
+
+    pub fn has_scheduled_agents(&self) -> bool {
+        self.leaving_links.is_none() && !self.scheduled_agents.is_empty()
+    }
+
+    pub fn pop_scheduled_agent(&mut self) -> Option<AgentId> {
+        let id = self.scheduled_agents.pop_front();
+        if self.scheduled_agents.is_empty() {
+            self.scheduled_agents.shrink_to_fit();
+        }
+        id
+    }
+
+    /// Returns the current epoch, if the agent is attached on `link`.
+    pub fn get_epoch(&self, id: AgentId, link: LinkId) -> Option<Epoch> {
+        let attachment = self.sessions.get(&id)?.attachment()?;
+        (attachment.link == link).then_some(attachment.epoch)
+    }
+
+    /// Gives the agent a slot at the group of `home`, which dials unless the login is deferred.
+    pub fn assign_slot(&mut self, context: &Context, links: &mut Links, id: AgentId, home: HubId) {
+        let session = &mut self.sessions[&id];
+        let serving_hub = links.select_serving_hub(home);
+        if let Some(slot) = session.slot.take_if(|slot| links.get_slot_hub(*slot) != serving_hub) {
+            links.remove_agent(id, slot);
+        }
+        match session.slot {
+            Some(_) if matches!(session.state, State::Deferred) => {}
+            Some(slot) => links.resume_slot(slot),
+            None => {
+                session.slot =
+                    links.assign_agent(id, serving_hub, context.config.agents_per_link.get())
+            }
+        }
+    }
+
+    pub fn attach(&mut self, context: &mut Context, id: AgentId, attachment: Attachment) {
+        let session = &mut self.sessions[&id];
+        (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
+        context.emit(Event::AgentAttached { agent: id });
+        session.confirm_version(context, id, session.version);
+    }
+
+    /// Ends the agent's epoch, login or delay, and schedules it.
+    pub fn detach(&mut self, context: &mut Context, id: AgentId) {
+        if let State::Attached(_) = std::mem::take(&mut self.sessions[&id].state) {
+            context.emit(Event::AgentDetached { agent: id });
+        }
+        self.timers.cancel(&Timer::Login(id));
+        self.schedule(id);
+    }
+
+    /// A rotation is a new attach, so it ends the epoch.
+    pub fn handle_rotation(&mut self, context: &mut Context, controller: &Controller) {
+        let session = &mut self.sessions[&controller.id()];
+        if session.attachment().is_some() {
+            session.last_epoch = LastEpoch::EndedByRotation;
+        }
+        // The second event of a change shares the grant of the first.
+        session.rotation_grant = if controller.has_pending_rotation() {
+            GrantState::Granted
+        } else {
+            GrantState::Unrequested
+        };
+        self.detach(context, controller.id());
+    }
+
+    pub fn begin_stop(&mut self, context: &mut Context, links: &mut Links) {
+        self.report_versions(context);
+        for id in self.sessions.keys().copied().collect::<Vec<_>>() {
+            self.detach(context, id);
+        }
+        links.stop_dialing();
+        let leaving_links = self.leaving_links.insert(links.list_joined_links().collect());
+        leaving_links.iter().for_each(|&link| context.io.send(link, SessionFrame::Leave));
+        self.timers.set_if_earlier(Timer::Stop, context.io.now.monotonic + STOP_TIMEOUT);
+    }
+
+    pub fn finish_leaving(&mut self, link: LinkId) {
+        if let Some(links) = &mut self.leaving_links {
+            links.swap_remove(&link);
+        }
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.leaving_links.as_ref().is_some_and(HashSet::is_empty)
+    }
+
+    pub fn flush(&mut self, context: &mut Context, links: &mut Links) {
+        self.report_versions(context);
+        self.schedule_prioritized_agents(links);
+        while let Some(timer) = self.timers.pop_due(context.io.now.monotonic) {
+            match timer {
+                Timer::Login(id) => self.detach(context, id),
+                Timer::Reattach(home) => self.queue_deferred_agents(home),
+                Timer::RefreshNotices => self.refresh_notices(context),
+                Timer::Stop => self.leaving_links = Some(HashSet::default()),
+            }
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        if self.has_scheduled_agents() { Some(Instant::default()) } else { self.timers.next() }
+    }
+}
+
+impl Index<AgentId> for Sessions {
+    type Output = Session;
+
+    fn index(&self, id: AgentId) -> &Session {
+        &self.sessions[&id]
+    }
+}

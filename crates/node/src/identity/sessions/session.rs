@@ -1,0 +1,98 @@
+//! The state of one agent's session.
+
+use zoweave_protocol::wire::session::LoginRefusal;
+use zoweave_protocol::{Epoch, Instant, Notice, StateVersion, Tip};
+use zoweave_runtime::LinkId;
+
+use super::grants::GrantState;
+use crate::links::{Links, SlotId};
+
+#[derive(Default)]
+pub struct Session {
+    pub(super) state: State,
+    pub(super) last_epoch: LastEpoch,
+    /// Absent while the node has no invitation for the agent's group.
+    pub(super) slot: Option<SlotId>,
+    pub(super) version: StateVersion,
+    pub(super) confirmed_version: StateVersion,
+    /// Where the next login's events start, if the hub lacks more than the tip.
+    pub(super) first_login_event: Option<u32>,
+    pub(super) last_refusal: Option<LoginRefusal>,
+    pub(super) rotation_grant: GrantState,
+}
+
+#[derive(Default)]
+pub(super) enum State {
+    #[default]
+    Detached,
+    /// Detached, and the next login waits for the agent's timer.
+    Delayed,
+    /// Detached by the loss of its link, and the next login waits for work or for a grant.
+    Deferred,
+    LoggingIn(SentLogin),
+    Attached(Attachment),
+}
+
+/// The latest epoch of this process.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum LastEpoch {
+    #[default]
+    None,
+    /// Only the agent's own rotations have happened since, and the link still awaits a verdict.
+    EndedByRotation,
+    Other,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct SentLogin {
+    pub link: LinkId,
+    pub number: u64,
+    pub tip: Tip,
+}
+
+/// An epoch whose notice passed [`Attachment::verify`].
+pub struct Attachment {
+    pub link: LinkId,
+    pub epoch: Epoch,
+    pub notice: Notice,
+    pub(super) notice_received_at: Instant,
+}
+
+impl Session {
+    pub fn attachment(&self) -> Option<&Attachment> {
+        if let State::Attached(attachment) = &self.state { Some(attachment) } else { None }
+    }
+
+    /// The highest version that the hub has confirmed to this process.
+    pub fn confirmed_version(&self) -> StateVersion {
+        self.confirmed_version
+    }
+
+    pub fn last_refusal(&self) -> Option<LoginRefusal> {
+        self.last_refusal
+    }
+
+    /// Whether this process has attached the agent.
+    pub fn was_attached(&self) -> bool {
+        self.last_epoch != LastEpoch::None
+    }
+
+    pub fn is_detached_by_rotation(&self) -> bool {
+        self.last_epoch == LastEpoch::EndedByRotation
+    }
+
+    /// Whether the agent has no link, and the latest attempt to reach its hub failed.
+    pub fn is_hub_unreachable(&self, links: &Links) -> bool {
+        self.slot.is_none_or(|slot| {
+            links.get_joined_link(slot).is_none()
+                && links.get_last_error(links.get_slot_hub(slot).home).is_some()
+        })
+    }
+
+    /// A verdict or the loss of the link leaves the agent detached for more than its rotation.
+    pub(super) fn interrupt_rotation(&mut self) {
+        if self.is_detached_by_rotation() {
+            self.last_epoch = LastEpoch::Other;
+        }
+    }
+}

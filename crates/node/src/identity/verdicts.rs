@@ -1,0 +1,168 @@
+//! Applies the serving hub's session frames to the agents' keys and sessions.
+
+use std::time::Duration;
+
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::{CloneKey, LoginReply, Verdict};
+use zoweave_protocol::{AgentId, NoticeError, key_log};
+use zoweave_runtime::LinkId;
+
+use super::Identity;
+use super::keys::{RecoveryCause, SigningPermit};
+use super::sessions::{Attachment, LOGIN_RETRY_DELAY, SentLogin};
+use crate::Context;
+use crate::links::Links;
+
+/// Follows a notice for a federation version that the node is still fetching.
+const FEDERATION_FETCH_DELAY: Duration = Duration::from_millis(100);
+
+impl Identity {
+    pub(crate) fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        links: &Links,
+        link: LinkId,
+        frame: SessionFrame,
+    ) {
+        let sessions = &mut self.sessions;
+        match frame {
+            SessionFrame::LoginReplies(replies) => {
+                self.handle_login_replies(context, link, replies)
+            }
+            SessionFrame::ConfirmVersions(versions) => {
+                sessions.confirm_versions(context, link, versions)
+            }
+            SessionFrame::Notices(notices) => sessions.handle_notices(context, link, notices),
+            SessionFrame::Detached(epochs) => {
+                for (id, epoch) in epochs {
+                    if sessions.get_epoch(id, link) == Some(epoch) {
+                        sessions.detach(context, id);
+                    }
+                }
+            }
+            SessionFrame::Probe { number } => {
+                context.io.send(link, SessionFrame::ProbeReply { number });
+            }
+            SessionFrame::ClonesDetected(clones) => {
+                for (id, epoch, key) in clones {
+                    if sessions.get_epoch(id, link) == Some(epoch)
+                        || (key == CloneKey::Revoked && self.keys.get(id).is_some())
+                    {
+                        self.keys[id].handle_clone(context, key);
+                        sessions.schedule_first(id);
+                    }
+                }
+            }
+            SessionFrame::MailWaiting(ids) => {
+                ids.into_iter().for_each(|id| sessions.prioritize_attach(id))
+            }
+            SessionFrame::Left => sessions.finish_leaving(link),
+            SessionFrame::GrantLogins { max_count } => {
+                sessions.handle_login_grant(context, links, link, max_count)
+            }
+            // Only a node sends the others.
+            _ => context.io.close(link),
+        }
+    }
+
+    fn handle_login_replies(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        replies: Vec<LoginReply>,
+    ) {
+        key_log::start_verification(replies.iter().flat_map(|reply| match &reply.verdict {
+            Verdict::StaleLog { events, .. } => events.as_slice(),
+            _ => &[],
+        }));
+        for LoginReply { number, agent: id, verdict } in replies {
+            if let Some(login) = self.sessions.finish_login(context, id, link, number, &verdict)
+                && let Some(delay) = self.apply_verdict(context, id, login, verdict)
+            {
+                self.sessions.delay_login(context, id, delay);
+            }
+        }
+    }
+
+    /// Returns the delay before the next login, unless one is useful at once.
+    fn apply_verdict(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+        login: SentLogin,
+        verdict: Verdict,
+    ) -> Option<Duration> {
+        let controller = &mut self.keys[id];
+        let is_departing = controller.departure().is_some();
+        let mut has_progress = !controller.needs_secret();
+        match verdict {
+            Verdict::Attached { epoch, notice } if controller.can_attach_with(&notice) => {
+                match Attachment::verify(context, login.link, epoch, notice) {
+                    Ok(attachment) => {
+                        controller.handle_attach(context, &attachment.notice);
+                        self.sessions.attach(context, id, attachment);
+                        has_progress = true;
+                    }
+                    Err(NoticeError::UnknownFederationVersion { .. }) => {
+                        return Some(FEDERATION_FETCH_DELAY);
+                    }
+                    Err(error) => {
+                        tracing::warn!(agent = %id, %error, "the hub attached with an invalid notice");
+                        has_progress = false;
+                    }
+                }
+            }
+            Verdict::NeedEvents { first_sequence_number } => {
+                self.sessions.set_first_login_event(id, first_sequence_number);
+                has_progress = true;
+            }
+            Verdict::Retry => {}
+            Verdict::Duplicitous(evidence) => {
+                has_progress = controller.handle_evidence(context, *evidence)
+            }
+            Verdict::Released { events } if is_departing => {
+                self.timers.cancel(&super::Timer::DepartureVerdict(id));
+                controller.store_receipts(context, &events);
+            }
+            Verdict::Available if controller.recovery().is_some() => {
+                controller.grant_permit(SigningPermit::new(controller.witness_group(), login.tip))
+            }
+            Verdict::StaleState => controller.require_recovery(context, RecoveryCause::Stale),
+            Verdict::Unconfirmed => {
+                controller.require_recovery(context, RecoveryCause::Unconfirmed)
+            }
+            Verdict::StaleLog { .. } | Verdict::InUse if is_departing => {
+                controller.require_recovery(context, RecoveryCause::Stale);
+            }
+            Verdict::StaleLog { events, hub_tip, is_superseded } => {
+                has_progress &= self.keys.merge_later_events(context, id, &events, hub_tip);
+                if is_superseded {
+                    self.handle_superseded(context, id);
+                }
+            }
+            Verdict::InUse => {
+                let delay = controller.contest_mailbox(context, login.tip);
+                self.handle_superseded(context, id);
+                if has_progress {
+                    return delay;
+                }
+            }
+            Verdict::Refused(_)
+            | Verdict::Attached { .. }
+            | Verdict::Released { .. }
+            | Verdict::Available => has_progress = false,
+        }
+        (!has_progress).then_some(LOGIN_RETRY_DELAY)
+    }
+
+    /// Another process has attached, perhaps with a later key than the stored one.
+    fn handle_superseded(&mut self, context: &mut Context, id: AgentId) {
+        let controller = &mut self.keys[id];
+        if self.sessions[id].was_attached()
+            && controller.latest_key_state().tip != controller.tip()
+            && !controller.is_taking_over()
+        {
+            controller.enter_conflict(context, "another process has attached with a later key");
+        }
+    }
+}
