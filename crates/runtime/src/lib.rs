@@ -3,6 +3,7 @@
 pub mod alerts;
 pub mod config;
 pub mod driver;
+pub mod expiry_clock;
 pub mod federation;
 pub mod files;
 pub mod http;

@@ -12,6 +12,7 @@ use zoweave_protocol::{Digest, Frame, Instant, InvitationId, Now, PublicKey};
 pub use self::runner::{Runner, Step};
 pub use self::step_tracker::StepTracker;
 pub use self::workers::{WorkItem, WorkerTask, Workers};
+use crate::expiry_clock::ExpiryClock;
 use crate::monitoring::DriverStatistics;
 use crate::scheduling::StepBudget;
 use crate::store::Store;
@@ -113,6 +114,7 @@ pub enum Liveness {
 /// Outputs that name a closed link or a finished request are ignored.
 pub struct Io<R> {
     pub now: Now,
+    pub clock: ExpiryClock,
     pub store: Store,
     pub rng: ChaCha20Rng,
     pub budget: StepBudget,
@@ -132,6 +134,7 @@ impl<R> Io<R> {
     pub fn new(now: Now, store: Store, rng_seed: [u8; 32]) -> Self {
         Self {
             now,
+            clock: ExpiryClock::load(&store, now),
             store,
             rng: ChaCha20Rng::from_seed(rng_seed),
             budget: StepBudget::default(),

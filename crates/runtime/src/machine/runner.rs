@@ -72,6 +72,7 @@ impl<M: Machine> Runner<M> {
         self.live_links.clear();
         self.closing_links.clear();
         self.io.now = now;
+        self.io.clock.advance(now);
         self.io.budget.begin_step();
         self.io.rng = rand::SeedableRng::from_seed(rng_seed);
         self.machine = M::start(config, &mut self.io);
@@ -88,6 +89,7 @@ impl<M: Machine> Runner<M> {
         inputs: impl IntoIterator<Item = Input<M::Command>>,
     ) -> Step<M::Reply> {
         self.io.now = now;
+        self.io.clock.advance(now);
         self.io.budget.begin_step();
         for input in inputs {
             match &input {
@@ -174,6 +176,7 @@ impl<M: Machine> Runner<M> {
                 _ => {}
             }
         }
+        self.io.clock.save_run_time(&mut self.io.store);
         let batch = self.io.store.take_batch();
         let last_commit = self.io.store.last_commit();
         if last_commit <= self.durable_commit {

@@ -189,6 +189,10 @@ impl Store {
         self.last_commit
     }
 
+    pub(crate) fn has_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
     /// Returns the writes since the previous call. The runner calls it at the end of each step.
     pub fn take_batch(&mut self) -> Option<Batch> {
         self.write_changed_accounts();

@@ -26,6 +26,7 @@ define_table_ids! {
     @constants
     ALERTS = 1,
     NEXT_ALERT_NUMBER = 2,
+    RUN_TIME = 252,
     FEDERATION_VERSIONS = 20,
     FIRST_UNDELIVERED_ALERT = 120,
     MIGRATION_PROGRESS = 250,

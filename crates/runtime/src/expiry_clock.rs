@@ -1,0 +1,137 @@
+//! The times by which stored state expires, so that a wrong wall clock destroys nothing.
+//!
+//! | Decision | Rule |
+//! |---|---|
+//! | Fail work whose deadline has passed | Compare the deadline with [`ExpiryClock::steady_time`]. |
+//! | Delete a record, or raise a high-water mark | Also wait until [`ExpiryClock::run_time`] reaches the result of [`ExpiryClock::compute_retention_deadline`]. |
+
+use std::time::Duration;
+
+use zoweave_protocol::{Now, Timestamp};
+
+use crate::store::table_ids;
+use crate::{Store, Table};
+
+const RUN_TIME: Table<(), Timestamp> = Table::new(table_ids::RUN_TIME);
+
+/// The longest that a forward step of the wall clock is ignored. The end of a suspension is such a
+/// step too, so this is also how late it can make a deadline.
+const MAX_STEP_DELAY: Duration = Duration::from_mins(1);
+/// A wall clock that is ahead understates a new record's lifetime. The record outlasts an error
+/// that is corrected within this time.
+const MIN_RETENTION: Duration = Duration::from_mins(10);
+
+#[derive(Debug, Clone)]
+pub struct ExpiryClock {
+    now: Now,
+    /// The run time, as `wall`, at the start of this process.
+    start: Now,
+    stored_run_time: Option<Timestamp>,
+    /// The latest reading whose wall clock is accepted.
+    accepted: Now,
+    /// The first reading after a forward step that is not yet accepted.
+    step: Option<Now>,
+}
+
+impl ExpiryClock {
+    pub fn load(store: &Store, now: Now) -> Self {
+        let stored_run_time = store.get(&RUN_TIME, &());
+        let start = Now { wall: stored_run_time.unwrap_or(now.wall), ..now };
+        Self { now, start, stored_run_time, accepted: now, step: None }
+    }
+
+    /// The wall clock without its recent forward steps. A step counts once it has lasted as long as
+    /// its size, or a minute. The first reading of a process counts at once.
+    pub fn steady_time(&self) -> Timestamp {
+        self.extrapolate(self.accepted).min(self.now.wall)
+    }
+
+    /// The wall time of the store's first use, plus the monotonic time for which processes have run
+    /// on it since. A crash or a restore sets it back, which only delays deletions.
+    pub fn run_time(&self) -> Timestamp {
+        self.extrapolate(self.start)
+    }
+
+    /// Returns the run time at which the remaining lifetime of a record has passed.
+    pub fn compute_retention_deadline(&self, expires_at: Timestamp) -> Timestamp {
+        self.run_time() + expires_at.duration_since(self.steady_time()).max(MIN_RETENTION)
+    }
+
+    pub(crate) fn advance(&mut self, now: Now) {
+        self.now = now;
+        if let Some(step) = self.step {
+            let size = self.extrapolate(step).duration_since(self.extrapolate(self.accepted));
+            if now.monotonic >= step.monotonic + size.min(MAX_STEP_DELAY) {
+                (self.accepted, self.step) = (step, None);
+            }
+        }
+        if now.wall <= self.extrapolate(self.accepted) {
+            (self.accepted, self.step) = (now, None);
+        } else {
+            self.step.get_or_insert(now);
+        }
+    }
+
+    /// Adds the run time to a batch that has other writes, at most once a second.
+    pub(crate) fn save_run_time(&mut self, store: &mut Store) {
+        let run_time = self.run_time();
+        if store.has_writes() && self.stored_run_time <= Some(run_time - Duration::from_secs(1)) {
+            store.put(&RUN_TIME, &(), &run_time);
+            self.stored_run_time = Some(run_time);
+        }
+    }
+
+    fn extrapolate(&self, reading: Now) -> Timestamp {
+        reading.wall + self.now.monotonic.duration_since(reading.monotonic)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::Instant;
+
+    use super::*;
+    use crate::TableId;
+
+    const DAY: u64 = 86_400;
+
+    fn create_now(monotonic_seconds: u64, wall_seconds: u64) -> Now {
+        Now {
+            monotonic: Instant(monotonic_seconds * 1_000_000),
+            wall: Timestamp(wall_seconds * 1000),
+        }
+    }
+
+    #[test]
+    fn steady_time_follows_only_a_step_that_lasts() {
+        let mut clock = ExpiryClock::load(&Store::in_memory(), create_now(0, 1000));
+        for (case, monotonic, wall, expected) in [
+            ("brief step", 100, DAY + 1100, 1100),
+            ("its correction", 105, 1105, 1105),
+            ("second step", 200, DAY + 1200, 1200),
+            ("just before a minute", 259, DAY + 1259, 1259),
+            ("after a minute", 260, DAY + 1260, DAY + 1260),
+            ("backward step", 300, 1300, 1300),
+            ("small step", 400, 1402, 1400),
+            ("large step after the small one", 500, DAY + 1502, 1502),
+        ] {
+            clock.advance(create_now(monotonic, wall));
+            assert_eq!(clock.steady_time(), Timestamp(expected * 1000), "{case}");
+        }
+    }
+
+    #[test]
+    fn run_time_ignores_the_wall_clock_across_a_restart() {
+        let mut store = Store::in_memory();
+        let mut clock = ExpiryClock::load(&store, create_now(0, 1000));
+        let deadline = clock.compute_retention_deadline(Timestamp(4_600_000));
+        clock.advance(create_now(600, 9 * DAY));
+        store.put(&Table::new(TableId::new(200, "test")), &(), &());
+        clock.save_run_time(&mut store);
+
+        let mut clock = ExpiryClock::load(&store, create_now(0, 9 * DAY));
+        assert_eq!(clock.run_time(), Timestamp(1_600_000));
+        clock.advance(create_now(3000, 9 * DAY));
+        assert_eq!(clock.run_time(), deadline);
+    }
+}
