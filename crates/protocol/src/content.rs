@@ -9,7 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::payload::MAX_CONTENT_TYPE_LENGTH;
 use crate::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
-use crate::{AgentId, Failure, MessageId, Name, Payload, TaskId, TaskState, Timestamp};
+use crate::{
+    AgentId, Failure, FailureReason, Headers, MessageId, Name, Payload, TaskId, TaskState,
+    Timestamp,
+};
 
 /// A receipt expires this long after the message that it answers, so that it can report the expiry.
 pub const RECEIPT_EXPIRY_EXTENSION: Duration = Duration::from_secs(2);
@@ -32,10 +35,28 @@ pub struct MessageContent {
 
 /// The part of a message that only applications interpret.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedBody", into = "EncodedBody")]
 pub struct MessageBody {
     pub reply_queue: Option<Name>,
+    pub headers: Headers,
     pub reply_to: Option<MessageId>,
     pub payload: Payload,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedBody {
+    metadata: Metadata,
+    reply_to: Option<MessageId>,
+    payload: Payload,
+}
+
+/// Stored bodies and envelopes of version 0.1 have an optional `reply_queue` here, which decodes as
+/// one of the first two variants.
+#[derive(Serialize, Deserialize)]
+enum Metadata {
+    Empty,
+    ReplyQueue(Name),
+    WithHeaders { reply_queue: Option<Name>, headers: Headers },
 }
 
 /// A message's effect on a task.
@@ -45,6 +66,8 @@ pub enum TaskPart {
     Request { deadline: Timestamp, requester_sequence_number: u32, worker_sequence_number: u32 },
     /// Continues a task, and sets its state if `state` is present.
     Update { task: TaskId, state: Option<TaskState> },
+    /// Ends a task as `failed`, with the worker's reason.
+    Failure { task: TaskId, reason: FailureReason },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +137,35 @@ impl MessageContent {
     }
 }
 
+impl MessageBody {
+    /// Returns the size that limits count: the payload and the headers.
+    pub fn size_bytes(&self) -> u32 {
+        (self.payload.bytes.len() + self.headers.size_bytes()) as u32
+    }
+}
+
+impl From<MessageBody> for EncodedBody {
+    fn from(MessageBody { reply_queue, headers, reply_to, payload }: MessageBody) -> Self {
+        let metadata = if headers.is_empty() {
+            reply_queue.map_or(Metadata::Empty, Metadata::ReplyQueue)
+        } else {
+            Metadata::WithHeaders { reply_queue, headers }
+        };
+        Self { metadata, reply_to, payload }
+    }
+}
+
+impl From<EncodedBody> for MessageBody {
+    fn from(EncodedBody { metadata, reply_to, payload }: EncodedBody) -> Self {
+        let (reply_queue, headers) = match metadata {
+            Metadata::Empty => Default::default(),
+            Metadata::ReplyQueue(name) => (Some(name), Headers::default()),
+            Metadata::WithHeaders { reply_queue, headers } => (reply_queue, headers),
+        };
+        Self { reply_queue, headers, reply_to, payload }
+    }
+}
+
 impl TaskId {
     /// Returns the id of the task that `requester` opens with the message `request`. No other
     /// agent can open a task with the same id.
@@ -130,8 +182,29 @@ impl TaskPart {
     pub fn compute_task_id(&self, sender: AgentId, message_id: MessageId) -> TaskId {
         match self {
             Self::Request { .. } => TaskId::from_request(sender, message_id),
-            Self::Update { task, .. } => *task,
+            Self::Update { task, .. } | Self::Failure { task, .. } => *task,
         }
+    }
+
+    /// Returns the state that the message sets, if any.
+    pub fn state(&self) -> Option<TaskState> {
+        match self {
+            Self::Request { .. } => Some(TaskState::Submitted),
+            Self::Update { state, .. } => *state,
+            Self::Failure { .. } => Some(TaskState::Failed),
+        }
+    }
+
+    /// Returns the worker's reason if the message fails its task. A worker cannot give a node's.
+    pub fn failure_reason(&self) -> Option<FailureReason> {
+        match *self {
+            Self::Failure { reason, .. } if reason.is_set_by_worker() => Some(reason),
+            _ => (self.state() == Some(TaskState::Failed)).then_some(FailureReason::HandlerError),
+        }
+    }
+
+    pub fn is_update(&self) -> bool {
+        !matches!(self, Self::Request { .. })
     }
 }
 
@@ -160,6 +233,16 @@ mod tests {
 
         assert_eq!(hex::encode(codec::encode(&content)), expected);
         assert_eq!(codec::decode(&codec::encode(&content)), Ok(content));
+    }
+
+    #[test]
+    fn body_without_headers_has_the_encoding_of_version_0_1() {
+        for reply_queue in [None, "replies".parse().ok()] {
+            let (reply_to, payload) = (Some(MessageId([1; 16])), Payload::from("hi"));
+            let stored = codec::encode(&(&reply_queue, reply_to, &payload));
+            let body = MessageBody { reply_queue, reply_to, payload, headers: Headers::default() };
+            assert_eq!(codec::decode(&stored), Ok(body));
+        }
     }
 
     #[test]

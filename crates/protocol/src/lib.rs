@@ -12,6 +12,7 @@ pub mod credentials;
 pub mod crypto;
 pub mod envelope;
 pub mod federation;
+pub mod headers;
 pub mod ids;
 pub mod invitation;
 pub mod json;
@@ -37,6 +38,7 @@ pub use credentials::Credentials;
 pub use crypto::{DecryptionKey, Domain, EncryptionKey, PublicKey, Signature, SigningKey};
 pub use envelope::{Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind};
 pub use federation::{Federation, Group, HubDescriptor, HubEntry};
+pub use headers::Headers;
 pub use ids::{AgentId, Digest, Epoch, HubId, MessageId, ProcessId, StateVersion, TaskId, Tip};
 pub use invitation::{Invitation, InvitationId};
 pub use key_log::{

@@ -44,6 +44,19 @@ pub enum FailureReason {
     PeerRestored,
     /// The task's deadline passed.
     DeadlineExceeded,
+    /// The worker's application failed the task.
+    HandlerError,
+    /// The worker's application failed the task, because its result exceeds the payload limit.
+    TooLarge,
+    /// Each of the recipient's consumers that got the message died, `max_attempts` times.
+    TooManyAttempts,
+}
+
+impl FailureReason {
+    /// Returns whether a worker's application, and not a node, gives this reason for a task.
+    pub fn is_set_by_worker(self) -> bool {
+        matches!(self, Self::HandlerError | Self::TooLarge)
+    }
 }
 
 /// The task states of the A2A protocol.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Address, AgentId, FailureReason, MessageId, Name, NoticeInfo, Payload, SendRequest,
+    Address, AgentId, FailureReason, Headers, MessageId, Name, NoticeInfo, Payload, SendRequest,
     TaskContext, TaskState, Timestamp, Tip, is_default,
 };
 
@@ -102,6 +102,8 @@ pub struct ReceivedMessage {
     pub sender: AgentId,
     pub id: MessageId,
     pub payload: Payload,
+    #[serde(default, skip_serializing_if = "Headers::is_empty")]
+    pub headers: Headers,
     /// The name of the sender's home hub.
     pub sender_hub: String,
     /// The tip whose signing key signed the message.

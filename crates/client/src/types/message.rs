@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Address, AgentId, Failure, FailureReason, MessageId, Name, Payload, TaskId, Timestamp,
+    Address, AgentId, Failure, FailureReason, Headers, MessageId, Name, Payload, TaskId, Timestamp,
     is_default,
 };
 
@@ -13,6 +13,9 @@ use super::{
 pub struct SendRequest {
     pub to: Address,
     pub payload: Payload,
+    /// Strings for the recipient's application, such as `traceparent`.
+    #[serde(default, skip_serializing_if = "Headers::is_empty")]
+    pub headers: Headers,
     /// The message's lifetime. By default, the node's `message_ttl`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_ms: Option<u64>,
@@ -40,6 +43,7 @@ impl SendRequest {
         Self {
             to,
             payload: payload.into(),
+            headers: Headers::default(),
             ttl_ms: None,
             idempotency_key: None,
             retry: false,

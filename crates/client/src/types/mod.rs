@@ -31,8 +31,8 @@ pub use message::*;
 pub use submission::*;
 pub use task::*;
 pub use zoweave_protocol::{
-    AgentId, Alert, AlertKind, Digest, Failure, FailureReason, HubId, MessageId, Name, Payload,
-    PayloadFormat, ProcessId, TaskId, TaskState, Timestamp, Tip,
+    AgentId, Alert, AlertKind, Digest, Failure, FailureReason, Headers, HubId, MessageId, Name,
+    Payload, PayloadFormat, ProcessId, TaskId, TaskState, Timestamp, Tip,
 };
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

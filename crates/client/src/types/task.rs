@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Address, AgentId, FailureReason, Name, Outcome, Payload, TaskId, TaskState, Timestamp,
-    is_default,
+    Address, AgentId, FailureReason, Headers, Name, Outcome, Payload, ReceivedMessage, TaskId,
+    TaskState, Timestamp, is_default,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -16,6 +16,9 @@ pub struct OpenTaskRequest {
     /// The worker.
     pub to: Address,
     pub payload: Payload,
+    /// Strings for the recipient's application, such as `traceparent`.
+    #[serde(default, skip_serializing_if = "Headers::is_empty")]
+    pub headers: Headers,
     /// The time until the task's deadline. By default, the node's `message_ttl`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u64>,
@@ -38,6 +41,7 @@ impl OpenTaskRequest {
         Self {
             to,
             payload: payload.into(),
+            headers: Headers::default(),
             timeout_ms: None,
             idempotency_key: None,
             retry: false,
@@ -55,7 +59,12 @@ pub struct UpdateTaskRequest {
     /// `submitted`, and a requester only `canceled`. By default the state does not change.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub state: Option<TaskState>,
+    /// Only with the state `failed`: `handler_error`, which is the default, or `too_large`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reason: Option<FailureReason>,
     pub payload: Payload,
+    #[serde(skip_serializing_if = "Headers::is_empty")]
+    pub headers: Headers,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,
     /// Must be true if an earlier call with this `idempotency_key` may have reached the node.
@@ -93,6 +102,29 @@ pub struct TaskInfo {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<FailureReason>,
     pub deadline: Timestamp,
+}
+
+/// A task, and what a process needs to continue it without having read its earlier messages.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TaskDetails {
+    #[serde(flatten)]
+    pub info: TaskInfo,
+    /// At the requester, the worker's message that ended the task.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub result: Option<ReceivedMessage>,
+    /// At the requester, the unanswered message that set `input_required` or `auth_required`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub question: Option<ReceivedMessage>,
+    /// How many of the peer's updates have arrived and are not yet claimed.
+    pub unread_count: usize,
+}
+
+/// Makes a consumer the owner of a task. It then gets the task's unclaimed messages in its polls,
+/// whichever queue it reads.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TaskOwnerRequest {
+    pub consumer: Name,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]

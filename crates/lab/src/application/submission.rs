@@ -190,8 +190,13 @@ impl Application {
                     openings.push(ForAgent { agent, request });
                 }
                 Operation::UpdateTask { task, state, .. } => {
-                    let request =
-                        UpdateTaskRequest { state: Some(state), payload, idempotency_key, retry };
+                    let request = UpdateTaskRequest {
+                        state: Some(state),
+                        payload,
+                        idempotency_key,
+                        retry,
+                        ..Default::default()
+                    };
                     updates.push(TaskUpdate { agent, task, request });
                 }
             }

@@ -204,7 +204,7 @@ fn find_failure_reason(
             (requester_sequence_number < fence).then_some(FailureReason::TaskEnded)
         }
         // The task may be unknown only because its request is not yet claimed. The claim decides.
-        TaskPart::Update { task, .. } => services
+        TaskPart::Update { task, .. } | TaskPart::Failure { task, .. } => services
             .tasks
             .has_ended(services.store(), (key.agent, task))
             .then_some(FailureReason::TaskEnded),
@@ -224,7 +224,7 @@ fn split_accepted_message(
         expires_at: header.expires_at,
         queue: content.queue,
         task: content.task,
-        size_bytes: content.body.payload.bytes.len() as u32,
+        size_bytes: content.body.size_bytes(),
     };
     (copy, StoredBody { notice: sender.notice, body: content.body })
 }
@@ -244,7 +244,7 @@ fn has_same_content(
 
 /// Whether `content` is larger than the admitted copy, or may wait for a consumer where that did not.
 fn needs_more_space(message: &InboxMessage, content: &MessageContent) -> bool {
-    content.body.payload.bytes.len() > message.copy.size_bytes as usize
+    content.body.size_bytes() > message.copy.size_bytes
         || content.queue != message.copy.queue
         || (content.predecessor.is_some() && message.predecessor.is_none())
 }

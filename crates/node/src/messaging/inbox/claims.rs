@@ -165,8 +165,8 @@ fn apply_to_task(
     };
     let task_key = (key.agent, part.compute_task_id(key.sender, key.id));
     let task_context = match part {
-        TaskPart::Update { state, .. } => {
-            services.tasks.accept_update(services.context, task_key, key.sender, state)?
+        TaskPart::Update { .. } | TaskPart::Failure { .. } => {
+            services.tasks.accept_update(services.context, task_key, key.sender, part.state())?
         }
         TaskPart::Request { deadline, requester_sequence_number, .. } => {
             let body = services.store().get(&BODIES, &message.body_number);

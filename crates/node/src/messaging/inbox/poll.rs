@@ -214,6 +214,7 @@ pub(super) fn build_received_message(
         sender: key.sender,
         id: key.id,
         payload: body.payload,
+        headers: body.headers,
         sender_hub: services.context.federation.format_hub_name(copy.sender_hub),
         sender_tip: copy.sender_tip,
         notice: NoticeInfo {

@@ -93,7 +93,7 @@ impl Outbox {
             queue,
             expires_at: services.now().wall + ttl,
             task: None,
-            body: MessageBody { reply_queue, reply_to, payload },
+            body: MessageBody { reply_queue, headers: request.headers, reply_to, payload },
         };
         match self.find_earlier_outcome(services, &submission)? {
             Some(outcome) => Ok(outcome),
@@ -150,7 +150,7 @@ impl Outbox {
             recipient,
             hub_hint: submission.hub_hint,
             expires_at,
-            size_bytes: submission.body.payload.bytes.len() as u32,
+            size_bytes: submission.body.size_bytes(),
             fingerprint: submission.compute_fingerprint(),
             queue: submission.queue,
             previous: None,

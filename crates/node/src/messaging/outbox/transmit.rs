@@ -141,7 +141,7 @@ impl Outbox {
         message: &PendingMessage,
     ) -> EarlierCopies {
         // A recovery ends all tasks, so no restore has erased a call that updated an open task.
-        let is_task_update = matches!(message.task, Some(TaskPart::Update { .. }));
+        let is_task_update = message.task.is_some_and(|part| part.is_update());
         if message.is_retry && !is_task_update && self.may_have_lost_sends(services, agent) {
             EarlierCopies::OfLostSend
         } else if message.recipient_sequence_number.is_none() && self.is_private(agent, message) {

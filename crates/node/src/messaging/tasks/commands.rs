@@ -120,7 +120,7 @@ pub(super) fn open_task(
             requester_sequence_number: 0,
             worker_sequence_number: 0,
         }),
-        body: MessageBody { reply_queue, reply_to: None, payload },
+        body: MessageBody { reply_queue, headers: request.headers, reply_to: None, payload },
     };
     let id = TaskId::from_request(agent, submission.id);
     if let Some(message) = outbox.find_earlier_outcome(services, &submission)? {
@@ -172,7 +172,11 @@ pub(super) fn update_task(
         queue: task.peer_queue.clone(),
         expires_at: compute_expiry(services, task.deadline),
         task: Some(TaskPart::Update { task: id, state }),
-        body: MessageBody { payload: request.payload, ..MessageBody::default() },
+        body: MessageBody {
+            payload: request.payload,
+            headers: request.headers,
+            ..MessageBody::default()
+        },
     };
     if let Some(message) = outbox.find_earlier_outcome(services, &submission)? {
         return build_change(services, id, message);
