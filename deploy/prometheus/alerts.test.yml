@@ -43,8 +43,8 @@ tests:
         exp_alerts:
           - exp_labels: { instance: failing, severity: critical }
             exp_annotations:
-              summary: failing has too few cosigners
-              description: Agents cannot attach or rotate. zoweave doctor names the operators to contact.
+              summary: failing completes no rounds
+              description: Agents cannot attach or rotate. zoweave doctor names the cosigners and the cause.
 
   - interval: 1m
     input_series:

@@ -22,8 +22,8 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} has too few cosigners"
-          description: Agents cannot attach or rotate. zoweave doctor names the operators to contact.
+          summary: "{{ $labels.instance }} completes no rounds"
+          description: Agents cannot attach or rotate. zoweave doctor names the cosigners and the cause.
 
       - alert: ZoweaveNoSpareCosigner
         expr: zoweave_hub_spare_cosigners == 0
@@ -43,7 +43,7 @@ groups:
 
       - alert: ZoweaveIdentityIncident
         expr: >-
-          time() - zoweave_last_alert_timestamp_seconds{kind=~"duplicity|clone|rollback|unverifiable"} < 1800
+          time() - zoweave_last_alert_timestamp_seconds{kind=~"duplicity|clone|hub_clone|rollback|unverifiable"} < 1800
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} raised the alert {{ $labels.kind }}"

@@ -7,9 +7,12 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
+from playwright.sync_api import Page
+
 from federation import (
     BUILD_DIRECTORY,
     EXECUTABLE,
+    REPOSITORY,
     TIMEOUT,
     Node,
     reserve_port,
@@ -19,11 +22,21 @@ from federation import (
 )
 
 MARKUP = '<img src="x" onerror="alert(1)">'
-OPERATORS = {"oslo": "North", "lima": "South", "pune": "East", "reno": MARKUP}
+OPERATORS = {
+    "oslo": "North",
+    "lima": "South",
+    "pune": "East",
+    "reno": MARKUP,
+    "nara": "Far",
+    "graz": "Near",
+}
+RULES = (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()
+DASHBOARD = (REPOSITORY / "deploy/grafana/zoweave.json").read_text()
 
 
 class Hub:
     def __init__(self, stack: ExitStack, directory: Path, name: str, operator: str) -> None:
+        self.stack = stack
         self.directory = directory
         admin_address = reserve_address(stack)
         self.url = f"http://{admin_address}"
@@ -32,11 +45,23 @@ class Hub:
             *(f"--listen={reserve_address(stack)}", f"--admin-listen={admin_address}"),
         )
 
-    def start(self) -> None:
-        self.process = subprocess.Popen(
-            [EXECUTABLE, "hub", "run", self.directory, "--stop-on-stdin-close"],
-            stdin=subprocess.PIPE,
-        )
+    def start(self, *wrapper_command: str) -> None:
+        command = [str(EXECUTABLE), "hub", "run", str(self.directory), "--stop-on-stdin-close"]
+        with (self.directory / "log").open("a") as log:
+            self.process = subprocess.Popen(
+                [*wrapper_command, *command], stdin=subprocess.PIPE, stderr=log
+            )
+        self.stack.callback(self.kill)
+
+    def restart_with(self, setting: str) -> None:
+        self.kill()
+        with (self.directory / "hub.toml").open("a") as config:
+            config.write(f"{setting}\n")
+        self.start()
+        wait_until(self.is_current)
+
+    def read_log(self) -> str:
+        return (self.directory / "log").read_text()
 
     def is_current(self) -> bool:
         with suppress(OSError):
@@ -68,7 +93,6 @@ class Deployment:
         for hub in self.hubs:
             (hub.directory / file.name).write_bytes(file.read_bytes())
             hub.start()
-            stack.callback(hub.kill)
         for hub in self.hubs:
             wait_until(hub.is_current)
 
@@ -88,6 +112,10 @@ class Deployment:
 
 def reserve_address(stack: ExitStack) -> str:
     return f"127.0.0.1:{stack.enter_context(reserve_port())}"
+
+
+def open_console(page: Page, hub: Hub) -> None:
+    page.goto(run_zoweave("hub", "console", hub.directory).strip())
 
 
 def call_node(node: Node, path: str, body: object = None) -> Any:

@@ -2,40 +2,13 @@
 
 import re
 import shutil
-from collections.abc import Iterator
 
-import pytest
-from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
+from playwright.sync_api import Locator, Page, expect
 
-from deployment import MARKUP, Deployment, Hub, restore_old_state, send_text
-from federation import TIMEOUT, run_zoweave
+from deployment import MARKUP, Deployment, open_console, restore_old_state, send_text
+from federation import run_zoweave
 
 VIEWS = ["Overview", "Groups", "Peers", "Mailboxes", "Agents", "Alerts", "Duplicity"]
-
-
-@pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    expect.set_options(timeout=TIMEOUT * 1000)
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
-
-
-@pytest.fixture
-def page(browser: Browser) -> Iterator[Page]:
-    """Fails the test on an uncaught exception or a violation of the content security policy."""
-    errors: list[Exception] = []
-    messages: list[str] = []
-    with browser.new_page() as page:
-        page.set_default_timeout(TIMEOUT * 1000)
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda message: messages.append(message.text))
-        yield page
-    assert errors == []
-    assert [message for message in messages if "Content Security Policy" in message] == []
-
-
-def open_console(page: Page, hub: Hub) -> None:
-    page.goto(run_zoweave("hub", "console", hub.directory).strip())
 
 
 def open_view(page: Page, title: str) -> None:

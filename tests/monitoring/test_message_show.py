@@ -39,11 +39,7 @@ def test_each_hop_is_named(deployment: Deployment) -> None:
 
 
 def test_a_refusal_is_named(deployment: Deployment) -> None:
-    hub = deployment.hubs[0]
-    hub.kill()
-    with (hub.directory / "hub.toml").open("a") as config:
-        config.write("quotas = { sender_bytes = 1 }\n")
-    hub.start()
+    deployment.hubs[0].restart_with("quotas = { sender_bytes = 1 }")
     alice, _ = deployment.start_node(0, "alice")
     bob, bob_address = deployment.start_node(0, "bob")
     bob.process.kill()

@@ -1,11 +1,12 @@
 """The metrics of real processes, and the rules and the dashboard that read them."""
 
-import json
 import re
 import subprocess
 from pathlib import Path
 
 from deployment import (
+    DASHBOARD,
+    RULES,
     Deployment,
     call_node,
     claim_message,
@@ -17,8 +18,6 @@ from deployment import (
 from federation import REPOSITORY, wait_until
 
 PROMETHEUS_DIRECTORY = REPOSITORY / "deploy/prometheus"
-RULES = (PROMETHEUS_DIRECTORY / "alerts.yml").read_text()
-DASHBOARD = (REPOSITORY / "deploy/grafana/zoweave.json").read_text()
 MANUAL = (REPOSITORY / "docs/monitoring.md").read_text()
 
 
@@ -34,18 +33,6 @@ def test_every_rule_passes_a_unit_test() -> None:
     run_promtool("test", "rules", test_file)
     tested_names = set(re.findall(r"alertname: (\w+)", test_file.read_text()))
     assert set(re.findall(r"alert: (\w+)", RULES)) == tested_names
-
-
-def test_dashboard_queries_are_valid(tmp_path: Path) -> None:
-    rules = [
-        {"record": f"panel_{panel['id']}_{target['refId']}", "expr": target["expr"]}
-        for panel in json.loads(DASHBOARD.replace("$__rate_interval", "1m"))["panels"]
-        for target in panel.get("targets", [])
-    ]
-    assert rules
-    file = tmp_path / "rules.yml"
-    file.write_text(json.dumps({"groups": [{"name": "dashboard", "rules": rules}]}))
-    run_promtool("check", "rules", file)
 
 
 def test_metrics_follow_events_and_include_every_name_in_use(deployment: Deployment) -> None:

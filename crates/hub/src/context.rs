@@ -1,6 +1,7 @@
 //! The state and services that all components of a hub share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
 use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::{
@@ -11,6 +12,7 @@ use zoweave_runtime::federation::load_latest_federation;
 use zoweave_runtime::machine::{Io, LinkId};
 
 use crate::broadcast::ROTATION_QUOTA_BYTES;
+use crate::health::HEALTH_CHECK_INTERVAL;
 use crate::limits::LimitState;
 use crate::links::Links;
 use crate::relay::Quotas;
@@ -33,6 +35,9 @@ pub struct HubConfig {
     /// The stored rotations per origin. Cosigners rely on all hubs having the same value, so it is
     /// not a setting; only simulations lower it.
     pub rotation_quota_bytes: u64,
+    /// How often an idle hub tests its cosigners with an empty round, and assesses its health. Only
+    /// simulations, which run for days, raise it.
+    pub health_check_interval: Duration,
 }
 
 impl HubConfig {
@@ -47,6 +52,7 @@ impl HubConfig {
             revoked_invitations: BTreeSet::new(),
             quotas: Quotas::default(),
             rotation_quota_bytes: ROTATION_QUOTA_BYTES,
+            health_check_interval: HEALTH_CHECK_INTERVAL,
         }
     }
 }

@@ -1,8 +1,9 @@
 //! Receives new versions of the federation file, and passes them on to hubs and nodes.
 
-use zoweave_protocol::Instant;
+use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport, GroupReport};
+use zoweave_protocol::{Instant, PublicKey};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::federation::{FederationUpdater, build_version_reply};
 
@@ -20,9 +21,34 @@ pub(crate) struct FederationUpdates {
     /// After a restore of all hubs, only nodes have the later versions. They are asked separately,
     /// so that those which do not answer cannot delay an update from a hub.
     node_updater: FederationUpdater,
+    /// Links whose peer has a key that the federation does not list, until their hello.
+    unlisted_links: HashSet<LinkId>,
 }
 
 impl FederationUpdates {
+    pub fn handle_link_opened(&mut self, context: &Context, link: LinkId, key: Option<PublicKey>) {
+        if key.is_some_and(|key| context.federation.get_hub(key.into()).is_none()) {
+            self.unlisted_links.insert(link);
+        }
+    }
+
+    /// A removed hub gets its next version without a request, which would follow frames for which
+    /// this hub closes the link.
+    pub fn handle_hello(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        limiter: &mut Limiter,
+        link: LinkId,
+        version: u32,
+    ) {
+        self.handle_peer_version(context, link, version);
+        if self.unlisted_links.swap_remove(&link) && version < context.federation.version() {
+            let request = FederationFrame::Request { version: version + 1 };
+            self.handle_frame(context, witness, limiter, link, request);
+        }
+    }
+
     pub fn handle_frame(
         &mut self,
         context: &mut Context,
@@ -64,7 +90,7 @@ impl FederationUpdates {
     }
 
     /// Strangers are no sources, so that they cannot delay an update by not answering.
-    pub fn handle_peer_version(&mut self, context: &mut Context, link: LinkId, version: u32) {
+    fn handle_peer_version(&mut self, context: &mut Context, link: LinkId, version: u32) {
         match context.links.get_role(link) {
             Some(LinkRole::InboundHub(_) | LinkRole::OutboundHub(_)) => {
                 self.hub_updater.handle_announcement(context.federation, link, version);
@@ -81,6 +107,7 @@ impl FederationUpdates {
 
     pub fn handle_event(&mut self, event: &Event) {
         if let Event::LinkClosed { link } = *event {
+            self.unlisted_links.swap_remove(&link);
             self.remove_source(link);
         }
     }
@@ -131,5 +158,6 @@ fn build_report(context: &Context, witness: &Witness) -> FederationReport {
         })
         .collect();
     let file = context.federation.file();
-    FederationReport { version: file.version, digest: file.compute_digest(), groups }
+    let rounds = witness.report_rounds(context);
+    FederationReport { version: file.version, digest: file.compute_digest(), groups, rounds }
 }

@@ -8,6 +8,7 @@ mod context;
 mod directory;
 mod event;
 mod federation;
+pub mod health;
 pub mod inspection;
 pub mod limits;
 mod links;

@@ -7,6 +7,7 @@ use crate::broadcast::Broadcast;
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
+use crate::health::{Assessor, DuplicateDetector, Finding, HealthMonitor};
 use crate::inspection::Inspector;
 use crate::lookup::Lookup;
 use crate::relay::{Relay, Routes, list_mailbox_usage};
@@ -22,14 +23,16 @@ pub struct Hub {
 }
 
 /// A component calls only those that precede it here.
-struct Components {
-    witness: Witness,
-    broadcast: Broadcast,
+pub(crate) struct Components {
+    pub witness: Witness,
+    pub broadcast: Broadcast,
     lookup: Lookup,
-    sessions: Sessions,
-    relay: Relay,
+    pub sessions: Sessions,
+    pub relay: Relay,
     federation: FederationUpdates,
     directory: Directory,
+    duplicates: DuplicateDetector,
+    pub health: HealthMonitor,
 }
 
 impl Hub {
@@ -77,6 +80,7 @@ impl Machine for Hub {
             self.components.sessions.next_timeout(&self.components.witness),
             self.components.relay.next_timeout(),
             self.components.federation.next_timeout(),
+            Some(self.components.health.next_timeout()),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -98,13 +102,21 @@ impl Components {
             relay: Relay::start(context),
             federation: FederationUpdates::default(),
             directory: Directory::default(),
+            duplicates: DuplicateDetector::default(),
+            health: HealthMonitor::start(context),
         }
+    }
+
+    pub fn assess_health(&self, context: &Context) -> Vec<Finding> {
+        let Self { witness, broadcast, duplicates, .. } = self;
+        Assessor { context, witness, broadcast, duplicates }.assess_health()
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
         match input {
             Input::LinkOpened { link, peer_key, binding } => {
                 self.sessions.handle_link_opened(link, binding);
+                self.federation.handle_link_opened(context, link, peer_key);
                 context.handle_link_opened(link, peer_key);
             }
             Input::LinkClosed { link, .. } => context.handle_link_closed(link),
@@ -120,7 +132,8 @@ impl Components {
         match frame {
             Frame::Hello(hello) => {
                 context.handle_hello(link, hello);
-                self.federation.handle_peer_version(context, link, hello.federation_version);
+                let (limiter, version) = (&mut self.lookup.limiter, hello.federation_version);
+                self.federation.handle_hello(context, &self.witness, limiter, link, version);
             }
             Frame::Federation(frame) => self.federation.handle_frame(
                 context,
@@ -130,7 +143,11 @@ impl Components {
                 frame,
             ),
             Frame::Error(error) => context.handle_link_error(link, error),
-            Frame::Group(frame) => self.witness.handle_frame(context, link, frame),
+            Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
+            Frame::Group(frame) => {
+                self.duplicates.record_group_frame(link);
+                self.witness.handle_frame(context, link, frame);
+            }
             Frame::Broadcast(frame) => {
                 self.broadcast.handle_frame(context, &mut self.witness, link, frame);
             }
@@ -157,18 +174,17 @@ impl Components {
     }
 
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
-        let Self { witness, broadcast, sessions, relay, .. } = &*self;
+        let Self { witness, sessions, .. } = &*self;
         let inspector = Inspector { context, witness, sessions };
         let reply = match command {
-            Command::GetStatus => Reply::Status(
-                HubStatus::collect(context, witness, broadcast, sessions, relay).into(),
-            ),
+            Command::GetStatus => Reply::Status(HubStatus::collect(context, self).into()),
             Command::RevokeInvitation(id) => {
                 let link_count = self.sessions.revoke_invitation(context, id);
                 return context.io.reply(request, Reply::InvitationRevoked { link_count });
             }
             Command::ListPeers => Reply::Peers(describe_peers(
                 context,
+                self,
                 context.federation.hubs().iter().map(|hub| hub.id),
             )),
             Command::ListMailboxes { after } => {
@@ -201,6 +217,8 @@ impl Components {
             self.lookup.handle_event(context, &event);
             self.sessions.handle_event(context, &mut self.witness, &event);
             self.relay.handle_event(context, &event);
+            self.duplicates.handle_event(&event);
+            self.health.handle_event(context, &event);
         }
         has_events
     }
@@ -213,5 +231,10 @@ impl Components {
         self.broadcast.flush(context, &mut self.witness);
         let Self { witness, broadcast, sessions, relay, .. } = self;
         relay.flush(context, &mut Routes { witness, broadcast, sessions });
+        if self.health.next_timeout() <= context.io.now.monotonic {
+            self.duplicates.end_interval(context);
+            let findings = self.assess_health(context);
+            self.health.record_findings(context, findings);
+        }
     }
 }

@@ -5,16 +5,18 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::federation::CosignerState;
 use zoweave_protocol::{Group, HubId, Instant, ProcessId, Timestamp};
 use zoweave_runtime::alerts::AlertStatistics;
 use zoweave_runtime::monitoring::{DriverStatistics, LatencyHistogram};
 
 use crate::Context;
-use crate::broadcast::{Broadcast, BroadcastStatus};
+use crate::broadcast::BroadcastStatus;
+use crate::health::Finding;
 use crate::limits::Limit;
-use crate::relay::{BacklogUsage, Relay, RelayCounters};
-use crate::sessions::Sessions;
-use crate::witness::{GroupStatus, Witness, WitnessStatus};
+use crate::machine::Components;
+use crate::relay::{BacklogUsage, RelayCounters};
+use crate::witness::{GroupStatus, WitnessStatus};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct HubStatus {
@@ -28,6 +30,8 @@ pub struct HubStatus {
     pub is_removed: bool,
     /// The hub's state in its own group.
     pub state: WitnessStatus,
+    /// One finding per health check. The first is that of the check `process`.
+    pub findings: Vec<Finding>,
     /// The hub's own group, then those that it cosigns for.
     pub groups: Vec<GroupStatus>,
     /// How many cosignatures a round of the hub's own group needs.
@@ -57,6 +61,8 @@ pub struct PeerInfo {
     pub operator: String,
     pub address: String,
     pub is_cosigner: bool,
+    /// How a cosigner answers this hub's rounds.
+    pub cosigner_state: Option<CosignerState>,
     /// Whether this hub cosigns for the peer.
     pub is_cosigned: bool,
     /// Whether the link that this hub dials is open.
@@ -65,7 +71,8 @@ pub struct PeerInfo {
     pub is_unreachable: bool,
     /// The peer's clock minus this hub's, when a link last opened.
     pub clock_offset_ms: Option<i64>,
-    /// How long the peer last took to cosign a round or to acknowledge an envelope.
+    /// How long the peer last took to cosign a round or to acknowledge an envelope. Absent once it
+    /// no longer answers.
     pub lag_ms: Option<f64>,
 }
 
@@ -96,21 +103,13 @@ impl Context<'_> {
 }
 
 impl HubStatus {
-    pub(crate) fn collect(
-        context: &Context,
-        witness: &Witness,
-        broadcast: &Broadcast,
-        sessions: &Sessions,
-        relay: &Relay,
-    ) -> Self {
+    pub(crate) fn collect(context: &Context, components: &Components) -> Self {
+        let Components { witness, broadcast, sessions, relay, .. } = components;
         let group = context.federation.get_group(context.hub_id);
         let known_hubs: BTreeSet<_> = (context.links.list_peers().map(|peer| peer.hub))
             .chain(group.into_iter().flat_map(Group::members))
             .collect();
-        let peers = describe_peers(context, known_hubs.into_iter());
-        let cosigner_threshold = group.map_or(1, Group::threshold);
-        let connected_count =
-            peers.iter().filter(|peer| peer.is_cosigner && peer.is_connected).count();
+        let rounds = witness.report_rounds(context);
         Self {
             name: context.federation.format_hub_name(context.hub_id),
             id: context.hub_id,
@@ -120,12 +119,13 @@ impl HubStatus {
             federation_version: context.federation.version(),
             is_removed: group.is_none(),
             state: witness.status(),
+            findings: components.assess_health(context),
             groups: witness.list_groups(),
-            cosigner_threshold,
-            spare_cosigner_count: connected_count as i64 - cosigner_threshold as i64,
+            cosigner_threshold: rounds.threshold.into(),
+            spare_cosigner_count: rounds.count_spare_cosigners(),
             attached_agent_count: sessions.count_attached_agents(),
             node_link_count: sessions.count_node_links(),
-            peers,
+            peers: describe_peers(context, components, known_hubs.into_iter()),
             broadcast: broadcast.get_status(),
             relay: relay.counters,
             backlog: BacklogUsage::read(&context.io.store),
@@ -149,48 +149,38 @@ impl HubStatus {
     }
 
     pub fn describe_readiness(&self) -> String {
-        if self.is_removed {
-            return "removed from the federation".to_owned();
-        }
-        let state = match self.state {
-            WitnessStatus::Recovering => "recovering",
-            WitnessStatus::Unverifiable => "unverifiable",
-            WitnessStatus::Current if !self.is_ready() => "fetching recent rotations",
-            WitnessStatus::Current => "current",
-        };
-        let current_count = self.groups.iter().filter(|group| group.is_current).count();
-        format!("{state}, caught up in {current_count} of {} groups", self.groups.len())
+        self.findings.first().map(|finding| finding.message.clone()).unwrap_or_default()
     }
 }
 
 /// Describes those of `hubs` that are other members of the federation, ordered by name.
 pub(crate) fn describe_peers(
     context: &Context,
+    components: &Components,
     hubs: impl Iterator<Item = HubId>,
 ) -> Vec<PeerInfo> {
     let links: HashMap<_, _> = context.links.list_peers().map(|link| (link.hub, link)).collect();
-    let group = context.federation.get_group(context.hub_id);
+    let cosigners = BTreeMap::from_iter(components.witness.report_rounds(context).cosigners);
     let entries =
         hubs.filter(|hub| *hub != context.hub_id).filter_map(|hub| context.federation.get_hub(hub));
     let mut peers: Vec<_> = entries
         .map(|entry| {
-            let link = links.get(&entry.id);
+            let (link, cosigner_state) = (links.get(&entry.id), cosigners.get(&entry.id).copied());
+            let is_connected = link.is_some_and(|link| link.is_connected);
+            let lag = (context.measurements.peer_lags.get(&entry.id))
+                .filter(|_| is_connected && cosigner_state != Some(CosignerState::Unresponsive));
             PeerInfo {
                 name: entry.name.clone(),
                 id: entry.id,
                 operator: entry.operator.clone(),
                 address: entry.address.clone(),
-                is_cosigner: group.is_some_and(|group| group.contains(entry.id)),
+                is_cosigner: cosigner_state.is_some(),
+                cosigner_state,
                 is_cosigned: context.is_member_of(entry.id),
-                is_connected: link.is_some_and(|link| link.is_connected),
-                // Closing an idle link counts as the first failure.
-                is_unreachable: link.is_some_and(|link| link.failure_count > 1),
+                is_connected,
+                is_unreachable: components.health.is_unreachable(entry.id),
                 clock_offset_ms: link.and_then(|link| link.clock_offset_ms),
-                lag_ms: context
-                    .measurements
-                    .peer_lags
-                    .get(&entry.id)
-                    .map(|lag| lag.as_micros() as f64 / 1e3),
+                lag_ms: lag.map(|lag| lag.as_micros() as f64 / 1e3),
             }
         })
         .collect();

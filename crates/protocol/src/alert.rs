@@ -44,10 +44,14 @@ pub enum AlertKind {
     NoSpareCosigner,
     /// An invitation or another hub is over one of a hub's limits.
     LimitReached,
+    /// A hub's rounds do not complete.
+    RoundsFailing,
+    /// Two processes use one hub's key.
+    HubClone,
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Duplicity,
         Self::Clone,
         Self::Rollback,
@@ -56,6 +60,8 @@ impl AlertKind {
         Self::Unverifiable,
         Self::NoSpareCosigner,
         Self::LimitReached,
+        Self::RoundsFailing,
+        Self::HubClone,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -68,6 +74,35 @@ impl AlertKind {
             Self::Unverifiable => "unverifiable",
             Self::NoSpareCosigner => "no_spare_cosigner",
             Self::LimitReached => "limit_reached",
+            Self::RoundsFailing => "rounds_failing",
+            Self::HubClone => "hub_clone",
+        }
+    }
+
+    /// Says what an operator should do.
+    pub const fn describe_action(self) -> &'static str {
+        match self {
+            Self::Duplicity => {
+                "if the identifier is yours, replace it; see docs/runbooks/replace-a-frozen-identity.md"
+            }
+            Self::Clone => {
+                "stop the second process or revoke its invitation, then recover the agents; see \
+                 docs/runbooks/recover-agents.md"
+            }
+            Self::Rollback => "report it to that hub's operator and to the maintainers",
+            Self::Restored => {
+                "check that the node's restore was planned; see docs/runbooks/restore.md"
+            }
+            Self::Unconfirmed => "none: the agents rotate by themselves",
+            Self::Unverifiable | Self::NoSpareCosigner | Self::RoundsFailing => {
+                "run `zoweave doctor`, which names the cosigners and the cause"
+            }
+            Self::LimitReached => {
+                "stop the flood or raise the limit; see docs/runbooks/stop-a-flood.md"
+            }
+            Self::HubClone => {
+                "stop the other process; if it is not yours, see docs/runbooks/replace-a-stolen-hub-key.md"
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ use std::num::NonZeroU16;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use zoweave_hub::health::Severity;
 use zoweave_hub::server::{HubDirectory, NewHub, run_hub};
 use zoweave_hub::status::HubStatus;
 use zoweave_runtime::http::format_local_url;
@@ -209,6 +210,9 @@ fn format_status(status: &HubStatus) -> String {
             peer.clock_offset_ms.map(|offset| format!("{offset} ms")).unwrap_or_default(),
         ]
     });
-    let summary = format_table(summary.map(|(label, value)| [label.to_owned(), value]));
+    let problems = status.findings.iter().filter(|finding| finding.severity != Severity::Ok);
+    let problems = problems.map(|finding| ("problem", finding.message.clone()));
+    let rows = summary.into_iter().chain(problems);
+    let summary = format_table(rows.map(|(label, value)| [label.to_owned(), value]));
     format!("{summary}\n\n{}", format_rows(header, peers))
 }

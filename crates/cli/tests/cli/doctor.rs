@@ -83,6 +83,11 @@ async fn doctor_finds_problems_of_the_group() {
         process.start().unwrap();
         wait_for_finding(&federation, "hub-0", prefix, text).await;
     }
+    wait_for_finding(&federation, "node-0", "error quorum", "hub-2 rejects the hub's clock").await;
+    for hub in &federation.hubs[1..=2] {
+        fs::write(hub.process.directory().join("offset"), "0").unwrap();
+    }
+    federation.start().await.unwrap();
 
     for (stopped_hub, directory, prefix, text) in [
         (1, "hub-0", "warning reachability", "hub-1 does not answer"),

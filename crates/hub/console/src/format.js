@@ -1,4 +1,4 @@
-// Formats numbers and times.
+// Formats numbers, times and messages.
 
 export const NO_VALUE = "–";
 
@@ -43,4 +43,9 @@ export function formatDuration(milliseconds) {
 /** @param {number} timestamp Milliseconds since the Unix epoch. */
 export function formatTime(timestamp) {
   return DATE_TIME.format(timestamp);
+}
+
+/** @param {string} clause One of the hub's messages, which start in lower case. */
+export function formatSentence(clause) {
+  return `${clause.charAt(0).toUpperCase()}${clause.slice(1).replace(/`([^`]*)`/g, "“$1”")}.`;
 }

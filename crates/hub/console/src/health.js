@@ -1,6 +1,6 @@
-// Derives what an operator reads from the hub's status.
+// Labels for the findings and link states that the hub reports.
 
-/** @import { Label, Peer, Status } from "./types.js" */
+/** @import { Finding, Label, Peer, Status } from "./types.js" */
 
 /** @satisfies {Record<string, Label>} */
 export const LINK_LABELS = {
@@ -19,52 +19,25 @@ export function describeLink(peer) {
 }
 
 /**
- * @param {Status} status
- * @returns {Label & { advice?: string }}
+ * @param {Peer} peer
+ * @returns {Label}
  */
-export function assessHealth(status) {
-  if (status.is_removed) {
-    return {
-      text: "Removed",
-      tone: "error",
-      advice: "The federation no longer lists this hub. It signs nothing, and can be stopped.",
-    };
-  }
-  if (status.is_disk_full) {
-    return {
-      text: "Disk full",
-      tone: "error",
-      advice: "The hub stores no more envelopes. Free space on its data disk.",
-    };
-  }
-  if (status.state === "unverifiable") {
-    return {
-      text: "Unverifiable",
-      tone: "error",
-      advice: "Too few cosigners answered within recovery_timeout. Contact their operators.",
-    };
-  }
-  if (status.state === "recovering" || !status.broadcast.is_synchronized) {
-    return {
-      text: "Recovering",
-      tone: "warning",
-      advice:
-        "After a start or a restore, the hub confirms its key state with other hubs before it serves.",
-    };
-  }
-  if (status.spare_cosigner_count < 0) {
-    return {
-      text: "No quorum",
-      tone: "error",
-      advice: "Agents cannot attach, rotate or renew their notices until more cosigners connect.",
-    };
-  }
-  if (status.peers.some((peer) => peer.is_cosigner && !peer.is_connected)) {
-    return {
-      text: "Degraded",
-      tone: "warning",
-      advice: "A cosigner is unreachable. Rounds still complete.",
-    };
-  }
-  return { text: "Healthy", tone: "success" };
+export function describeCosigner({ cosigner_state }) {
+  if (cosigner_state === "signing") return { text: "Signing", tone: "success" };
+  if (cosigner_state === "unreachable") return LINK_LABELS.unreachable;
+  return {
+    text: cosigner_state === "unresponsive" ? "Not signing" : "Clock differs",
+    tone: "error",
+  };
+}
+
+/**
+ * Returns the findings that need an operator, errors first.
+ * @param {Status} status
+ * @returns {Finding[]}
+ */
+export function listProblems({ findings }) {
+  return ["error", "warning"].flatMap((severity) =>
+    findings.filter((finding) => finding.severity === severity),
+  );
 }

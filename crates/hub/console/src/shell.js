@@ -1,12 +1,12 @@
 // The navigation and the page header around every view.
 
-/** @import { Child, Status, View } from "./types.js" */
+/** @import { Child, Finding, Status, Tone, View } from "./types.js" */
 /** @import { IconName } from "./components.js" */
 import { setToken } from "./api.js";
 import { renderBadge, renderBanner, renderIcon } from "./components.js";
 import { html } from "./dom.js";
-import { formatCount, formatTime } from "./format.js";
-import { assessHealth } from "./health.js";
+import { formatCount, formatSentence, formatTime } from "./format.js";
+import { listProblems } from "./health.js";
 import { agentView } from "./views/agent.js";
 import { agentsView } from "./views/agents.js";
 import { alertsView } from "./views/alerts.js";
@@ -27,6 +27,9 @@ const SECTIONS = [
   ["duplicity", duplicityView],
 ];
 
+/** @type {Record<Finding["severity"], Tone>} */
+const TONES = { ok: "success", warning: "warning", error: "error" };
+
 /** @param {string} name */
 export function findView(name) {
   if (name === "agent") return agentView;
@@ -40,15 +43,18 @@ export function findView(name) {
  * @param {Child[]} content
  */
 export function renderShell(view, status, failure, content) {
-  /** @type {ReturnType<typeof assessHealth>} */
-  const health =
+  /** @type {Finding[]} */
+  const problems =
     status && failure === null
-      ? assessHealth(status)
-      : {
-          text: "Disconnected",
-          tone: "error",
-          advice: `The hub does not answer (${failure}). Retrying.${status ? ` This page shows its state at ${formatTime(status.time)}.` : ""}`,
-        };
+      ? listProblems(status)
+      : [
+          {
+            title: "Disconnected",
+            severity: "error",
+            message: `the hub does not answer (${failure}). Retrying`,
+            remedy: status ? `this page shows its state at ${formatTime(status.time)}` : null,
+          },
+        ];
   return html(
     "div.shell",
     {},
@@ -60,12 +66,23 @@ export function renderShell(view, status, failure, content) {
         "header.page-header",
         {},
         html("div", {}, html("h1", {}, view.title), html("p.muted", {}, view.description)),
-        renderBadge(health),
+        renderBadge({
+          text: problems[0]?.title ?? "Healthy",
+          tone: TONES[problems[0]?.severity ?? "ok"],
+        }),
       ),
       html(
         "div.notices",
         {},
-        health.advice !== undefined && renderBanner(health.tone, health.text, health.advice),
+        ...problems.map(({ severity, title, message, remedy }) =>
+          renderBanner(
+            TONES[severity],
+            title,
+            formatSentence(message),
+            " ",
+            remedy && formatSentence(remedy),
+          ),
+        ),
       ),
       html("div.content", { id: view.title, class: failure !== null && "stale" }, ...content),
     ),

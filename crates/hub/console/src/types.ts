@@ -15,6 +15,7 @@ export interface Peer {
   operator: string;
   address: string;
   is_cosigner: boolean;
+  cosigner_state: "signing" | "unreachable" | "unresponsive" | { clock_mismatch: object } | null;
   is_cosigned: boolean;
   is_connected: boolean;
   is_unreachable: boolean;
@@ -32,6 +33,13 @@ export interface Group {
   recovered_event_count: number;
 }
 
+export interface Finding {
+  severity: "ok" | "warning" | "error";
+  title: string;
+  message: string;
+  remedy: string | null;
+}
+
 export interface Status {
   name: string;
   id: string;
@@ -40,6 +48,7 @@ export interface Status {
   time: number;
   federation_version: number;
   state: "recovering" | "unverifiable" | "current";
+  findings: Finding[];
   groups: [Group, ...Group[]];
   cosigner_threshold: number;
   spare_cosigner_count: number;
@@ -55,8 +64,6 @@ export interface Status {
   };
   backlog: { total: Usage; queued_for_peers: [string, Usage][] };
   alert_count: number;
-  is_removed: boolean;
-  is_disk_full: boolean;
   timing: { relay_latency: Histogram; round_latency: Histogram };
   driver: { commit_latency: Histogram };
 }

@@ -10,6 +10,14 @@ pub(super) fn build_metrics(config: &CommonConfig, status: &HubStatus) -> Metric
     let mut metrics = Metrics::new(config, &status.driver, &status.alerts);
     metrics.add_gauge("ready", "1 if /readyz succeeds", status.is_ready());
     metrics.add_gauge("federation_version", "The version in force", status.federation_version);
+    let severities =
+        status.findings.iter().map(|finding| (&finding.check, finding.severity as u64));
+    metrics.add_gauges(
+        "hub_health",
+        "0 for ok, 1 for a warning, 2 for an error",
+        "check",
+        severities,
+    );
     let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
     metrics.add_gauge("hub_connected_peers", "Open links to other hubs", connected_count);
     metrics.add_gauge("hub_node_links", "Open links from nodes", status.node_link_count);
@@ -27,7 +35,7 @@ fn add_witness_metrics(metrics: &mut Metrics, status: &HubStatus) {
     metrics.add_gauge("hub_agents", "Agents whose home is this hub", groups[0].agent_count);
     metrics.add_gauge(
         "hub_spare_cosigners",
-        "Connected cosigners beyond those that a round needs",
+        "Signing cosigners beyond those that a round needs; negative while rounds fail",
         status.spare_cosigner_count,
     );
     let recovering_count = groups.iter().filter(|group| !group.is_current).count();

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
+use zoweave_protocol::wire::federation::RoundReport;
 use zoweave_protocol::{AgentId, HubId, InvitationId, Notice, OwnerTag, Tip};
 
 use super::replica::Replica;
@@ -89,6 +90,10 @@ impl Witness {
     /// Whether entries wait, and no round has completed for a second longer than the fastest took.
     pub fn is_stalled(&self) -> bool {
         self.own.role.progress.is_stalled()
+    }
+
+    pub fn report_rounds(&self, context: &Context) -> RoundReport {
+        self.own.role.progress.report_rounds(context, &self.own.replica.group)
     }
 
     /// Lists the hub's own group, and then the others by home hub.

@@ -1,5 +1,7 @@
 //! Distribution of the federation file. docs/protocol/federation.md has the rules.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::federation::FederationFile;
@@ -25,7 +27,7 @@ pub enum FederationFrame {
     Report(FederationReport),
 }
 
-/// What maintainers need to know from a hub before they publish the next version.
+/// A hub's public state, for maintainers before they publish the next version, and for `doctor`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FederationReport {
     pub version: u32,
@@ -33,6 +35,7 @@ pub struct FederationReport {
     pub digest: Digest,
     /// The groups in which the hub is current.
     pub groups: Vec<GroupReport>,
+    pub rounds: RoundReport,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,4 +45,60 @@ pub struct GroupReport {
     pub is_settled: bool,
     /// Whether some agent that is neither retired nor duplicitous has its home in the group.
     pub has_agents: bool,
+}
+
+/// How the cosigners of a hub have answered its latest rounds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RoundReport {
+    pub cosigners: Vec<(HubId, CosignerState)>,
+    /// How many cosignatures a round needs.
+    pub threshold: u8,
+    /// Whether agents have waited for a round for seconds, and no round has completed.
+    pub is_stalled: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CosignerState {
+    Signing,
+    Unreachable,
+    /// The link is open, and proposals get no answer.
+    Unresponsive,
+    /// `is_ahead` is set if the cosigner's clock is ahead of the home hub's.
+    ClockMismatch {
+        is_ahead: bool,
+        offset_ms: u64,
+    },
+}
+
+impl RoundReport {
+    pub fn count_signing_cosigners(&self) -> usize {
+        self.cosigners.iter().filter(|(_, state)| *state == CosignerState::Signing).count()
+    }
+
+    /// Returns how many more cosigners may fail. It is negative if rounds do not complete.
+    pub fn count_spare_cosigners(&self) -> i64 {
+        let spare_count = self.count_signing_cosigners() as i64 - i64::from(self.threshold);
+        if self.is_stalled { spare_count.min(-1) } else { spare_count }
+    }
+}
+
+/// Completes a sentence whose subject is the cosigner.
+impl fmt::Display for CosignerState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Signing => formatter.write_str("signs"),
+            Self::Unreachable => formatter.write_str("is unreachable"),
+            Self::Unresponsive => formatter
+                .write_str("is connected but does not sign (recovering, paused or overloaded)"),
+            Self::ClockMismatch { is_ahead, offset_ms } => {
+                let direction = if *is_ahead { "behind" } else { "ahead of" };
+                let seconds = *offset_ms as f64 / 1e3;
+                write!(
+                    formatter,
+                    "rejects the hub's clock, which is {seconds:.0} s {direction} its own"
+                )
+            }
+        }
+    }
 }

@@ -51,6 +51,7 @@ define_frame! {
     Relay(RelayFrame),
     Federation(FederationFrame),
     Directory(DirectoryFrame),
+    DuplicateHub(DuplicateHub),
 }
 
 impl Frame {
@@ -80,6 +81,12 @@ pub struct Hello {
     pub federation_version: u32,
     /// The sender's wall clock, for diagnosing clock skew.
     pub sent_at: Timestamp,
+}
+
+/// From a cosigner to a hub: `other_process` runs with the receiver's key at the same time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DuplicateHub {
+    pub other_process: ProcessId,
 }
 
 /// Says why the sender is about to close the link.

@@ -29,12 +29,12 @@ impl LatencyHistogram {
         self.sum_microseconds as f64 / 1e6
     }
 
-    /// Returns each bucket's upper bound in seconds, and its count. The last bound is `f64::MAX`.
+    /// Returns each bucket's upper bound in seconds, and its count. The last bound is infinite.
     pub(super) fn list_buckets(&self) -> [(f64, u64); BUCKET_COUNT] {
         let mut buckets = std::array::from_fn(|index| {
             ((FIRST_BOUND_MICROSECONDS << index) as f64 / 1e6, self.bucket_counts[index])
         });
-        buckets[BUCKET_COUNT - 1].0 = f64::MAX;
+        buckets[BUCKET_COUNT - 1].0 = f64::INFINITY;
         buckets
     }
 }
@@ -52,8 +52,8 @@ mod tests {
             (1024, 0.001_024),
             (1025, 0.002_048),
             (8_388_608, 8.388_608),
-            (8_388_609, f64::MAX),
-            (u64::MAX, f64::MAX),
+            (8_388_609, f64::INFINITY),
+            (u64::MAX, f64::INFINITY),
         ] {
             let mut histogram = LatencyHistogram::default();
             histogram.record_duration(Duration::from_micros(microseconds));

@@ -103,7 +103,11 @@ impl Simulation {
         );
         let federation = Federation::new(file).expect("hub_count is at least 2");
         let hubs = keys.iter().enumerate().map(|(hub, key)| {
-            let config = HubConfig { settings, ..HubConfig::new(key.clone(), federation.clone()) };
+            let config = HubConfig {
+                settings,
+                health_check_interval: Duration::from_mins(1),
+                ..HubConfig::new(key.clone(), federation.clone())
+            };
             Process::new(Host::Hub(hub), Some(key.public_key()), config)
         });
         let mut simulation = Self {

@@ -4,6 +4,7 @@ mod conditions;
 mod counterexamples;
 mod federation_changes;
 mod former_cosigners;
+mod health;
 mod identity;
 mod keys;
 mod limits;

@@ -40,17 +40,10 @@ async fn check_process(report: &mut Report, admin: &AdminClient) {
             );
         }
     };
-    let message = format!("the hub is {}", status.describe_readiness());
-    let remedy = "follow `zoweave hub status --wait`; a group needs its other members to catch up";
-    if status.is_current_in_all_groups() {
-        report.add_success("process", message);
-    } else if status.is_ready() {
-        report.add_warning("process", message, remedy);
-    } else {
-        report.add_error("process", message, remedy);
-    }
+    status.findings.into_iter().for_each(|finding| report.add_hub_finding(finding));
     for (kind, time) in status.alerts.last_raised_at {
         let message = format!("the hub raised the alert {} at {time}", kind.as_str());
-        report.add_warning("alerts", message, "read it with `zoweave hub alerts`");
+        let remedy = format!("read it with `zoweave hub alerts`; {}", kind.describe_action());
+        report.add_warning("alerts", message, &remedy);
     }
 }

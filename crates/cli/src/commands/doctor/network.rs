@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
+use zoweave_hub::health::assess_quorum;
 use zoweave_protocol::{Federation, Frame, Group, HubEntry, HubId, Timestamp};
 use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::federation::FederationClient;
@@ -40,7 +41,10 @@ pub async fn check_group(
             format!("{} and all its cosigners answer", members[0].name),
         );
     }
-    check_quorum(report, group, clock_offsets.iter().filter(|(hub, _)| hub.id != home).count());
+    if !report.has_check("quorum") {
+        let reachable = Vec::from_iter(clock_offsets.iter().map(|(hub, _)| *hub));
+        check_quorum(report, &federation, group, &reachable).await;
+    }
     check_clocks(report, &clock_offsets, config.settings.max_clock_skew);
 }
 
@@ -94,21 +98,27 @@ fn report_unreachable(report: &mut Report, hub: &HubEntry, home: HubId, error: a
     }
 }
 
-fn check_quorum(report: &mut Report, group: &Group, reachable_count: usize) {
-    let (cosigner_count, threshold) = (group.cosigners.len(), group.threshold());
-    let message = format!(
-        "{reachable_count} of {cosigner_count} cosigners answer, and a round needs {threshold}"
-    );
-    let remedy = if reachable_count == cosigner_count {
-        "ask the maintainers for more cosigners, since one failure would stop all rounds"
-    } else {
-        "get the unreachable cosigners running, or ask the maintainers to replace them"
-    };
-    match reachable_count.cmp(&threshold) {
-        std::cmp::Ordering::Greater => report.add_success("quorum", message),
-        std::cmp::Ordering::Equal => report.add_warning("quorum", message, remedy),
-        std::cmp::Ordering::Less => report.add_error("quorum", message, remedy),
+/// Only the home hub knows whether its rounds complete: a cosigner can accept a link and not sign.
+async fn check_quorum(
+    report: &mut Report,
+    federation: &Federation,
+    group: &Group,
+    reachable: &[&HubEntry],
+) {
+    let fetch_report =
+        async |home| Ok(FederationClient::connect(home).await?.fetch_report().await?);
+    if let Some(home) = reachable.iter().find(|hub| hub.id == group.home)
+        && let Ok(hub_report) = run_probe(fetch_report(home)).await
+    {
+        return report.add_hub_finding(assess_quorum(&hub_report.rounds, federation));
     }
+    let message = format!(
+        "the home hub reports no rounds; {} of its {} cosigners answer, and a round needs {}",
+        reachable.iter().filter(|hub| hub.id != group.home).count(),
+        group.cosigners.len(),
+        group.threshold(),
+    );
+    report.add_error("quorum", message, "get the home hub and enough of its cosigners running");
 }
 
 /// Blames this host if at least half of the hubs disagree with it.

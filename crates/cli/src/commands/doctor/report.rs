@@ -3,17 +3,10 @@
 use std::fmt::{self, Display};
 
 use serde::Serialize;
+use zoweave_hub::health;
+pub use zoweave_hub::health::Severity;
 
 use crate::output::escape_text;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Severity {
-    Ok,
-    /// The process works, but with less safety or redundancy than it should have.
-    Warning,
-    Error,
-}
 
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
@@ -22,23 +15,32 @@ pub struct Report {
 
 #[derive(Debug, Serialize)]
 struct Finding {
-    check: &'static str,
+    check: String,
     severity: Severity,
     message: String,
     remedy: Option<String>,
 }
 
 impl Report {
-    pub fn add_success(&mut self, check: &'static str, message: impl Display) {
+    pub fn add_success(&mut self, check: &str, message: impl Display) {
         self.add_finding(check, Severity::Ok, message, None);
     }
 
-    pub fn add_warning(&mut self, check: &'static str, message: impl Display, remedy: &str) {
+    pub fn add_warning(&mut self, check: &str, message: impl Display, remedy: &str) {
         self.add_finding(check, Severity::Warning, message, Some(remedy));
     }
 
-    pub fn add_error(&mut self, check: &'static str, message: impl Display, remedy: &str) {
+    pub fn add_error(&mut self, check: &str, message: impl Display, remedy: &str) {
         self.add_finding(check, Severity::Error, message, Some(remedy));
+    }
+
+    pub fn add_hub_finding(&mut self, finding: health::Finding) {
+        let health::Finding { check, severity, message, remedy, .. } = finding;
+        self.findings.push(Finding { check, severity, message, remedy });
+    }
+
+    pub fn has_check(&self, check: &str) -> bool {
+        self.findings.iter().any(|finding| finding.check == check)
     }
 
     pub fn count_findings(&self, severity: Severity) -> usize {
@@ -47,13 +49,13 @@ impl Report {
 
     fn add_finding(
         &mut self,
-        check: &'static str,
+        check: &str,
         severity: Severity,
         message: impl Display,
         remedy: Option<&str>,
     ) {
         let (message, remedy) = (format!("{message:#}"), remedy.map(str::to_owned));
-        self.findings.push(Finding { check, severity, message, remedy });
+        self.findings.push(Finding { check: check.to_owned(), severity, message, remedy });
     }
 }
 

@@ -8,7 +8,7 @@ import {
 } from "../components.js";
 import { html } from "../dom.js";
 import { formatCount, formatDuration, formatQuantity } from "../format.js";
-import { describeLink } from "../health.js";
+import { describeCosigner } from "../health.js";
 
 /** @type {View} */
 export const groupsView = {
@@ -45,11 +45,11 @@ export const groupsView = {
  */
 export function describeSpareFailures({ peers, spare_cosigner_count, cosigner_threshold }) {
   const cosignerCount = peers.filter((peer) => peer.is_cosigner).length;
-  const connectedCount = spare_cosigner_count + cosigner_threshold;
+  const signingCount = peers.filter((peer) => peer.cosigner_state === "signing").length;
   return [
     "Spare failures",
     spare_cosigner_count < 0 ? "No quorum" : String(spare_cosigner_count),
-    `${connectedCount} of ${cosignerCount} cosigners, ${cosigner_threshold} needed`,
+    `${signingCount} of ${cosignerCount} cosigners sign, ${cosigner_threshold} needed`,
   ];
 }
 
@@ -63,7 +63,7 @@ export function renderCosigners({ peers }) {
       [
         ["Hub", (peer) => peer.name, "name"],
         ["Operator", (peer) => peer.operator, "muted"],
-        ["Link", (peer) => renderIndicator(describeLink(peer))],
+        ["State", (peer) => renderIndicator(describeCosigner(peer))],
         ["Lag", (peer) => formatDuration(peer.lag_ms), "numeric"],
       ],
     ),

@@ -1,7 +1,6 @@
 //! The home hub's bounded waits. Their end changes what the hub reports, never what it signs.
 
 use std::ops::Bound;
-use std::time::Duration;
 
 use humantime::format_duration;
 use zoweave_protocol::{AgentId, AlertKind, Group, Instant};
@@ -10,17 +9,12 @@ use crate::Context;
 use crate::witness::budget::Budget;
 use crate::witness::replica::Replica;
 
-/// A cosigner that is unreachable at two checks in a row is more than restarting.
-const COSIGNER_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 const ENTRIES_PER_SCAN_STEP: usize = 1024;
 
 pub(super) struct Alerts {
     /// When `withheld` turns into `unverifiable`. Absent once it has.
     recovery_deadline: Option<Instant>,
     agent_scan: Option<AgentScan>,
-    cosigner_check_at: Instant,
-    /// How many checks in a row have found no cosigner to spare.
-    failed_check_count: u32,
 }
 
 /// A pass over all agents that reports those that are still withheld.
@@ -31,12 +25,7 @@ struct AgentScan {
 
 impl Alerts {
     pub fn new(context: &Context) -> Self {
-        Self {
-            recovery_deadline: Some(compute_recovery_deadline(context)),
-            agent_scan: None,
-            cosigner_check_at: context.io.now.monotonic + COSIGNER_CHECK_INTERVAL,
-            failed_check_count: 0,
-        }
+        Self { recovery_deadline: Some(compute_recovery_deadline(context)), agent_scan: None }
     }
 
     pub fn is_overdue(&self) -> bool {
@@ -76,33 +65,11 @@ impl Alerts {
             budget.charge_rows(ENTRIES_PER_SCAN_STEP);
             self.agent_scan = scan.scan_next_entries(context, replica);
         }
-        if self.cosigner_check_at <= now {
-            self.cosigner_check_at = now + COSIGNER_CHECK_INTERVAL;
-            self.check_cosigners(context, &replica.group);
-        }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let scan_time = self.agent_scan.as_ref().map(|scan| scan.start_at);
-        [self.recovery_deadline, scan_time, Some(self.cosigner_check_at)]
-            .into_iter()
-            .flatten()
-            .min()
-    }
-
-    fn check_cosigners(&mut self, context: &mut Context, group: &Group) {
-        let unreachable = list_unreachable_cosigners(context, group);
-        let (reachable_count, threshold) =
-            (group.cosigners.len() - unreachable.len(), group.threshold());
-        let is_healthy = unreachable.is_empty() || reachable_count > threshold;
-        self.failed_check_count = if is_healthy { 0 } else { self.failed_check_count + 1 };
-        if self.failed_check_count == 2 {
-            let detail = format!(
-                "{reachable_count} cosigners are reachable and a round needs {threshold}; \
-                 unreachable: {unreachable:?}"
-            );
-            context.raise_alert(AlertKind::NoSpareCosigner, None, detail);
-        }
+        self.recovery_deadline.into_iter().chain(scan_time).min()
     }
 }
 

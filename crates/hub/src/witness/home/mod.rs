@@ -13,6 +13,7 @@ mod rounds;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::notice::EntrySet;
+use zoweave_protocol::wire::federation::CosignerState;
 use zoweave_protocol::wire::group::{GroupBody, GroupCounters, GroupReply};
 use zoweave_protocol::{AgentId, HubId, Instant, Notice};
 
@@ -40,6 +41,8 @@ pub(super) struct Home {
     /// Whether the hub has caught up under the group's latest version. No round starts otherwise.
     is_caught_up: bool,
     rounds: Rounds,
+    /// When an empty round tests the cosigners, unless another round starts first.
+    test_round_at: Instant,
     /// Only in memory, so that a restore cannot bring back a notice for an old tip.
     notices: HashMap<AgentId, Notice>,
     alerts: Alerts,
@@ -56,6 +59,7 @@ impl Home {
             current_agents: HashSet::default(),
             is_caught_up: false,
             rounds: Rounds::default(),
+            test_round_at: Instant::default(),
             notices: HashMap::default(),
             alerts: Alerts::new(context),
             progress: RoundProgress::default(),
@@ -145,7 +149,9 @@ impl Home {
     ) {
         let round = self.rounds.get_round(round_id);
         let latency = context.io.now.monotonic.duration_since(round.started_at);
-        context.measurements.timing.round_latency.record_duration(latency);
+        if !approved.is_empty() {
+            context.measurements.timing.round_latency.record_duration(latency);
+        }
         self.progress.record_completion(latency);
         let (mut witnessed, mut notified) = (EntrySet::default(), EntrySet::default());
         let mut receipted_entries = Vec::new();
@@ -197,6 +203,11 @@ impl Home {
                 break;
             }
         }
+    }
+
+    fn next_test_round_time(&self) -> Option<Instant> {
+        (self.has_start_number && self.is_caught_up && self.rounds.is_idle())
+            .then_some(self.test_round_at)
     }
 
     fn become_current(&mut self, context: &mut Context, replica: &Replica) {
@@ -260,10 +271,12 @@ impl Role for Home {
                 if let Some(started_at) = self.rounds.get_start_time(round_id) {
                     context.record_peer_lag(peer, started_at);
                 }
+                self.progress.record_answer(peer, CosignerState::Signing);
                 self.rounds.add_cosignature(&replica.group, round_id, peer, signature);
             }
             GroupBody::Reply(GroupReply::ClockMismatch { cosigner_time }) => {
                 context.measurements.timing.clock_rejection_count += 1;
+                self.progress.record_clock_mismatch(context, peer, cosigner_time);
                 self.rounds.handle_clock_mismatch(
                     context,
                     &replica.group,
@@ -278,6 +291,8 @@ impl Role for Home {
 
     fn handle_connect(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
         self.rounds.resend_proposals(context, &replica.group, peer);
+        self.progress.discard_answer(peer);
+        self.test_round_at = context.io.now.monotonic;
     }
 
     fn handle_group_change(&mut self, context: &Context) {
@@ -315,22 +330,31 @@ impl Role for Home {
                 break;
             }
         }
-        self.rounds.expire_rounds(context.io.now.monotonic);
+        let now = context.io.now.monotonic;
+        self.rounds.expire_rounds(now);
+        let last_round_id = self.rounds.last_round_id();
         if self.has_start_number && self.is_caught_up && !self.is_current {
             self.become_current(context, replica);
+        } else if self.next_test_round_time().is_some_and(|time| time <= now) {
+            self.rounds.start_empty_round(context, replica);
         } else if self.has_start_number {
             self.start_due_rounds(context, replica, budget);
         } else if self.counters.is_some() {
             self.rounds.start_empty_round(context, replica);
         }
+        if self.rounds.last_round_id() != last_round_id {
+            self.progress.record_proposal(now);
+            self.test_round_at = now + context.config.health_check_interval;
+        }
         self.alerts.flush(context, replica, budget, self.is_current);
-        self.progress.detect_stall(context.io.now.monotonic, self.count_proposals() > 0);
+        self.progress.detect_stall(now, self.count_proposals() > 0);
     }
 
     fn next_timeout(&self) -> Option<Instant> {
         let next_round = self.rounds.next_start_time().filter(|_| self.has_start_number);
         [
             next_round,
+            self.next_test_round_time(),
             self.rounds.next_deadline(),
             self.alerts.next_timeout(),
             self.progress.next_timeout(),

@@ -1,11 +1,18 @@
-//! How fast the home hub's rounds complete, for the flow control of routine rotations.
+//! Whether and how fast the home hub's rounds complete, for its health and for the flow control of
+//! routine rotations.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use zoweave_protocol::Instant;
+use zoweave_protocol::wire::federation::{CosignerState, RoundReport};
+use zoweave_protocol::{Group, HubId, Instant, Timestamp};
+
+use crate::Context;
 
 /// Two round trips between continents fit. A slower round has waited for a cosigner to return.
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
+/// Operators are told of a longer wait. A burst of load causes shorter ones.
+const ANSWER_TIMEOUT: Duration = MAX_ROUND_DURATION.saturating_mul(3);
 
 #[derive(Default)]
 pub(in crate::witness) struct RoundProgress {
@@ -13,6 +20,14 @@ pub(in crate::witness) struct RoundProgress {
     /// Since when entries have waited without any round completing.
     waiting_since: Option<Instant>,
     is_stalled: bool,
+    /// Each cosigner's latest answer on its current link.
+    answers: BTreeMap<HubId, CosignerAnswer>,
+}
+
+struct CosignerAnswer {
+    state: CosignerState,
+    /// The start of the first round after the answer.
+    next_proposed_at: Option<Instant>,
 }
 
 impl RoundProgress {
@@ -22,6 +37,50 @@ impl RoundProgress {
 
     pub fn is_stalled(&self) -> bool {
         self.is_stalled
+    }
+
+    pub fn report_rounds(&self, context: &Context, group: &Group) -> RoundReport {
+        let is_overdue = |since: Instant| since + ANSWER_TIMEOUT <= context.io.now.monotonic;
+        let get_state = |cosigner| match self.answers.get(&cosigner) {
+            _ if context.links.get_outbound_link(cosigner).is_none() => CosignerState::Unreachable,
+            Some(answer) if !answer.next_proposed_at.is_some_and(is_overdue) => answer.state,
+            _ => CosignerState::Unresponsive,
+        };
+        RoundReport {
+            cosigners: group.cosigners.iter().map(|&hub| (hub, get_state(hub))).collect(),
+            threshold: group.threshold() as u8,
+            is_stalled: self.waiting_since.is_some_and(is_overdue),
+        }
+    }
+
+    pub(super) fn record_proposal(&mut self, now: Instant) {
+        for answer in self.answers.values_mut() {
+            answer.next_proposed_at.get_or_insert(now);
+        }
+    }
+
+    pub(super) fn record_answer(&mut self, cosigner: HubId, state: CosignerState) {
+        self.answers.insert(cosigner, CosignerAnswer { state, next_proposed_at: None });
+    }
+
+    /// Ignores the rejection of a round that aged while `cosigner` was paused.
+    pub(super) fn record_clock_mismatch(
+        &mut self,
+        context: &Context,
+        cosigner: HubId,
+        cosigner_time: Timestamp,
+    ) {
+        let now = context.io.now.wall;
+        let (is_ahead, offset) = (cosigner_time > now, now.abs_diff(cosigner_time));
+        if offset > context.config.settings.max_clock_skew / 2 {
+            let offset_ms = offset.as_millis() as u64;
+            self.record_answer(cosigner, CosignerState::ClockMismatch { is_ahead, offset_ms });
+        }
+    }
+
+    /// A new link can lead to a new process, which has not caught up.
+    pub(super) fn discard_answer(&mut self, cosigner: HubId) {
+        self.answers.remove(&cosigner);
     }
 
     pub(super) fn record_completion(&mut self, duration: Duration) {

@@ -57,6 +57,15 @@ impl Rounds {
         self.first_sequence_numbers.len() + self.open_entries.len()
     }
 
+    /// Whether no round is open and no agent waits for one.
+    pub fn is_idle(&self) -> bool {
+        self.rounds.is_empty() && self.first_sequence_numbers.is_empty()
+    }
+
+    pub fn last_round_id(&self) -> u64 {
+        self.last_round_id
+    }
+
     pub fn contains_agent(&self, agent: AgentId) -> bool {
         self.first_sequence_numbers.contains_key(&agent) || self.find_open_entry(agent).is_some()
     }
@@ -190,8 +199,6 @@ impl Rounds {
             // The clocks agree, and the round aged while the cosigner was unavailable.
             self.deadlines.set_if_earlier(round_id, now.monotonic);
         } else if round.clock_mismatches.len() == group.read_quorum() {
-            let offset = humantime::format_duration(offset);
-            tracing::warn!(%cosigner, %offset, ?max_clock_skew, "cosigners reject this hub's clock");
             self.deadlines.set_if_earlier(round_id, round.started_at + CLOCK_RETRY_DELAY);
         }
     }

@@ -75,7 +75,9 @@ impl Network {
         let federation = Federation::new(file).unwrap();
         let mut network = Self::new();
         for index in 0..hub_count {
-            network.add_hub(HubConfig::new(get_hub_key(index), federation.clone()));
+            // The tests count frames and bytes. The simulator's tests cover the health checks' rounds.
+            let config = HubConfig::new(get_hub_key(index), federation.clone());
+            network.add_hub(HubConfig { health_check_interval: Duration::from_hours(1), ..config });
             network.start_hub(index);
         }
         network.run_until_settled();

@@ -225,13 +225,22 @@ impl Network {
     fn deliver_next(&mut self) {
         let (_, (hub, link), delivery) = self.in_transit.pop_front().expect("a delivery is due");
         self.run_components(hub, |witness, updates, context| match delivery {
-            Delivery::Opened(peer) => context.handle_link_opened(link, Some(peer.public_key())),
+            Delivery::Opened(peer) => {
+                updates.handle_link_opened(context, link, Some(peer.public_key()));
+                context.handle_link_opened(link, Some(peer.public_key()));
+            }
             Delivery::Closed => context.handle_link_closed(link),
             Delivery::Frame(_) if context.links.get_role(link).is_none() => {}
             Delivery::Frame(frame) => match *frame {
                 Frame::Hello(hello) => {
                     context.handle_hello(link, hello);
-                    updates.handle_peer_version(context, link, hello.federation_version);
+                    updates.handle_hello(
+                        context,
+                        witness,
+                        &mut Default::default(),
+                        link,
+                        hello.federation_version,
+                    );
                 }
                 Frame::Federation(frame) => {
                     updates.handle_frame(context, witness, &mut Default::default(), link, frame)

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
+use zoweave_protocol::Settings;
 use zoweave_protocol::key_log::{KeyEvent, MergeOutcome, RotationKind};
 use zoweave_protocol::mutation::Rule;
 use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest};
-use zoweave_protocol::{AlertKind, Settings};
 
 use super::assert_rule_is_needed;
 use super::cluster::{ALL_HUBS, TestAgent};
@@ -50,7 +50,6 @@ fn round_needs_three_cosigners_and_completes_when_the_third_returns() {
     network.rotate_agent(&mut agent);
     network.run_for(Duration::from_mins(3));
     assert_eq!(network.get_notice_tip(0, agent.id), None);
-    assert_eq!(network.list_alerts(0, AlertKind::NoSpareCosigner), [None]);
 
     [4, 5].into_iter().for_each(|hub| network.start_hub(hub));
     network.run_until_settled();

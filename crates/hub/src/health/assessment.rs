@@ -1,0 +1,111 @@
+//! The checks of a running hub. To add one, define its conditions, write a method that returns a
+//! [`CheckResult`], and list it in [`Assessor::assess_health`] and in docs/monitoring.md.
+
+use zoweave_protocol::AlertKind;
+
+use super::{CheckResult, Condition, DuplicateDetector, Finding, assess_quorum};
+use crate::Context;
+use crate::broadcast::Broadcast;
+use crate::relay::BacklogUsage;
+use crate::witness::{Witness, WitnessStatus};
+
+/// Keeps a message short in a federation of 1,000 hubs.
+const MAX_NAMED_PEER_COUNT: usize = 10;
+
+const CATCH_UP_REMEDY: &str =
+    "follow `zoweave hub status --wait`; a group needs its other members to catch up";
+
+const REMOVED: Condition =
+    Condition::error("Removed", "move its agents with `zoweave agent move`, and stop the hub");
+const RECOVERING: Condition = Condition::error("Recovering", CATCH_UP_REMEDY);
+const UNVERIFIABLE: Condition = Condition::error(
+    "Unverifiable",
+    "contact the cosigners' operators, since too few answered within recovery_timeout",
+);
+const CATCHING_UP: Condition = Condition::warning("Catching up", CATCH_UP_REMEDY);
+const DISK_FULL: Condition = Condition::error(
+    "Disk full",
+    "free space or enlarge the disk; never delete files in data_directory",
+);
+const MAIL_DELAYED: Condition = Condition::warning(
+    "Mail delayed",
+    "check this host's network, then contact the operators of these hubs",
+);
+const RUNS_TWICE: Condition = Condition::error("Runs twice", AlertKind::HubClone.describe_action())
+    .with_alerts(&[AlertKind::HubClone]);
+
+pub(crate) struct Assessor<'a> {
+    pub context: &'a Context<'a>,
+    pub witness: &'a Witness,
+    pub broadcast: &'a Broadcast,
+    pub duplicates: &'a DuplicateDetector,
+}
+
+impl Assessor<'_> {
+    /// Returns one finding per check.
+    pub fn assess_health(&self) -> Vec<Finding> {
+        let rounds = self.witness.report_rounds(self.context);
+        vec![
+            Finding::new("process", self.check_process()),
+            assess_quorum(&rounds, self.context.federation),
+            Finding::new("hub_key", self.check_hub_key()),
+            Finding::new("storage", self.check_storage()),
+            Finding::new("peers", self.check_peers()),
+        ]
+    }
+
+    fn check_process(&self) -> CheckResult {
+        if self.context.federation.get_hub(self.context.hub_id).is_none() {
+            return (Some(REMOVED), "removed from the federation".to_owned());
+        }
+        let groups = self.witness.list_groups();
+        let current_count = groups.iter().filter(|group| group.is_current).count();
+        let (condition, state) = match self.witness.status() {
+            WitnessStatus::Recovering => (Some(RECOVERING), "recovering"),
+            WitnessStatus::Unverifiable => (Some(UNVERIFIABLE), "unverifiable"),
+            WitnessStatus::Current if !self.broadcast.get_status().is_synchronized => {
+                (Some(RECOVERING), "fetching recent rotations")
+            }
+            WitnessStatus::Current => {
+                ((current_count < groups.len()).then_some(CATCHING_UP), "current")
+            }
+        };
+        (condition, format!("{state}, caught up in {current_count} of {} groups", groups.len()))
+    }
+
+    fn check_hub_key(&self) -> CheckResult {
+        match self.duplicates.find_other_process(self.context) {
+            Some(other_process) => {
+                let own_process = self.context.process_id;
+                let message = format!(
+                    "cosigners report that process {other_process} uses this hub's key beside \
+                     this process, {own_process}"
+                );
+                (Some(RUNS_TWICE), message)
+            }
+            None => (None, "cosigners report no other process with this hub's key".to_owned()),
+        }
+    }
+
+    fn check_storage(&self) -> CheckResult {
+        match self.context.io.is_disk_full {
+            true => (Some(DISK_FULL), "the disk is full, so envelopes are refused".to_owned()),
+            false => (None, "the hub stores envelopes".to_owned()),
+        }
+    }
+
+    fn check_peers(&self) -> CheckResult {
+        let context = self.context;
+        let delays: Vec<_> = (BacklogUsage::read(&context.io.store).queued_for_peers.into_iter())
+            .filter(|(hub, _)| context.links.get_outbound_link(*hub).is_none())
+            .take(MAX_NAMED_PEER_COUNT)
+            .map(|(hub, usage)| {
+                format!("{} for {}", usage.envelope_count, context.federation.format_hub_name(hub))
+            })
+            .collect();
+        if delays.is_empty() {
+            return (None, "no envelope waits for an unreachable hub".to_owned());
+        }
+        (Some(MAIL_DELAYED), format!("envelopes wait for unreachable hubs: {}", delays.join(", ")))
+    }
+}

@@ -1,0 +1,71 @@
+"""The console, `doctor` and the metrics agree with each other and with a real rotation."""
+
+import json
+import shutil
+import subprocess
+
+import pytest
+from playwright.sync_api import Page, expect
+
+from deployment import Deployment, Hub, open_console, read_metrics
+from federation import EXECUTABLE, TIMEOUT, Node, run_zoweave, wait_until
+
+
+def run_doctor(process: Hub | Node, check: str) -> str:
+    """Returns the severity and the message of `check`."""
+    command = [str(EXECUTABLE), "doctor", str(process.directory), "--json"]
+    findings = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["findings"]
+    [finding] = [finding for finding in findings if finding["check"] == check]
+    return f"{finding['severity']}: {finding['message']}"
+
+
+@pytest.mark.parametrize("deployment", [6], indirect=True)
+@pytest.mark.parametrize("fault", ["recovering cosigner", "clock"])
+def test_health_says_that_rounds_fail_while_a_rotation_waits(
+    deployment: Deployment, page: Page, fault: str
+) -> None:
+    hub, *cosigners = deployment.hubs[:4]
+    hub.restart_with("clock_offset_file = 'offset'")
+    node, _ = deployment.start_node(0, "alice")
+    open_console(page, hub)
+    if fault == "clock":
+        (hub.directory / "offset").write_text("-600000")
+        expected_cause = "600 s behind"
+    else:
+        for cosigner in cosigners:
+            cosigner.kill()
+        cosigners[0].start()
+        expected_cause = "is connected but does not sign"
+    expect(page.locator(".notices .error")).to_contain_text(expected_cause)
+    for process in (hub, node):
+        finding = run_doctor(process, "quorum")
+        assert finding.startswith("error: rounds fail")
+        assert expected_cause in finding
+    assert read_metrics(hub)['zoweave_hub_health{check="quorum"}'] == 2
+    assert read_metrics(hub)["zoweave_hub_spare_cosigners"] < 0
+
+    rotation = subprocess.Popen([EXECUTABLE, "agent", "rotate", "alice", "--node", node.directory])
+    deployment.stack.callback(deployment.stack.enter_context(rotation).kill)
+    with pytest.raises(subprocess.TimeoutExpired):
+        rotation.wait(1)
+    if fault == "clock":
+        (hub.directory / "offset").write_text("0")
+    else:
+        for cosigner in cosigners[1:]:
+            cosigner.start()
+    assert rotation.wait(TIMEOUT) == 0
+    expect(page.locator(".page-header .badge")).to_have_text("Healthy")
+    assert run_doctor(node, "quorum").startswith("ok: rounds complete")
+
+
+def test_both_processes_of_a_copied_hub_raise_an_alert(deployment: Deployment) -> None:
+    original = deployment.hubs[0]
+    copy = Hub(deployment.stack, deployment.directory / "copy", "copy", "copy")
+    for name in ("secrets/hub.key", "federation.json"):
+        shutil.copy(original.directory / name, copy.directory / name)
+    copy.start()
+    for hub in (original, copy):
+        wait_until(lambda: "hub_clone" in hub.read_log())  # noqa: B023
+        assert "hub_clone" in run_zoweave("hub", "alerts", hub.directory)
+        assert run_doctor(hub, "hub_key").startswith("error: ")
+    assert "hub_clone" not in deployment.hubs[1].read_log()

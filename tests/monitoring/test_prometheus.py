@@ -1,0 +1,96 @@
+"""Each shipped rule and dashboard query, in a Prometheus that scrapes real processes."""
+
+import json
+import math
+import re
+import subprocess
+
+import pytest
+
+from deployment import (
+    DASHBOARD,
+    RULES,
+    Deployment,
+    call_node,
+    claim_message,
+    reserve_address,
+    restore_old_state,
+    send_text,
+)
+from federation import EXECUTABLE, wait_until
+from prometheus import Prometheus
+
+# No test can reach these thresholds. All else in the rules is as shipped.
+SCALED_THRESHOLDS = {
+    "zoweave_disk_size_bytes < 0.1": "zoweave_disk_size_bytes < 1",
+    "zoweave_hub_queued_envelopes > 100000": "zoweave_hub_queued_envelopes > 0",
+    '{event="refused"}[5m]) > 1': '{event="refused"}[5m]) > 0',
+}
+
+
+def scale_thresholds(rules: str) -> str:
+    for shipped, scaled in SCALED_THRESHOLDS.items():
+        assert shipped in rules
+        rules = rules.replace(shipped, scaled)
+    return rules
+
+
+def list_queries_without_value(prometheus: Prometheus) -> list[str]:
+    text = DASHBOARD.replace("$__rate_interval", "10m").replace("$instance", ".*")
+    panels = json.loads(text)["panels"]
+    queries = [target["expr"] for panel in panels for target in panel.get("targets", [])]
+    assert queries
+    return [
+        query
+        for query in queries
+        if not any(math.isfinite(float(item["value"][1])) for item in prometheus.run_query(query))
+    ]
+
+
+def test_real_faults_activate_every_rule_and_fill_every_panel(
+    deployment: Deployment, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    hubs, stack = deployment.hubs, deployment.stack
+    hubs[0].restart_with("rate_limits = { agent_burst = 1, agents_per_second = 1 }")
+    hubs[1].restart_with("quotas = { mailbox_bytes = 50000 }")
+    hubs[2].restart_with("clock_offset_file = 'offset'")
+    alice, _ = deployment.start_node(0, "alice")
+    monkeypatch.setenv("ZOWEAVE_ALERT_WEBHOOK", f"http://{reserve_address(stack)}")
+    bob, bob_address = deployment.start_node(1, "bob")
+    prometheus = Prometheus(deployment, [*hubs, alice, bob], scale_thresholds(RULES))
+    tested_rules = {"ZoweaveDiskLow"}
+    wait_until(lambda: prometheus.list_active_rules() == tested_rules)
+
+    def wait_for_rules(*names: str) -> None:
+        expected = {f"Zoweave{name}" for name in names}
+        wait_until(lambda: expected <= prometheus.list_active_rules())
+        tested_rules.update(expected)
+
+    send_text(alice, "alice", bob_address, "hello")
+    call_node(bob, "inbox/reject", claim_message(bob))
+    restore_old_state(bob, "bob")
+    wait_for_rules("MessagesFailing", "DeadLetters", "NodeRestored", "WebhookFailing")
+
+    (bob.directory / "secrets/rotation.secret").unlink()
+    bob.restore_data_from(bob.directory / "backup-0")
+    for text in ("queued", "x" * 60_000):
+        send_text(alice, "alice", bob_address, text)
+    wait_for_rules("AgentsBlocked", "BacklogGrowing", "EnvelopesRefused")
+
+    deployment.fork_key_log(alice, "alice")
+    creation = subprocess.Popen([EXECUTABLE, "agent", "create", *"xyz", "--node", alice.directory])
+    stack.callback(stack.enter_context(creation).kill)
+    wait_for_rules("IdentityIncident", "LimitReached")
+
+    hubs[3].kill()
+    delay_syncs = ("strace", "-Dfqo/dev/null", "-efdatasync", "-einject=fdatasync:delay_exit=300ms")
+    hubs[3].start(*delay_syncs)
+    wait_until(hubs[3].is_current)
+    (hubs[2].directory / "offset").write_text("600000")
+    deployment.start_node(3, "carol")
+    wait_for_rules("SlowDisk", "ClockRejected", "NoSpareCosigner", "QuorumLost")
+
+    hubs[0].kill()
+    wait_for_rules("Down", "NotReady")
+    assert tested_rules == set(re.findall(r"alert: (\w+)", RULES))
+    assert list_queries_without_value(prometheus) == []
