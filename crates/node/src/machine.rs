@@ -126,7 +126,10 @@ impl Components {
             _ if self.links.get_hub(link).is_none() => {
                 self.identity.handle_cosigner_frame(context, link, frame);
             }
-            Frame::Hello(hello) => self.links.handle_hello(link, hello),
+            Frame::Hello(hello) => {
+                self.messaging.handle_hello(context, hello);
+                self.links.handle_hello(link, hello)
+            }
             Frame::Error(error) => self.links.handle_error(link, error),
             Frame::Session(SessionFrame::Joined) => self.links.handle_joined(context, link),
             Frame::Session(SessionFrame::Registrations { owner_tag, agents: page, next }) => {

@@ -2,5 +2,8 @@
 
 use zoweave_runtime::store::Migration;
 
+use crate::messaging::outbox_migrations;
+
 /// In the order in which they run. Each is defined beside the table that it rewrites.
-pub const MIGRATIONS: &[Migration] = &[];
+pub const MIGRATIONS: &[Migration] =
+    &[outbox_migrations::EXTEND_PENDING_MESSAGES, outbox_migrations::CHARGE_OUTCOMES];

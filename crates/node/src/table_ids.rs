@@ -19,6 +19,7 @@ zoweave_runtime::define_table_ids! {
     OUTBOX_FINISHED = 72,
     OUTBOX_EXPIRY = 73,
     OUTBOX_RECOVERIES = 74,
+    OUTBOX_EXPIRY_CUTOFFS = 75,
     INBOX_UNFINISHED = 80,
     INBOX_BODIES = 81,
     INBOX_FINISHED = 82,

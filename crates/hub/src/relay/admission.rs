@@ -37,7 +37,7 @@ pub(super) fn check_envelope(
     } else if envelope.size_bytes() > MAX_ENVELOPE_BYTES {
         Err(Refusal::TooLarge)
     } else if !(now - skew..=now + MAX_MESSAGE_TTL + skew).contains(&header.expires_at) {
-        Err(Refusal::InvalidExpiry)
+        Err(Refusal::InvalidExpiry { hub_time: now })
     } else {
         Ok(())
     }

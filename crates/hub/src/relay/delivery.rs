@@ -111,7 +111,7 @@ impl Relay {
         if self.scheduler.is_empty() || now.monotonic < self.next_expiry_check {
             return;
         }
-        let cutoff = now.wall - context.config.settings.max_clock_skew;
+        let cutoff = context.io.clock.steady_time() - context.config.settings.max_clock_skew;
         let expired = Backlog::list_expired(&context.io.store, cutoff, MAX_EXPIRED_PER_STEP);
         if expired.len() < MAX_EXPIRED_PER_STEP {
             self.next_expiry_check = now.monotonic + EXPIRY_CHECK_INTERVAL;

@@ -53,7 +53,9 @@ impl Application {
         let mut outcomes = Vec::new();
         for event in events {
             match event.data {
-                EventData::Outcome(outcome) => outcomes.push(outcome),
+                EventData::Outcome(outcome) => {
+                    outcomes.push((outcome, Some(recorder.convert_timestamp(event.time))))
+                }
                 EventData::Task(task) => self.record_task_state(&task),
                 EventData::PinAdvanced { peer, tip, .. }
                 | EventData::Rotation { id: peer, tip, .. } => {
@@ -81,13 +83,22 @@ impl Application {
         self.record_outcomes(outcomes);
     }
 
-    /// `outcomes` are final.
-    pub(super) fn record_outcomes(&self, outcomes: Vec<Outcome>) {
+    /// `outcomes` are final. Those from an event have the node's time.
+    pub(super) fn record_outcomes(
+        &self,
+        outcomes: impl IntoIterator<Item = (Outcome, Option<history::Time>)>,
+    ) {
         let time = self.context.recorder.now();
         let mut tracker = self.tracker.lock().unwrap();
-        let records = outcomes.into_iter().filter_map(|Outcome { id, failure, .. }| {
+        let records = outcomes.into_iter().filter_map(|(Outcome { id, failure, .. }, finished)| {
             let message = tracker.set_outcome(id, failure)?;
-            Some(Record::from(history::Outcome { time, message, node: self.node, failure }))
+            Some(Record::from(history::Outcome {
+                time,
+                message,
+                node: self.node,
+                failure,
+                finished,
+            }))
         });
         self.context.recorder.append_all(records.collect());
     }
@@ -133,7 +144,9 @@ impl Application {
                 until: WaitCondition::AnyFinal,
             };
             let outcomes = client.wait_for_outcomes(&request).await?;
-            self.record_outcomes(outcomes.into_iter().filter(Outcome::is_final).collect());
+            self.record_outcomes(
+                outcomes.into_iter().filter(Outcome::is_final).map(|outcome| (outcome, None)),
+            );
         }
         for (side, task) in open_tasks.into_iter().filter(|(_, task)| task.is_known_to_node) {
             match client.get_task(&format_agent_name(task.agent), side.id, Duration::ZERO).await {

@@ -256,7 +256,7 @@ impl Application {
                 change.message
             }
         });
-        self.record_outcomes(outcomes.filter(Outcome::is_final).collect());
+        self.record_outcomes(outcomes.filter(Outcome::is_final).map(|outcome| (outcome, None)));
     }
 
     fn find_opened_task(&self, message: &Outgoing) -> Option<TaskSide> {

@@ -109,7 +109,14 @@ impl Checker<'_> {
         if outcome.time
             > faults.not_running.find_deadline(expiry, FINALITY_DELAY + OBSERVATION_DELAY)
         {
-            return Some("a message became final later than 2 s after its expiry");
+            let deadline = faults.not_running.find_deadline(expiry, FINALITY_DELAY);
+            return Some(match outcome.finished {
+                Some(finished) if finished <= deadline => {
+                    "the lab read an outcome later than 2 s after its expiry; the node was on time"
+                }
+                Some(_) => "a node published an outcome later than 2 s after its expiry",
+                None => "a message became final later than 2 s after its expiry",
+            });
         }
         let is_lost =
             outcome.failure.is_some_and(|failure| failure.reason == FailureReason::SenderRestored);

@@ -226,6 +226,9 @@ pub struct Outcome {
     /// Absent for `delivered`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failure: Option<zoweave_protocol::Failure>,
+    /// When the node published the outcome. Absent if the application learned it by a query.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub finished: Option<Time>,
 }
 
 /// A recipient's application started to process a message.

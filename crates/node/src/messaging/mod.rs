@@ -19,13 +19,14 @@ mod transport;
 mod usage;
 
 use zoweave_client::types::AgentState;
-use zoweave_protocol::wire::{Lane, RelayFrame};
+use zoweave_protocol::wire::{Hello, Lane, RelayFrame};
 use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
 use self::inbox::Inbox;
 pub use self::inbox::read_claims;
 use self::outbox::Outbox;
+pub(crate) use self::outbox::migrations as outbox_migrations;
 use self::services::Services;
 use self::tasks::{TaskCommands, Tasks};
 use self::transport::{ReceiptQueue, Receiver, Transmitter};
@@ -127,6 +128,10 @@ impl Messaging {
                 services.identity.advance_version(services.context, agent);
             }
         }
+    }
+
+    pub(crate) fn handle_hello(&mut self, context: &Context, hello: Hello) {
+        self.pipeline.outbox.record_hub_time(context.io.now, hello.sent_at);
     }
 
     pub(crate) fn measure_queues(&self) -> QueueSizes {

@@ -1,7 +1,7 @@
 //! What the outbox, the inbox and the transport call during one input or flush.
 
 use zoweave_client::types::{AgentState, ApiError};
-use zoweave_protocol::{AgentId, FailureReason, Name, Now};
+use zoweave_protocol::{AgentId, FailureReason, Name, Now, Timestamp};
 use zoweave_runtime::Store;
 
 use super::tasks::Tasks;
@@ -23,6 +23,11 @@ pub(super) struct Services<'a, 'b> {
 impl Services<'_, '_> {
     pub fn now(&self) -> Now {
         self.context.io.now
+    }
+
+    /// The time that deadlines are compared with.
+    pub fn steady_time(&self) -> Timestamp {
+        self.context.io.clock.steady_time()
     }
 
     pub fn store(&self) -> &Store {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lane::PerLane;
 use super::split_by_size;
-use crate::{AgentId, Envelope, EnvelopeKey, HubId, ProcessId};
+use crate::{AgentId, Envelope, EnvelopeKey, HubId, ProcessId, Timestamp};
 
 /// Sustains 100 MB/s on a link with a round trip of 300 ms.
 pub const WINDOW_BYTES: usize = 32 << 20;
@@ -90,8 +90,10 @@ pub enum Refusal {
     UnknownRecipient,
     #[error("the envelope exceeds the maximum envelope size")]
     TooLarge,
-    #[error("expires_at is in the past, or beyond the maximum message_ttl")]
-    InvalidExpiry,
+    #[error(
+        "expires_at is in the past, or beyond the maximum message_ttl, at a hub whose clock reads {hub_time}"
+    )]
+    InvalidExpiry { hub_time: Timestamp },
     #[error("the recipient's mailbox is at its quota")]
     MailboxQuota,
     #[error("the sender's queued envelopes are at their quota")]

@@ -1,6 +1,7 @@
 //! The hub's relay. The tests play hub 5, and watch what hub 1 transmits to bob's node.
 
 use std::cell::RefCell;
+use std::mem::discriminant;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -107,6 +108,7 @@ impl Fixture {
 #[test]
 fn invalid_envelopes_are_refused_and_not_stored() {
     type Edit = fn(&mut Envelope);
+    let invalid_expiry = Refusal::InvalidExpiry { hub_time: Timestamp(0) };
     let cases: [(Edit, Refusal); 6] = [
         (
             |envelope| envelope.header.sender_hub = envelope.header.recipient_hub,
@@ -115,14 +117,15 @@ fn invalid_envelopes_are_refused_and_not_stored() {
         (|envelope| envelope.header.recipient_hub = HubId::MAX, Refusal::UnknownHub),
         (|envelope| envelope.header.recipient = AgentId::MAX, Refusal::UnknownRecipient),
         (|envelope| envelope.sealed = vec![0; MAX_ENVELOPE_BYTES].into(), Refusal::TooLarge),
-        (|envelope| envelope.header.expires_at = Timestamp(0), Refusal::InvalidExpiry),
-        (|envelope| envelope.header.expires_at = Timestamp(u64::MAX), Refusal::InvalidExpiry),
+        (|envelope| envelope.header.expires_at = Timestamp(0), invalid_expiry),
+        (|envelope| envelope.header.expires_at = Timestamp(u64::MAX), invalid_expiry),
     ];
     let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
     for (edit_envelope, expected) in cases {
         let mut envelope = fixture.build_envelope(1, 1);
         edit_envelope(&mut envelope);
-        assert_eq!(fixture.send_envelope(&envelope, false), Err(expected));
+        let refusal = fixture.send_envelope(&envelope, false).unwrap_err();
+        assert_eq!(discriminant(&refusal), discriminant(&expected), "{refusal}");
     }
     assert_eq!(fixture.drain_mailbox(), []);
 }

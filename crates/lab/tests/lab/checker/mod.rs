@@ -86,7 +86,14 @@ fn build_handler(seconds: Time, message: u64) -> Handler {
 fn build_outcome(seconds: Time, message: u64, failure: Option<(FailureReason, bool)>) -> Record {
     let failure = failure
         .map(|(reason, may_have_been_processed)| Failure { reason, may_have_been_processed });
-    Outcome { time: seconds * SECOND, message: MessageNumber(message), node: 0, failure }.into()
+    Outcome {
+        time: seconds * SECOND,
+        message: MessageNumber(message),
+        node: 0,
+        failure,
+        finished: None,
+    }
+    .into()
 }
 
 /// The message is processed 1 s after its submission, and delivered 1 s after that.

@@ -106,7 +106,7 @@ fn p3_task_continues_after_a_restore() {
         Submission { node: 1, sender, recipient, ..build_submission(7, message.0) }.into(),
         Handler { node: 0, sender, sender_node: 1, recipient, ..build_handler(8, message.0) }
             .into(),
-        Outcome { time: 9 * SECOND, message, node: 1, failure: None }.into(),
+        Outcome { time: 9 * SECOND, message, node: 1, failure: None, finished: None }.into(),
     ]);
     assert_finding(&records, "P3", "continued a task");
 }
@@ -159,6 +159,12 @@ fn p4_wrong_or_late_failure() {
     };
     assert_passes(&build(14, FailureReason::Expired, true));
     assert_finding(&build(15, FailureReason::Expired, true), "P4", "later than 2 s");
+    for (finished_seconds, expected_problem) in [(12, "node was on time"), (14, "node published")] {
+        let mut records = build(15, FailureReason::Expired, true);
+        let Record::Outcome(outcome) = &mut records[2] else { unreachable!() };
+        outcome.finished = Some(finished_seconds * SECOND);
+        assert_finding(&records, "P4", expected_problem);
+    }
     assert_finding(&build(12, FailureReason::Expired, false), "P4", "told that it was not");
     assert_finding(&build(3, FailureReason::SenderRestored, true), "P4", "was not restored");
 }

@@ -26,7 +26,10 @@ impl Outbox {
             // It answers a copy from before this node's restore. The retried copy lives longer.
             Disposition::Finished(Err(Failure { reason: FailureReason::Expired, .. }))
                 if header.expires_at < message.expires_at + RECEIPT_EXPIRY_EXTENSION => {}
-            Disposition::Finished(result) => {
+            Disposition::Finished(mut result) => {
+                if let Err(failure) = &mut result {
+                    failure.may_have_been_processed |= message.is_expiry_lowered;
+                }
                 stream.record_progress(services.now().monotonic, was_probe);
                 self.finish_message(services, key, &message, result);
             }
@@ -82,6 +85,9 @@ impl Outbox {
     }
 
     pub fn handle_refusal(&mut self, services: &Services, key: EnvelopeKey, refusal: Refusal) {
+        if let Refusal::InvalidExpiry { hub_time } = refusal {
+            self.record_hub_time(services.now(), hub_time);
+        }
         let (agent, id) = (key.sender, key.message_id);
         let Some(message) = services.store().get(&PENDING, &(agent, id)) else { return };
         let stream_key = message.build_stream_key(agent);

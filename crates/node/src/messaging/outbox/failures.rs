@@ -3,12 +3,25 @@
 //! A link can seem open long after the hub has attached a clone, which has the same messages. So an
 //! untransmitted message is reported as unprocessed only once the hub has confirmed a later version.
 
-use zoweave_protocol::{AgentId, Failure, FailureReason, MessageId, StateVersion};
+use std::ops::Bound;
 
-use super::Outbox;
+use zoweave_protocol::{AgentId, Failure, FailureReason, MessageId, StateVersion};
+use zoweave_runtime::scheduling::{Cost, Job};
+
 use super::tables::{OutboxKey, PENDING, PendingMessage};
+use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
 use crate::messaging::services::Services;
+
+const FAILURE_SCAN: Job = Job("outbox failure scan");
+
+/// A pass over an agent's pending messages, which can take many steps.
+pub(super) struct FailureScan {
+    agent: AgentId,
+    start: Bound<OutboxKey>,
+    /// If absent, only the messages of failed tasks fail, each with its task's reason.
+    reason: Option<FailureReason>,
+}
 
 /// A failure that waits for the confirmation of `version`.
 pub(super) struct UnconfirmedFailure {
@@ -20,6 +33,49 @@ pub(super) struct UnconfirmedFailure {
 }
 
 impl Outbox {
+    /// Fails the messages of an agent that will never transmit again.
+    pub fn fail_all_messages(
+        &mut self,
+        services: &mut Services,
+        agent: AgentId,
+        reason: FailureReason,
+    ) {
+        self.start_failure_scan(services, agent, Some(reason));
+    }
+
+    /// Each transmission checks its task too, so none of these is sent before the scan reaches it.
+    pub fn fail_messages_of_failed_tasks(&mut self, services: &mut Services, agent: AgentId) {
+        self.start_failure_scan(services, agent, None);
+    }
+
+    fn start_failure_scan(
+        &mut self,
+        services: &mut Services,
+        agent: AgentId,
+        reason: Option<FailureReason>,
+    ) {
+        let start = Bound::Included((agent, MessageId::MIN));
+        self.failure_scans.push_back(FailureScan { agent, start, reason });
+        self.continue_failure_scans(services);
+    }
+
+    pub(super) fn continue_failure_scans(&mut self, services: &mut Services) {
+        while let Some(scan) = self.failure_scans.front_mut()
+            && services.context.io.budget.try_charge(FAILURE_SCAN, Cost::of_rows(8))
+        {
+            let range = (scan.start, Bound::Included((scan.agent, MessageId::MAX)));
+            let Some((key, message)) = services.store().scan(&PENDING, range, 1).pop() else {
+                self.failure_scans.pop_front();
+                continue;
+            };
+            scan.start = Bound::Excluded(key);
+            if let Some(reason) = scan.reason.or_else(|| get_task_failure(services, key, &message))
+            {
+                self.fail_message(services, key, &message, reason);
+            }
+        }
+    }
+
     /// Fails a message at once, with `may_have_been_processed`.
     pub(super) fn fail_message(
         &mut self,

@@ -3,9 +3,13 @@
 //! Hubs may lose any copy, so only the recipient's receipt or the message's expiry finishes it.
 //! The recipient discards duplicates, so a resend is always safe.
 
+mod accounts;
 mod answers;
+mod clock_correction;
 mod congestion;
+mod expiration;
 mod failures;
+pub(crate) mod migrations;
 mod outcomes;
 mod resend;
 mod stream;
@@ -14,33 +18,33 @@ mod tables;
 mod transmit;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use zoweave_client::types::{EventData, Outcome};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
+use zoweave_runtime::scheduling::Waiters;
 use zoweave_runtime::token_bucket::TokenBucket;
 use zoweave_runtime::{RequestId, Store, Timers};
 
+use self::accounts::{build_outcome_account, build_stream_account};
+use self::clock_correction::ClockCorrection;
 use self::congestion::CongestionControl;
-use self::failures::UnconfirmedFailure;
-use self::outcomes::OutcomeWaiters;
+use self::expiration::EXPIRED;
+use self::failures::{FailureScan, UnconfirmedFailure};
+use self::outcomes::OutcomeWaiter;
 use self::stream::{StreamKey, Streams};
 pub(super) use self::submit::{Submission, create_message_id};
 pub(super) use self::tables::OutboxKey;
-use self::tables::{BODIES, EXPIRY, FINISHED, FinishedMessage, PENDING, PendingMessage};
+use self::tables::{
+    BODIES, EXPIRY, EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, PENDING, PendingMessage,
+};
 use super::expiry::ExpiryIndex;
 use super::paged_scan::PagedScan;
 use super::services::Services;
 use super::transport::Transmitter;
 use super::usage::Usage;
 use crate::command::OutboxCommand;
-
-/// How long after `expires_at` a receipt is still awaited. The promised bound is 2 s.
-const EXPIRY_GRACE_PERIOD: Duration = Duration::from_millis(500);
-/// An outcome stays readable until the message expires, and at least this long.
-const MIN_OUTCOME_RETENTION: Duration = Duration::from_mins(10);
 
 pub(super) struct Outbox {
     streams: Streams,
@@ -52,7 +56,14 @@ pub(super) struct Outbox {
     first_private_positions: HashMap<AgentId, u64>,
     next_position: u64,
     expiry: ExpiryIndex<OutboxKey>,
-    waiters: OutcomeWaiters,
+    cutoffs: Vec<ExpiryCutoff>,
+    /// Set while the scan of `expiry` is behind.
+    next_gap_at: Option<Instant>,
+    clock_correction: ClockCorrection,
+    waiters: Waiters<OutboxKey, OutcomeWaiter>,
+    /// The streams that refused a message in this step, with the reason.
+    refusing_streams: HashMap<StreamKey, String>,
+    failure_scans: VecDeque<FailureScan>,
     unconfirmed_failures: HashMap<AgentId, VecDeque<UnconfirmedFailure>>,
     /// When each stream that awaits receipts checks its progress.
     resend_timers: Timers<StreamKey>,
@@ -70,7 +81,10 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn load(store: &Store) -> Self {
-        let (mut streams, mut usage, mut next_position) = (Streams::default(), Usage::default(), 1);
+        let (mut streams, mut usage) = (Streams::default(), Usage::default());
+        let mut clock_correction = ClockCorrection::load(store);
+        let cutoffs = store.get(&EXPIRY_CUTOFFS, &()).unwrap_or_default();
+        let mut next_position = cutoffs.last().map_or(1, |cutoff| cutoff.end_position);
         let mut position_ranges = HashMap::default();
         let mut scan = PagedScan::new(..);
         while let Some(rows) = scan.read_page(store, &PENDING) {
@@ -87,6 +101,7 @@ impl Outbox {
                 }
                 stream.register_message(&message);
                 usage.add_message(message.size_bytes);
+                clock_correction.record_reading(message.min_created_at());
                 next_position = next_position.max(message.position + 1);
             }
         }
@@ -98,7 +113,12 @@ impl Outbox {
             first_private_positions: HashMap::default(),
             next_position,
             expiry: ExpiryIndex::load(store, &EXPIRY, (AgentId::MIN, MessageId::MIN)),
-            waiters: OutcomeWaiters::default(),
+            cutoffs,
+            next_gap_at: None,
+            clock_correction,
+            waiters: Waiters::default(),
+            refusing_streams: HashMap::default(),
+            failure_scans: VecDeque::new(),
             unconfirmed_failures: HashMap::default(),
             resend_timers: Timers::new(),
             delay_timers: Timers::new(),
@@ -134,10 +154,11 @@ impl Outbox {
 
     pub fn flush(&mut self, services: &mut Services, transmitter: &mut Transmitter) {
         let now = services.now();
-        for key in self.expiry.pop_due(services.store_mut(), now) {
-            self.handle_expiry(services, key);
-        }
-        self.waiters.answer_timed_out(services.context);
+        self.refusing_streams.clear();
+        self.correct_stored_times(services);
+        self.continue_failure_scans(services);
+        self.expire_messages(services);
+        self.answer_due_waiters(services);
         self.start_due_resends(now.monotonic, transmitter);
         self.transmit_scheduled(services, transmitter);
     }
@@ -154,68 +175,11 @@ impl Outbox {
     pub fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.expiry.next_timeout(),
-            self.waiters.next_timeout(),
+            self.waiters.next_deadline(),
             self.delay_timers.next(),
             self.next_resend_time(),
         ];
         timeouts.into_iter().flatten().min()
-    }
-
-    pub fn fail_all_messages(
-        &mut self,
-        services: &mut Services,
-        agent: AgentId,
-        reason: FailureReason,
-    ) {
-        self.fail_matching_messages(services, agent, |_, _, _| Some(reason));
-    }
-
-    pub fn fail_messages_of_failed_tasks(&mut self, services: &mut Services, agent: AgentId) {
-        self.fail_matching_messages(services, agent, get_task_failure);
-    }
-
-    fn fail_matching_messages(
-        &mut self,
-        services: &mut Services,
-        agent: AgentId,
-        get_reason: impl Fn(&Services, OutboxKey, &PendingMessage) -> Option<FailureReason>,
-    ) {
-        let mut scan = PagedScan::new((agent, MessageId::MIN)..=(agent, MessageId::MAX));
-        while let Some(rows) = scan.read_page(services.store(), &PENDING) {
-            for (key, message) in rows {
-                // The row is read again, since finishing a neighbor changes it.
-                if let Some(reason) = get_reason(services, key, &message)
-                    && let Some(message) = services.store().get(&PENDING, &key)
-                {
-                    self.fail_message(services, key, &message, reason);
-                }
-            }
-        }
-    }
-
-    /// Returns a message that is still pending. It first fails an overdue one, so that no caller
-    /// sees `pending` past the bound while the expiry index works through a backlog.
-    fn get_unexpired(&mut self, services: &mut Services, key: OutboxKey) -> Option<PendingMessage> {
-        let message = services.store().get(&PENDING, &key)?;
-        if services.now().wall < message.expires_at + EXPIRY_GRACE_PERIOD {
-            return Some(message);
-        }
-        self.fail_message(services, key, &message, FailureReason::Expired);
-        None
-    }
-
-    fn handle_expiry(&mut self, services: &mut Services, key: OutboxKey) {
-        let finished = services.store().get(&FINISHED, &key).or_else(|| {
-            self.get_unexpired(services, key);
-            services.store().get(&FINISHED, &key)
-        });
-        let Some(finished) = finished else { return };
-        let retained_until = finished.finished_at + MIN_OUTCOME_RETENTION;
-        if services.now().wall < retained_until {
-            self.expiry.insert(services.store_mut(), retained_until, key);
-        } else {
-            services.store_mut().delete(&FINISHED, &key);
-        }
     }
 
     fn finish_message(
@@ -239,20 +203,18 @@ impl Outbox {
         self.congestion.finish_message(now.monotonic, message.recipient, message.size_bytes);
 
         let task_key = message.compute_task_key(key);
-        let finished = FinishedMessage {
-            result,
-            recipient: message.recipient,
-            expires_at: message.expires_at,
-            finished_at: now.wall,
-            fingerprint: message.fingerprint,
-            task: task_key.map(|(_, task)| task),
-        };
+        let result = if self.is_cut_off(message) { Err(EXPIRED) } else { result };
+        let finished = message.to_finished(key, result, now.wall);
+        services
+            .store_mut()
+            .release_account(&build_stream_account(&stream_key), message.size_bytes.into());
+        services.store_mut().charge_account(&build_outcome_account(), 0);
         services.store_mut().delete(&BODIES, &message.position);
         services.store_mut().put(&FINISHED, &key, &finished);
 
         if let Some(name) = services.get_agent_name(agent) {
             let outcome = Outcome::from_result(name, id, result);
-            self.waiters.record_outcome(services.context, key, &outcome);
+            self.notify_waiters(services.context, key, &outcome);
             services.context.publish(EventData::Outcome(outcome));
         }
         if let (Some(task_key), Err(failure)) = (task_key, result) {

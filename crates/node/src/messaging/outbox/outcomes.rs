@@ -6,81 +6,31 @@ use std::time::Duration;
 use zoweave_client::types::{
     ApiError, ErrorCode, MessageInfo, MessageKey, Outcome, OutcomesRequest, WaitCondition,
 };
-use zoweave_protocol::Instant;
-use zoweave_protocol::collections::{Entry, HashMap};
-use zoweave_runtime::{RequestId, Timers};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::{Instant, Timestamp};
+use zoweave_runtime::RequestId;
 
 use super::Outbox;
+use super::expiration::{EXPIRED, EXPIRY_GRACE_PERIOD, MessageRecord};
 use super::stream::Diagnosis;
-use super::tables::{FINISHED, OutboxKey, PendingMessage};
+use super::tables::{OutboxKey, PendingMessage};
 use crate::Context;
 use crate::messaging::services::Services;
 use crate::messaging::transport::Transmitter;
 use crate::pins::Resolution;
 
-#[derive(Default)]
-pub(super) struct OutcomeWaiters {
-    waiters: HashMap<RequestId, Waiter>,
-    /// For each awaited message, the requests and its index in their outcomes.
-    by_message: HashMap<OutboxKey, Vec<(RequestId, usize)>>,
-    timers: Timers<RequestId>,
-}
-
-struct Waiter {
+pub(super) struct OutcomeWaiter {
     outcomes: Vec<Outcome>,
-    awaited: Vec<(OutboxKey, usize)>,
-    /// How many more messages must finish before the reply.
-    remaining_count: usize,
+    /// For each pending message, its deadline and its indexes in `outcomes`.
+    awaited: HashMap<OutboxKey, (Timestamp, Vec<usize>)>,
+    /// The reply is due once at most this many messages are awaited.
+    max_awaited_count: usize,
+    timeout_at: Instant,
 }
 
-impl OutcomeWaiters {
-    fn insert(&mut self, request: RequestId, waiter: Waiter, deadline: Instant) {
-        for &(key, index) in &waiter.awaited {
-            self.by_message.entry(key).or_default().push((request, index));
-        }
-        self.waiters.insert(request, waiter);
-        self.timers.set(request, deadline);
-    }
-
-    pub fn remove(&mut self, request: RequestId) -> Option<Vec<Outcome>> {
-        let waiter = self.waiters.swap_remove(&request)?;
-        self.timers.cancel(&request);
-        for (key, _) in waiter.awaited {
-            if let Entry::Occupied(mut entry) = self.by_message.entry(key) {
-                entry.get_mut().retain(|(other, _)| *other != request);
-                if entry.get().is_empty() {
-                    entry.swap_remove();
-                }
-            }
-        }
-        Some(waiter.outcomes)
-    }
-
-    pub fn record_outcome(&mut self, context: &mut Context, key: OutboxKey, outcome: &Outcome) {
-        for (request, index) in self.by_message.swap_remove(&key).unwrap_or_default() {
-            let Some(waiter) = self.waiters.get_mut(&request) else { continue };
-            waiter.outcomes[index] = outcome.clone();
-            waiter.remaining_count -= 1;
-            if waiter.remaining_count == 0 {
-                self.answer_request(context, request);
-            }
-        }
-    }
-
-    pub fn answer_timed_out(&mut self, context: &mut Context) {
-        while let Some(request) = self.timers.pop_due(context.io.now.monotonic) {
-            self.answer_request(context, request);
-        }
-    }
-
-    pub fn next_timeout(&self) -> Option<Instant> {
-        self.timers.next()
-    }
-
-    fn answer_request(&mut self, context: &mut Context, request: RequestId) {
-        if let Some(outcomes) = self.remove(request) {
-            context.io.reply(request, outcomes.into());
-        }
+impl OutcomeWaiter {
+    fn is_satisfied(&self) -> bool {
+        self.awaited.len() <= self.max_awaited_count
     }
 }
 
@@ -91,29 +41,83 @@ impl Outbox {
         request: RequestId,
         query: OutcomesRequest,
     ) {
-        let (mut outcomes, mut awaited) = (Vec::with_capacity(query.messages.len()), Vec::new());
+        let mut outcomes = Vec::with_capacity(query.messages.len());
+        let mut awaited = HashMap::<_, (_, Vec<_>)>::default();
         for (index, MessageKey { agent: name, id }) in query.messages.into_iter().enumerate() {
             let key = services.identity.find_agent(&name).map(|agent| (agent, id));
-            if let Some(key) = key.filter(|key| self.get_unexpired(services, *key).is_some()) {
-                awaited.push((key, index));
-                outcomes.push(Outcome::pending(name, id));
-            } else if let Some(finished) = key.and_then(|key| services.store().get(&FINISHED, &key))
+            let record = key.and_then(|key| self.resolve_message(services, key));
+            outcomes.push(match key.zip(record) {
+                Some((key, MessageRecord::Pending(message))) => {
+                    awaited.entry(key).or_insert((message.deadline(), Vec::new())).1.push(index);
+                    Outcome::pending(name, id)
+                }
+                Some((_, MessageRecord::Finished(message))) => {
+                    Outcome::from_result(name, id, message.result)
+                }
+                None => Outcome::sender_restored(name, id),
+            });
+        }
+        let max_awaited_count = match query.until {
+            WaitCondition::AllFinal => 0,
+            WaitCondition::AnyFinal if outcomes.iter().any(Outcome::is_final) => awaited.len(),
+            WaitCondition::AnyFinal => awaited.len().saturating_sub(1),
+        };
+        let timeout_at = services.now().monotonic + Duration::from_millis(query.wait_ms);
+        let waiter = OutcomeWaiter { outcomes, awaited, max_awaited_count, timeout_at };
+        self.answer_or_register(services, request, waiter);
+    }
+
+    pub(super) fn notify_waiters(
+        &mut self,
+        context: &mut Context,
+        key: OutboxKey,
+        outcome: &Outcome,
+    ) {
+        for request in self.waiters.list_requests(&key) {
+            let Some(waiter) = self.waiters.get_mut(request) else { continue };
+            for index in waiter.awaited.swap_remove(&key).unwrap_or_default().1 {
+                waiter.outcomes[index] = outcome.clone();
+            }
+            if waiter.is_satisfied()
+                && let Some(waiter) = self.waiters.remove(request)
             {
-                outcomes.push(Outcome::from_result(name, id, finished.result));
-            } else {
-                outcomes.push(Outcome::sender_restored(name, id));
+                context.io.reply(request, waiter.outcomes.into());
             }
         }
-        let remaining_count = match query.until {
-            WaitCondition::AllFinal => awaited.len(),
-            WaitCondition::AnyFinal if awaited.len() == outcomes.len() => awaited.len().min(1),
-            WaitCondition::AnyFinal => 0,
-        };
-        if remaining_count == 0 || query.wait_ms == 0 {
-            return services.context.io.reply(request, outcomes.into());
+    }
+
+    /// Reads no row, so its time does not depend on how many other messages have expired.
+    pub(super) fn answer_due_waiters(&mut self, services: &mut Services) {
+        let now = services.steady_time();
+        while let Some((request, mut waiter)) = self.waiters.pop_due(services.now().monotonic) {
+            let awaited_count = waiter.awaited.len();
+            let overdue = waiter.awaited.extract_if(.., |_, (deadline, _)| *deadline <= now);
+            for index in overdue.flat_map(|(_, (_, indexes))| indexes) {
+                let MessageKey { agent, id } = waiter.outcomes[index].key();
+                waiter.outcomes[index] = Outcome::from_result(agent, id, Err(EXPIRED));
+            }
+            if waiter.awaited.len() < awaited_count {
+                self.record_cutoff(services);
+            }
+            self.answer_or_register(services, request, waiter);
         }
-        let deadline = services.now().monotonic + Duration::from_millis(query.wait_ms);
-        self.waiters.insert(request, Waiter { outcomes, awaited, remaining_count }, deadline);
+    }
+
+    fn answer_or_register(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        waiter: OutcomeWaiter,
+    ) {
+        let now = services.now().monotonic;
+        if waiter.is_satisfied() || waiter.timeout_at <= now {
+            return services.context.io.reply(request, waiter.outcomes.into());
+        }
+        let first_deadline = waiter.awaited.values().map(|(deadline, _)| *deadline).min();
+        let delay = first_deadline.unwrap_or_default().duration_since(services.steady_time());
+        // The minimum limits how often a large request is searched.
+        let check_at = waiter.timeout_at.min(now + delay.max(EXPIRY_GRACE_PERIOD));
+        self.waiters.insert(request, waiter.awaited.keys().copied().collect(), check_at, waiter);
     }
 
     pub(super) fn describe_message(
@@ -123,26 +127,26 @@ impl Outbox {
         MessageKey { agent: name, id }: MessageKey,
     ) -> Result<MessageInfo, ApiError> {
         let key = (services.find_agent(&name)?, id);
-        if let Some(message) = self.get_unexpired(services, key) {
-            return Ok(MessageInfo {
+        match self.resolve_message(services, key) {
+            Some(MessageRecord::Pending(message)) => Ok(MessageInfo {
                 outcome: Outcome::pending(name, id),
                 recipient: message.recipient,
                 expires_at: message.expires_at,
                 task: message.compute_task_key(key).map(|(_, task)| task),
                 waiting_for: self.describe_wait(services, transmitter, key, &message),
-            });
+            }),
+            Some(MessageRecord::Finished(message)) => Ok(MessageInfo {
+                outcome: Outcome::from_result(name, id, message.result),
+                recipient: message.recipient,
+                expires_at: message.expires_at,
+                task: message.task,
+                waiting_for: None,
+            }),
+            None => {
+                let message = format!("agent {name} has no record of message {id}");
+                Err(ApiError::new(ErrorCode::NotFound, message))
+            }
         }
-        let Some(message) = services.store().get(&FINISHED, &key) else {
-            let message = format!("agent {name} has no record of message {id}");
-            return Err(ApiError::new(ErrorCode::NotFound, message));
-        };
-        Ok(MessageInfo {
-            outcome: Outcome::from_result(name, id, message.result),
-            recipient: message.recipient,
-            expires_at: message.expires_at,
-            task: message.task,
-            waiting_for: None,
-        })
     }
 
     /// Completes the phrase "waiting for".

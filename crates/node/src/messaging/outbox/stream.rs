@@ -205,6 +205,10 @@ impl Streams {
         self.by_key.len()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.by_key.is_empty()
+    }
+
     pub fn count_scheduled(&self, lane: Lane) -> usize {
         self.scheduled[lane].len()
     }
@@ -302,6 +306,8 @@ mod tests {
             min_recipient_sequence_number: 0,
             is_retry: false,
             task: None,
+            created_at: None,
+            is_expiry_lowered: false,
         }
     }
 

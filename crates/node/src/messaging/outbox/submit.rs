@@ -7,17 +7,15 @@ use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
 
+use super::Outbox;
+use super::accounts::{build_stream_account, check_admission};
+use super::expiration::MessageRecord;
 use super::stream::StreamKey;
-use super::tables::{BODIES, FINISHED, PENDING, PendingMessage};
-use super::{EXPIRY_GRACE_PERIOD, Outbox};
+use super::tables::{BODIES, PendingMessage};
 use crate::messaging::services::Services;
 use crate::messaging::usage::Usage;
 use crate::{Context, contacts};
 
-/// Bounds the disk space of the node's pending messages.
-const MAX_NODE_USAGE: Usage = Usage { message_count: 8 << 20, byte_count: 32 << 30 };
-/// One absent recipient cannot take more than a quarter of the node's limit.
-const MAX_STREAM_USAGE: Usage = Usage { message_count: 2 << 20, byte_count: 8 << 30 };
 /// Bounds the outbox's memory, at under 1 KiB per stream.
 const MAX_STREAM_COUNT: usize = 262_144;
 
@@ -46,13 +44,20 @@ pub struct Submission {
 impl Submission {
     /// Covers what a repeated call must not change. It catches mistakes, and is no security measure.
     fn compute_fingerprint(&self) -> u32 {
+        let mut hasher = self.hash_content();
+        hasher.update(b"/");
+        hasher.update(self.queue.as_ref().map_or("", Name::as_str).as_bytes());
+        hasher.finalize()
+    }
+
+    fn hash_content(&self) -> crc32fast::Hasher {
         let mut hasher = crc32fast::Hasher::new();
         hasher.update(&self.recipient.0);
         if let Some(part) = self.task {
             hasher.update(&part.compute_task_id(self.agent, self.id).0);
         }
         hasher.update(&self.body.payload.bytes);
-        hasher.finalize()
+        hasher
     }
 }
 
@@ -103,25 +108,29 @@ impl Outbox {
 
     /// Returns the state of the message that an earlier call with the same idempotency key created.
     pub fn find_earlier_outcome(
-        &self,
-        services: &Services,
+        &mut self,
+        services: &mut Services,
         submission: &Submission,
     ) -> Result<Option<Outcome>, ApiError> {
         if !submission.has_idempotency_key {
             return Ok(None);
         }
         let Submission { agent, id, ref agent_name, .. } = *submission;
-        let store = services.store();
-        let (fingerprint, outcome) = if let Some(message) = store.get(&PENDING, &(agent, id)) {
-            (message.fingerprint, Outcome::pending(agent_name.clone(), id))
-        } else if let Some(message) = store.get(&FINISHED, &(agent, id)) {
-            (message.fingerprint, Outcome::from_result(agent_name.clone(), id, message.result))
-        } else {
-            return Ok(None);
+        let (fingerprint, outcome) = match self.resolve_message(services, (agent, id)) {
+            Some(MessageRecord::Pending(message)) => {
+                (message.fingerprint, Outcome::pending(agent_name.clone(), id))
+            }
+            Some(MessageRecord::Finished(message)) => {
+                (message.fingerprint, Outcome::from_result(agent_name.clone(), id, message.result))
+            }
+            None => return Ok(None),
         };
-        if fingerprint != submission.compute_fingerprint() {
+        // The fingerprints of store format 1 do not cover the queue.
+        if fingerprint != submission.compute_fingerprint()
+            && fingerprint != submission.hash_content().finalize()
+        {
             let message = format!(
-                "idempotency_key was already used for message {id}, whose recipient, task or payload differs"
+                "idempotency_key was already used for message {id}, whose recipient, queue, task or payload differs"
             );
             return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
         }
@@ -141,8 +150,11 @@ impl Outbox {
             return Err(ApiError::new(ErrorCode::InvalidState, message));
         }
         let stream_key = StreamKey { agent, recipient, queue: submission.queue.clone() };
-        self.check_capacity(services, &stream_key)
-            .map_err(|message| ApiError::new(ErrorCode::Backpressure, message))?;
+        let size_bytes = submission.body.size_bytes();
+        if let Err(reason) = self.check_capacity(services, &stream_key, size_bytes) {
+            self.refusing_streams.insert(stream_key, reason.clone());
+            return Err(ApiError::new(ErrorCode::Backpressure, reason));
+        }
 
         let peer = services.pins.get_peer(services.context, recipient);
         let message = PendingMessage {
@@ -150,7 +162,7 @@ impl Outbox {
             recipient,
             hub_hint: submission.hub_hint,
             expires_at,
-            size_bytes: submission.body.size_bytes(),
+            size_bytes,
             fingerprint: submission.compute_fingerprint(),
             queue: submission.queue,
             previous: None,
@@ -159,21 +171,28 @@ impl Outbox {
             recipient_sequence_number: None,
             is_retry: submission.is_retry,
             task: submission.task,
+            created_at: Some(services.now().wall),
+            is_expiry_lowered: false,
         };
         self.next_position += 1;
         self.usage.add_message(message.size_bytes);
         self.congestion.add_message(recipient);
         let store = services.store_mut();
         store.put(&BODIES, &message.position, &submission.body);
-        self.expiry.insert(store, expires_at + EXPIRY_GRACE_PERIOD, (agent, id));
+        store.charge_account(&build_stream_account(&stream_key), size_bytes.into());
+        self.expiry.insert(store, message.deadline(), (agent, id));
         self.streams.get_or_create(&stream_key).append(store, (agent, id), message);
         self.streams.schedule(&stream_key);
         Ok(Outcome::pending(submission.agent_name, id))
     }
 
-    /// No condition depends on the new message, and none ends while a command is handled. So a
-    /// refusal extends to the stream's later messages in the batch, and a retry keeps their order.
-    fn check_capacity(&self, services: &Services, key: &StreamKey) -> Result<(), String> {
+    /// A refusal extends to the stream's later messages in the step, so a retry keeps their order.
+    fn check_capacity(
+        &self,
+        services: &Services,
+        key: &StreamKey,
+        size_bytes: u32,
+    ) -> Result<(), String> {
         let stream = self.streams.get(key);
         let usage = stream.map(|stream| stream.usage).unwrap_or_default();
         let (now, recipient) = (services.now().monotonic, key.recipient);
@@ -183,19 +202,13 @@ impl Outbox {
             self.saturated_since[lane].is_some_and(|since| now >= since + MAX_SATURATION_TIME);
         let is_backlogged = self.streams.count_scheduled(lane) >= MAX_SATURATED_STREAM_COUNT
             || (awaited_lane.is_some() && usage.has_reached(MAX_SATURATED_STREAM_USAGE));
-        // A full disk stops all sends and receives, so one absent recipient must not fill it.
-        let exceeds_disk_share = usage.byte_count > services.context.io.usable_disk_bytes / 2;
 
-        if services.context.io.is_disk_full {
+        if let Some(reason) = self.refusing_streams.get(key) {
+            Err(reason.clone())
+        } else if services.store().is_disk_full() {
             Err("the node's disk is full".into())
-        } else if self.usage.has_reached(MAX_NODE_USAGE) {
-            Err(format!("the outbox is at its limit with {}", self.usage))
-        } else if usage.has_reached(MAX_STREAM_USAGE) {
-            Err(format!("{usage} are pending for recipient {recipient}, which is the limit"))
-        } else if exceeds_disk_share {
-            Err(format!(
-                "{usage} are pending for recipient {recipient}, which is its share of the node's disk"
-            ))
+        } else if let Err(error) = check_admission(services.store(), key, size_bytes) {
+            Err(format!("the node cannot store a message for recipient {recipient}: {error}"))
         } else if stream.is_none() && self.streams.len() >= MAX_STREAM_COUNT {
             Err(format!(
                 "{MAX_STREAM_COUNT} pairs of agents have pending messages, which is the limit"

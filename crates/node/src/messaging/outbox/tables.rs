@@ -20,6 +20,8 @@ pub(super) const BODIES: Table<u64, MessageBody> = Table::new(table_ids::OUTBOX_
 pub(super) const FINISHED: Table<OutboxKey, FinishedMessage> =
     Table::new(table_ids::OUTBOX_FINISHED);
 pub(super) const EXPIRY: Table<(Timestamp, OutboxKey), ()> = Table::new(table_ids::OUTBOX_EXPIRY);
+pub(super) const EXPIRY_CUTOFFS: Table<(), Vec<ExpiryCutoff>> =
+    Table::new(table_ids::OUTBOX_EXPIRY_CUTOFFS);
 /// When each agent last recovered.
 pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_RECOVERIES);
 
@@ -46,6 +48,17 @@ pub(super) struct PendingMessage {
     /// The application said that an earlier call may have reached the node.
     pub is_retry: bool,
     pub task: Option<TaskPart>,
+    /// Absent for a message of store format 1.
+    pub created_at: Option<Timestamp>,
+    /// A copy with a later `expires_at` may exist, because the clock was ahead at the creation.
+    pub is_expiry_lowered: bool,
+}
+
+/// The pending messages below `end_position` whose deadline is not after `time` have expired.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct ExpiryCutoff {
+    pub time: Timestamp,
+    pub end_position: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -59,6 +72,17 @@ pub(super) struct FinishedMessage {
 }
 
 impl PendingMessage {
+    pub fn to_finished(
+        &self,
+        key: OutboxKey,
+        result: Result<(), Failure>,
+        finished_at: Timestamp,
+    ) -> FinishedMessage {
+        let Self { recipient, expires_at, fingerprint, .. } = *self;
+        let task = self.compute_task_key(key).map(|(_, task)| task);
+        FinishedMessage { result, recipient, expires_at, finished_at, fingerprint, task }
+    }
+
     pub fn build_stream_key(&self, agent: AgentId) -> StreamKey {
         StreamKey { agent, recipient: self.recipient, queue: self.queue.clone() }
     }

@@ -123,10 +123,14 @@ impl Outbox {
             message_count += 1;
             match get_task_failure(services, key, &message).map_or(peer, Err) {
                 Err(reason) => self.schedule_failure(services, key, &message, reason),
-                // Hubs would refuse it. A receipt can still arrive within the grace period.
-                Ok(_) if message.expires_at <= services.now().wall => {
-                    self.get_unexpired(services, key);
+                Ok(_)
+                    if message.deadline() <= services.steady_time()
+                        || self.is_cut_off(&message) =>
+                {
+                    self.fail_message(services, key, &message, FailureReason::Expired);
                 }
+                // Hubs would refuse it. A receipt can still arrive within the grace period.
+                Ok(_) if message.expires_at <= services.steady_time() => {}
                 Ok(peer) => self.transmit_message(services, transmitter, key, message, peer, lane),
             }
         }

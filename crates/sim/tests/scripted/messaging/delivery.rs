@@ -49,7 +49,7 @@ fn largest_payloads_pass_through_the_window() {
 }
 
 #[test]
-fn idempotency_key_returns_the_first_outcome_and_refuses_another_payload() {
+fn idempotency_key_returns_the_first_outcome_and_refuses_another_payload_or_queue() {
     let (mut simulation, alice, bob) = start_pair();
     let build_request = |payload| SendRequest {
         idempotency_key: Some("order-7".into()),
@@ -60,9 +60,12 @@ fn idempotency_key_returns_the_first_outcome_and_refuses_another_payload() {
     simulation.run_for(SETTLE_TIME);
 
     let repeated = call_send(&mut simulation, &alice, build_request("a")).unwrap();
-    let conflict = call_send(&mut simulation, &alice, build_request("b")).unwrap_err();
     assert_eq!((repeated.id, repeated.state), (first.id, MessageState::Delivered));
-    assert_eq!(conflict.code, ErrorCode::IdempotencyConflict);
+    let other_queue = SendRequest { queue: Some("other".parse().unwrap()), ..build_request("a") };
+    for request in [build_request("b"), other_queue] {
+        let conflict = call_send(&mut simulation, &alice, request).unwrap_err();
+        assert_eq!(conflict.code, ErrorCode::IdempotencyConflict);
+    }
     assert_eq!(list_handled_payloads(&simulation, 1), ["a"]);
 }
 

@@ -3,6 +3,7 @@
 mod backpressure;
 mod consumers;
 mod delivery;
+mod expiry;
 mod inbox_limits;
 mod order;
 mod resend;

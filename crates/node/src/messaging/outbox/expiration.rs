@@ -1,0 +1,116 @@
+//! Fails messages at their expiry, and deletes their outcomes later.
+//!
+//! An outcome follows from the stored expiry, so it does not wait for the scan that rewrites the
+//! rows, which takes long if many messages expire together. One [`ExpiryCutoff`] makes all such
+//! outcomes final, whatever receipt arrives and whatever the clock reads afterwards.
+
+use std::time::Duration;
+
+use zoweave_client::types::EventData;
+use zoweave_protocol::{Failure, FailureReason, Now, Timestamp};
+
+use super::Outbox;
+use super::accounts::build_outcome_account;
+use super::tables::{
+    EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, FinishedMessage, OutboxKey, PENDING, PendingMessage,
+};
+use crate::messaging::services::Services;
+
+/// How long after `expires_at` a receipt is still awaited. The promised bound is 2 s.
+pub(super) const EXPIRY_GRACE_PERIOD: Duration = Duration::from_millis(500);
+/// An outcome stays readable until the message expires, and at least this long.
+const MIN_OUTCOME_RETENTION: Duration = Duration::from_mins(10);
+
+pub(super) const EXPIRED: Failure =
+    Failure { reason: FailureReason::Expired, may_have_been_processed: true };
+
+pub(super) enum MessageRecord {
+    Pending(PendingMessage),
+    Finished(FinishedMessage),
+}
+
+impl PendingMessage {
+    /// When the message fails if no receipt has arrived.
+    pub(super) fn deadline(&self) -> Timestamp {
+        self.expires_at + EXPIRY_GRACE_PERIOD
+    }
+}
+
+impl Outbox {
+    /// Returns a message's record. If the message is overdue, this makes its expiry final.
+    pub(super) fn resolve_message(
+        &mut self,
+        services: &mut Services,
+        key: OutboxKey,
+    ) -> Option<MessageRecord> {
+        let Some(message) = services.store().get(&PENDING, &key) else {
+            return services.store().get(&FINISHED, &key).map(MessageRecord::Finished);
+        };
+        if message.deadline() <= services.steady_time() && !self.is_cut_off(&message) {
+            self.record_cutoff(services);
+        }
+        Some(match self.is_cut_off(&message) {
+            true => {
+                MessageRecord::Finished(message.to_finished(key, Err(EXPIRED), message.deadline()))
+            }
+            false => MessageRecord::Pending(message),
+        })
+    }
+
+    /// Whether an application may have been told that `message` has expired.
+    pub(super) fn is_cut_off(&self, message: &PendingMessage) -> bool {
+        (self.cutoffs.iter()).any(|cutoff| {
+            message.position < cutoff.end_position && message.deadline() <= cutoff.time
+        })
+    }
+
+    /// Makes the expiry of all overdue messages final.
+    pub(super) fn record_cutoff(&mut self, services: &mut Services) {
+        let time = services.steady_time();
+        // Only a step back of the clock leaves an earlier cutoff that the new one does not cover.
+        self.cutoffs.retain(|cutoff| cutoff.time > time);
+        self.cutoffs.push(ExpiryCutoff { time, end_position: self.next_position });
+        services.store_mut().put(&EXPIRY_CUTOFFS, &(), &self.cutoffs);
+    }
+
+    pub(super) fn expire_messages(&mut self, services: &mut Services) {
+        let now = Now { wall: services.steady_time(), ..services.now() };
+        for key in self.expiry.pop_due(services.store_mut(), now) {
+            self.expire_message(services, key);
+        }
+        if self.streams.is_empty() && !std::mem::take(&mut self.cutoffs).is_empty() {
+            services.store_mut().delete(&EXPIRY_CUTOFFS, &());
+        }
+        self.report_scan_delay(services);
+    }
+
+    /// Only the scan publishes outcome events. While it is behind, a periodic `gap` makes readers
+    /// query the messages that they await.
+    fn report_scan_delay(&mut self, services: &mut Services) {
+        let now = services.now().monotonic;
+        if self.streams.is_empty() || self.expiry.next_timeout().is_none_or(|time| now < time) {
+            self.next_gap_at = None;
+        } else if *self.next_gap_at.get_or_insert(now + EXPIRY_GRACE_PERIOD) <= now {
+            self.next_gap_at = Some(now + EXPIRY_GRACE_PERIOD);
+            services.context.publish(EventData::Gap);
+        }
+    }
+
+    fn expire_message(&mut self, services: &mut Services, key: OutboxKey) {
+        let now = services.steady_time();
+        let finished = services.store().get(&FINISHED, &key).or_else(|| {
+            let message = services.store().get(&PENDING, &key);
+            let message = message.filter(|message| message.deadline() <= now)?;
+            self.finish_message(services, key, &message, Err(EXPIRED));
+            services.store().get(&FINISHED, &key)
+        });
+        let Some(finished) = finished else { return };
+        let retained_until = finished.finished_at + MIN_OUTCOME_RETENTION;
+        if now < retained_until {
+            self.expiry.insert(services.store_mut(), retained_until, key);
+        } else {
+            services.store_mut().delete(&FINISHED, &key);
+            services.store_mut().release_account(&build_outcome_account(), 0);
+        }
+    }
+}

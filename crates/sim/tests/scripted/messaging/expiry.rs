@@ -1,0 +1,109 @@
+//! The sender's expiry holds for any number of messages, and no clock error outlasts its correction.
+
+use zoweave_client::types::{MessageState, OutcomesRequest, WaitCondition};
+use zoweave_sim::{ConsumerMode, StopKind};
+
+use super::*;
+
+const TTL: Duration = Duration::from_secs(10);
+const DAY_MS: i64 = 86_400_000;
+
+fn build_request(recipient: &Agent, ttl: Duration) -> SendRequest {
+    let ttl_ms = Some(ttl.as_millis() as u64);
+    SendRequest { ttl_ms, ..SendRequest::new(recipient.address.clone(), "expiring") }
+}
+
+fn build_wait(message: &Outcome, timeout: Duration) -> OutboxCommand {
+    OutboxCommand::WaitForOutcomes(OutcomesRequest {
+        messages: vec![message.key()],
+        wait_ms: timeout.as_millis() as u64,
+        until: WaitCondition::AllFinal,
+    })
+}
+
+fn wait_until_final(simulation: &mut Simulation, message: &Outcome, timeout: Duration) -> Outcome {
+    simulation.call_node::<Vec<Outcome>>(0, build_wait(message, timeout)).remove(0)
+}
+
+#[test]
+fn expiry_is_reported_before_the_scan_reaches_the_message_and_stays_final() {
+    const MESSAGE_COUNT: usize = 10_000;
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.stop_host(Host::Hub(0), StopKind::Graceful);
+    let item = ForAgent { agent: alice.name.clone(), request: build_request(&bob, TTL) };
+    let results: BatchResults<Outcome> =
+        simulation.call_node(0, OutboxCommand::Send(vec![item; MESSAGE_COUNT]));
+    // The scan goes in the order of the ids.
+    let last = results.into_iter().flatten().max_by_key(|outcome| outcome.id).unwrap();
+    // The power loss then undoes steps that followed the reply's.
+    simulation.timing_mut().sync_latency = SETTLE_TIME / 10..=SETTLE_TIME / 10;
+
+    let request = simulation.submit_command(0, build_wait(&last, 2 * TTL));
+    simulation.run_for(TTL / 2);
+    simulation.pause_host(ALICE_NODE);
+    simulation.run_for(TTL);
+    simulation.resume_host(ALICE_NODE);
+    let outcome =
+        Vec::<Outcome>::try_from(simulation.wait_for_reply(request).unwrap()).unwrap().remove(0);
+    assert_eq!(outcome.failure.map(|failure| failure.reason), Some(FailureReason::Expired));
+    simulation.stop_host(ALICE_NODE, StopKind::PowerLoss);
+
+    simulation.set_clock_offset(ALICE_NODE, -60_000);
+    simulation.start_host(ALICE_NODE);
+    assert!(simulation.get_queue_sizes(0).outbox_message_count > 0);
+    assert_eq!(get_message_info(&mut simulation, &alice, &last).outcome, outcome);
+}
+
+#[test]
+fn message_that_was_sent_while_the_clock_was_ahead_blocks_no_later_one() {
+    for is_restarted in [false, true] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_clock_offset(ALICE_NODE, 365 * DAY_MS);
+        let first = simulation.send_message(&alice, &bob, "0");
+        simulation.run_for(Duration::from_secs(2));
+        if is_restarted {
+            simulation.stop_host(ALICE_NODE, StopKind::Kill);
+        }
+        simulation.set_clock_offset(ALICE_NODE, 0);
+        simulation.start_stopped_hosts();
+
+        let second = simulation.send_message(&alice, &bob, "1");
+        assert_delivered_in_order(&mut simulation, &[first, second], Duration::from_secs(10));
+    }
+}
+
+#[test]
+fn message_that_was_sent_while_the_clock_was_ahead_keeps_its_lifetime() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    simulation.set_clock_offset(ALICE_NODE, 2 * DAY_MS);
+    let message = call_send(&mut simulation, &alice, build_request(&bob, TTL)).unwrap();
+    simulation.set_clock_offset(ALICE_NODE, 0);
+
+    let outcome = wait_until_final(&mut simulation, &message, TTL + Duration::from_secs(2));
+    let expected = Failure { reason: FailureReason::Expired, may_have_been_processed: true };
+    assert_eq!(outcome.failure, Some(expected));
+}
+
+#[test]
+fn brief_clock_error_at_the_sender_or_a_hub_loses_no_waiting_message() {
+    for (host, offset_ms) in [(ALICE_NODE, DAY_MS), (ALICE_NODE, -DAY_MS), (BOB_HUB, DAY_MS)] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.stop_host(BOB_NODE, StopKind::Graceful);
+        let request = build_request(&bob, Duration::from_hours(1));
+        let message = call_send(&mut simulation, &alice, request).unwrap();
+        simulation.run_for(SETTLE_TIME);
+        simulation.isolate_host(ALICE_NODE);
+        for offset_ms in [offset_ms, 0] {
+            simulation.set_clock_offset(host, offset_ms);
+            simulation.run_for(Duration::from_secs(10));
+        }
+
+        simulation.start_host(BOB_NODE);
+        simulation.run_for(Duration::from_secs(2));
+        assert_eq!(list_handled_payloads(&simulation, bob.node), ["expiring"], "{host:?}");
+        simulation.heal_partitions();
+        let outcome = wait_until_final(&mut simulation, &message, Duration::from_mins(1));
+        assert_eq!(outcome.state, MessageState::Delivered, "{host:?}, offset_ms={offset_ms}");
+    }
+}
