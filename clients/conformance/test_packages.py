@@ -77,7 +77,7 @@ def test_typescript_package(alice_node: Node, tmp_path: Path) -> None:
 
 
 def test_rust_package(alice_node: Node, tmp_path: Path) -> None:
-    names = ["zoweave-client", "zoweave-keri", "zoweave-protocol"]
+    names = ["zoweave-client", "zoweave-types"]
     options = ["--quiet", "--allow-dirty", "--no-verify", "--exclude-lockfile"]
     options += [f"--target-dir={tmp_path}", *(f"--package={name}" for name in names)]
     run_program(REPOSITORY, "cargo", "package", *options)
@@ -100,3 +100,4 @@ def test_rust_package(alice_node: Node, tmp_path: Path) -> None:
         (tmp_path / "main.rs").write_text(example)
         output = run_program(tmp_path, "cargo", "run", "--quiet", environment=environment)
         assert output == "hello, alice\n"
+    assert "aws-lc" not in run_program(tmp_path, "cargo", "tree", environment=environment)

@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use zoweave_protocol::SigningKey;
+use zoweave_protocol::crypto::Verify;
 
 use crate::federation::Fixture;
 use crate::process::read_cpu_seconds;

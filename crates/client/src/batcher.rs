@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
-use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use crate::retry::Backoff;
 use crate::types::*;

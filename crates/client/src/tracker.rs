@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
-use zoweave_protocol::collections::Cache;
+use zoweave_types::collections::Cache;
 
 use crate::retry::retry_call;
 use crate::types::limits::MAX_BATCH_ITEMS;

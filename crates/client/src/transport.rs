@@ -12,7 +12,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zoweave_protocol::json::encode_json;
+use zoweave_types::json::encode_json;
 
 use crate::types::{ErrorResponse, ROTATION_SECRET_HEADER};
 use crate::{Error, Result, collect_body};

@@ -3,6 +3,7 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
+use zoweave_protocol::crypto::Verify;
 use zoweave_protocol::key_log::{RotationKind, export_cesr};
 use zoweave_protocol::{
     HubId, KeyEvent, KeyState, RotationReason, RotationSecret, Statement, codec,

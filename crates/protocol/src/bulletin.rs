@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
+use crate::crypto::Verify;
 use crate::{AgentId, Digest, Domain, Evidence, HubId, KeyEvent, Signature, SigningKey, Timestamp};
 
 /// The most events in one bulletin. Its signature then costs under 1 µs per event, and a hub that

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::Verify;
 use crate::{AgentId, Domain, PublicKey, Signature, SigningKey, Timestamp, Tip};
 
 const MAX_TITLE_BYTES: usize = 128;

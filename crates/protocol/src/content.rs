@@ -166,17 +166,6 @@ impl From<EncodedBody> for MessageBody {
     }
 }
 
-impl TaskId {
-    /// Returns the id of the task that `requester` opens with the message `request`. No other
-    /// agent can open a task with the same id.
-    pub fn from_request(requester: AgentId, request: MessageId) -> Self {
-        let mut id = Self::MIN;
-        let mut hasher = blake3::Hasher::new_derive_key("zoweave/1/task-id");
-        hasher.update(&requester.0).update(&request.0).finalize_xof().fill(&mut id.0);
-        id
-    }
-}
-
 impl TaskPart {
     /// Returns the task of the message `message_id` from `sender`.
     pub fn compute_task_id(&self, sender: AgentId, message_id: MessageId) -> TaskId {
@@ -214,6 +203,14 @@ mod tests {
 
     use super::*;
     use crate::{FailureReason, codec};
+
+    /// [`codec::SplitEncoding`] relies on it.
+    #[test]
+    fn message_encoding_ends_with_the_payload() {
+        let mut content = MessageContent::default();
+        content.body.payload = vec![7; 100].into();
+        assert!(codec::encode(&content).ends_with(&content.body.payload.bytes));
+    }
 
     #[test]
     fn message_encoding_is_stable() {

@@ -6,6 +6,7 @@ use aws_lc_rs::agreement;
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
+pub use zoweave_types::{EncryptionKey, PublicKey};
 
 use crate::byte_array::TextFormat::Cesr;
 use crate::byte_array::define_byte_array;
@@ -57,22 +58,15 @@ impl Domain {
 }
 
 define_byte_array! {
-    /// An Ed25519 public key.
-    PublicKey, 32, Cesr("D"), "public key"
-}
-define_byte_array! {
     /// An Ed25519 signature.
     Signature, 64, Cesr("0B"), "signature"
 }
-define_byte_array! {
-    /// An X25519 public key.
-    EncryptionKey, 32, Cesr("C"), "encryption key"
-}
 
-impl PublicKey {
+/// The signature checks of a [`PublicKey`].
+pub trait Verify {
     /// Checks a signature made by [`SigningKey::sign`].
     #[must_use]
-    pub fn verify(
+    fn verify(
         &self,
         domain: Domain,
         value: &(impl Serialize + ?Sized),
@@ -83,7 +77,11 @@ impl PublicKey {
 
     /// Checks a signature made by [`SigningKey::sign_raw`].
     #[must_use]
-    pub fn verify_raw(&self, bytes: &[u8], signature: &Signature) -> bool {
+    fn verify_raw(&self, bytes: &[u8], signature: &Signature) -> bool;
+}
+
+impl Verify for PublicKey {
+    fn verify_raw(&self, bytes: &[u8], signature: &Signature) -> bool {
         UnparsedPublicKey::new(&ED25519, &self.0).verify(bytes, &signature.0).is_ok()
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::byte_array::TextFormat::Hex;
 use crate::byte_array::define_byte_array;
+use crate::crypto::Verify;
 use crate::{Domain, HubId, Signature, SigningKey, codec};
 
 const TEXT_PREFIX: &str = "zoweave-invitation-1-";

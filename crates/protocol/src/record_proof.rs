@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::collections::Cache;
+use crate::crypto::Verify;
 use crate::merkle::{DigestTree, LEAF_PREFIX, compute_root};
 use crate::mutation::{self, Rule};
 use crate::wire::group::AgentUpdate;

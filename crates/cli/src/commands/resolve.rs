@@ -59,7 +59,13 @@ async fn resolve_without_node(federation_path: &Path, address: &Address) -> Resu
         ResolvedStatus::Retired => (IdentityStatus::Retired, None),
         ResolvedStatus::Unknown => (IdentityStatus::Unknown, None),
     };
-    Ok(IdentityInfo::new(*id, status, resolved.key_state.as_ref(), notice, &federation))
+    Ok(zoweave_node::describe_identity(
+        *id,
+        status,
+        resolved.key_state.as_ref(),
+        notice,
+        &federation,
+    ))
 }
 
 fn format_identity(info: &IdentityInfo) -> String {

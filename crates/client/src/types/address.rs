@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
-use zoweave_protocol::ParseError;
-use zoweave_protocol::name::NameError;
+use zoweave_types::ParseError;
+use zoweave_types::name::NameError;
 
 use super::{AgentId, Name};
 

@@ -69,7 +69,7 @@ pub enum AgentState {
     Retired,
 }
 
-zoweave_protocol::implement_display_from_serde!(AgentState);
+zoweave_types::implement_display_from_serde!(AgentState);
 
 /// Creating an agent that exists returns it, so the call can be repeated.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

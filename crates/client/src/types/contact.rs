@@ -30,7 +30,7 @@ pub enum Access {
     Block,
 }
 
-zoweave_protocol::implement_display_from_serde!(Access);
+zoweave_types::implement_display_from_serde!(Access);
 
 /// An entry of an allow or block list. The first rule that exists decides: for this agent and
 /// sender, for this sender, for this agent, for neither. With no rule, a message is allowed.

@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use zoweave_protocol::Payload;
-use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+use zoweave_types::Payload;
+use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 /// The body of every response whose status is not 2xx.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,7 +52,7 @@ pub enum ErrorCode {
     Internal,
 }
 
-zoweave_protocol::implement_display_from_serde!(ErrorCode);
+zoweave_types::implement_display_from_serde!(ErrorCode);
 
 impl ErrorCode {
     pub fn to_http_status(self) -> u16 {

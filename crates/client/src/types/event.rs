@@ -53,7 +53,7 @@ pub enum EventType {
     Gap,
 }
 
-zoweave_protocol::implement_display_from_serde!(EventType);
+zoweave_types::implement_display_from_serde!(EventType);
 
 impl EventData {
     pub fn event_type(&self) -> EventType {

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
-use zoweave_protocol::json::Base64Bytes;
-use zoweave_protocol::{EncryptionKey, Federation, KeyState, Notice, PublicKey, codec};
+use zoweave_types::json::Base64Bytes;
+use zoweave_types::{EncryptionKey, PublicKey};
 
 use super::{AgentId, HubId, Timestamp, Tip};
 
@@ -32,7 +32,7 @@ pub enum IdentityStatus {
     Unknown,
 }
 
-zoweave_protocol::implement_display_from_serde!(IdentityStatus);
+zoweave_types::implement_display_from_serde!(IdentityStatus);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct KeyStateInfo {
@@ -75,31 +75,6 @@ pub struct EvidenceExport {
     pub id: AgentId,
     /// The file that `zoweave evidence verify` checks: the common prefix and both events.
     pub cesr: String,
-}
-
-impl IdentityInfo {
-    /// Describes a verified `key_state` and the valid `notice` for it.
-    pub fn new(
-        id: AgentId,
-        status: IdentityStatus,
-        key_state: Option<&KeyState>,
-        notice: Option<&Notice>,
-        federation: &Federation,
-    ) -> Self {
-        let key_state = key_state.map(|state| KeyStateInfo {
-            tip: state.tip,
-            hub: federation.format_hub_name(state.home_hub),
-            signing_key: state.signing_key,
-            encryption_key: state.encryption_key,
-        });
-        let notice = notice.map(|notice| NoticeInfo {
-            tip: notice.tip,
-            home_hub: notice.home(),
-            issued_at: notice.issued_at(),
-            encoded: codec::encode(notice).into(),
-        });
-        Self { id, status, key_state, notice }
-    }
 }
 
 fn serialize_base64<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {

@@ -191,7 +191,7 @@ pub enum SettleStatus {
     NotClaimed,
 }
 
-zoweave_protocol::implement_display_from_serde!(Settlement, SettleStatus);
+zoweave_types::implement_display_from_serde!(Settlement, SettleStatus);
 
 /// A received message that no consumer acknowledged. Its sender was told `reason`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,6 +1,6 @@
 //! The limits of one request. The node refuses a request that exceeds one, and changes nothing.
 
-use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 /// The largest request body: a largest payload in which JSON escapes double every byte.
 pub const MAX_BODY_BYTES: usize = 2 * MAX_PAYLOAD_BYTES + (1 << 20);

@@ -72,7 +72,7 @@ pub enum MessageState {
     Failed,
 }
 
-zoweave_protocol::implement_display_from_serde!(MessageState);
+zoweave_types::implement_display_from_serde!(MessageState);
 
 /// The state of a sent message.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -30,7 +30,7 @@ pub use inbox::*;
 pub use message::*;
 pub use submission::*;
 pub use task::*;
-pub use zoweave_protocol::{
+pub use zoweave_types::{
     AgentId, Alert, AlertKind, Digest, Failure, FailureReason, Headers, HubId, MessageId, Name,
     Payload, PayloadFormat, ProcessId, TaskId, TaskState, Timestamp, Tip,
 };

@@ -134,7 +134,7 @@ pub enum TaskRole {
     Worker,
 }
 
-zoweave_protocol::implement_display_from_serde!(TaskRole);
+zoweave_types::implement_display_from_serde!(TaskRole);
 
 /// How a received message relates to its task.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -15,8 +15,8 @@ use hyper::{HeaderMap, StatusCode, Uri};
 use tokio::sync::Mutex;
 use zoweave_client::types::{Address, OpenTaskRequest};
 use zoweave_client::{Agent, Task, to_milliseconds};
-use zoweave_protocol::json::parse_untrusted_json;
-use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+use zoweave_types::json::parse_untrusted_json;
+use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::card::{CARD_PATHS, Card, rewrite_card};
 use super::exchange::start_exchange;

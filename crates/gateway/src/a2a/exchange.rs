@@ -14,7 +14,7 @@ use sse_stream::Sse;
 use tokio::sync::{mpsc, oneshot};
 use zoweave_client::types::{Failure, FailureReason, TaskState};
 use zoweave_client::{Error, Task, generate_name};
-use zoweave_protocol::json::parse_untrusted_json;
+use zoweave_types::json::parse_untrusted_json;
 
 use super::card::rewrite_card;
 use super::connector::ConnectorState;

@@ -13,7 +13,7 @@ use sse_stream::{Sse, SseStream};
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{Address, AgentId, Payload, ReceivedMessage, TaskState};
 use zoweave_client::{Agent, ConsumerOptions, HandlerError, Task};
-use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::failure::{OUTCOME_UNKNOWN, extract_task_failure};
 use super::rpc::{Call, Operation, TaskSnapshot};

@@ -3,7 +3,7 @@
 use std::sync::{Mutex, MutexGuard};
 
 use tokio::sync::oneshot;
-use zoweave_protocol::collections::Cache;
+use zoweave_types::collections::Cache;
 
 use super::failure::FailedTask;
 

@@ -2,7 +2,7 @@
 
 use a2a::{A2AError, error_code, methods};
 use serde_json::{Value, json};
-use zoweave_protocol::json::parse_untrusted_json;
+use zoweave_types::json::parse_untrusted_json;
 
 use super::webhook::may_configure_webhook;
 

@@ -11,7 +11,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::sync::Mutex;
 use zoweave_client::types::Address;
-use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
+use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::card::{CARD_PATHS, list_interface_paths};
 use super::wire::{Headers, Request, Response, SENDER_HEADER};

@@ -23,7 +23,7 @@ use rmcp::service::{RequestContext, ServerInitializeError};
 use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt, tool_handler};
 use tokio::sync::Mutex;
 use zoweave_client::Agent;
-use zoweave_protocol::collections::Cache;
+use zoweave_types::collections::Cache;
 
 use self::inbox::Inbox;
 use self::rate_limit::CallLimiter;

@@ -109,7 +109,7 @@ impl Pins {
                 return build_error(ErrorCode::Unavailable, "its home hub's answer is invalid");
             }
         };
-        Ok(IdentityInfo::new(agent, status, state, notice.as_ref(), context.federation))
+        Ok(crate::describe_identity(agent, status, state, notice.as_ref(), context.federation))
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::assignment::Assignment;
+use crate::crypto::Verify;
 use crate::{Digest, Domain, HubId, PublicKey, Signature, SigningKey, Timestamp, codec};
 
 /// Bounds the size of a notice and the cost of checking it.

@@ -8,6 +8,7 @@ use zoweave_keri as keri;
 use super::kel::{Content, Fields};
 use super::statement::SignedStatement;
 use super::{KeyState, RotationReason, Statement};
+use crate::crypto::Verify;
 use crate::{AgentId, Digest, EncryptionKey, HubId, PublicKey, Signature, SigningKey, Tip};
 use crate::{codec, parallel};
 

@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 
 use super::KeyEvent;
+use crate::crypto::Verify;
 use crate::{Domain, Signature, SigningKey};
 
 /// Of two statements for one event the greater wins: by `fence` first, then by `reason`.

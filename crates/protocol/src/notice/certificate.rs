@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::EntrySet;
+use crate::crypto::Verify;
 use crate::{Digest, Domain, HubId, Signature, SigningKey, Timestamp};
 
 /// What every signer of a round signs.

@@ -6,6 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::Verify;
 use crate::merkle::{LEAF_PREFIX, PathCache};
 use crate::{AgentId, Digest, Domain, EnvelopeHeader, PublicKey, Signature, Tip};
 

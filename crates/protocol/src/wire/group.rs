@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::Verify;
 use crate::key_log::{Evidence, KeyEvent};
 use crate::notice::{EntrySet, RoundSignature};
 use crate::record_proof::RecordProof;

@@ -5,6 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::collections::HashMap;
+use crate::crypto::Verify;
 use crate::{
     AgentId, Digest, Domain, Epoch, Evidence, Invitation, KeyEvent, Notice, OwnerTag, ProcessId,
     PublicKey, Registration, Signature, SigningKey, StateVersion, Tip,

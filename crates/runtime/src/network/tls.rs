@@ -16,6 +16,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
     SignatureAlgorithm, SignatureScheme,
 };
+use zoweave_protocol::crypto::Verify;
 use zoweave_protocol::{Digest, PublicKey, Signature, SigningKey};
 
 /// The supported wire versions, highest first. The server picks the first that the client offers.

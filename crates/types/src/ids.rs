@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::PublicKey;
 use crate::byte_array::TextFormat::{Cesr, Hex};
 use crate::byte_array::define_byte_array;
 
@@ -30,6 +29,14 @@ define_byte_array! {
     /// Drawn at random at each start of a hub or node.
     ProcessId, 16, Hex, "process id"
 }
+define_byte_array! {
+    /// An Ed25519 public key.
+    PublicKey, 32, Cesr("D"), "public key"
+}
+define_byte_array! {
+    /// An X25519 public key.
+    EncryptionKey, 32, Cesr("C"), "encryption key"
+}
 
 impl HubId {
     pub fn public_key(self) -> PublicKey {
@@ -49,6 +56,17 @@ impl MessageId {
     pub fn from_idempotency_key(idempotency_key: &str) -> Self {
         let digest = blake3::derive_key("zoweave 1 message id", idempotency_key.as_bytes());
         Self(std::array::from_fn(|index| digest[index]))
+    }
+}
+
+impl TaskId {
+    /// Returns the id of the task that `requester` opens with the message `request`. No other
+    /// agent can open a task with the same id.
+    pub fn from_request(requester: AgentId, request: MessageId) -> Self {
+        let mut id = Self::MIN;
+        let mut hasher = blake3::Hasher::new_derive_key("zoweave/1/task-id");
+        hasher.update(&requester.0).update(&request.0).finalize_xof().fill(&mut id.0);
+        id
     }
 }
 

@@ -109,10 +109,8 @@ mod tests {
     #[test]
     fn split_encoding_has_the_bytes_of_the_whole_one() {
         for length in [0, MIN_SHARED_BYTES - 1, MIN_SHARED_BYTES] {
-            let mut content = crate::content::MessageContent::default();
-            content.body.payload = vec![7; length].into();
-            let SplitEncoding { head, tail } =
-                SplitEncoding::new(&content, &content.body.payload.bytes);
+            let content = (1_u32, Payload::from(vec![7; length]));
+            let SplitEncoding { head, tail } = SplitEncoding::new(&content, &content.1.bytes);
             assert_eq!(tail.is_empty(), length < MIN_SHARED_BYTES);
             assert_eq!([&head, &tail[..]].concat(), encode(&content));
         }

@@ -1,7 +1,8 @@
 //! Fixed-size values that are raw bytes on the wire and text in JSON, TOML and logs.
 
 use serde::de::{Error, Visitor};
-use zoweave_keri::primitive;
+
+use crate::cesr;
 
 /// The text is not a value of the expected type.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -13,28 +14,28 @@ pub struct ParseError {
 
 /// The text form of a fixed-size value.
 #[derive(Clone, Copy)]
-pub(crate) enum TextFormat {
+pub enum TextFormat {
     Hex,
     /// A CESR primitive with this code.
     Cesr(&'static str),
 }
 
 impl TextFormat {
-    pub(crate) fn encode(self, bytes: &[u8]) -> String {
+    pub fn encode(self, bytes: &[u8]) -> String {
         match self {
             Self::Hex => hex::encode(bytes),
-            Self::Cesr(code) => primitive::encode(code, bytes).as_str().to_owned(),
+            Self::Cesr(code) => cesr::encode(code, bytes).as_str().to_owned(),
         }
     }
 
-    pub(crate) fn decode<const N: usize>(
+    pub fn decode<const N: usize>(
         self,
         type_name: &'static str,
         text: &str,
     ) -> Result<[u8; N], ParseError> {
         let bytes = match self {
             Self::Hex => hex::decode(text).ok().and_then(|bytes| bytes.try_into().ok()),
-            Self::Cesr(code) => primitive::decode(code, text),
+            Self::Cesr(code) => cesr::decode(code, text),
         };
         bytes.ok_or_else(|| ParseError {
             type_name,
@@ -48,7 +49,7 @@ impl TextFormat {
     }
 }
 
-pub(crate) struct ArrayVisitor<const N: usize>;
+pub struct ArrayVisitor<const N: usize>;
 
 impl<const N: usize> Visitor<'_> for ArrayVisitor<N> {
     type Value = [u8; N];
@@ -63,6 +64,7 @@ impl<const N: usize> Visitor<'_> for ArrayVisitor<N> {
 }
 
 /// Defines a newtype over `[u8; $length]` with `Display`, `FromStr` and serde support.
+#[macro_export]
 macro_rules! define_byte_array {
     ($(#[$attribute:meta])* $name:ident, $length:literal, $format:expr, $description:literal) => {
         $(#[$attribute])*
@@ -120,4 +122,4 @@ macro_rules! define_byte_array {
         }
     };
 }
-pub(crate) use define_byte_array;
+pub use define_byte_array;
