@@ -153,9 +153,55 @@ def build_general_streams() -> dict[str, bytes]:
     }
 
 
+def build_receipt_streams() -> dict[str, bytes]:
+    """Logs among other messages, as witnesses serve them."""
+    log = start_log("a", "b", witnesses="w0 w1", toad=2)
+    rotated = log.append_rotation("b", "c", receipts="w0", toad=2)
+    body = rotated.last_message[: rotated.last_message.rindex(b"}") + 1]
+    receipt = eventing.receipt(rotated.prefix, 1, rotated.said)
+    role = eventing.reply(
+        "/end/role/add",
+        {"cid": log.prefix, "role": "agent", "eid": list_keys("w0")[0]},
+        stamp="2026-01-01T00:00:00.000000+00:00",
+    )
+    seals = [eventing.SealEvent(log.prefix, "0", log.said), eventing.SealLast(log.prefix)]
+    sigers = sign_body(role.raw, "a")
+    replies = [eventing.messagize(role, sigers=sigers, seal=seal) for seal in seals]
+    receipts = {
+        "valid_indexed_receipt": {"wigers": sign_body(body, "- w1")},
+        "valid_receipt_couple": {"cigars": [derive_signer("w1").sign(body)]},
+        "invalid_repeated_receipt": {"cigars": [derive_signer("w0").sign(body)]},
+        "invalid_receipt_signature": {"cigars": [derive_signer("w1").sign(receipt.raw)]},
+        "invalid_receipt_by_other_key": {"cigars": [derive_signer("w2").sign(body)]},
+    }
+    return {"valid_end_role_replies": log.stream + b"".join(replies)} | {
+        name: rotated.stream + eventing.messagize(receipt, **signatures)
+        for name, signatures in receipts.items()
+    }
+
+
+def build_small_order_streams() -> dict[str, bytes]:
+    """Inceptions whose signatures satisfy the equation of RFC 8032, with R the identity point."""
+    identity_point, base_point = (1).to_bytes(32, "little"), b"\x58" + b"\x66" * 31
+    group_order = 2**252 + 27742317777372353535851937790883648493
+    streams = {}
+    for name, key, private_scalar in ("key", identity_point, 0), ("nonce", base_point, 1):
+        verfer = coring.Verfer(raw=key, code="D")
+        event = eventing.incept([verfer.qb64], ndigs=list_commitments("b"), code="E")
+        digest = hashlib.sha512(identity_point + key + event.raw).digest()
+        scalar = int.from_bytes(digest, "little") * private_scalar % group_order
+        signature = coring.Siger(raw=identity_point + scalar.to_bytes(32, "little"), index=0)
+        streams[f"invalid_small_order_{name}"] = bytes(
+            eventing.messagize(event, sigers=[signature])
+        )
+    return streams
+
+
 def write_fixtures(output_directory: Path) -> None:
     vectors = []
-    for name, stream in sorted((build_profile_streams() | build_general_streams()).items()):
+    streams = build_profile_streams() | build_general_streams()
+    streams |= build_receipt_streams() | build_small_order_streams()
+    for name, stream in sorted(streams.items()):
         report = asdict(verify_stream(stream))
         verdict = report.pop("verdict")
         if not name.startswith(verdict):

@@ -5,6 +5,7 @@ Usage: verify_log.py FILE...
 
 import json
 import sys
+from contextlib import suppress
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
@@ -37,12 +38,14 @@ class Report:
 def verify_stream(stream: bytes) -> Report:
     """Passes the messages of `stream` to a new keripy validator, up to the first error."""
     messages = [MESSAGE_START + tail for tail in stream.split(MESSAGE_START)[1:]]
+    receipts = [message for message in messages if b'_","t":"rct"' in message]
     report = Report() if messages else Report(verdict="invalid", error="no message")
     with basing.openDB(name="verify", temp=True) as database:
         validator = eventing.Kevery(db=database, lax=False, local=False)
         for index, message in enumerate(messages):
             try:
-                process_message(validator, message)
+                if message not in receipts and b'_","t":"rpy"' not in message:
+                    process_event(validator, message, receipts)
             except (kering.KeriError, ValueError) as error:
                 report = Report(verdict="invalid", error=type(error).__name__)
                 if isinstance(error, kering.LikelyDuplicitousError):
@@ -61,6 +64,23 @@ def verify_stream(stream: bytes) -> Report:
             report.next_key_digests = [digest.qb64 for digest in state.ndigers]
             report.witnesses = list(state.wits)
     return report
+
+
+def process_event(validator: eventing.Kevery, message: bytes, receipts: list[bytes]) -> None:
+    """Lets keripy's escrows complete the event's witness signatures from `receipts`."""
+    try:
+        process_message(validator, message)
+    except kering.MissingWitnessSignatureError:
+        for receipt in receipts:
+            with suppress(kering.UnverifiedReceiptError, kering.UnverifiedWitnessReceiptError):
+                process_message(validator, receipt)
+        validator.processEscrowUnverWitness()
+        validator.processEscrowUnverNonTrans()
+        validator.processEscrowPartialWigs()
+        event = serdering.SerderKERI(raw=message)
+        state = validator.kevers.get(event.pre)
+        if state is None or state.serder.said != event.said:
+            raise
 
 
 def process_message(validator: eventing.Kevery, message: bytes) -> None:

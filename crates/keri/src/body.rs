@@ -4,8 +4,16 @@ use serde_json::{Map, Value};
 
 use crate::{Digest, Establishment, Event, EventKind, Key, ParseError, Prefix};
 
-/// Returns the key event in `body`, or `None` for a message type that has no effect on key state.
-pub(crate) fn parse_body(body: &str) -> Result<Option<Event>, ParseError> {
+#[allow(clippy::large_enum_variant, reason = "most messages are events")]
+pub(crate) enum Body {
+    Event(Event),
+    /// Its attachments sign the event with this SAID.
+    Receipt(Digest),
+    /// A message that has no effect on key state.
+    Other,
+}
+
+pub(crate) fn parse_body(body: &str) -> Result<Body, ParseError> {
     let fields: Map<String, Value> =
         serde_json::from_str(body).map_err(|error| ParseError::InvalidJson(error.to_string()))?;
     let compact_body = serde_json::to_string(&fields).expect("parsed JSON is serializable");
@@ -35,12 +43,13 @@ pub(crate) fn parse_body(body: &str) -> Result<Option<Event>, ParseError> {
             fields.check_order("v t d i s p a")?;
             EventKind::Interaction { prior_said: fields.parse_primitive("p", Digest::from_text)? }
         }
-        "rct" | "rpy" => return Ok(None),
+        "rct" => return fields.parse_primitive("d", Digest::from_text).map(Body::Receipt),
+        "rpy" | "qry" | "exn" => return Ok(Body::Other),
         "dip" | "drt" => return Err(ParseError::Unsupported("delegation".to_owned())),
         other => return Err(ParseError::Unsupported(format!("message type {other:?}"))),
     };
     let seals = fields.parse_value("a", |value| value.is_array().then(|| value.to_string()))?;
-    Ok(Some(Event {
+    Ok(Body::Event(Event {
         said: fields.parse_primitive("d", Digest::from_text)?,
         prefix: fields.parse_primitive("i", Prefix::from_text)?,
         sequence_number: fields.parse_number("s")?,
@@ -119,6 +128,10 @@ fn decode_primitive<T>(
     decode: fn(&str) -> Option<T>,
 ) -> Result<T, ParseError> {
     let text = value.as_str().ok_or(ParseError::InvalidField { field })?;
-    decode(text)
-        .ok_or_else(|| ParseError::Unsupported(format!("primitive {text:?} in field {field}")))
+    decode(text).ok_or_else(|| match text.chars().next() {
+        Some(code) if code.is_ascii_alphanumeric() && !matches!(code, 'B' | 'D' | 'E') => {
+            ParseError::Unsupported(format!("primitive {text:?} in field {field}"))
+        }
+        _ => ParseError::InvalidField { field },
+    })
 }

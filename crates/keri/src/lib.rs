@@ -4,6 +4,7 @@
 //! thresholds, and reports any other feature as unsupported.
 
 mod body;
+pub mod ed25519;
 mod event;
 mod log;
 pub mod primitive;

@@ -27,6 +27,8 @@ pub enum Verdict {
     Valid,
     Invalid(LogError),
     Duplicitous(Conflict),
+    /// The stream uses this feature, so the log may or may not be valid.
+    Unsupported(String),
 }
 
 /// Two different events that both verify at one sequence number.
@@ -71,6 +73,7 @@ fn validate_events<'a>(
 ) -> LogReport {
     let mut log = Log::default();
     let failure = events.iter().enumerate().find_map(|(index, parsed)| match parsed {
+        Err(ParseError::Unsupported(feature)) => Some(Verdict::Unsupported(feature.clone())),
         Err(cause) => Some(Verdict::Invalid(LogError::Parse { index, cause: cause.clone() })),
         Ok(signed_event) => match log.add_event(signed_event, witness_policy, &mut is_valid) {
             Ok(conflict) => conflict.map(Verdict::Duplicitous),

@@ -2,7 +2,6 @@
 
 use std::fmt;
 
-use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 pub use zoweave_types::cesr::{Text, decode, encode};
 
 /// An Ed25519 signature.
@@ -47,7 +46,7 @@ impl Key {
 
     #[must_use]
     pub fn verify_signature(&self, message: &[u8], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.bytes).verify(message, signature).is_ok()
+        crate::ed25519::verify_signature(&self.bytes, message, signature)
     }
 }
 

@@ -1,5 +1,6 @@
 //! An event with its exact bytes and its signatures.
 
+use std::collections::HashMap;
 use std::fmt;
 
 use crate::state::count_distinct;
@@ -16,6 +17,8 @@ pub struct SignedEvent {
     pub controller_signatures: Vec<IndexedSignature>,
     /// Their indexes refer to the witnesses in force after the event.
     pub witness_signatures: Vec<IndexedSignature>,
+    /// Signatures from `rct` messages that name their key instead of an index.
+    pub(crate) receipt_couples: Vec<(Key, Signature)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -50,7 +53,8 @@ impl SignedEvent {
     /// Serializes `event`. It has no signatures yet.
     pub fn new(event: Event) -> Self {
         let body = event.serialize();
-        Self { event, body, controller_signatures: Vec::new(), witness_signatures: Vec::new() }
+        let (controller_signatures, witness_signatures, receipt_couples) = Default::default();
+        Self { event, body, controller_signatures, witness_signatures, receipt_couples }
     }
 
     pub fn event(&self) -> &Event {
@@ -92,7 +96,13 @@ impl SignedEvent {
         })?;
         if witness_policy == WitnessPolicy::RequireThreshold {
             let signers = verify_signers(&state.witnesses, &self.witness_signatures);
-            let witness_count = count_distinct(signers.iter().map(|signer| signer.index));
+            let indexes: HashMap<_, _> = state.witnesses.iter().zip(0..).collect();
+            let couple_indexes = self.receipt_couples.iter().filter_map(|&(key, ref signature)| {
+                let index = *indexes.get(&key)?;
+                is_valid(SignatureCheck { key, body: &self.body, signature }).then_some(index)
+            });
+            let witness_count =
+                count_distinct(signers.iter().map(|signer| signer.index).chain(couple_indexes));
             let threshold = state.establishment.witness_threshold;
             if (witness_count as u64) < threshold {
                 return Err(ValidationError::TooFewWitnessSignatures { witness_count, threshold });

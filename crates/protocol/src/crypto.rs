@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use aws_lc_rs::agreement;
-use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 pub use zoweave_types::{EncryptionKey, PublicKey};
@@ -82,7 +82,7 @@ pub trait Verify {
 
 impl Verify for PublicKey {
     fn verify_raw(&self, bytes: &[u8], signature: &Signature) -> bool {
-        UnparsedPublicKey::new(&ED25519, &self.0).verify(bytes, &signature.0).is_ok()
+        zoweave_keri::ed25519::verify_signature(&self.0, bytes, &signature.0)
     }
 }
 

@@ -88,6 +88,10 @@ impl Summary {
             Verdict::Invalid(error) => {
                 Self { verdict: "invalid", reason: Some(error.to_string()), ..base }
             }
+            Verdict::Unsupported(feature) => {
+                let reason = format!("the stream uses an unsupported feature: {feature}");
+                Self { verdict: "unsupported", reason: Some(reason), ..base }
+            }
             Verdict::Duplicitous(conflict) => {
                 let number = conflict.sequence_number;
                 let reason = format!("two different valid events have sequence number {number}");

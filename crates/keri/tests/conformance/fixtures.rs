@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
-use zoweave_keri::{LogError, ParseError, Verdict, WitnessPolicy, verify_log};
+use zoweave_keri::{LogError, Verdict, WitnessPolicy, verify_log};
 
 fn get_fixture_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
@@ -33,6 +33,7 @@ fn check_manifest(directory: &Path) {
         let (verdict, conflict_sequence_number) = match &report.verdict {
             Verdict::Valid => ("valid", None),
             Verdict::Invalid(_) => ("invalid", None),
+            Verdict::Unsupported(_) => ("unsupported", None),
             Verdict::Duplicitous(conflict) => ("duplicitous", Some(conflict.sequence_number)),
         };
         let state = report.state.as_ref();
@@ -103,9 +104,20 @@ fn unsupported_features_are_named() {
         (r#""kt":"1""#, r#""kt":[1]"#, "weighted threshold"),
         ("}-AABA", "}-GABA", "counter -G"),
         ("}-AABA", "}-AABC", "signature code C"),
+        ("}-AABA", "}-CAX-KAWA", "CESR 2"),
+        ("{", "--AAACAA{", "CESR 2"),
+        ("KERI10JSON", "KERICAAJSON", "version KERICAAJSO"),
+        ("KERI10JSON", "KERI10CBOR", "version KERI10CBOR"),
     ] {
-        let cause = ParseError::Unsupported(feature.to_owned());
-        let expected = Verdict::Invalid(LogError::Parse { index: 0, cause });
+        let expected = Verdict::Unsupported(feature.to_owned());
         assert_eq!(compute_verdict(stream.replacen(original, replacement, 1)), expected);
     }
+}
+
+#[test]
+fn binary_attachments_are_unsupported() {
+    let stream = read_fixture("valid_profile");
+    let body = &stream.as_bytes()[..=stream.find("}-AAB").unwrap()];
+    let expected = Verdict::Unsupported("binary CESR".to_owned());
+    assert_eq!(compute_verdict([body, &[0xf8, 0x00, 0x01]].concat()), expected);
 }

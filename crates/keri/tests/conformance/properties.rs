@@ -94,7 +94,7 @@ proptest! {
         let expected = verify_log(&stream, WitnessPolicy::RequireThreshold);
         *index.get_mut(&mut stream) ^= mask;
         let actual = verify_log(&stream, WitnessPolicy::RequireThreshold);
-        prop_assert!(matches!(actual.verdict, Verdict::Invalid(_)) || actual == expected);
+        prop_assert!(matches!(actual.verdict, Verdict::Invalid(_) | Verdict::Unsupported(_)) || actual == expected);
     }
 
     #[test]
@@ -110,6 +110,6 @@ proptest! {
         let stream = read_fixture("valid_profile");
         let (body, _) = stream.split_once("-AAB").unwrap();
         let verdict = compute_verdict([body, &attachments].concat());
-        prop_assert!(matches!(verdict, Verdict::Invalid(_)));
+        prop_assert!(matches!(verdict, Verdict::Invalid(_) | Verdict::Unsupported(_)));
     }
 }
