@@ -7,6 +7,9 @@ use zoweave::commands::Cli;
 use zoweave::output::{StdoutClosed, escape_text};
 
 fn main() -> ExitCode {
+    zoweave_runtime::random::build_tls_provider()
+        .install_default()
+        .expect("this is the first use of TLS");
     Cli::parse().run().unwrap_or_else(|error| {
         if !error.is::<StdoutClosed>() {
             print_error(&error);

@@ -170,3 +170,27 @@ impl DecryptionKey {
         EncryptionKey(public_key.as_ref().try_into().expect("an X25519 public key has 32 bytes"))
     }
 }
+
+/// Fills `bytes` from the kernel's generator. The kernel reseeds that when a virtual machine resumes
+/// from a snapshot, whereas a generator in this process's memory would repeat its output.
+pub fn fill_from_kernel(bytes: &mut [u8]) {
+    rand::TryRng::try_fill_bytes(&mut rand::rngs::SysRng, bytes)
+        .expect("the operating system supplies randomness");
+}
+
+/// Mixes the kernel's randomness into this thread's aws-lc generator. Call it before each operation
+/// that draws an ephemeral key inside aws-lc, which accepts no other generator.
+#[allow(unsafe_code, reason = "aws-lc-rs does not wrap this function")]
+pub fn reseed_library_generator() {
+    let (mut seed, mut unused_output) = (Seed([0; 32]), 0);
+    fill_from_kernel(&mut seed.0);
+    // SAFETY: The function writes one byte to `unused_output`, and reads the 32 bytes of `seed`.
+    let status = unsafe {
+        aws_lc_sys::RAND_bytes_with_user_prediction_resistance(
+            &mut unused_output,
+            1,
+            seed.0.as_ptr(),
+        )
+    };
+    assert_eq!(status, 1, "aws-lc's generator never fails");
+}

@@ -11,6 +11,7 @@ pub mod machine;
 pub mod monitoring;
 pub mod network;
 pub mod process;
+pub mod random;
 pub mod scheduling;
 pub mod store;
 pub mod stranger;

@@ -78,9 +78,7 @@ pub fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
 
 /// Returns 32 cryptographically random bytes.
 pub fn generate_seed() -> [u8; 32] {
-    // The kernel reseeds after a virtual machine snapshot, which a generator in memory cannot do.
     let mut seed = [0; 32];
-    rand::TryRng::try_fill_bytes(&mut rand::rngs::SysRng, &mut seed)
-        .expect("the operating system supplies randomness");
+    zoweave_protocol::crypto::fill_from_kernel(&mut seed);
     seed
 }

@@ -242,7 +242,8 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
         let store = self.hardware.disk.open_store();
         let next_alert_number = AlertLog::load(&store).next_number();
         let now = self.hardware.read_clocks(world, world.now);
-        let (mut runner, step) = Runner::start(self.config.clone(), store, now, world.rng.random());
+        let (mut runner, step) =
+            Runner::start(self.config.clone(), store, now, world.rng.random::<[u8; 32]>());
         runner.io_mut().workers.max_inline_cost = world.timing.max_inline_cost;
         self.run = Some(Run {
             runner,

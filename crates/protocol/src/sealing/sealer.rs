@@ -82,10 +82,14 @@ impl Sealer {
         let is_shared = requests.len() >= MIN_SHARED_SIGNATURE_COUNT;
         let mut delegations =
             if is_shared { keys.load_delegations(&requests) } else { Vec::new() }.into_iter();
+        // One draw serves the batch, since each is a system call.
+        let mut salts = vec![Salt::default(); requests.len()];
+        rng.fill_bytes(salts.as_flattened_mut());
         let prepared: Vec<_> = std::iter::zip(requests, transport_keys)
-            .map(|(request, transport_key)| PreparedRequest {
+            .zip(salts)
+            .map(|((request, transport_key), salt)| PreparedRequest {
                 request,
-                salt: rng.random(),
+                salt,
                 transport_key,
                 delegation: delegations.next(),
             })

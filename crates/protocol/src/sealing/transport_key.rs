@@ -6,7 +6,7 @@ use rustls::crypto::aws_lc_rs::hpke::DH_KEM_X25519_HKDF_SHA256_AES_256 as HPKE_S
 use rustls::crypto::hpke::{EncapsulatedSecret, Hpke, HpkePrivateKey, HpkePublicKey};
 use zeroize::Zeroizing;
 
-use crate::crypto::Seed;
+use crate::crypto::{Seed, reseed_library_generator};
 use crate::{DecryptionKey, Digest, EncryptionKey};
 
 const HPKE_INFO: &[u8] = b"zoweave/1/transport-key";
@@ -28,6 +28,7 @@ impl TransportKey {
     /// Returns `None` if `encryption_key` is a point of small order.
     pub fn wrap(secret: Seed, encryption_key: EncryptionKey) -> Option<Self> {
         let public_key = HpkePublicKey(encryption_key.0.to_vec());
+        reseed_library_generator();
         let (encapsulation, ciphertext) =
             HPKE_SUITE.seal(HPKE_INFO, &[], &secret.0, &public_key).ok()?;
         Some(Self { secret, wrapped: [encapsulation.0, ciphertext].concat().try_into().ok()? })
@@ -83,5 +84,20 @@ impl TransportKey {
         LessSafeKey::new(
             UnboundKey::new(&AES_256_GCM, &self.secret.0).expect("the key has 32 bytes"),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_key_is_wrapped_for_a_point_of_small_order() {
+        let order_8 = "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800";
+        let near_prime = ["ec", "ed", "ee"].map(|byte| format!("{byte}{}7f", "ff".repeat(30)));
+        for point in near_prime.into_iter().chain([format!("{:0<64}", "01"), order_8.to_owned()]) {
+            let key = EncryptionKey(hex::FromHex::from_hex(&point).unwrap());
+            assert!(TransportKey::wrap(Seed([1; 32]), key).is_none(), "{point}");
+        }
     }
 }

@@ -28,14 +28,14 @@ use self::worker_pool::WorkerPool;
 use crate::config::CommonConfig;
 use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, MAX_INVITATION_BUFFER_BYTES, Network};
-use crate::process::generate_seed;
+use crate::random::Generator;
 use crate::store::disk::{self, Writer, WriterStatus};
 use crate::store::{CommitNumber, Migration, Store, StoreError, migrate_store};
 
 /// A process that did not run for this long may be a restored memory snapshot.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
 
-/// How often the driver checks the clocks and the free disk space, and reseeds the generator.
+/// How often the driver checks the clocks and the free disk space.
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long writes that no output waits for may stay unsynced, so that they share a later sync.
 pub const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
@@ -106,7 +106,7 @@ impl<M: Machine> Driver<M> {
         let listener = options.server.map(|(key, socket)| LinkListener::new(socket, &key));
         let clock = Clock::new(options.clock_offset_file);
         let (runner, step) =
-            Runner::start(config.clone(), store, clock.read_time(), generate_seed());
+            Runner::start(config.clone(), store, clock.read_time(), Generator::Kernel);
         let mut driver = Self {
             runner,
             config,
@@ -252,9 +252,6 @@ impl<M: Machine> Driver<M> {
         if now.monotonic >= self.maintenance_deadline {
             self.maintenance_deadline = now.monotonic + MAINTENANCE_INTERVAL;
             self.clock.reload_offset();
-            // The generator's state yields all its past and future output, such as the secret that
-            // is to replace one that was stolen from this process's memory.
-            self.runner.io_mut().rng = rand::SeedableRng::from_seed(generate_seed());
             self.check_disk_space();
             self.network.limit_invitation_buffers(MAX_INVITATION_BUFFER_BYTES);
         }
@@ -368,7 +365,7 @@ impl<M: Machine> Driver<M> {
         self.requests.interrupt_all();
         self.inputs.retain(|input| matches!(input, Input::Stop));
         let step =
-            self.runner.restart(self.config.clone(), self.clock.read_time(), generate_seed());
+            self.runner.restart(self.config.clone(), self.clock.read_time(), Generator::Kernel);
         self.finish_first_step(step)
     }
 }

@@ -5,8 +5,6 @@ mod runner;
 mod step_tracker;
 mod workers;
 
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 use zoweave_protocol::{Digest, Frame, Instant, InvitationId, Now, PublicKey};
 
 pub use self::runner::{Runner, Step};
@@ -14,6 +12,7 @@ pub use self::step_tracker::StepTracker;
 pub use self::workers::{WorkItem, WorkerTask, Workers};
 use crate::expiry_clock::ExpiryClock;
 use crate::monitoring::DriverStatistics;
+use crate::random::Generator;
 use crate::scheduling::StepBudget;
 use crate::store::Store;
 
@@ -116,7 +115,7 @@ pub struct Io<R> {
     pub now: Now,
     pub clock: ExpiryClock,
     pub store: Store,
-    pub rng: ChaCha20Rng,
+    pub rng: Generator,
     pub budget: StepBudget,
     pub workers: Workers,
     /// Set while the disk is almost out of space. The machine then refuses work that adds data.
@@ -131,12 +130,12 @@ pub struct Io<R> {
 }
 
 impl<R> Io<R> {
-    pub fn new(now: Now, store: Store, rng_seed: [u8; 32]) -> Self {
+    pub fn new(now: Now, store: Store, rng: impl Into<Generator>) -> Self {
         Self {
             now,
             clock: ExpiryClock::load(&store, now),
             store,
-            rng: ChaCha20Rng::from_seed(rng_seed),
+            rng: rng.into(),
             budget: StepBudget::default(),
             workers: Workers::default(),
             is_disk_full: false,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use zoweave_protocol::{Instant, Now};
 
 use super::{Input, Io, LinkId, Machine, Output};
+use crate::random::Generator;
 use crate::store::{Batch, CommitNumber, Store};
 
 /// Runs a machine step by step, and holds its outputs until the writes before them are durable.
@@ -46,9 +47,9 @@ impl<M: Machine> Runner<M> {
         config: M::Config,
         store: Store,
         now: Now,
-        rng_seed: [u8; 32],
+        rng: impl Into<Generator>,
     ) -> (Self, Step<M::Reply>) {
-        let mut io = Io::new(now, store, rng_seed);
+        let mut io = Io::new(now, store, rng);
         let durable_commit = io.store.last_commit();
         let machine = M::start(config, &mut io);
         let (held_outputs, live_links, closing_links) = Default::default();
@@ -67,14 +68,19 @@ impl<M: Machine> Runner<M> {
 
     /// Replaces the machine with a new one on the same store, and discards held outputs.
     /// The caller drops all links and pending commands without telling the new machine.
-    pub fn restart(&mut self, config: M::Config, now: Now, rng_seed: [u8; 32]) -> Step<M::Reply> {
+    pub fn restart(
+        &mut self,
+        config: M::Config,
+        now: Now,
+        rng: impl Into<Generator>,
+    ) -> Step<M::Reply> {
         self.held_outputs.clear();
         self.live_links.clear();
         self.closing_links.clear();
         self.io.now = now;
         self.io.clock.advance(now);
         self.io.budget.begin_step();
-        self.io.rng = rand::SeedableRng::from_seed(rng_seed);
+        self.io.rng = rng.into();
         self.machine = M::start(config, &mut self.io);
         if self.is_stop_requested {
             self.machine.handle_input(&mut self.io, Input::Stop);

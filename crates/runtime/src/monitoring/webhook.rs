@@ -60,7 +60,7 @@ pub struct Webhook {
 impl Webhook {
     /// Fails if `url` needs TLS and the system has no root certificates.
     pub fn new(url: WebhookUrl, source: String) -> io::Result<Self> {
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let provider = Arc::new(crate::random::build_tls_provider());
         let builder = HttpsConnectorBuilder::new();
         let builder = if url.0.scheme_str() == Some("https") {
             builder.with_provider_and_native_roots(provider).map_err(|error| {

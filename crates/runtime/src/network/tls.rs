@@ -28,14 +28,13 @@ const SUBJECT_PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    let kx_groups = vec![provider::kx_group::X25519];
     // Processors have instructions for SHA-256 but not for SHA-384, which rustls prefers. AES-128
     // matches the security level of X25519.
     let cipher_suites = vec![
         provider::cipher_suite::TLS13_AES_128_GCM_SHA256,
         provider::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { kx_groups, cipher_suites, ..provider::default_provider() })
+    Arc::new(CryptoProvider { cipher_suites, ..crate::random::build_tls_provider() })
 });
 
 pub fn build_server_config(key: &SigningKey) -> ServerConfig {

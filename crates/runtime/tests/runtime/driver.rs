@@ -10,6 +10,7 @@ use zoweave_protocol::{Frame, SigningKey};
 use zoweave_runtime::driver::{Driver, DriverOptions};
 use zoweave_runtime::machine::Liveness;
 use zoweave_runtime::network::{ClientLink, MAX_UNAUTHENTICATED_FRAME_BYTES, bind_listener};
+use zoweave_runtime::random::Generator;
 use zoweave_runtime::store::StoreError;
 use zoweave_runtime::{Handle, Input, LinkId, RequestError};
 
@@ -160,15 +161,12 @@ async fn passive_end_answers_keepalives_beyond_the_idle_timeout() {
 }
 
 #[tokio::test]
-async fn copy_of_the_generator_does_not_predict_later_output() {
+async fn machine_draws_from_the_kernel() {
     let directory = create_empty_store();
     let server = Server::start(directory.path()).await;
-    let read_seed: Command = |io, request| {
-        io.reply(request, u64::from_le_bytes(*io.rng.get_seed().first_chunk().unwrap()))
-    };
-    let copied_seed = server.handle.request(read_seed).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    assert_ne!(server.handle.request(read_seed).await.unwrap(), copied_seed);
+    let is_kernel: Command =
+        |io, request| io.reply(request, matches!(io.rng, Generator::Kernel).into());
+    assert_eq!(server.handle.request(is_kernel).await.unwrap(), 1);
 }
 
 #[tokio::test]

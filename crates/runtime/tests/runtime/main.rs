@@ -4,5 +4,7 @@ mod config;
 mod disk_store;
 mod driver;
 mod ledger;
+#[cfg(target_os = "linux")]
+mod memory_snapshot;
 mod runner;
 mod test_machine;
