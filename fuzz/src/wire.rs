@@ -19,6 +19,7 @@ static FEDERATION: LazyLock<Federation> = LazyLock::new(|| {
         id: SigningKey::from_seed([index; 32]).public_key().into(),
         operator: format!("operator-{index}"),
         address: format!("hub-{index}.test:7400"),
+        location: Default::default(),
     };
     let (hubs, maintainer_key) = ([1, 2].map(describe_hub), SigningKey::from_seed([0; 32]));
     Federation::new(FederationFile::create_signed(hubs.into(), &maintainer_key, Timestamp(0)))

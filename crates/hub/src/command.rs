@@ -1,6 +1,6 @@
 //! Requests from the admin API to the hub's state machine, and their replies.
 
-use zoweave_protocol::{AgentId, Evidence, InvitationId};
+use zoweave_protocol::{AgentId, Evidence, Federation, InvitationId};
 use zoweave_runtime::alerts::NumberedAlert;
 
 use crate::inspection::{AgentHistory, AgentSummary, Fork, Page};
@@ -18,6 +18,7 @@ pub enum Command {
     GetEvidence(AgentId),
     ListAlerts { before: u64, limit: usize },
     ReadUndeliveredAlerts { last_delivered: Option<u64> },
+    WaitForFederation { known_version: u32 },
     RevokeInvitation(InvitationId),
 }
 
@@ -30,9 +31,16 @@ pub enum Reply {
     Agent(Option<Box<AgentHistory>>),
     Forks(Page<Fork>),
     Evidence(Option<Evidence>),
+    Federation(Federation),
     Alerts(Vec<NumberedAlert>),
     /// `link_count` links used the invitation, and are closed.
     InvitationRevoked {
         link_count: usize,
     },
+}
+
+impl From<Federation> for Reply {
+    fn from(federation: Federation) -> Self {
+        Self::Federation(federation)
+    }
 }

@@ -1,11 +1,10 @@
 //! Receives new versions of the federation file, and passes them on to hubs and nodes.
 
+use zoweave_protocol::PublicKey;
 use zoweave_protocol::collections::HashSet;
-use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport, GroupReport};
-use zoweave_protocol::{Instant, PublicKey};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::federation::{FederationUpdater, build_version_reply};
+use zoweave_runtime::federation::{FederationUpdater, PeerKind, build_version_reply};
 
 use crate::links::LinkRole;
 use crate::lookup::Limiter;
@@ -17,10 +16,7 @@ const HUBS_PER_TOKEN: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct FederationUpdates {
-    hub_updater: FederationUpdater,
-    /// After a restore of all hubs, only nodes have the later versions. They are asked separately,
-    /// so that those which do not answer cannot delay an update from a hub.
-    node_updater: FederationUpdater,
+    pub updater: FederationUpdater,
     /// Links whose peer has a key that the federation does not list, until their hello.
     unlisted_links: HashSet<LinkId>,
 }
@@ -42,7 +38,8 @@ impl FederationUpdates {
         link: LinkId,
         version: u32,
     ) {
-        self.handle_peer_version(context, link, version);
+        self.updater.add_source(link, get_peer_kind(context, link), version);
+        emit_announcement(context, link, version);
         if self.unlisted_links.swap_remove(&link) && version < context.federation.version() {
             let request = FederationFrame::Request { version: version + 1 };
             self.handle_frame(context, witness, limiter, link, request);
@@ -59,12 +56,6 @@ impl FederationUpdates {
     ) {
         let token_count = context.federation.hubs().len().div_ceil(HUBS_PER_TOKEN) as u64;
         match frame {
-            FederationFrame::Announce { version } => {
-                self.handle_peer_version(context, link, version);
-                if let Some(LinkRole::OutboundHub(hub)) = context.links.get_role(link) {
-                    context.emit(Event::PeerAppliedFederation { hub });
-                }
-            }
             FederationFrame::Request { .. } | FederationFrame::RequestReport
                 if !limiter.admit_request(context, link, token_count) =>
             {
@@ -78,75 +69,64 @@ impl FederationUpdates {
                 limiter.charge_reply(context, link, &reply);
                 context.io.send_early(link, reply);
             }
-            FederationFrame::File(file) => self.apply_file(context, link, *file),
-            FederationFrame::Missing { .. } => self.remove_source(link),
             FederationFrame::RequestReport => {
                 context.io.send(link, FederationFrame::Report(build_report(context, witness)));
             }
             FederationFrame::Report(_) => {
                 context.reject_link(link, "a hub requests no federation report")
             }
-        }
-    }
-
-    /// Strangers are no sources, so that they cannot delay an update by not answering.
-    fn handle_peer_version(&mut self, context: &mut Context, link: LinkId, version: u32) {
-        match context.links.get_role(link) {
-            Some(LinkRole::InboundHub(_) | LinkRole::OutboundHub(_)) => {
-                self.hub_updater.handle_announcement(context.federation, link, version);
-                if version > context.federation.version() {
-                    context.emit(Event::FederationAnnounced { version });
-                }
-            }
-            Some(LinkRole::Node) => {
-                self.node_updater.handle_announcement(context.federation, link, version);
-            }
-            Some(LinkRole::Stranger) | None => {}
+            frame => self.pass_to_updater(context, link, frame),
         }
     }
 
     pub fn handle_event(&mut self, event: &Event) {
         if let Event::LinkClosed { link } = *event {
             self.unlisted_links.swap_remove(&link);
-            self.remove_source(link);
+            self.updater.remove_source(link);
         }
     }
 
-    pub fn flush(&mut self, context: &mut Context) {
-        self.hub_updater.flush(context.io, context.federation);
-        self.node_updater.flush(context.io, context.federation);
-    }
-
-    pub fn next_timeout(&self) -> Option<Instant> {
-        self.hub_updater.next_timeout().into_iter().chain(self.node_updater.next_timeout()).min()
-    }
-
-    fn remove_source(&mut self, link: LinkId) {
-        self.hub_updater.remove_source(link);
-        self.node_updater.remove_source(link);
-    }
-
-    fn apply_file(&mut self, context: &mut Context, link: LinkId, file: FederationFile) {
-        let version = file.version;
-        let updater = match context.links.get_role(link) {
-            Some(LinkRole::Node) => &mut self.node_updater,
-            _ => &mut self.hub_updater,
-        };
-        match updater.apply_file(&mut context.io.store, context.federation, file) {
-            Ok(true) => {}
-            Ok(false) => return,
-            Err(error) => return context.reject_link(link, error.to_string()),
-        }
-        for (link, role) in context.links.list_links() {
-            context.io.send_early(link, FederationFrame::Announce { version });
-            if let LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub) = role
-                && context.federation.get_hub(hub).is_none()
-            {
-                context.close_link(link);
+    fn pass_to_updater(&mut self, context: &mut Context, link: LinkId, frame: FederationFrame) {
+        if let FederationFrame::Announce { version } = frame {
+            emit_announcement(context, link, version);
+            if let Some(LinkRole::OutboundHub(hub)) = context.links.get_role(link) {
+                context.emit(Event::PeerAppliedFederation { hub });
             }
         }
-        context.emit(Event::FederationChanged);
+        let peer = (link, get_peer_kind(context, link));
+        match self.updater.handle_frame(&mut context.io.store, context.federation, peer, frame) {
+            Ok(true) => announce_new_version(context),
+            Ok(false) => {}
+            Err(error) => context.reject_link(link, error.to_string()),
+        }
     }
+}
+
+fn get_peer_kind(context: &Context, link: LinkId) -> Option<PeerKind> {
+    match context.links.get_role(link)? {
+        LinkRole::InboundHub(_) | LinkRole::OutboundHub(_) => Some(PeerKind::Hub),
+        role => (role == LinkRole::Node).then_some(PeerKind::Node),
+    }
+}
+
+fn emit_announcement(context: &mut Context, link: LinkId, version: u32) {
+    if get_peer_kind(context, link) == Some(PeerKind::Hub) && version > context.federation.version()
+    {
+        context.emit(Event::FederationAnnounced { version });
+    }
+}
+
+fn announce_new_version(context: &mut Context) {
+    let version = context.federation.version();
+    for (link, role) in context.links.list_links() {
+        context.io.send_early(link, FederationFrame::Announce { version });
+        if let LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub) = role
+            && context.federation.get_hub(hub).is_none()
+        {
+            context.close_link(link);
+        }
+    }
+    context.emit(Event::FederationChanged);
 }
 
 fn build_report(context: &Context, witness: &Witness) -> FederationReport {

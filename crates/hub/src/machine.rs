@@ -79,7 +79,7 @@ impl Machine for Hub {
             self.components.lookup.next_timeout(),
             self.components.sessions.next_timeout(&self.components.witness),
             self.components.relay.next_timeout(),
-            self.components.federation.next_timeout(),
+            self.components.federation.updater.next_timeout(),
             Some(self.components.health.next_timeout()),
         ];
         timeouts.into_iter().flatten().min()
@@ -182,6 +182,9 @@ impl Components {
                 let link_count = self.sessions.revoke_invitation(context, id);
                 return context.io.reply(request, Reply::InvitationRevoked { link_count });
             }
+            Command::WaitForFederation { known_version } => {
+                return self.federation.updater.wait_for_update(request, known_version);
+            }
             Command::ListPeers => Reply::Peers(describe_peers(
                 context,
                 self,
@@ -224,7 +227,7 @@ impl Components {
     }
 
     fn flush(&mut self, context: &mut Context) {
-        self.federation.flush(context);
+        self.federation.updater.flush(context.io, context.federation);
         self.sessions.flush(context, &mut self.witness);
         self.lookup.flush(context, &mut self.witness, &mut self.broadcast);
         self.witness.flush(context);

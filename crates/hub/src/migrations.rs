@@ -1,6 +1,7 @@
 //! The passes that rewrite the rows of a hub's older store formats.
 
+use zoweave_runtime::federation::ADD_HUB_LOCATIONS;
 use zoweave_runtime::store::Migration;
 
 /// In the order in which they run. Each is defined beside the table that it rewrites.
-pub const MIGRATIONS: &[Migration] = &[];
+pub const MIGRATIONS: &[Migration] = &[ADD_HUB_LOCATIONS];

@@ -60,6 +60,7 @@ define_union! {
     Reply {
         Error(ApiError),
         Status(NodeStatus),
+        Federation(zoweave_protocol::Federation),
         Agent(AgentInfo),
         Agents(BatchResults<AgentInfo>),
         AgentPage(Page<AgentInfo>),
@@ -206,6 +207,8 @@ pub enum EventsCommand {
 pub enum MonitoringCommand {
     /// [`Reply::Statistics`].
     GetStatistics,
+    /// [`Reply::Federation`], once the node has a later version than `known_version`.
+    WaitForFederation { known_version: u32 },
     /// [`Reply::Alerts`], with the next alerts for the webhook.
     ReadUndeliveredAlerts { last_delivered: Option<u64> },
 }

@@ -1,7 +1,7 @@
 //! Receives new versions of the federation file from hubs, and returns them to a restored hub.
 //!
 //! The home hub normally supplies them. While it is unreachable, perhaps because its address has
-//! changed, the node asks another hub from time to time.
+//! changed, or lacks the next version, the node asks another hub from time to time.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use zoweave_protocol::Instant;
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::{FederationFrame, Hello};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::federation::{FederationUpdater, build_version_reply};
+use zoweave_runtime::federation::{FederationUpdater, PeerKind, build_version_reply};
 
 use crate::links::dial_hub;
 use crate::{Context, Event};
@@ -19,8 +19,11 @@ use crate::{Context, Event};
 const POLL_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct FederationUpdates {
-    updater: FederationUpdater,
-    /// Set while the node has no link to a home hub.
+    pub updater: FederationUpdater,
+    has_home_link: bool,
+    /// The highest version of a hub that lacked an earlier one, as after the loss of its store.
+    target_version: Option<u32>,
+    /// Set while the node has no link to a home hub, or lacks `target_version`.
     poll_at: Option<Instant>,
     /// A link to another hub, whose hello names its version.
     poll_link: Option<LinkId>,
@@ -33,6 +36,8 @@ impl FederationUpdates {
         let poll_at = Some(context.io.now.monotonic + POLL_INTERVAL);
         Self {
             updater: FederationUpdater::default(),
+            has_home_link: false,
+            target_version: None,
             poll_at,
             poll_link: None,
             outdated_links: HashSet::default(),
@@ -40,7 +45,7 @@ impl FederationUpdates {
     }
 
     pub fn handle_hello(&mut self, context: &Context, link: LinkId, hello: Hello) {
-        self.updater.handle_announcement(context.federation, link, hello.federation_version);
+        self.updater.add_source(link, Some(PeerKind::Hub), hello.federation_version);
         if hello.federation_version < context.federation.version() {
             self.outdated_links.insert(link);
         }
@@ -48,21 +53,21 @@ impl FederationUpdates {
 
     pub fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: FederationFrame) {
         match frame {
-            FederationFrame::Announce { version } => {
-                self.updater.handle_announcement(context.federation, link, version);
-            }
-            FederationFrame::File(file) => {
-                if let Err(error) =
-                    self.updater.apply_file(&mut context.io.store, context.federation, *file)
-                {
-                    tracing::warn!(%link, %error, "a hub sent an invalid federation version");
-                    self.updater.remove_source(link);
-                }
-            }
             FederationFrame::Request { version } if self.outdated_links.contains(&link) => {
-                context.io.send_early(link, build_version_reply(&context.io.store, version));
+                return context
+                    .io
+                    .send_early(link, build_version_reply(&context.io.store, version));
             }
-            _ => self.updater.remove_source(link),
+            FederationFrame::Missing { .. } => {
+                self.target_version =
+                    self.target_version.max(self.updater.get_source_version(link));
+                self.poll_at.get_or_insert(context.io.now.monotonic);
+            }
+            _ => {}
+        }
+        let (store, peer) = (&mut context.io.store, (link, Some(PeerKind::Hub)));
+        if let Err(error) = self.updater.handle_frame(store, context.federation, peer, frame) {
+            tracing::warn!(%link, %error, "a hub sent an invalid federation version");
         }
     }
 
@@ -74,8 +79,7 @@ impl FederationUpdates {
 
     pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
         if let Event::PrimaryLinkChanged { link } = event {
-            self.poll_at = link.is_none().then(|| context.io.now.monotonic + POLL_INTERVAL);
-            self.close_poll_link(context);
+            self.has_home_link = link.is_some();
             if let Some(link) = link.filter(|link| self.outdated_links.contains(link)) {
                 let version = context.federation.version();
                 context.io.send_early(link, FederationFrame::Announce { version });
@@ -85,7 +89,10 @@ impl FederationUpdates {
 
     pub fn flush(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
-        if self.poll_at.is_some_and(|poll_at| poll_at <= now) {
+        if self.has_home_link && self.target_version <= Some(context.federation.version()) {
+            self.poll_at = None;
+            self.close_poll_link(context);
+        } else if *self.poll_at.get_or_insert(now + POLL_INTERVAL) <= now {
             self.poll_at = Some(now + POLL_INTERVAL);
             self.close_poll_link(context);
             let hub = context.federation.hubs().choose(&mut context.io.rng).map(|hub| hub.id);

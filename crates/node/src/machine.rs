@@ -191,6 +191,9 @@ impl Components {
                 };
                 context.io.reply_early(request, Box::new(statistics).into());
             }
+            Command::Monitoring(MonitoringCommand::WaitForFederation { known_version }) => {
+                self.federation.updater.wait_for_update(request, known_version);
+            }
             Command::Monitoring(MonitoringCommand::ReadUndeliveredAlerts { last_delivered }) => {
                 let alerts = context.alerts.read_undelivered(&mut context.io.store, last_delivered);
                 context.io.reply(request, alerts.into());

@@ -1,9 +1,13 @@
 //! The passes that rewrite the rows of a node's older store formats.
 
+use zoweave_runtime::federation::ADD_HUB_LOCATIONS;
 use zoweave_runtime::store::Migration;
 
 use crate::messaging::outbox_migrations;
 
 /// In the order in which they run. Each is defined beside the table that it rewrites.
-pub const MIGRATIONS: &[Migration] =
-    &[outbox_migrations::EXTEND_PENDING_MESSAGES, outbox_migrations::CHARGE_OUTCOMES];
+pub const MIGRATIONS: &[Migration] = &[
+    ADD_HUB_LOCATIONS,
+    outbox_migrations::EXTEND_PENDING_MESSAGES,
+    outbox_migrations::CHARGE_OUTCOMES,
+];

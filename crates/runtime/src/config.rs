@@ -35,8 +35,6 @@ pub enum ConfigError {
     Federation { path: PathBuf, error: FederationError },
     #[error("{path} does not list the hub {hub}; ask the maintainers for the current file")]
     HubNotListed { path: PathBuf, hub: HubId },
-    #[error("peer_addresses names the hub {name:?}, which {path} does not list")]
-    UnknownPeer { path: PathBuf, name: String },
 }
 
 /// A parsed file. Take every known key, then call [`ConfigFile::reject_unknown_keys`].
@@ -156,14 +154,17 @@ impl CommonConfig {
         crate::store::disk::create_store(&self.data_directory).map_err(std::io::Error::other)
     }
 
-    /// Loads the federation file, which must list every name in `peer_addresses`.
     pub fn load_federation(&self) -> Result<Federation, ConfigError> {
-        let path = self.federation_file.clone();
-        let federation = load_federation(&path)?;
-        match self.peer_addresses.keys().find(|name| federation.find_hub(name).is_none()) {
-            Some(name) => Err(ConfigError::UnknownPeer { path, name: name.clone() }),
-            None => Ok(federation),
+        let federation = load_federation(&self.federation_file)?;
+        for name in self.list_unknown_peers(&federation) {
+            tracing::warn!(?name, "peer_addresses names a hub that federation_file does not list");
         }
+        Ok(federation)
+    }
+
+    /// Lists the names in `peer_addresses` that are misspelled, removed, or not yet added.
+    pub fn list_unknown_peers(&self, federation: &Federation) -> impl Iterator<Item = &String> {
+        self.peer_addresses.keys().filter(|name| federation.find_hub(name).is_none())
     }
 
     pub fn take_from(file: &mut ConfigFile) -> Result<Self, ConfigError> {

@@ -11,6 +11,7 @@ use zoweave_hub::status::HubStatus;
 use zoweave_runtime::http::format_local_url;
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
+use super::federation::LocationArguments;
 use super::invitation;
 use super::recovery_progress::wait_for_hub;
 use super::server::RunArguments;
@@ -77,6 +78,8 @@ pub struct InitArguments {
     /// Where to serve the admin API, without TLS
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7411")]
     admin_listen: SocketAddr,
+    #[command(flatten)]
+    location: LocationArguments,
 }
 
 impl HubCommand {
@@ -118,7 +121,7 @@ impl HubCommand {
 }
 
 fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
-    let InitArguments { directory: path, name, operator, listen, address, admin_listen } =
+    let InitArguments { directory: path, name, operator, listen, address, admin_listen, location } =
         arguments;
     let dialable_listen = listen.filter(|listen| !listen.ip().is_unspecified());
     let address = (address.or(dialable_listen.map(|listen| listen.to_string())))
@@ -131,7 +134,8 @@ fn create_hub(arguments: InitArguments, output: Output) -> Result<()> {
         })?;
     let listen = listen.unwrap_or((Ipv4Addr::UNSPECIFIED, port.get()).into());
 
-    let hub = NewHub { name: name.to_ascii_lowercase(), operator, address, listen, admin_listen };
+    let (name, location) = (name.to_ascii_lowercase(), location.into());
+    let hub = NewHub { name, operator, address, location, listen, admin_listen };
     let descriptor = HubDirectory::create(&path, hub)?;
     let directory = HubDirectory::load(&path)?;
     let text = format!(

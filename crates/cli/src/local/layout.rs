@@ -35,6 +35,7 @@ impl Layout {
                 name: format!("hub-{index}"),
                 operator: format!("operator-{index}"),
                 address: listen.to_string(),
+                location: Default::default(),
                 listen,
                 admin_listen: ports.reserve_free_address()?,
             };

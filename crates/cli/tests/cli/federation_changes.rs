@@ -6,6 +6,7 @@ use zoweave::local::{LocalHub, ReservedPorts, WAIT_TIMEOUT};
 use zoweave_client::Agent;
 use zoweave_client::types::RotateRequest;
 use zoweave_protocol::Settings;
+use zoweave_runtime::config::load_federation;
 use zoweave_runtime::stranger::{ResolvedStatus, resolve_agent};
 
 use crate::support::*;
@@ -101,7 +102,7 @@ async fn hubs_join_change_address_and_leave_under_traffic() {
     let resolved =
         resolve_agent(first_version, &settings, alice.id(), first_version.hubs()[1].id).await;
     assert!(
-        matches!(resolved.unwrap().status, ResolvedStatus::Verified(notice) if notice.federation_version() == 5)
+        matches!(resolved.unwrap().status, ResolvedStatus::Verified(notice) if notice.federation_version() == 4)
     );
     let fetched = run_command(directory, "federation fetch node-1/federation.json");
     assert!(fetched.ends_with("Version 5 is signed and valid."), "{fetched}");
@@ -192,8 +193,39 @@ async fn unsafe_and_conflicting_plans_are_not_published() {
     assert_refused("remove-hub", "hub-2 hub-3", "is not settled");
     wait_for_version(&federation.hubs[..2], 2).await;
 
-    std::fs::copy(directory.join("hub-0/federation.json"), federation.federation_path()).unwrap();
+    std::fs::write(federation.federation_path(), federation.federation.file().to_json()).unwrap();
     assert_refused("remove-hub", "hub-3", "has a version 2 that is not in this plan");
+}
+
+#[tokio::test]
+async fn applied_versions_outlast_the_data_directory() {
+    let mut federation = TestFederation::start(3, 1).await;
+    let directory = &federation.path().to_owned();
+    let mut ports = ReservedPorts::default();
+    let address = ports.reserve_free_address().unwrap();
+    let options = format!("--listen {address} --region Asia");
+    run_command(directory, &format!("hub init late --name late --operator late {options}"));
+    assert!(plan_and_sign(directory, "add-hub", "late/hub.json").contains("region asia"));
+    let plan = plan_and_sign(directory, "set-location", "hub-1 --failure-domain rack-7");
+    assert!(plan.contains("failure domain of hub-1: 127.0.0.1 -> rack-7"), "{plan}");
+
+    let config_path = directory.join("node-0/node.toml");
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(config_path, format!("{config}peer_addresses.late = '{address}'")).unwrap();
+    federation.nodes[0].process.stop().await.unwrap();
+    federation.nodes[0].start().await.unwrap();
+    assert!(run_command(directory, "doctor node-0").contains("peer_addresses names \"late\""));
+
+    run_command(directory, PUBLISH);
+    for name in ["hub-0", "node-0"] {
+        let path = directory.join(name).join("federation.json");
+        wait_until(async || Ok(load_federation(&path)?.version() == 3)).await;
+    }
+    federation.stop().await.unwrap();
+    run_command(directory, "node restore node-0 --empty");
+    federation.nodes[0].process.start().unwrap();
+    let client = &federation.nodes[0].client;
+    wait_until(async || Ok(client.get_status().await?.federation_version == 3)).await;
 }
 
 #[tokio::test]
@@ -219,13 +251,10 @@ async fn maintainers_sign_separate_copies_of_a_plan() {
     assert_command_fails(directory, PUBLISH, "0 valid maintainer signatures and needs 2");
 
     for name in ["second", "third"] {
-        // The hub's directory still has version 1.
-        for (source, extension) in
-            [("hub-0/federation.json", "json"), ("federation.plan.json", "plan.json")]
-        {
-            let target = directory.join(name).with_extension(extension);
-            std::fs::copy(directory.join(source), target).unwrap();
-        }
+        let path = directory.join(name).with_extension("json");
+        std::fs::write(&path, federation.federation.file().to_json()).unwrap();
+        std::fs::copy(directory.join("federation.plan.json"), path.with_extension("plan.json"))
+            .unwrap();
         let sign = format!("federation sign {name}.json --maintainer-key {name}.key");
         assert_command_fails(directory, &sign, "`zoweave federation fetch`");
         run_command(directory, &format!("federation fetch {name}.json"));

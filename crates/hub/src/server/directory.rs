@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
+use zoweave_protocol::federation::HubLocation;
 use zoweave_protocol::invitation::InvitationId;
 use zoweave_protocol::{HubDescriptor, Invitation, SigningKey};
 use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};
@@ -24,6 +25,7 @@ pub struct NewHub {
     pub operator: String,
     /// The `host:port` that other hubs and nodes dial.
     pub address: String,
+    pub location: HubLocation,
     pub listen: SocketAddr,
     pub admin_listen: SocketAddr,
 }
@@ -45,7 +47,7 @@ impl HubDirectory {
     /// Generates a hub's key, token, configuration and store. It keeps a key that the operator has
     /// put in place to get a lost hub back.
     pub fn create(path: &Path, hub: NewHub) -> io::Result<HubDescriptor> {
-        let NewHub { name, operator, address, listen, admin_listen } = hub;
+        let NewHub { name, operator, address, location, listen, admin_listen } = hub;
         HubDescriptor::validate_name(&name).map_err(io::Error::other)?;
         let secrets_directory = CommonConfig::create_directories(&path.join(Self::CONFIG_FILE))?;
         for file_name in [KEY_FILE, ADMIN_TOKEN_FILE] {
@@ -53,7 +55,8 @@ impl HubDirectory {
         }
         let key = SigningKey::from_seed(files::read_seed_file(&secrets_directory.join(KEY_FILE))?);
 
-        let descriptor = HubDescriptor { name, id: key.public_key().into(), operator, address };
+        let descriptor =
+            HubDescriptor { name, id: key.public_key().into(), operator, address, location };
         let descriptor_text = serde_json::to_string_pretty(&descriptor)? + "\n";
         files::replace_file(&path.join(Self::DESCRIPTOR_FILE), &descriptor_text)?;
         let config_text = format!(

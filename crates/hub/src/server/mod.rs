@@ -7,8 +7,10 @@ mod invitations;
 mod metrics;
 mod queries;
 
+use zoweave_protocol::Federation;
 use zoweave_runtime::alerts::NumberedAlert;
 use zoweave_runtime::driver::{Driver, DriverOptions};
+use zoweave_runtime::federation::spawn_file_updates;
 use zoweave_runtime::monitoring::Webhook;
 use zoweave_runtime::network::bind_listener;
 use zoweave_runtime::{Handle, ServerError, http};
@@ -25,8 +27,8 @@ pub async fn run_hub(
 ) -> Result<(), ServerError> {
     let config = directory.load_hub_config()?;
     directory.read_admin_token()?;
-    let hub_name = config.federation.format_hub_name(config.key.public_key().into());
-    let source = format!("hub {hub_name}");
+    let (hub_id, federation) = (config.key.public_key().into(), config.federation.clone());
+    let source = format!("hub {}", federation.format_hub_name(hub_id));
     let webhook =
         directory.common.alert_webhook.clone().map(|url| Webhook::new(url, source)).transpose()?;
     let admin_listener = bind_listener(directory.admin_listen)?;
@@ -44,6 +46,9 @@ pub async fn run_hub(
         let hub = driver.create_handle();
         webhook.spawn_delivery(move |last_delivered| read_alerts(hub.clone(), last_delivered))
     });
+    let (hub, path) = (driver.create_handle(), directory.common.federation_file.clone());
+    let wait_for_update = move |known_version| wait_for_federation(hub.clone(), known_version);
+    let _federation_task = spawn_file_updates(path, federation, Some(hub_id), wait_for_update);
     let router = admin::build_router(driver.create_handle(), directory);
     let _admin_server = http::spawn_server(admin_listener, router)?;
     driver.run(stop_signal).await?;
@@ -57,6 +62,16 @@ async fn read_alerts(
 ) -> Option<Vec<NumberedAlert>> {
     match hub.request(Command::ReadUndeliveredAlerts { last_delivered }).await {
         Ok(Reply::Alerts(alerts)) => Some(alerts),
+        _ => None,
+    }
+}
+
+async fn wait_for_federation(
+    hub: Handle<Command, Reply>,
+    known_version: u32,
+) -> Option<Federation> {
+    match hub.request(Command::WaitForFederation { known_version }).await {
+        Ok(Reply::Federation(federation)) => Some(federation),
         _ => None,
     }
 }

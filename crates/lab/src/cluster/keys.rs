@@ -48,6 +48,7 @@ impl Keys {
             id: derive_hub_key(seed, hub).public_key().into(),
             operator: format!("operator-{}", hub % topology.operator_count),
             address,
+            location: Default::default(),
         });
         let maintainer_key = SigningKey::from_seed(derive_bytes(seed, "maintainer"));
         let file =

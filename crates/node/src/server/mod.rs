@@ -5,8 +5,10 @@ mod metrics;
 
 use axum::routing::get;
 use zoweave_client::types::{ApiError, ErrorCode};
+use zoweave_protocol::Federation;
 use zoweave_runtime::alerts::NumberedAlert;
 use zoweave_runtime::driver::{Driver, DriverOptions};
+use zoweave_runtime::federation::spawn_file_updates;
 use zoweave_runtime::monitoring::Webhook;
 use zoweave_runtime::network::bind_listener;
 use zoweave_runtime::{Handle, RequestError, ServerError, http};
@@ -24,7 +26,8 @@ pub async fn run_node(
     let config = directory.load_node_config()?;
     let tokens = directory.open_tokens();
     tokens.read_default_token().map_err(std::io::Error::other)?;
-    let hub_name = config.federation.format_hub_name(config.read_default_hub());
+    let federation = config.federation.clone();
+    let hub_name = federation.format_hub_name(config.read_default_hub());
     let source = format!("node {} of hub {hub_name}", directory.listen);
     let webhook =
         directory.common.alert_webhook.clone().map(|url| Webhook::new(url, source)).transpose()?;
@@ -42,6 +45,9 @@ pub async fn run_node(
         let node = driver.create_handle();
         webhook.spawn_delivery(move |last_delivered| read_alerts(node.clone(), last_delivered))
     });
+    let (node, path) = (driver.create_handle(), directory.common.federation_file.clone());
+    let wait_for_update = move |known_version| wait_for_federation(node.clone(), known_version);
+    let _federation_task = spawn_file_updates(path, federation, None, wait_for_update);
     let node = driver.create_handle();
     let metrics_route = get(move || metrics::collect_metrics(node, directory.common));
     let node = driver.create_handle();
@@ -68,5 +74,13 @@ async fn read_alerts(
     last_delivered: Option<u64>,
 ) -> Option<Vec<NumberedAlert>> {
     let command = MonitoringCommand::ReadUndeliveredAlerts { last_delivered };
+    node.request(command.into()).await.ok()?.try_into().ok()
+}
+
+async fn wait_for_federation(
+    node: Handle<Command, Reply>,
+    known_version: u32,
+) -> Option<Federation> {
+    let command = MonitoringCommand::WaitForFederation { known_version };
     node.request(command.into()).await.ok()?.try_into().ok()
 }

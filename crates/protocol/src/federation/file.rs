@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::HubLocation;
 use super::assignment::Assignment;
 use crate::crypto::Verify;
 use crate::{Digest, Domain, HubId, PublicKey, Signature, SigningKey, Timestamp, codec};
@@ -21,6 +22,8 @@ pub struct FederationFile {
     pub issued_at: Timestamp,
     pub maintainers: Maintainers,
     pub hubs: Vec<HubEntry>,
+    #[serde(default)]
+    pub locations: BTreeMap<HubId, HubLocation>,
     pub signatures: BTreeMap<PublicKey, Signature>,
 }
 
@@ -40,6 +43,8 @@ pub struct HubDescriptor {
     pub operator: String,
     /// `host:port` of the hub's TLS listener.
     pub address: String,
+    #[serde(default, skip_serializing_if = "HubLocation::is_empty")]
+    pub location: HubLocation,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,7 +126,8 @@ pub enum FederationError {
 impl FederationFile {
     /// Creates version 1, with no hubs.
     pub fn new(maintainers: Maintainers, issued_at: Timestamp) -> Self {
-        Self { version: 1, issued_at, maintainers, hubs: Vec::new(), signatures: BTreeMap::new() }
+        let (hubs, locations, signatures) = Default::default();
+        Self { version: 1, issued_at, maintainers, hubs, locations, signatures }
     }
 
     /// Creates a complete version 1 that has one maintainer.
@@ -148,10 +154,33 @@ impl FederationFile {
 
     /// Adds hubs to a federation that has not run yet, and assigns all cosigners afresh.
     pub fn add_founding_hubs(&mut self, hubs: Vec<HubDescriptor>) {
-        self.hubs.extend(hubs.into_iter().map(HubEntry::from));
+        self.append_hubs(hubs);
+        self.assign_founding_cosigners();
+    }
+
+    /// Sets the location of `hub` in a federation that has not run yet, and assigns all cosigners afresh.
+    pub fn set_founding_location(
+        &mut self,
+        hub: &str,
+        location: HubLocation,
+    ) -> Result<(), FederationError> {
+        self.set_location(self.hubs[self.find_index(hub)?].id, location);
+        self.assign_founding_cosigners();
+        Ok(())
+    }
+
+    /// Adds hubs without cosigners.
+    pub(super) fn append_hubs(&mut self, descriptors: Vec<HubDescriptor>) {
+        for descriptor in descriptors {
+            self.set_location(descriptor.id, descriptor.location.clone());
+            self.hubs.push(descriptor.into());
+        }
+    }
+
+    fn assign_founding_cosigners(&mut self) {
         self.hubs.iter_mut().for_each(|hub| hub.cosigners.clear());
         let homes = 0..self.hubs.len();
-        let mut assignment = Assignment::new(&mut self.hubs);
+        let mut assignment = Assignment::new(self);
         homes.for_each(|home| assignment.fill_group(home));
         self.signatures.clear();
     }
@@ -220,8 +249,19 @@ impl FederationFile {
     }
 
     /// Signatures cover the binary encoding, so reformatting the JSON does not invalidate them.
+    /// Empty `locations` are omitted, so files from before that field keep their signatures.
     fn signed_fields(&self) -> impl Serialize {
-        (self.version, self.issued_at, &self.maintainers, &self.hubs)
+        #[derive(Serialize)]
+        #[serde(untagged)]
+        enum Suffix<T> {
+            Absent,
+            Present(T),
+        }
+        let locations = match self.locations.is_empty() {
+            true => Suffix::Absent,
+            false => Suffix::Present(&self.locations),
+        };
+        (self.version, self.issued_at, &self.maintainers, &self.hubs, locations)
     }
 }
 
@@ -236,7 +276,7 @@ impl HubDescriptor {
 }
 
 impl From<HubDescriptor> for HubEntry {
-    fn from(HubDescriptor { name, id, operator, address }: HubDescriptor) -> Self {
+    fn from(HubDescriptor { name, id, operator, address, .. }: HubDescriptor) -> Self {
         Self {
             name,
             id,

@@ -2,6 +2,7 @@
 
 mod assignment;
 mod file;
+mod location;
 mod planning;
 mod publication;
 mod succession;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 pub use self::file::{
     FederationError, FederationFile, FormerGroup, HubDescriptor, HubEntry, Maintainers,
 };
+pub use self::location::HubLocation;
 pub use self::planning::FederationChange;
 pub use self::publication::{Reports, UnsafeStep, list_unsafe_steps};
 use crate::collections::HashMap;
@@ -110,6 +112,15 @@ impl Federation {
         let indexes = &self.0.indexes_by_name;
         let index = indexes.get(name).or_else(|| indexes.get(&name.to_ascii_lowercase()))?;
         Some(&self.hubs()[*index])
+    }
+
+    /// Whether the two hubs have one operator or one failure domain, or either is not listed.
+    pub fn can_fail_together(&self, first: HubId, second: HubId) -> bool {
+        self.get_hub(first).zip(self.get_hub(second)).is_none_or(|(first, second)| {
+            let file = self.file();
+            first.operator == second.operator
+                || file.get_failure_domain(first) == file.get_failure_domain(second)
+        })
     }
 
     pub fn get_group(&self, home: HubId) -> Option<&Group> {

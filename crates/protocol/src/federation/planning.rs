@@ -1,7 +1,7 @@
 //! Turns a maintainer's request into a series of versions, each a safe step from the one before.
 
 use super::assignment::Assignment;
-use super::{FederationError, FederationFile, HubDescriptor, HubEntry, Maintainers};
+use super::{FederationError, FederationFile, HubDescriptor, HubLocation, Maintainers};
 use crate::Timestamp;
 
 /// Hubs are named in any letter case.
@@ -14,6 +14,11 @@ pub enum FederationChange {
     SetAddress {
         hub: String,
         address: String,
+    },
+    /// Changes no group.
+    SetLocation {
+        hub: String,
+        location: HubLocation,
     },
     /// Without a `replacement`, the best available hub is chosen.
     ReplaceCosigner {
@@ -48,6 +53,11 @@ impl FederationFile {
                 draft.hubs[self.find_index(&hub)?].address = address;
                 plan.push_version(draft)?;
             }
+            FederationChange::SetLocation { hub, location } => {
+                let mut draft = self.clone();
+                draft.set_location(self.hubs[self.find_index(&hub)?].id, location);
+                plan.push_version(draft)?;
+            }
             FederationChange::ReplaceCosigner { hub, cosigner, replacement } => {
                 plan.push_version(self.replace_cosigner(
                     &hub,
@@ -77,13 +87,13 @@ impl FederationFile {
         draft.hubs[home].cosigners.retain(|name| *name != cosigner);
         if let Some(replacement) = replacement {
             draft.hubs[home].cosigners.push(self.find_name(replacement)?);
-        } else if !Assignment::new(&mut draft.hubs).add_cosigner(home, &[cosigner]) {
+        } else if !Assignment::new(&mut draft).add_cosigner(home, &[cosigner]) {
             return Err(FederationError::NoReplacement { name });
         }
         Ok(draft)
     }
 
-    fn find_index(&self, name: &str) -> Result<usize, FederationError> {
+    pub(super) fn find_index(&self, name: &str) -> Result<usize, FederationError> {
         (self.hubs.iter().position(|hub| hub.name.eq_ignore_ascii_case(name)))
             .ok_or_else(|| FederationError::UnknownHub { name: name.to_owned() })
     }
@@ -98,13 +108,13 @@ impl Plan<'_> {
     fn add_hubs(&mut self, descriptors: Vec<HubDescriptor>) -> Result<(), FederationError> {
         let old_hub_count = self.base.hubs.len();
         let grow_old_groups = |draft: &mut FederationFile| {
-            let mut assignment = Assignment::new(&mut draft.hubs);
+            let mut assignment = Assignment::new(draft);
             (0..old_hub_count).filter(|&home| assignment.grow_group(home)).count()
         };
         let mut draft = self.create_draft();
-        draft.hubs.extend(descriptors.into_iter().map(HubEntry::from));
+        draft.append_hubs(descriptors);
         let new_hubs = old_hub_count..draft.hubs.len();
-        let mut assignment = Assignment::new(&mut draft.hubs);
+        let mut assignment = Assignment::new(&mut draft);
         new_hubs.for_each(|home| assignment.fill_group(home));
         grow_old_groups(&mut draft);
         loop {
@@ -137,14 +147,16 @@ impl Plan<'_> {
             for &home in &affected_groups {
                 draft.hubs[home].cosigners.retain(|cosigner| cosigner != name);
             }
-            let mut assignment = Assignment::new(&mut draft.hubs);
+            let mut assignment = Assignment::new(&mut draft);
             for home in affected_groups {
                 assignment.add_cosigner(home, &names);
             }
             self.push_version(draft)?;
         }
         let mut draft = self.create_draft();
-        draft.hubs.retain(|hub| !names.contains(&hub.name));
+        for hub in draft.hubs.extract_if(.., |hub| names.contains(&hub.name)) {
+            draft.locations.remove(&hub.id);
+        }
         self.push_version(draft)
     }
 

@@ -15,6 +15,7 @@ fn build_descriptor(index: usize, operator_count: usize) -> HubDescriptor {
         id: HubId(Digest::hash_bytes(&index.to_le_bytes()).0),
         operator: format!("operator{}", index % operator_count),
         address: format!("hub{index}.example:7400"),
+        location: Default::default(),
     }
 }
 
@@ -50,6 +51,50 @@ fn cosigners_belong_to_distinct_operators_and_share_the_load() {
             );
         }
     }
+}
+
+#[test]
+fn each_group_has_a_near_cosigner_and_keeps_a_majority_without_any_one_region() {
+    for (hub_count, region_count) in [(12, 3), (40, 3), (200, 8)] {
+        let describe_hub = |index| {
+            let region = Some(format!("Region{}", index * region_count / hub_count));
+            let failure_domain = Some(format!("site{}", index / 2));
+            let location = HubLocation { region, failure_domain };
+            HubDescriptor { location, ..build_descriptor(index, 25) }
+        };
+        let hubs = (0..hub_count).map(describe_hub).collect();
+        let file = FederationFile::create_signed(hubs, &create_maintainer_key(), Timestamp(1));
+        let federation = Federation::new(file).unwrap();
+        let get_region = |hub| federation.file().get_region(federation.get_hub(hub).unwrap());
+        for group in federation.groups() {
+            let is_near = |&hub: &HubId| {
+                get_region(hub) == get_region(group.home)
+                    && !federation.can_fail_together(hub, group.home)
+            };
+            assert!(group.cosigners.iter().any(is_near));
+            for member in group.members() {
+                let others = group.members().filter(|hub| get_region(*hub) != get_region(member));
+                assert!(others.count() >= 4, "hub_count={hub_count}");
+            }
+            let load = federation.groups().filter(|other| other.cosigners.contains(&group.home));
+            assert!(load.count() <= 7, "hub_count={hub_count}");
+        }
+    }
+}
+
+#[test]
+fn locations_are_signed_and_the_host_is_the_default_failure_domain() {
+    let first = Federation::new(create_file(3, 3)).unwrap();
+    let [left, right] = [0, 1].map(|index| first.hubs()[index].id);
+    assert!(!first.can_fail_together(left, right));
+    let location = HubLocation { region: None, failure_domain: Some("HUB0.example".into()) };
+    let change = FederationChange::SetLocation { hub: "hub1".into(), location };
+    let mut file = first.file().plan_change(change, Timestamp(2)).unwrap().remove(0);
+    file.sign(&create_maintainer_key());
+    let parsed = FederationFile::from_json(&file.to_json()).unwrap();
+    assert!(first.verify_successor(parsed).unwrap().can_fail_together(left, right));
+    file.locations.clear();
+    assert!(matches!(Federation::new(file), Err(FederationError::TooFewSignatures { .. })));
 }
 
 #[test]

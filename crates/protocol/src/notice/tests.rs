@@ -24,6 +24,7 @@ impl Fixture {
             id: key.public_key().into(),
             operator: format!("operator{index}"),
             address: format!("hub{index}.test:7400"),
+            location: Default::default(),
         };
         let hubs = keys.iter().enumerate().map(describe_hub).collect();
         let file = FederationFile::create_signed(hubs, &keys[0], Timestamp(0));

@@ -79,7 +79,13 @@ impl Driver {
             self.simulation.federation().hubs()[hub].clone();
         let home = &current.hubs()[self.choose_biased_index(current.hubs().len())];
         if current.get_hub(id).is_none() {
-            FederationChange::AddHubs(vec![HubDescriptor { name, id, operator, address }])
+            FederationChange::AddHubs(vec![HubDescriptor {
+                name,
+                id,
+                operator,
+                address,
+                location: Default::default(),
+            }])
         } else if current.hubs().len() > home.cosigners.len() + 1 && self.rng.random() {
             let (hub, cosigner) = (home.name.clone(), self.choose_item(&home.cosigners));
             FederationChange::ReplaceCosigner { hub, cosigner, replacement: None }

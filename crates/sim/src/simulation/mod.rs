@@ -95,6 +95,7 @@ impl Simulation {
             id: key.public_key().into(),
             operator: format!("operator{hub}"),
             address: format!("hub{hub}.invalid:7400"),
+            location: Default::default(),
         });
         let file = FederationFile::create_signed(
             descriptors.collect(),

@@ -87,7 +87,13 @@ fn draw_change(
     let HubEntry { name, id, operator, address, .. } = all_hubs[2..].choose(rng).unwrap().clone();
     let cosigners = &file.hubs[0].cosigners;
     if file.hubs.iter().all(|hub| hub.id != id) {
-        FederationChange::AddHubs(vec![HubDescriptor { name, id, operator, address }])
+        FederationChange::AddHubs(vec![HubDescriptor {
+            name,
+            id,
+            operator,
+            address,
+            location: Default::default(),
+        }])
     } else if cosigners.contains(&name) && file.hubs.len() > cosigners.len() + 1 && rng.random() {
         FederationChange::ReplaceCosigner { hub: "hub0".into(), cosigner: name, replacement: None }
     } else {
@@ -232,4 +238,25 @@ fn hubs_that_were_all_restored_get_later_versions_from_their_nodes() {
     }
     let message = simulation.send_message(&alice, &bob, "after the restore");
     simulation.assert_delivered(message);
+}
+
+#[test]
+fn node_gets_the_versions_that_its_hub_skipped_from_other_hubs() {
+    let options = Options { hub_count: 8, node_hubs: vec![0], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let backup = simulation.take_backup(Host::Hub(0));
+    simulation.stop_host(Host::Node(0), StopKind::Kill);
+    let mut file = simulation.federation().file().clone();
+    for _ in 0..2 {
+        let change = FederationChange::SetMaintainers(file.maintainers.clone());
+        file = publish_change(&mut simulation, 1, &file, change);
+    }
+    simulation.run_for(Duration::from_secs(1));
+    simulation.hub_config_mut(0).federation = Federation::new(file).unwrap();
+    simulation.restore_host(Host::Hub(0), &backup);
+
+    simulation.start_host(Host::Node(0));
+    simulation.run_for(Duration::from_mins(3));
+
+    assert_eq!(simulation.get_node_status(0).federation_version, 3);
 }

@@ -21,6 +21,10 @@ pub async fn check_group(
     home: HubId,
 ) {
     let federation = fetch_latest_federation(config, federation, home).await;
+    for name in config.list_unknown_peers(&federation) {
+        let message = format!("peer_addresses names {name:?}, which the federation does not list");
+        report.add_warning("configuration", message, "correct the name, or delete the entry");
+    }
     let Some(group) = federation.get_group(home) else {
         let message =
             format!("federation version {} no longer lists the hub", federation.version());
@@ -48,7 +52,7 @@ pub async fn check_group(
     check_clocks(report, &clock_offsets, config.settings.max_clock_skew);
 }
 
-/// The file on disk is only the version to start from, and may have outdated addresses.
+/// The file of a stopped process may have outdated addresses.
 async fn fetch_latest_federation(
     config: &CommonConfig,
     federation: Federation,

@@ -4,13 +4,14 @@ use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::{Federation, HubEntry};
 
 use super::plan::Plan;
-use crate::output::{escape_text, format_rows};
+use crate::output::{escape_text, format_optional, format_rows};
 
-const FIELD_NAMES: [&str; 4] = ["name", "operator", "address", "cosigners"];
+const FIELD_NAMES: [&str; 6] =
+    ["name", "operator", "address", "region", "failure domain", "cosigners"];
 
 pub fn describe_plan(plan: &Plan) -> String {
-    let header = ["HUB", "OPERATOR", "ADDRESS", "COSIGNERS"];
-    let table = format_rows(header, plan.base.hubs.iter().map(list_fields));
+    let header = ["HUB", "OPERATOR", "ADDRESS", "REGION", "FAILURE DOMAIN", "COSIGNERS"];
+    let table = format_rows(header, plan.base.hubs.iter().map(|hub| list_fields(&plan.base, hub)));
     let verdict = match Federation::new(plan.base.clone()) {
         Ok(_) => format!("Version {} is signed and valid.", plan.base.version),
         Err(error) => format!("Not usable yet: {error}."),
@@ -48,14 +49,16 @@ fn list_changes(previous: &FederationFile, next: &FederationFile) -> Vec<String>
     changes.extend(removed_hubs.map(|hub| format!("remove {}", hub.name)));
     for hub in &next.hubs {
         let Some(old) = previous.hubs.iter().find(|old| old.id == hub.id) else {
-            let [name, operator, address, cosigners] = list_fields(hub);
+            let [name, operator, address, region, domain, cosigners] = list_fields(next, hub);
             changes.push(format!(
-                "add {name} of {operator} at {address}, key {}, cosigners {cosigners}",
+                "add {name} of {operator} at {address}, key {}, cosigners {cosigners}, \
+                 region {region}, failure domain {domain}",
                 hub.id
             ));
             continue;
         };
-        for ((field, old), new) in FIELD_NAMES.iter().zip(list_fields(old)).zip(list_fields(hub)) {
+        let values = list_fields(previous, old).into_iter().zip(list_fields(next, hub));
+        for (field, (old, new)) in FIELD_NAMES.iter().zip(values) {
             if old != new {
                 changes.push(format!("{field} of {}: {old} -> {new}", hub.name));
             }
@@ -64,6 +67,13 @@ fn list_changes(previous: &FederationFile, next: &FederationFile) -> Vec<String>
     changes
 }
 
-fn list_fields(hub: &HubEntry) -> [String; 4] {
-    [hub.name.clone(), hub.operator.clone(), hub.address.clone(), hub.cosigners.join(" ")]
+fn list_fields(file: &FederationFile, hub: &HubEntry) -> [String; 6] {
+    [
+        hub.name.clone(),
+        hub.operator.clone(),
+        hub.address.clone(),
+        format_optional(file.get_region(hub)),
+        file.get_failure_domain(hub),
+        hub.cosigners.join(" "),
+    ]
 }

@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use zoweave_protocol::federation::{FederationChange, FederationFile, Maintainers};
+use clap::builder::NonEmptyStringValueParser;
+use zoweave_protocol::federation::{FederationChange, FederationFile, HubLocation, Maintainers};
 use zoweave_protocol::{HubDescriptor, PublicKey, SigningKey};
 use zoweave_runtime::files;
 
@@ -44,6 +45,13 @@ pub enum FederationCommand {
         hub: String,
         #[arg(value_name = "HOST:PORT")]
         address: String,
+    },
+    /// Set the region and the failure domain of a hub; an omitted one is cleared
+    SetLocation {
+        file: PathBuf,
+        hub: String,
+        #[command(flatten)]
+        location: LocationArguments,
     },
     /// Replace one cosigner of a hub
     ReplaceCosigner {
@@ -94,6 +102,22 @@ pub enum FederationCommand {
     Show { file: PathBuf },
 }
 
+#[derive(Debug, clap::Args)]
+pub struct LocationArguments {
+    /// A name shared by hubs that are near each other; each group gets near and remote cosigners
+    #[arg(long, value_parser = NonEmptyStringValueParser::new())]
+    region: Option<String>,
+    /// A name shared by hubs that can fail together [default: the host of the hub's address]
+    #[arg(long, value_name = "DOMAIN", value_parser = NonEmptyStringValueParser::new())]
+    failure_domain: Option<String>,
+}
+
+impl From<LocationArguments> for HubLocation {
+    fn from(LocationArguments { region, failure_domain }: LocationArguments) -> Self {
+        Self { region, failure_domain }
+    }
+}
+
 impl FederationCommand {
     pub async fn run(self, output: Output) -> Result<()> {
         let plan = match self {
@@ -108,6 +132,10 @@ impl FederationCommand {
             Self::SetAddress { file, hub, address } => {
                 plan_change(&file, FederationChange::SetAddress { hub, address })?
             }
+            Self::SetLocation { file, hub, location } => plan_change(
+                &file,
+                FederationChange::SetLocation { hub, location: location.into() },
+            )?,
             Self::ReplaceCosigner { file, hub, cosigner, replacement } => plan_change(
                 &file,
                 FederationChange::ReplaceCosigner { hub, cosigner, replacement },

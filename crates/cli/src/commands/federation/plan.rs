@@ -121,6 +121,9 @@ impl Plan {
         }
         match change {
             FederationChange::AddHubs(descriptors) => self.base.add_founding_hubs(descriptors),
+            FederationChange::SetLocation { hub, location } => {
+                self.base.set_founding_location(&hub, location)?
+            }
             FederationChange::SetMaintainers(maintainers) => self.base.maintainers = maintainers,
             _ => bail!(
                 "{} is not signed yet; create it again with the intended hubs",

@@ -64,6 +64,7 @@ pub fn describe_hub(index: usize) -> HubDescriptor {
         id: get_hub_key(index).public_key().into(),
         operator: format!("operator{index}"),
         address: format!("hub{index}.test:7400"),
+        location: Default::default(),
     }
 }
 

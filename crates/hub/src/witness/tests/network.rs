@@ -183,7 +183,7 @@ impl Network {
                 witness.handle_event(context, &event);
                 events.push(event);
             }
-            updates.flush(context);
+            updates.updater.flush(context.io, context.federation);
             witness.flush(context);
             if context.events.is_empty() {
                 break;
@@ -202,7 +202,7 @@ impl Network {
                 let timeouts = (hub.process.iter()).flat_map(|process| {
                     [
                         process.witness.next_timeout(),
-                        process.updates.next_timeout(),
+                        process.updates.updater.next_timeout(),
                         process.shared.links.next_timeout(),
                     ]
                 });

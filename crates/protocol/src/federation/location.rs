@@ -1,0 +1,44 @@
+//! Where a hub runs. The hints steer the choice of cosigners and of a group's backup.
+
+use serde::{Deserialize, Serialize};
+
+use super::{FederationFile, HubEntry};
+use crate::HubId;
+
+/// Values are free text, and are compared without regard to ASCII letter case.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HubLocation {
+    /// Hubs of one region have short round trips.
+    pub region: Option<String>,
+    /// Hubs of one failure domain, such as a rack or a site, can fail together.
+    pub failure_domain: Option<String>,
+}
+
+impl HubLocation {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl FederationFile {
+    /// Returns the region of `hub` in lower case.
+    pub fn get_region(&self, hub: &HubEntry) -> Option<String> {
+        Some(self.locations.get(&hub.id)?.region.as_ref()?.to_ascii_lowercase())
+    }
+
+    /// Returns the failure domain of `hub` in lower case. By default it is the host in its address.
+    pub fn get_failure_domain(&self, hub: &HubEntry) -> String {
+        let domain = self.locations.get(&hub.id).and_then(|hint| hint.failure_domain.as_deref());
+        let host = hub.address.rsplit_once(':').map_or(hub.address.as_str(), |(host, _)| host);
+        domain.unwrap_or(host).to_ascii_lowercase()
+    }
+
+    pub(super) fn set_location(&mut self, hub: HubId, location: HubLocation) {
+        if location.is_empty() {
+            self.locations.remove(&hub);
+        } else {
+            self.locations.insert(hub, location);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! Writes each applied version to `federation_file`, so that it survives the loss of the store.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tokio::task::{JoinSet, spawn_blocking};
+use zoweave_protocol::{Federation, HubId};
+
+use crate::config::{ConfigError, load_federation};
+use crate::files;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Updates `path`, which holds `loaded`, until the result is dropped. `wait_for_update` passes its
+/// argument to [`super::FederationUpdater::wait_for_update`], and yields `None` if the machine is
+/// busy. A version that lacks `own_hub` is not written, since that hub could not start from it.
+pub fn spawn_file_updates<F: Future<Output = Option<Federation>> + Send>(
+    path: PathBuf,
+    loaded: Federation,
+    own_hub: Option<HubId>,
+    wait_for_update: impl Fn(u32) -> F + Send + 'static,
+) -> JoinSet<()> {
+    let mut task = JoinSet::new();
+    task.spawn(async move {
+        let (mut known_version, mut saved) = (loaded.version(), loaded);
+        loop {
+            let Some(latest) = wait_for_update(known_version).await else {
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            };
+            known_version = latest.version();
+            if own_hub.is_some_and(|hub| latest.get_hub(hub).is_none()) {
+                continue;
+            }
+            let (path, previous) = (path.clone(), saved.clone());
+            let write = spawn_blocking(move || replace_version(&path, &previous, latest));
+            match write.await.expect("replacing a file does not panic") {
+                Ok(latest) => saved = latest,
+                Err(error) => tracing::warn!(%error, "federation_file keeps an earlier version"),
+            }
+        }
+    });
+    task
+}
+
+/// Leaves the file alone if the operator, or a process that shares it, has replaced `previous`.
+fn replace_version(
+    path: &Path,
+    previous: &Federation,
+    latest: Federation,
+) -> Result<Federation, ConfigError> {
+    let path = path.canonicalize().map_err(files::add_context("resolve", path))?;
+    let lock = File::open(&path).and_then(|file| file.lock().map(|()| file));
+    let _lock = lock.map_err(files::add_context("lock", &path))?;
+    if load_federation(&path)?.file().compute_digest() == previous.file().compute_digest() {
+        files::replace_file(&path, &latest.file().to_json())?;
+    }
+    Ok(latest)
+}

@@ -1,0 +1,62 @@
+//! The stored federation versions. All stay, so a peer that was restored to any earlier one can
+//! follow the chain of maintainer signatures from there.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::federation::{FederationFile, Maintainers};
+use zoweave_protocol::wire::FederationFrame;
+use zoweave_protocol::{Federation, HubEntry, PublicKey, Signature, Timestamp};
+
+use crate::store::{Migration, table_ids};
+use crate::{Store, Table};
+
+const VERSIONS: Table<u32, FederationFile> = Table::new(table_ids::FEDERATION_VERSIONS);
+
+pub const ADD_HUB_LOCATIONS: Migration = Migration {
+    format_version: 2,
+    name: "add_hub_locations",
+    run_batch: |batch| {
+        type OldFile = (u32, Timestamp, Maintainers, Vec<HubEntry>, BTreeMap<PublicKey, Signature>);
+        const OLD_VERSIONS: Table<u32, OldFile> = Table::new(table_ids::FEDERATION_VERSIONS);
+        batch.rewrite_rows(&OLD_VERSIONS, |store, _, old| {
+            let (version, issued_at, maintainers, hubs, signatures) = old;
+            let empty = FederationFile::new(maintainers, issued_at);
+            store_version(store, &FederationFile { version, hubs, signatures, ..empty });
+        })
+    },
+};
+
+/// Returns the latest stored successor of `configured`, or `configured` itself.
+pub fn load_latest_federation(store: &mut Store, configured: &Federation) -> Federation {
+    match read_version(store, configured.version()) {
+        Some(stored) if stored.compute_digest() == configured.file().compute_digest() => {}
+        stored => {
+            if stored.is_some() {
+                tracing::warn!(
+                    "the configured federation file replaces a different stored history"
+                );
+                for (version, _) in store.scan(&VERSIONS, .., usize::MAX) {
+                    store.delete(&VERSIONS, &version);
+                }
+            }
+            store_version(store, configured.file());
+        }
+    }
+    let later_versions = configured.version().saturating_add(1)..;
+    let latest = store.scan_reverse(&VERSIONS, later_versions, 1).pop();
+    latest.and_then(|(_, file)| Federation::new(file).ok()).unwrap_or_else(|| configured.clone())
+}
+
+pub fn read_version(store: &Store, version: u32) -> Option<FederationFile> {
+    store.get(&VERSIONS, &version)
+}
+
+/// Returns the answer to [`FederationFrame::Request`].
+pub fn build_version_reply(store: &Store, version: u32) -> FederationFrame {
+    let file = read_version(store, version).map(Box::new);
+    file.map_or(FederationFrame::Missing { version }, FederationFrame::File)
+}
+
+pub(super) fn store_version(store: &mut Store, file: &FederationFile) {
+    store.put(&VERSIONS, &file.version, file);
+}
