@@ -15,14 +15,9 @@ pub fn read_text(path: &Path) -> io::Result<String> {
 
 /// Writes a public file, so that a crash leaves either the old or the new contents.
 pub fn replace_file(path: &Path, contents: &(impl AsRef<[u8]> + ?Sized)) -> io::Result<()> {
-    replace_file_with_mode(path, contents.as_ref(), 0o666)
-}
-
-/// As [`replace_file`]. The umask applies to `mode`.
-pub(crate) fn replace_file_with_mode(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     let temporary_path = path.with_added_extension("tmp");
-    (File::options().write(true).create(true).truncate(true).mode(mode).open(&temporary_path))
-        .and_then(|file| write_and_sync(file, contents))
+    File::create(&temporary_path)
+        .and_then(|file| write_and_sync(file, contents.as_ref()))
         .map_err(add_context("write", path))?;
     rename_durably(&temporary_path, path)
 }

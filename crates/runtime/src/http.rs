@@ -14,18 +14,22 @@ use hyper_util::service::TowerToHyperService;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::descriptors::DescriptorBudget;
+
 /// How long a connection may take to send its next request's headers. It exceeds the time for which
 /// common clients keep an idle connection, so that they close it first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Further connections wait in the kernel's backlog.
-const MAX_CONNECTIONS: u64 = 16_384;
+const MAX_CONNECTIONS: usize = 16_384;
 
 /// Serves `router` in the background. Dropping the result stops accepting connections.
-pub fn spawn_server(listener: TcpListener, router: Router) -> io::Result<JoinSet<()>> {
+pub fn spawn_server(
+    listener: TcpListener,
+    router: Router,
+    budget: DescriptorBudget,
+) -> io::Result<JoinSet<()>> {
     let mut listener = tokio::net::TcpListener::from_std(listener)?;
-    // Links and the store need descriptors too.
-    let limit = MAX_CONNECTIONS.min(crate::process::get_descriptor_limit() / 2);
-    let permits = Arc::new(Semaphore::new(limit as usize));
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS.min(budget.http_connection_count)));
     let mut task = JoinSet::new();
     task.spawn(async move {
         while let Ok(permit) = permits.clone().acquire_owned().await {

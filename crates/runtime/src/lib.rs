@@ -2,6 +2,7 @@
 
 pub mod alerts;
 pub mod config;
+pub mod descriptors;
 pub mod driver;
 pub mod expiry_clock;
 pub mod federation;

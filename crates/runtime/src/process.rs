@@ -49,10 +49,6 @@ pub fn disable_core_dumps() -> io::Result<()> {
     Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?)
 }
 
-pub fn get_descriptor_limit() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
-}
-
 /// Builds the single-threaded runtime that the machine, its first links and the HTTP server share,
 /// so that a request reaches the machine without waking another thread.
 pub fn build_runtime() -> io::Result<tokio::runtime::Runtime> {

@@ -9,6 +9,7 @@ use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{Address, AgentId};
 use zoweave_gateway::a2a::{AllowedPeers, Connector, Exposer, Upstream};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
+use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::{http, process};
 
 use super::gateway::GatewayArguments;
@@ -95,7 +96,8 @@ impl ConnectArguments {
         let url = http::format_local_url(listener.local_addr()?);
         let is_loopback = listen.ip().is_loopback();
         let connector = Connector { agent: agent.clone(), peer, timeout: *timeout, is_loopback };
-        let server = http::spawn_server(listener, connector.into_router())?;
+        let server =
+            http::spawn_server(listener, connector.into_router(), DescriptorBudget::for_node())?;
         let stop_signal = process::listen_for_stop_signal()?;
         output.print(&json!({ "url": url }), &url)?;
         stop_signal.await;

@@ -139,7 +139,7 @@ async fn one_absent_recipient_cannot_fill_the_disk_of_its_senders_node() {
         }
     };
 
-    assert!(refusal.contains("its share of the node's disk"), "{refusal}");
+    assert!(refusal.contains("its share of the disk"), "{refusal}");
     deliver_text(&alice, &carol, "unaffected").await;
 }
 
@@ -179,6 +179,55 @@ async fn node_refuses_sends_on_a_full_disk_and_keeps_its_outbox() {
     let mut consumer = start_consumer(&bob);
     assert_eq!(receive_text(&mut consumer).await, "accepted");
     assert_eq!(receive_text(&mut consumer).await, "with free space");
+}
+
+#[tokio::test]
+async fn hub_completes_a_checkpoint_while_connections_exceed_its_descriptor_limit() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    federation.nodes[1].process.stop().await.unwrap();
+    let hub = &mut federation.hubs[1];
+    hub.process.stop().await.unwrap();
+    hub.process.start_with_launcher(&["prlimit", "--nofile=256"]).unwrap();
+    hub.start().await.unwrap();
+    let addresses = [hub.directory.listen, hub.directory.admin_listen].repeat(256);
+    let connections = addresses.into_iter().map(tokio::net::TcpStream::connect);
+    let _sockets = futures_util::future::try_join_all(connections).await.unwrap();
+
+    let manifest_path = &hub.process.directory().join("data/MANIFEST");
+    let old_manifest = std::fs::read(manifest_path).unwrap();
+    submit_text(&alice, &bob, &"x".repeat(1 << 20)).await;
+
+    wait_until(async || Ok(std::fs::read(manifest_path)? != old_manifest)).await;
+    hub.process.check_running().unwrap();
+}
+
+#[tokio::test]
+async fn node_admits_no_more_concurrent_sends_than_it_can_drain() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let mut senders = vec![alice];
+    for index in 1..16 {
+        senders.push(federation.open_agent(0, &format!("sender-{index}")).await);
+    }
+    federation.stop().await.unwrap();
+    let process = &mut federation.nodes[0].process;
+    let disk = SmallDisk::mount(process, "8m").await;
+    disk.start_process(process);
+    wait_until(async || Ok(senders[0].client().get_status().await.is_ok())).await;
+
+    let request = &SendRequest::new(bob.address().clone(), "x".repeat(512 << 10));
+    let sends = (senders.iter())
+        .map(|sender| sender.client().send_message(sender.name(), request, Duration::ZERO));
+    let results = futures_util::future::join_all(sends).await;
+    let accepted_count = results.iter().flatten().count();
+    assert!((1..senders.len()).contains(&accepted_count), "{results:?}");
+    federation.start().await.unwrap();
+
+    let mut consumer = start_consumer(&bob);
+    for _ in 0..accepted_count {
+        assert_eq!(receive_text(&mut consumer).await.len(), 512 << 10);
+    }
+    submit_text(&senders[0], &bob, "after the drain").await;
+    assert_eq!(receive_text(&mut consumer).await, "after the drain");
 }
 
 #[tokio::test]

@@ -8,8 +8,8 @@ use zoweave_protocol::federation::HubLocation;
 use zoweave_protocol::invitation::InvitationId;
 use zoweave_protocol::{HubDescriptor, Invitation, SigningKey};
 use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};
+use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::files;
-use zoweave_runtime::process::get_descriptor_limit;
 
 use crate::HubConfig;
 use crate::relay::Quotas;
@@ -97,7 +97,7 @@ impl HubDirectory {
             settings: self.common.settings,
             peer_addresses: self.common.peer_addresses.clone(),
             quotas: self.quotas,
-            session_limits: self.rate_limits.limit_to_descriptors(get_descriptor_limit()),
+            session_limits: self.rate_limits.limit_to_descriptors(DescriptorBudget::for_hub()),
             revoked_invitations: invitations
                 .filter_map(|record| record.revoked_at.map(|_| record.id))
                 .collect(),

@@ -9,6 +9,7 @@ mod queries;
 
 use zoweave_protocol::Federation;
 use zoweave_runtime::alerts::NumberedAlert;
+use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::driver::{Driver, DriverOptions};
 use zoweave_runtime::federation::spawn_file_updates;
 use zoweave_runtime::monitoring::Webhook;
@@ -50,7 +51,7 @@ pub async fn run_hub(
     let wait_for_update = move |known_version| wait_for_federation(hub.clone(), known_version);
     let _federation_task = spawn_file_updates(path, federation, Some(hub_id), wait_for_update);
     let router = admin::build_router(driver.create_handle(), directory);
-    let _admin_server = http::spawn_server(admin_listener, router)?;
+    let _admin_server = http::spawn_server(admin_listener, router, DescriptorBudget::for_hub())?;
     driver.run(stop_signal).await?;
     tracing::info!("hub stopped");
     Ok(())

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::wire::session::LoginRefusal;
 use zoweave_protocol::{AgentId, Instant, InvitationId};
+use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
 use crate::Context;
@@ -58,10 +59,10 @@ impl Default for SessionLimits {
 }
 
 impl SessionLimits {
-    /// Leaves an eighth of the process's descriptors to the store and to the other links.
+    /// Leaves an eighth of the hub's links to its peers and to the other invitations.
     #[must_use]
-    pub fn limit_to_descriptors(self, descriptor_limit: u64) -> Self {
-        let max_links = usize::try_from(descriptor_limit / 8 * 7).ok().and_then(NonZeroUsize::new);
+    pub fn limit_to_descriptors(self, budget: DescriptorBudget) -> Self {
+        let max_links = NonZeroUsize::new(budget.link_count / 8 * 7);
         Self { links: max_links.map_or(self.links, |max_links| max_links.min(self.links)), ..self }
     }
 

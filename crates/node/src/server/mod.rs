@@ -7,6 +7,7 @@ use axum::routing::get;
 use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::Federation;
 use zoweave_runtime::alerts::NumberedAlert;
+use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::driver::{Driver, DriverOptions};
 use zoweave_runtime::federation::spawn_file_updates;
 use zoweave_runtime::monitoring::Webhook;
@@ -53,7 +54,7 @@ pub async fn run_node(
     let node = driver.create_handle();
     let router = api::build_router(move |command| run_command(node.clone(), command), tokens)
         .route("/metrics", metrics_route);
-    let _api_server = http::spawn_server(listener, router)?;
+    let _api_server = http::spawn_server(listener, router, DescriptorBudget::for_node())?;
     driver.run(stop_signal).await?;
     tracing::info!("node stopped");
     Ok(())

@@ -4,7 +4,6 @@
 //! therefore grow with the load, and nothing waits for a batch to fill.
 
 mod clock;
-mod disk_space;
 mod handle;
 mod worker_pool;
 
@@ -21,7 +20,6 @@ use tokio::task::JoinSet;
 use zoweave_protocol::{Instant, SigningKey};
 
 use self::clock::Clock;
-pub use self::disk_space::measure_usable_bytes;
 use self::handle::Requests;
 pub use self::handle::{Handle, RequestError};
 use self::worker_pool::WorkerPool;
@@ -36,7 +34,7 @@ use crate::store::{CommitNumber, Migration, Store, StoreError, migrate_store};
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
 
 /// How often the driver checks the clocks and the free disk space.
-const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
+pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long writes that no output waits for may stay unsynced, so that they share a later sync.
 pub const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
 /// How long the machine may take to stop. It bounds its own waits to less.
@@ -89,6 +87,8 @@ pub struct Driver<M: Machine> {
     inputs: Vec<Input<M::Command>>,
     /// Whether the writer waits for disk space.
     is_writer_blocked: bool,
+    /// The ledger overestimates each write, so the disk is measured again below this many bytes.
+    measurement_threshold: u64,
     /// The machine's timeout, which only a step changes.
     machine_deadline: Option<Instant>,
     maintenance_deadline: Instant,
@@ -121,6 +121,7 @@ impl<M: Machine> Driver<M> {
             suspension_threshold: options.suspension_threshold,
             inputs: Vec::new(),
             is_writer_blocked: false,
+            measurement_threshold: 0,
             machine_deadline: None,
             maintenance_deadline: Instant(0),
             sync_deadline: None,
@@ -255,6 +256,9 @@ impl<M: Machine> Driver<M> {
             self.check_disk_space();
             self.network.limit_invitation_buffers(MAX_INVITATION_BUFFER_BYTES);
         }
+        if self.runner.io().store.available_bytes() < self.measurement_threshold {
+            self.check_disk_space();
+        }
         let started_at = std::time::Instant::now();
         let step = self.runner.step(now, std::mem::take(&mut self.inputs));
         self.runner.io_mut().statistics.step_duration.record_duration(started_at.elapsed());
@@ -341,7 +345,8 @@ impl<M: Machine> Driver<M> {
     }
 
     fn check_disk_space(&mut self) {
-        let usable_bytes = measure_usable_bytes(&self.data_directory);
+        let usable_bytes = self.writer.measure_available_bytes();
+        self.measurement_threshold = usable_bytes - usable_bytes / 16;
         self.runner.io_mut().usable_disk_bytes = usable_bytes;
         let is_full = self.is_writer_blocked || usable_bytes == 0;
         self.runner.io_mut().store.set_available_bytes(if is_full { 0 } else { usable_bytes });

@@ -35,6 +35,8 @@ pub enum ConnectionError {
     InvalidFrame(#[from] DecodeError),
     #[error("the peer reads too slowly: over {limit} bytes are queued for it")]
     SendQueueFull { limit: usize },
+    #[error("the limit on open files allows only {limit} links; raise it")]
+    TooManyLinks { limit: usize },
     #[error("this was the oldest of over {limit} unauthenticated links")]
     TooManyUnauthenticatedLinks { limit: usize },
     #[error("unauthenticated links buffer over {limit} bytes, and this one was among the largest")]

@@ -31,8 +31,9 @@ pub(crate) use self::listener::LinkListener;
 pub use self::listener::bind_listener;
 use self::queue::{EventQueue, LinkEvent, LinkEventKind, Priority, SharedLink};
 pub use self::tls::WIRE_PROTOCOLS;
+use crate::descriptors::DescriptorBudget;
 use crate::machine::Liveness;
-use crate::{Input, LinkId, process};
+use crate::{Input, LinkId};
 
 /// The frame size limit of an accepted link until the machine marks it as authenticated. It fits
 /// one batch of key events, which anyone may show to a hub.
@@ -43,7 +44,7 @@ pub const MAX_UNAUTHENTICATED_FRAME_BYTES: usize = 2 * TARGET_BATCH_BYTES;
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 const MAX_UNAUTHENTICATED_QUEUED_BYTES: usize = 8 << 20;
 /// Counts unfinished handshakes too. It is twice the 8,000 links that reconnect to a restored hub.
-const MAX_UNAUTHENTICATED_LINKS: u64 = 16_384;
+const MAX_UNAUTHENTICATED_LINKS: usize = 16_384;
 /// Covers a hub's peers and nodes in a federation of 40 hubs.
 const MAX_INLINE_LINKS: usize = 160;
 /// Covers a hub's links with 1,000 others. They open one by one and carry single frames, for which
@@ -63,6 +64,8 @@ pub(crate) struct Network {
     links: HashMap<LinkId, Link>,
     unauthenticated_links: BTreeSet<LinkId>,
     max_unauthenticated_links: usize,
+    /// Counts the closing links too.
+    max_links: usize,
     /// An aborted task keeps its descriptor until its thread next runs it.
     evicted_tasks: Vec<AbortHandle>,
     /// The last unauthenticated links that closed. Their tasks may still wait for their peers.
@@ -84,12 +87,19 @@ struct Link {
 
 impl Network {
     pub fn new(client_key: Option<SigningKey>) -> Self {
-        let descriptor_share = process::get_descriptor_limit() / 4 * 3;
+        let budget = if client_key.is_some() {
+            DescriptorBudget::for_hub()
+        } else {
+            DescriptorBudget::for_node()
+        };
+        // The rest is for the evicted links.
+        let max_links = budget.link_count - budget.link_count.div_ceil(16);
         Self {
             client_key,
             links: HashMap::default(),
             unauthenticated_links: BTreeSet::new(),
-            max_unauthenticated_links: MAX_UNAUTHENTICATED_LINKS.min(descriptor_share) as usize,
+            max_unauthenticated_links: MAX_UNAUTHENTICATED_LINKS.min(max_links),
+            max_links,
             evicted_tasks: Vec::new(),
             closing_tasks: VecDeque::new(),
             events: Arc::default(),
@@ -101,6 +111,7 @@ impl Network {
     pub fn dial(&mut self, link: LinkId, address: String, server_key: PublicKey) {
         let config = Arc::new(tls::build_client_config(server_key, self.client_key.as_ref()));
         self.spawn_link(link, Origin::Dialed { address, config });
+        self.enforce_link_limit(link);
     }
 
     /// Starts the handshake of an accepted connection. At the limit it evicts the oldest
@@ -113,6 +124,8 @@ impl Network {
             && let Some(&oldest) = self.unauthenticated_links.first()
         {
             self.evict_link(oldest, &ConnectionError::TooManyUnauthenticatedLinks { limit });
+        } else {
+            self.enforce_link_limit(link);
         }
     }
 
@@ -233,6 +246,15 @@ impl Network {
             link,
             Link { shared, task: task.abort_handle(), is_closed: false, invitation: None },
         );
+    }
+
+    /// At the limit it evicts the oldest unauthenticated link, or else `new_link`.
+    fn enforce_link_limit(&mut self, new_link: LinkId) {
+        self.evicted_tasks.retain(|task| !task.is_finished());
+        if self.task_tracker.receiver_count() > self.max_links + self.evicted_tasks.len() {
+            let link = self.unauthenticated_links.first().copied().unwrap_or(new_link);
+            self.evict_link(link, &ConnectionError::TooManyLinks { limit: self.max_links });
+        }
     }
 
     fn remove_link(&mut self, link: LinkId) {

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use zoweave_runtime::config::CommonConfig;
-use zoweave_runtime::driver::measure_usable_bytes;
 use zoweave_runtime::files;
 use zoweave_runtime::monitoring::DiskSpace;
 
@@ -62,9 +61,9 @@ pub fn check_disk(report: &mut Report, data_directory: &Path) {
     }
     // `restore` creates a missing data directory.
     let directory = data_directory.ancestors().find(|path| path.exists()).unwrap_or(".".as_ref());
-    let is_full = measure_usable_bytes(directory) == 0;
     match DiskSpace::measure(directory).and_then(|space| Ok((space, measure_sync(directory)?))) {
         Ok((space, sync_duration)) => {
+            let is_full = space.subtract_fixed_reserve() == 0;
             assess_disk(report, ByteSize(space.available_bytes), is_full, sync_duration)
         }
         Err(error) => report.add_error(

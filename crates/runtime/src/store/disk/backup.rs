@@ -10,7 +10,6 @@ use super::encoding::{decode_bytes, encode_length};
 use super::merge::MergedCursor;
 use super::recovery::RecoveredLog;
 use super::run::{NewRun, RunWriter, Value};
-use super::segment::SegmentWriter;
 use super::tree::Tree;
 use super::tree_reader::TreeReader;
 use crate::store::{Direction, KeyRange, StoreError};
@@ -35,18 +34,16 @@ pub enum CopySource {
 /// Writes the store in `source`, as of one commit, to the empty directory `target`, and verifies
 /// every row. It only reads `source`, and needs no cooperation from a process that has it open.
 pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), StoreError> {
-    let (source, target) = (DataDirectory(source.into()), DataDirectory(target.into()));
+    let (source, target) = (open_source(source), DataDirectory::from_path(target, 0));
+    let target = Arc::new(DataDirectory { max_cached_bytes: MAX_CACHED_BYTES, ..target });
     // Read before the rows: a migration tolerates an outdated version, but not a premature one.
     let format_version = source.read_format_version()?;
     let (tree, RecoveredLog { previous, current, .. }) = take_snapshot(&source)?;
-    let mut segment = SegmentWriter::create(&target, 0)?;
-    segment.max_cached_bytes = MAX_CACHED_BYTES;
-    let merged_run = copy_runs(tree, segment, kind)?;
+    let merged_run = copy_runs(tree, &target, kind)?;
     let mut copy = Tree::default();
     copy.replace_runs(0..0, merged_run);
-    for (number, contents) in (1..).zip(previous.into_iter().chain([current])) {
-        let segment = SegmentWriter::create(&target, number)?;
-        let run = write_memtable(Arc::new(copy.clone()), &contents.replay()?, segment)?;
+    for contents in previous.into_iter().chain([current]) {
+        let run = write_memtable(Arc::new(copy.clone()), &contents.replay()?, &target)?;
         copy.replace_runs(0..0, run);
     }
     copy.write_manifest(&target)?;
@@ -55,7 +52,7 @@ pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), 
 
 /// Reads everything that [`copy_store`] would, and writes nothing. Returns the format version.
 pub fn verify_store(path: &Path) -> Result<u32, StoreError> {
-    let directory = DataDirectory(path.into());
+    let directory = open_source(path);
     let format_version = directory.read_format_version()?;
     let (tree, RecoveredLog { previous, current, .. }) = take_snapshot(&directory)?;
     for contents in previous.into_iter().chain([current]) {
@@ -65,7 +62,13 @@ pub fn verify_store(path: &Path) -> Result<u32, StoreError> {
     Ok(format_version)
 }
 
-fn take_snapshot(directory: &DataDirectory) -> Result<(Tree, RecoveredLog), StoreError> {
+/// All its segments stay open, so that they stay readable when their process deletes them.
+fn open_source(path: &Path) -> Arc<DataDirectory> {
+    crate::process::raise_descriptor_limit();
+    Arc::new(DataDirectory::from_path(path, usize::MAX))
+}
+
+fn take_snapshot(directory: &Arc<DataDirectory>) -> Result<(Tree, RecoveredLog), StoreError> {
     let read_files = || {
         let tree = Tree::load(directory)?;
         RecoveredLog::read(directory, tree.generation).map(|log| (tree, log))
@@ -76,13 +79,13 @@ fn take_snapshot(directory: &DataDirectory) -> Result<(Tree, RecoveredLog), Stor
 /// Merges all runs into one that needs no other segment. One thread reads while another writes.
 fn copy_runs(
     tree: Tree,
-    segment: SegmentWriter,
+    target: &Arc<DataDirectory>,
     kind: CopySource,
 ) -> Result<Option<NewRun>, StoreError> {
     let (sender, batches) = sync_channel(MAX_QUEUED_BATCH_COUNT);
     let send_batch = move |batch| sender.send(batch).map_err(std::io::Error::other);
     let reader = std::thread::Builder::new().spawn(move || read_rows(tree, kind, send_batch))?;
-    let mut writer = RunWriter::new(segment);
+    let mut writer = RunWriter::new(target);
     for batch in batches {
         let fields = &mut batch.as_slice();
         while let Some((key, value)) = decode_bytes(fields).zip(decode_bytes(fields)) {

@@ -1,11 +1,14 @@
-//! A data directory's file names, lock, format version and free space.
+//! A data directory's files, its format version, and its accounts of descriptors and new bytes.
 
-use std::fs::{File, TryLockError};
-use std::io::ErrorKind;
-use std::path::{Path, PathBuf};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
-use super::log::{Generation, LogFile};
-use super::segment::SegmentNumber;
+use tokio::sync::Semaphore;
+
+use super::file_system::{FileSystem, LocalDirectory, OpenMode};
+use super::log::LogFile;
 use crate::files;
 use crate::monitoring::DiskSpace;
 use crate::store::StoreError;
@@ -14,100 +17,113 @@ use crate::store::StoreError;
 /// that follows a release, and add a [`Migration`](crate::store::Migration) for the changed rows.
 pub const FORMAT_VERSION: u32 = 2;
 
-const SEGMENT_PREFIX: &str = "segment-";
+pub const MANIFEST_FILE: &str = "MANIFEST";
+/// The version has its own file so that a newer store is refused before anything is parsed.
+const FORMAT_FILE: &str = "FORMAT";
 
-#[derive(Debug, Clone)]
-pub struct DataDirectory(pub PathBuf);
+#[derive(Debug)]
+pub struct DataDirectory {
+    pub(super) files: Box<dyn FileSystem>,
+    /// One for each segment that may stay open. Any other is opened for each read.
+    pub(super) descriptor_permits: Arc<Semaphore>,
+    pub(super) next_segment_number: AtomicU64,
+    /// The size of the new segments that no manifest lists yet.
+    pub(super) unlisted_bytes: AtomicU64,
+    /// Beyond this many unlisted bytes, output is dropped from the page cache once it is synced.
+    pub(super) max_cached_bytes: u64,
+}
 
 impl DataDirectory {
-    pub fn manifest_path(&self) -> PathBuf {
-        self.0.join("MANIFEST")
-    }
-
-    pub fn get_segment_path(&self, number: SegmentNumber) -> PathBuf {
-        self.0.join(format!("{SEGMENT_PREFIX}{number}"))
-    }
-
-    pub fn get_log_path(&self, generation: Generation) -> PathBuf {
-        self.0.join(format!("redo-{}", generation % 2))
-    }
-
-    /// The version has its own file so that a newer store is refused before anything is parsed.
-    fn format_path(&self) -> PathBuf {
-        self.0.join("FORMAT")
-    }
-
-    /// Returns a lock that lasts until it is dropped or the process ends.
-    pub fn acquire_lock(&self) -> Result<File, StoreError> {
-        let directory =
-            File::open(&self.0).map_err(|error| self.convert_open_error(&self.0, error))?;
-        match directory.try_lock() {
-            Ok(()) => Ok(directory),
-            Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory: self.0.clone() }),
-            Err(TryLockError::Error(error)) => Err(error.into()),
+    pub fn new(files: impl FileSystem + 'static, max_open_segment_count: usize) -> Self {
+        let permit_count = max_open_segment_count.min(Semaphore::MAX_PERMITS);
+        Self {
+            files: Box::new(files),
+            descriptor_permits: Arc::new(Semaphore::new(permit_count)),
+            next_segment_number: AtomicU64::new(0),
+            unlisted_bytes: AtomicU64::new(0),
+            max_cached_bytes: u64::MAX,
         }
     }
 
-    pub fn read_format_version(&self) -> Result<u32, StoreError> {
-        let path = &self.format_path();
-        let bytes = std::fs::read(path).map_err(|error| self.convert_open_error(path, error))?;
+    pub(super) fn from_path(path: &Path, max_open_segment_count: usize) -> Self {
+        Self::new(LocalDirectory(path.to_owned()), max_open_segment_count)
+    }
+
+    /// A file system that reports no size counts as unlimited.
+    pub(super) fn measure_space(&self) -> DiskSpace {
+        let unlimited = DiskSpace { available_bytes: u64::MAX, total_bytes: u64::MAX };
+        self.files.measure_space().unwrap_or(unlimited)
+    }
+
+    pub(super) fn read_file(&self, name: &str) -> Result<Vec<u8>, StoreError> {
+        (self.files.open_file(name, OpenMode::Read))
+            .and_then(|file| file.read_range(0, file.read_length()?))
+            .map_err(|error| self.convert_read_error(name, error))
+    }
+
+    /// A crash leaves either the old or the new contents.
+    pub(super) fn replace_file(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        self.prepare_replacement(name, contents)?()
+    }
+
+    /// Writes a temporary file, and returns the function that durably renames it to `name`.
+    pub(super) fn prepare_replacement(
+        &self,
+        name: &str,
+        contents: &[u8],
+    ) -> io::Result<impl FnOnce() -> io::Result<()>> {
+        let temporary_name = format!("{name}.tmp");
+        let file = self.files.open_file(&temporary_name, OpenMode::Create)?;
+        file.write_bytes(0, contents)?;
+        file.sync()?;
+        Ok(move || {
+            self.files.rename_file(&temporary_name, name)?;
+            self.files.sync_names()
+        })
+    }
+
+    pub(super) fn read_format_version(&self) -> Result<u32, StoreError> {
+        let is_missing = |name| {
+            let result = self.files.open_file(name, OpenMode::Read);
+            result.is_err_and(|error| error.kind() == ErrorKind::NotFound)
+        };
+        if is_missing(FORMAT_FILE) && is_missing(MANIFEST_FILE) {
+            return Err(StoreError::NotFound { directory: self.files.path().into() });
+        }
+        let bytes = self.read_file(FORMAT_FILE)?;
         let text = String::from_utf8_lossy(&bytes);
         let found = (text.split(' ').nth(1).and_then(|word| word.parse().ok()))
             .filter(|version| text.trim_end() == format_version_line(*version))
-            .ok_or_else(|| StoreError::from_corruption("the FORMAT file fails its checksum"))?;
+            .ok_or_else(|| self.report_damage(FORMAT_FILE, "fails its checksum"))?;
         if found > FORMAT_VERSION {
             return Err(StoreError::NewerFormat { found, supported: FORMAT_VERSION });
         }
         Ok(found)
     }
 
-    fn convert_open_error(&self, path: &Path, error: std::io::Error) -> StoreError {
-        if error.kind() == ErrorKind::NotFound && !self.manifest_path().exists() {
-            return StoreError::NotFound { directory: self.0.clone() };
-        }
-        convert_read_error(path, error)
-    }
-
-    /// Deletes the segments that an interrupted checkpoint or compaction left.
-    pub fn retain_segments(&self, is_used: impl Fn(SegmentNumber) -> bool) -> std::io::Result<()> {
-        for entry in self.0.read_dir()? {
-            let name = entry?.file_name();
-            let number = name.to_str().and_then(|name| name.strip_prefix(SEGMENT_PREFIX));
-            if number.and_then(|number| number.parse().ok()).is_some_and(|number| !is_used(number))
-            {
-                std::fs::remove_file(self.0.join(name))?;
-            }
-        }
-        Ok(())
-    }
-
-    pub fn measure_free_bytes(&self) -> u64 {
-        DiskSpace::measure(&self.0).map_or(u64::MAX, |space| space.available_bytes)
+    pub(super) fn write_format_version(&self, version: u32) -> Result<(), StoreError> {
+        Ok(self.replace_file(FORMAT_FILE, (format_version_line(version) + "\n").as_bytes())?)
     }
 
     /// Adds the empty log and then the format version to a directory with a new manifest.
-    pub fn complete_creation(&self, format_version: u32) -> Result<(), StoreError> {
+    pub(super) fn complete_creation(&self, format_version: u32) -> Result<(), StoreError> {
         for generation in [0, 1] {
-            LogFile::create(&self.get_log_path(generation), generation)?;
+            LogFile::create(self, generation)?;
         }
         self.write_format_version(format_version)
     }
 
-    pub fn write_format_version(&self, version: u32) -> Result<(), StoreError> {
-        Ok(files::replace_file(&self.format_path(), &(format_version_line(version) + "\n"))?)
+    pub(super) fn convert_read_error(&self, name: &str, error: io::Error) -> StoreError {
+        match error.kind() {
+            ErrorKind::NotFound => self.report_damage(name, "is missing"),
+            ErrorKind::UnexpectedEof => self.report_damage(name, "is truncated"),
+            _ => files::add_context("read", &self.files.path().join(name))(error).into(),
+        }
     }
-}
 
-pub fn convert_read_error(path: &Path, error: std::io::Error) -> StoreError {
-    match error.kind() {
-        ErrorKind::NotFound => report_damage(path, "is missing"),
-        ErrorKind::UnexpectedEof => report_damage(path, "is truncated"),
-        _ => files::add_context("read", path)(error).into(),
+    pub(super) fn report_damage(&self, name: &str, problem: &str) -> StoreError {
+        StoreError::from_corruption(format!("{} {problem}", self.files.path().join(name).display()))
     }
-}
-
-pub fn report_damage(path: &Path, problem: &str) -> StoreError {
-    StoreError::from_corruption(format!("{} {problem}", path.display()))
 }
 
 /// The checksum tells a damaged digit from a newer version.

@@ -15,17 +15,14 @@
 //! Damage can also destroy every later marker. The header therefore has a length that the records
 //! are known to reach. Updating it with each commit would make every sync write a second page.
 
-use std::fs::File;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use bytes::{Buf, BufMut, Bytes};
 
-use super::directory::{convert_read_error, report_damage};
+use super::directory::DataDirectory;
 use super::encoding::{append_checksum, decode_bytes, encode_length, strip_checksum};
+use super::file_system::{OpenMode, StoreFile};
 use super::memtable::Memtable;
-use crate::files;
 use crate::store::{StoreError, Write};
 
 /// Counts checkpoints. The runs hold all generations up to some number, and the log the rest.
@@ -55,7 +52,7 @@ struct FileHeader {
 }
 
 pub struct LogFile {
-    file: File,
+    file: Box<dyn StoreFile>,
     header: FileHeader,
     record_count: u64,
     /// The offset of the next record.
@@ -65,51 +62,52 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    /// Creates the file with an empty `generation`, unless it exists.
-    pub fn create(path: &Path, generation: Generation) -> Result<(), StoreError> {
-        if !path.try_exists()? {
-            let mut contents = FileHeader::new(generation, 0).encode();
-            contents.resize(MIN_FILE_BYTES as usize, 0);
-            files::replace_file_with_mode(path, &contents, 0o600)?;
-        }
-        Ok(())
+    /// Creates the file with an empty `generation`.
+    pub fn create(directory: &DataDirectory, generation: Generation) -> std::io::Result<()> {
+        let mut contents = FileHeader::new(directory, generation, 0).encode();
+        contents.resize(MIN_FILE_BYTES as usize, 0);
+        directory.replace_file(&format_log_name(generation), &contents)
     }
 
-    /// Reuses a file whose generation is in a run, and shrinks it to fit `previous_length`, which
-    /// is where the records of the previous generation end.
-    pub fn reuse(
-        path: &Path,
-        generation: Generation,
-        previous_length: u64,
-    ) -> Result<Self, StoreError> {
-        let file = File::options().write(true).open(path)?;
-        let header = FileHeader::new(generation, previous_length);
-        file.write_all_at(&header.encode(), 0)?;
-        let mut file_length = file.metadata()?.len();
+    /// Returns the total length of both files.
+    pub fn measure_files(directory: &DataDirectory) -> std::io::Result<u64> {
+        let open_file = |index| directory.files.open_file(&format_log_name(index), OpenMode::Read);
+        (0..2).map(|index| open_file(index)?.read_length()).sum()
+    }
+
+    /// Reuses the other file, whose generation must be in a run, and shrinks it to about the size
+    /// of this generation.
+    pub fn start_next_generation(&self, directory: &DataDirectory) -> Result<Self, StoreError> {
+        let (generation, previous_length) = (self.generation() + 1, self.position);
+        let file = directory.files.open_file(&format_log_name(generation), OpenMode::Write)?;
+        let header = FileHeader::new(directory, generation, previous_length);
+        file.write_bytes(0, &header.encode())?;
+        let mut file_length = file.read_length()?;
         if file_length > 4 * previous_length.max(MIN_FILE_BYTES) {
             file_length = MIN_FILE_BYTES.max(2 * previous_length);
-            file.set_len(file_length)?;
+            file.truncate(file_length)?;
         }
-        file.sync_data()?;
+        file.sync()?;
         Ok(Self { file, header, record_count: 0, position: FILE_HEADER_BYTES as u64, file_length })
     }
 
     /// Continues after the last valid record of `contents`.
-    pub fn resume(path: &Path, contents: &LogContents) -> Result<Self, StoreError> {
-        let file = File::options().write(true).open(path)?;
+    pub fn resume(directory: &DataDirectory, contents: &LogContents) -> Result<Self, StoreError> {
+        let name = format_log_name(contents.header.generation);
+        let file = directory.files.open_file(&name, OpenMode::Write)?;
         // A killed process can leave a complete record that is only in the page cache. After a
         // failed sync Linux marks those pages as clean, so a sync needs them written again.
         let last_record = (contents.record_bodies.last())
             .map_or(0..FILE_HEADER_BYTES, |body| body.start - RECORD_HEADER_BYTES..body.end);
-        file.write_all_at(&contents.bytes[last_record.clone()], last_record.start as u64)?;
-        file.sync_data()?;
+        file.write_bytes(last_record.start as u64, &contents.bytes[last_record.clone()])?;
+        file.sync()?;
         let (header, position) = (contents.header, contents.end_position);
-        file.write_all_at(&header.marker, position)?;
-        Ok(Self { file_length: file.metadata()?.len(), file, header, record_count: 0, position })
+        file.write_bytes(position, &header.marker)?;
+        Ok(Self { file_length: file.read_length()?, file, header, record_count: 0, position })
     }
 
-    pub fn position(&self) -> u64 {
-        self.position
+    pub fn generation(&self) -> Generation {
+        self.header.generation
     }
 
     /// Makes `writes` durable, atomically. It can be repeated after [`StoreError::DiskFull`].
@@ -122,21 +120,21 @@ impl LogFile {
         self.reserve_space(self.position + (record_length + RECORD_HEADER_BYTES) as u64)?;
         let mut position = self.position;
         for part in parts {
-            self.file.write_all_at(&part, position)?;
+            self.file.write_bytes(position, &part)?;
             position += part.len() as u64;
         }
         if (self.record_count + 1).is_multiple_of(RECORDS_PER_HEADER_UPDATE) {
             self.update_header()?;
         }
-        self.file.sync_data()?;
-        self.file.write_all_at(&self.header.marker, position)?;
+        self.file.sync()?;
+        self.file.write_bytes(position, &self.header.marker)?;
         (self.position, self.record_count) = (position, self.record_count + 1);
         Ok(())
     }
 
     pub fn update_header(&self) -> Result<(), StoreError> {
         let header = FileHeader { min_length: self.position, ..self.header };
-        Ok(self.file.write_all_at(&header.encode(), 0)?)
+        Ok(self.file.write_bytes(0, &header.encode())?)
     }
 
     /// Writes real zeros, since the first write to space from `fallocate` still changes metadata.
@@ -145,8 +143,8 @@ impl LogFile {
         if required_length > self.file_length {
             let new_length = required_length + self.file_length.min(MAX_GROWTH_BYTES);
             let zeros = vec![0; (new_length - required_length) as usize];
-            self.file.write_all_at(&zeros, required_length)?;
-            self.file.sync_data()?;
+            self.file.write_bytes(required_length, &zeros)?;
+            self.file.sync()?;
             self.file_length = new_length;
         }
         Ok(())
@@ -162,21 +160,21 @@ pub struct LogContents {
 }
 
 impl LogContents {
-    pub fn read(path: &Path, generation: Generation) -> Result<Self, StoreError> {
-        let bytes = std::fs::read(path).map_err(|error| convert_read_error(path, error))?;
+    pub fn read(directory: &DataDirectory, generation: Generation) -> Result<Self, StoreError> {
+        let name = &format_log_name(generation);
+        let bytes = directory.read_file(name)?;
+        let report_damage = |problem: String| directory.report_damage(name, &problem);
         let header = (FileHeader::decode(&bytes).filter(|header| header.generation == generation))
-            .ok_or_else(|| {
-                report_damage(path, &format!("does not hold generation {generation}"))
-            })?;
+            .ok_or_else(|| report_damage(format!("does not hold generation {generation}")))?;
         let (mut position, mut record_bodies) = (FILE_HEADER_BYTES, Vec::new());
         while let Some(body) = decode_record(&bytes[position..], header.marker)
-            .map_err(|problem| report_damage(path, &format!("{problem} at offset {position}")))?
+            .map_err(|problem| report_damage(format!("{problem} at offset {position}")))?
         {
             position += RECORD_HEADER_BYTES + body.len();
             record_bodies.push(position - body.len()..position);
         }
         if (position as u64) < header.min_length {
-            return Err(report_damage(path, &format!("lacks its records from offset {position}")));
+            return Err(report_damage(format!("lacks its records from offset {position}")));
         }
         Ok(Self { header, end_position: position as u64, bytes, record_bodies })
     }
@@ -195,19 +193,31 @@ impl LogContents {
     }
 }
 
-/// Returns the generation that the file at `path` holds.
-pub fn read_generation(path: &Path) -> Result<Generation, StoreError> {
-    let mut header = [0; FILE_HEADER_BYTES];
-    File::open(path)
-        .and_then(|file| file.read_exact_at(&mut header, 0))
-        .map_err(|error| convert_read_error(path, error))?;
-    let header = FileHeader::decode(&header);
-    Ok(header.ok_or_else(|| report_damage(path, "has an invalid header"))?.generation)
+pub fn format_log_name(generation: Generation) -> String {
+    format!("redo-{}", generation % 2)
+}
+
+/// Returns the generation that the file of `expected` holds.
+pub fn read_generation(
+    directory: &DataDirectory,
+    expected: Generation,
+) -> Result<Generation, StoreError> {
+    let name = &format_log_name(expected);
+    let bytes = (directory.files.open_file(name, OpenMode::Read))
+        .and_then(|file| file.read_range(0, FILE_HEADER_BYTES as u64))
+        .map_err(|error| directory.convert_read_error(name, error))?;
+    let header = FileHeader::decode(&bytes);
+    Ok(header.ok_or_else(|| directory.report_damage(name, "has an invalid header"))?.generation)
 }
 
 impl FileHeader {
-    fn new(generation: Generation, previous_length: u64) -> Self {
-        Self { generation, previous_length, min_length: 0, marker: rand::random() }
+    fn new(directory: &DataDirectory, generation: Generation, previous_length: u64) -> Self {
+        Self {
+            generation,
+            previous_length,
+            min_length: 0,
+            marker: directory.files.generate_marker(),
+        }
     }
 
     fn encode(self) -> Vec<u8> {

@@ -6,7 +6,7 @@
 //!
 //! A commit appends to the log and syncs it. A row that is deleted before the next checkpoint is
 //! never written again. Runs are stored in immutable segment files, and the manifest lists them.
-//! `journal/storage.md` compares this with SQLite and with an index in memory.
+//! `journal/storage.md` compares this with SQLite, fjall and an index in memory.
 
 mod backup;
 pub mod block;
@@ -14,6 +14,7 @@ mod compaction;
 mod directory;
 mod empty_ranges;
 mod encoding;
+mod file_system;
 mod filter;
 mod log;
 mod memtable;
@@ -22,53 +23,71 @@ mod reader;
 mod recovery;
 mod run;
 mod segment;
+mod selection;
+mod space;
+mod tasks;
 mod threads;
 mod tree;
 mod tree_reader;
 mod writer;
 
+use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::path::Path;
 
 pub use self::backup::{CopySource, copy_store, verify_store};
-use self::directory::DataDirectory;
-pub use self::directory::FORMAT_VERSION;
-use self::reader::{Reader, SharedLayers};
-pub use self::threads::WriterStatus;
+pub use self::directory::{DataDirectory, FORMAT_VERSION};
+pub use self::file_system::{FileSystem, OpenMode, StoreFile};
+pub use self::tasks::{Executor, StoreTask, WriterStatus};
+pub use self::threads::DISK_FULL_RETRY_INTERVAL;
+use self::threads::StoreThreads;
 use self::tree::Tree;
 pub use self::writer::Writer;
 use super::{Store, StoreError};
+use crate::descriptors::DescriptorBudget;
 use crate::files;
 
 /// Creates an empty store in `path`, unless there is a store already.
 pub fn create_store(path: &Path) -> Result<(), StoreError> {
     files::create_private_directory(path)?;
-    let directory = DataDirectory(path.to_owned());
-    let _lock = directory.acquire_lock()?;
-    match directory.read_format_version() {
-        Err(StoreError::NotFound { .. }) => {
-            Tree::default().write_manifest(&directory)?;
-            directory.complete_creation(FORMAT_VERSION)
-        }
-        result => result.map(drop),
-    }
+    let _lock = lock_store(path)?;
+    DataDirectory::from_path(path, 0).create_store()
 }
 
 /// Opens the store in `path`, and locks it until the writer is dropped. It never creates one: an
 /// empty store in place of an unmounted volume would make every agent recover.
 pub fn open_store(path: &Path) -> Result<(Store, Writer), StoreError> {
-    let directory = DataDirectory(path.to_owned());
-    let lock = directory.acquire_lock()?;
-    let layers = SharedLayers::default();
-    let writer = Writer::start(directory, lock, layers.clone())?;
-    Ok((Store::new(Reader::new(layers)), writer))
+    let threads = StoreThreads::start(lock_store(path)?)?;
+    Writer::open_store(DataDirectory::from_path(path, DescriptorBudget::count_segments()), threads)
 }
 
 /// Fails unless `path` holds a store that this program can open.
 pub fn read_format_version(path: &Path) -> Result<u32, StoreError> {
-    DataDirectory(path.to_owned()).read_format_version()
+    DataDirectory::from_path(path, 0).read_format_version()
 }
 
 /// Keeps any process from opening the store in `path` until the result is dropped.
-pub fn lock_store(path: &Path) -> Result<std::fs::File, StoreError> {
-    DataDirectory(path.to_owned()).acquire_lock()
+pub fn lock_store(path: &Path) -> Result<File, StoreError> {
+    let directory = File::open(path).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => StoreError::NotFound { directory: path.into() },
+        _ => files::add_context("open", path)(error).into(),
+    })?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory: path.into() }),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+impl DataDirectory {
+    /// As [`create_store`], without a lock.
+    pub fn create_store(&self) -> Result<(), StoreError> {
+        match self.read_format_version() {
+            Err(StoreError::NotFound { .. }) => {
+                Tree::default().write_manifest(self)?;
+                self.complete_creation(FORMAT_VERSION)
+            }
+            result => result.map(drop),
+        }
+    }
 }

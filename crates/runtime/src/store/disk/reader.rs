@@ -39,7 +39,7 @@ impl SharedLayers {
 }
 
 impl Layers {
-    fn iterate_memtables(&self) -> impl Iterator<Item = &Memtable> {
+    pub fn iterate_memtables(&self) -> impl Iterator<Item = &Memtable> {
         std::iter::once(&self.active).chain(self.frozen.as_deref())
     }
 

@@ -4,8 +4,8 @@
 //! only after the next generation's header is durable. The other file holds `n + 2`, or still `n`,
 //! because a file is reused only after its checkpoint has committed. Any other state is damage.
 
-use super::directory::{DataDirectory, report_damage};
-use super::log::{Generation, LogContents, read_generation};
+use super::directory::DataDirectory;
+use super::log::{Generation, LogContents, format_log_name, read_generation};
 use crate::store::StoreError;
 
 pub struct RecoveredLog {
@@ -20,14 +20,14 @@ impl RecoveredLog {
     /// While another process writes, it returns an error or a prefix of that process's commits: a
     /// generation is complete before the next header appears, and the headers are checked again.
     pub fn read(directory: &DataDirectory, checkpointed: Generation) -> Result<Self, StoreError> {
-        let read_header = |generation| read_generation(&directory.get_log_path(generation));
+        let read_header = |generation| read_generation(directory, generation);
         let report_mismatch = |found| {
             StoreError::from_corruption(format!(
                 "log generation {found} does not follow checkpointed generation {checkpointed}"
             ))
         };
         let read_contents = |generation| {
-            let contents = LogContents::read(&directory.get_log_path(generation), generation)?;
+            let contents = LogContents::read(directory, generation)?;
             let found = read_header(generation)?;
             if found == generation { Ok(contents) } else { Err(report_mismatch(found)) }
         };
@@ -39,8 +39,8 @@ impl RecoveredLog {
         let current = read_contents(generation)?;
         // Lost records at the end of the log are a rollback, but here they would leave a gap.
         if previous.as_ref().is_some_and(|previous| !current.is_successor_of(previous)) {
-            let path = directory.get_log_path(generation - 1);
-            return Err(report_damage(&path, "lacks its last records"));
+            let name = format_log_name(generation - 1);
+            return Err(directory.report_damage(&name, "lacks its last records"));
         }
         Ok(Self { generation, previous, current })
     }

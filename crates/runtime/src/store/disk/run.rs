@@ -2,11 +2,13 @@
 //! index of its data blocks. Only the list stays in memory, at about 0.1% of the blocks' size.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::codec;
 
 use super::block::BlockBuilder;
+use super::directory::DataDirectory;
 use super::filter::{KeyHash, build_filter};
 use super::segment::{Pointer, Segment, SegmentNumber, SegmentWriter};
 use crate::store::StoreError;
@@ -70,12 +72,17 @@ impl<'a> Value<'a> {
 pub struct NewRun {
     pub pointer: Pointer,
     pub run: Run,
-    pub segment: Segment,
+    pub segments: Vec<Segment>,
 }
 
-/// Takes rows in ascending key order.
+/// Takes rows in ascending key order. Blocks and values go to different segments, so that a merge
+/// frees as much as the blocks that it replaces.
 pub struct RunWriter {
-    segment: SegmentWriter,
+    directory: Arc<DataDirectory>,
+    block_segment: Option<SegmentWriter>,
+    value_segment: Option<SegmentWriter>,
+    value_segment_bytes: u64,
+    finished_segments: Vec<Segment>,
     run: Run,
     first_key: Vec<u8>,
     key_hashes: Vec<KeyHash>,
@@ -85,15 +92,25 @@ pub struct RunWriter {
 }
 
 impl RunWriter {
-    pub fn new(segment: SegmentWriter) -> Self {
-        let (run, first_key, key_hashes, index_block, data_block, value_buffer) =
-            Default::default();
-        Self { segment, run, first_key, key_hashes, index_block, data_block, value_buffer }
+    pub fn new(directory: &Arc<DataDirectory>) -> Self {
+        Self {
+            directory: directory.clone(),
+            block_segment: None,
+            value_segment: None,
+            value_segment_bytes: directory.measure_space().compute_value_segment_bytes(),
+            finished_segments: Vec::new(),
+            run: Run::default(),
+            first_key: Vec::new(),
+            key_hashes: Vec::new(),
+            index_block: BlockBuilder::default(),
+            data_block: BlockBuilder::default(),
+            value_buffer: Vec::new(),
+        }
     }
 
     pub fn push_value(&mut self, key: &[u8], value: &[u8]) -> Result<(), StoreError> {
         if value.len() > MAX_INLINE_VALUE_BYTES {
-            let pointer = self.segment.append(value)?;
+            let pointer = self.append_value(value)?;
             return self.push_pointer(key, pointer);
         }
         self.value_buffer.push(INLINE_TAG);
@@ -109,7 +126,7 @@ impl RunWriter {
 
     /// Stands in for a value that failed its checksum, so that only its readers get the error.
     pub fn push_damaged_value(&mut self, key: &[u8]) -> Result<(), StoreError> {
-        let pointer = self.segment.append(&[])?;
+        let pointer = self.append_value(&[])?;
         self.push_pointer(key, pointer.invert_checksum())
     }
 
@@ -130,8 +147,27 @@ impl RunWriter {
         if self.run.partitions.is_empty() {
             return Ok(None);
         }
-        let pointer = self.segment.append(&codec::encode(&self.run))?;
-        Ok(Some(NewRun { pointer, run: self.run, segment: self.segment.finish()? }))
+        let pointer = self.append_block(&codec::encode(&self.run))?;
+        for writer in [self.block_segment, self.value_segment].into_iter().flatten() {
+            self.finished_segments.push(writer.finish()?);
+        }
+        self.directory.files.sync_names()?;
+        Ok(Some(NewRun { pointer, run: self.run, segments: self.finished_segments }))
+    }
+
+    fn append_block(&mut self, bytes: &[u8]) -> Result<Pointer, StoreError> {
+        self.run.block_bytes += bytes.len() as u64;
+        get_or_create(&mut self.block_segment, &self.directory)?.append(bytes)
+    }
+
+    fn append_value(&mut self, bytes: &[u8]) -> Result<Pointer, StoreError> {
+        let length = bytes.len() as u64;
+        let is_full =
+            |writer: &mut SegmentWriter| writer.length() + length > self.value_segment_bytes;
+        if let Some(writer) = self.value_segment.take_if(is_full) {
+            self.finished_segments.push(writer.finish()?);
+        }
+        get_or_create(&mut self.value_segment, &self.directory)?.append(bytes)
     }
 
     fn push_buffered_value(&mut self, key: &[u8]) -> Result<(), StoreError> {
@@ -153,9 +189,10 @@ impl RunWriter {
 
     fn finish_data_block(&mut self) -> Result<(), StoreError> {
         if !self.data_block.encoded.is_empty() {
-            let pointer = self.segment.append(&self.data_block.encoded)?;
-            self.run.block_bytes += pointer.length;
+            let encoded = std::mem::take(&mut self.data_block.encoded);
+            let pointer = self.append_block(&encoded)?;
             self.index_block.push_entry(&self.data_block.last_key, &codec::encode(&pointer));
+            self.data_block.encoded = encoded;
             self.data_block.encoded.clear();
         }
         Ok(())
@@ -165,14 +202,22 @@ impl RunWriter {
         self.finish_data_block()?;
         if !self.key_hashes.is_empty() {
             let BlockBuilder { encoded, last_key } = std::mem::take(&mut self.index_block);
-            self.run.partitions.push(Partition {
-                first_key: std::mem::take(&mut self.first_key),
-                last_key,
-                filter: self.segment.append(&build_filter(&self.key_hashes))?,
-                index: self.segment.append(&encoded)?,
-            });
+            let filter = self.append_block(&build_filter(&self.key_hashes))?;
+            let index = self.append_block(&encoded)?;
+            let first_key = std::mem::take(&mut self.first_key);
+            self.run.partitions.push(Partition { first_key, last_key, filter, index });
             self.key_hashes.clear();
         }
         Ok(())
+    }
+}
+
+fn get_or_create<'a>(
+    slot: &'a mut Option<SegmentWriter>,
+    directory: &Arc<DataDirectory>,
+) -> Result<&'a mut SegmentWriter, StoreError> {
+    match slot {
+        Some(writer) => Ok(writer),
+        None => Ok(slot.insert(SegmentWriter::create(directory)?)),
     }
 }

@@ -1,20 +1,20 @@
-//! Segments: immutable files that hold one run's blocks and the large values that came with it.
+//! Segments: immutable files that hold a run's blocks, or large values.
 //!
 //! A segment has no structure of its own. Each pointer carries the checksum of its target, starting
 //! at the manifest, so a stale or misplaced page is detected like a damaged one.
 
-use std::fs::File;
-use std::io::{BufWriter, Write};
-use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 
-use super::directory::{DataDirectory, convert_read_error, report_damage};
-use crate::files;
+use super::directory::DataDirectory;
+use super::file_system::{OpenMode, StoreFile};
 use crate::store::StoreError;
 
+const NAME_PREFIX: &str = "segment-";
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
 /// A commit's sync can queue behind this much background output at the disk.
 const MAX_UNSYNCED_BYTES: u64 = 4 << 20;
@@ -35,108 +35,159 @@ impl Pointer {
     }
 }
 
+/// Dropping it deletes the file, unless the manifest may list it.
 #[derive(Debug)]
 pub struct Segment {
-    file: File,
-    pub path: PathBuf,
+    directory: Arc<DataDirectory>,
+    pub number: SegmentNumber,
     pub length: u64,
+    open_file: OnceLock<(Box<dyn StoreFile>, OwnedSemaphorePermit)>,
+    is_listed: AtomicBool,
+    /// Its part of the directory's `unlisted_bytes`.
+    unlisted_bytes: AtomicU64,
 }
 
 impl Segment {
-    pub fn open(directory: &DataDirectory, number: SegmentNumber) -> Result<Self, StoreError> {
-        let path = directory.get_segment_path(number);
-        let file = File::open(&path).map_err(|error| convert_read_error(&path, error))?;
-        Ok(Self { length: file.metadata()?.len(), file, path })
+    fn new(directory: &Arc<DataDirectory>, number: SegmentNumber, length: u64) -> Self {
+        let (open_file, is_listed, unlisted_bytes) = Default::default();
+        Self { directory: directory.clone(), number, length, open_file, is_listed, unlisted_bytes }
+    }
+
+    /// Opens a segment that the manifest lists with `length`.
+    pub fn open(
+        directory: &Arc<DataDirectory>,
+        number: SegmentNumber,
+        length: u64,
+    ) -> Result<Self, StoreError> {
+        let segment = Self::new(directory, number, length);
+        segment.set_listed(true);
+        directory.next_segment_number.fetch_max(number + 1, Ordering::Relaxed);
+        if segment.access_file(|file| file.read_length())? != length {
+            let problem = format!("is not {length} bytes long");
+            return Err(directory.report_damage(&segment.format_name(), &problem));
+        }
+        Ok(segment)
+    }
+
+    pub fn parse_name(name: &str) -> Option<SegmentNumber> {
+        name.strip_prefix(NAME_PREFIX)?.parse().ok()
     }
 
     pub fn read(&self, pointer: Pointer) -> Result<Vec<u8>, StoreError> {
-        let mut bytes = vec![0; pointer.length as usize];
-        (self.file.read_exact_at(&mut bytes, pointer.offset))
-            .map_err(|error| convert_read_error(&self.path, error))?;
+        let bytes = self.access_file(|file| file.read_range(pointer.offset, pointer.length))?;
         if crc32fast::hash(&bytes) != pointer.checksum {
             let problem = format!("fails its checksum at offset {}", pointer.offset);
-            return Err(report_damage(&self.path, &problem));
+            return Err(self.directory.report_damage(&self.format_name(), &problem));
         }
         Ok(bytes)
     }
 
     /// Drops what precedes `pointer` from the page cache.
-    pub fn evict_before(&self, pointer: Pointer) -> std::io::Result<()> {
-        evict_pages(&self.file, 0..pointer.offset)
+    pub fn evict_before(&self, pointer: Pointer) -> Result<(), StoreError> {
+        self.access_file(|file| file.evict_pages(pointer.offset))
+    }
+
+    pub fn set_listed(&self, is_listed: bool) {
+        self.is_listed.store(is_listed, Ordering::Relaxed);
+        let byte_count = self.unlisted_bytes.swap(0, Ordering::Relaxed);
+        self.directory.unlisted_bytes.fetch_sub(byte_count, Ordering::Relaxed);
+    }
+
+    fn format_name(&self) -> String {
+        format!("{NAME_PREFIX}{}", self.number)
+    }
+
+    /// Keeps the file open afterwards if the store has a descriptor to spare.
+    fn access_file<T>(
+        &self,
+        access: impl FnOnce(&dyn StoreFile) -> io::Result<T>,
+    ) -> Result<T, StoreError> {
+        let DataDirectory { files, descriptor_permits, .. } = &*self.directory;
+        let result = match self.open_file.get() {
+            Some((file, _)) => access(file.as_ref()),
+            None => files.open_file(&self.format_name(), OpenMode::Read).and_then(|file| {
+                let result = access(file.as_ref());
+                if let Ok(permit) = descriptor_permits.clone().try_acquire_owned() {
+                    self.open_file.get_or_init(|| (file, permit));
+                }
+                result
+            }),
+        };
+        result.map_err(|error| self.directory.convert_read_error(&self.format_name(), error))
     }
 }
 
-/// Dropping it before [`SegmentWriter::finish`] deletes the file.
+impl Drop for Segment {
+    fn drop(&mut self) {
+        if !*self.is_listed.get_mut() {
+            self.set_listed(false);
+            // The next start deletes the file if this fails.
+            let _ = self.directory.files.remove_file(&self.format_name());
+        }
+    }
+}
+
 pub struct SegmentWriter {
-    file: BufWriter<File>,
-    path: PathBuf,
-    number: SegmentNumber,
-    length: u64,
+    file: Box<dyn StoreFile>,
+    /// Its length excludes `buffer`.
+    segment: Segment,
+    buffer: Vec<u8>,
     synced_length: u64,
-    is_finished: bool,
-    /// Output beyond this length is dropped from the page cache once it is synced.
-    pub max_cached_bytes: u64,
 }
 
 impl SegmentWriter {
-    pub fn create(directory: &DataDirectory, number: SegmentNumber) -> Result<Self, StoreError> {
-        let path = directory.get_segment_path(number);
-        let file =
-            (File::options().read(true).write(true).create_new(true).mode(0o600).open(&path))
-                .map_err(files::add_context("create", &path))?;
-        let file = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
-        Ok(Self {
-            file,
-            path,
-            number,
-            length: 0,
-            synced_length: 0,
-            is_finished: false,
-            max_cached_bytes: u64::MAX,
-        })
+    pub fn create(directory: &Arc<DataDirectory>) -> Result<Self, StoreError> {
+        let number = directory.next_segment_number.fetch_add(1, Ordering::Relaxed);
+        let segment = Segment::new(directory, number, 0);
+        let file = directory.files.open_file(&segment.format_name(), OpenMode::Create)?;
+        Ok(Self { file, segment, buffer: Vec::new(), synced_length: 0 })
+    }
+
+    pub fn length(&self) -> u64 {
+        self.segment.length + self.buffer.len() as u64
     }
 
     pub fn append(&mut self, bytes: &[u8]) -> Result<Pointer, StoreError> {
-        let (offset, length) = (self.length, bytes.len() as u64);
-        self.file.write_all(bytes)?;
-        self.length += length;
-        if self.length >= self.synced_length + MAX_UNSYNCED_BYTES {
+        let (offset, length) = (self.length(), bytes.len() as u64);
+        if self.buffer.len() + bytes.len() > WRITE_BUFFER_BYTES {
+            self.flush_with(bytes)?;
+        } else {
+            self.buffer.extend_from_slice(bytes);
+        }
+        if self.segment.length >= self.synced_length + MAX_UNSYNCED_BYTES {
             self.sync()?;
         }
-        Ok(Pointer { segment: self.number, offset, length, checksum: crc32fast::hash(bytes) })
+        let checksum = crc32fast::hash(bytes);
+        Ok(Pointer { segment: self.segment.number, offset, length, checksum })
     }
 
-    /// Makes the contents and the name durable.
+    /// Makes the contents durable, but not the name.
     pub fn finish(mut self) -> Result<Segment, StoreError> {
+        self.flush_with(&[])?;
         self.sync()?;
-        files::sync_parent_directory(&self.path)?;
-        let file = self.file.get_ref().try_clone()?;
-        self.is_finished = true;
-        Ok(Segment { file, path: self.path.clone(), length: self.length })
+        Ok(self.segment)
     }
 
-    fn sync(&mut self) -> std::io::Result<()> {
-        self.file.flush()?;
-        self.synced_length = self.length;
-        self.file.get_ref().sync_data()?;
-        evict_pages(self.file.get_ref(), self.max_cached_bytes..self.length)
-    }
-}
-
-impl Drop for SegmentWriter {
-    fn drop(&mut self) {
-        if !self.is_finished {
-            // The next start deletes the file if this fails.
-            let _ = std::fs::remove_file(&self.path);
+    /// Writes the buffer, and then `more_bytes`.
+    fn flush_with(&mut self, more_bytes: &[u8]) -> io::Result<()> {
+        let segment = &mut self.segment;
+        for bytes in [&self.buffer, more_bytes] {
+            self.file.write_bytes(segment.length, bytes)?;
+            segment.length += bytes.len() as u64;
+            *segment.unlisted_bytes.get_mut() = segment.length;
+            segment.directory.unlisted_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         }
+        self.buffer.clear();
+        Ok(())
     }
-}
 
-#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-fn evict_pages(file: &File, range: Range<u64>) -> std::io::Result<()> {
-    #[cfg(target_os = "linux")]
-    if let length @ Some(_) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
-        rustix::fs::fadvise(file, range.start, length, rustix::fs::Advice::DontNeed)?;
+    fn sync(&mut self) -> io::Result<()> {
+        self.file.sync()?;
+        self.synced_length = self.segment.length;
+        let directory = &self.segment.directory;
+        if directory.unlisted_bytes.load(Ordering::Relaxed) > directory.max_cached_bytes {
+            self.file.evict_pages(self.synced_length)?;
+        }
+        Ok(())
     }
-    Ok(())
 }

@@ -7,15 +7,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::codec;
 
-use super::directory::{DataDirectory, convert_read_error, report_damage};
+use super::directory::{DataDirectory, MANIFEST_FILE};
 use super::encoding::{append_checksum, strip_checksum};
 use super::log::Generation;
 use super::run::{NewRun, Run};
 use super::segment::{Pointer, Segment, SegmentNumber};
-use crate::files;
 use crate::store::StoreError;
 
-/// It keeps its segments open, so it stays readable after a compaction has deleted them.
+/// It stays readable after a compaction, whose inputs are deleted only with their last tree.
 #[derive(Debug, Clone, Default)]
 pub struct Tree {
     /// The last generation of the log that the runs hold.
@@ -33,18 +32,14 @@ struct Manifest {
 }
 
 impl Tree {
-    pub fn load(directory: &DataDirectory) -> Result<Self, StoreError> {
-        let path = &directory.manifest_path();
-        let bytes = std::fs::read(path).map_err(|error| convert_read_error(path, error))?;
-        let body = strip_checksum(&bytes).ok_or_else(|| report_damage(path, "fails its checksum"));
+    pub fn load(directory: &Arc<DataDirectory>) -> Result<Self, StoreError> {
+        let bytes = directory.read_file(MANIFEST_FILE)?;
+        let body = strip_checksum(&bytes)
+            .ok_or_else(|| directory.report_damage(MANIFEST_FILE, "fails its checksum"));
         let Manifest { generation, runs, segment_lengths } = codec::decode(body?)?;
         let mut tree = Self { generation, ..Self::default() };
         for (number, length) in segment_lengths {
-            let segment = Segment::open(directory, number)?;
-            if segment.length != length {
-                return Err(report_damage(&segment.path, &format!("is not {length} bytes long")));
-            }
-            tree.segments.insert(number, Arc::new(segment));
+            tree.segments.insert(number, Arc::new(Segment::open(directory, number, length)?));
         }
         for pointer in runs {
             tree.runs.push((pointer, codec::decode(&tree.read(pointer)?)?));
@@ -60,7 +55,21 @@ impl Tree {
             segment_lengths: lengths.collect(),
         };
         let bytes = append_checksum(codec::encode(&manifest));
-        Ok(files::replace_file(&directory.manifest_path(), &bytes)?)
+        let rename = directory.prepare_replacement(MANIFEST_FILE, &bytes)?;
+        // A rename that fails can still take effect.
+        self.segments.values().for_each(|segment| segment.set_listed(true));
+        Ok(rename()?)
+    }
+
+    /// Deletes the segments that an interrupted checkpoint or compaction left.
+    pub fn remove_unlisted_segments(&self, directory: &DataDirectory) -> std::io::Result<()> {
+        for name in directory.files.list_names()? {
+            if Segment::parse_name(&name).is_some_and(|number| !self.segments.contains_key(&number))
+            {
+                directory.files.remove_file(&name)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn read(&self, pointer: Pointer) -> Result<Vec<u8>, StoreError> {
@@ -80,8 +89,8 @@ impl Tree {
         new_run: Option<NewRun>,
     ) -> Vec<Arc<Segment>> {
         let mut unused_segments = std::mem::take(&mut self.segments);
-        let replacement = new_run.map(|NewRun { pointer, run, segment }| {
-            self.segments.insert(pointer.segment, Arc::new(segment));
+        let replacement = new_run.map(|NewRun { pointer, run, segments }| {
+            self.segments.extend(segments.into_iter().map(|new| (new.number, Arc::new(new))));
             (pointer, Arc::new(run))
         });
         self.runs.splice(indexes, replacement);

@@ -1,20 +1,22 @@
-//! Hands batches to the log, and decides when a generation ends.
+//! Hands batches to the log, and decides when to start checkpoints and compactions.
 
-use std::fs::File;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
 
 use tokio::sync::watch;
 
 use super::directory::{DataDirectory, FORMAT_VERSION};
 use super::log::{Generation, LogFile};
-use super::reader::SharedLayers;
+use super::reader::{Reader, SharedLayers};
 use super::recovery::RecoveredLog;
-use super::threads::{Checkpoint, CheckpointRequest, LogRequest, StoreThreads, WriterStatus};
+use super::selection::select_compaction;
+use super::space::PendingWrites;
+use super::tasks::{Executor, LogRequest, SharedState, StoreTask, TaskKind, WriterStatus};
 use super::tree::Tree;
 use super::tree_reader::TreeReader;
-use crate::files;
-use crate::store::{Batch, CommitNumber, StoreError, Write};
+use crate::store::{Batch, CommitNumber, Store, StoreError, Write};
 
 /// A generation ends when its rows take this much memory.
 const MAX_MEMTABLE_BYTES: usize = 16 << 20;
@@ -27,64 +29,77 @@ const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 const MAX_GENERATION_AGE: Duration = Duration::from_mins(1);
 /// How much may wait for a sync before the writer asks for backpressure.
 const MAX_UNSYNCED_BYTES: usize = 64 << 20;
+/// Checkpoints wait for the compactions at this many runs, which bounds the cost of a read.
+const MAX_RUN_COUNT: usize = 48;
 
 /// Call its methods only between steps, with every batch of the store appended in order.
-/// Dropping it completes the syncs that were started, and releases the directory lock.
+/// Dropping it completes the syncs that were started, unless the disk is full.
 pub struct Writer {
-    threads: StoreThreads,
+    shared: Arc<SharedState>,
     status: watch::Receiver<WriterStatus>,
+    log_requests: Sender<LogRequest>,
     layers: SharedLayers,
+    format_version: u32,
     buffered_batches: Vec<Batch>,
     appended_bytes: usize,
     generation: Generation,
     generation_bytes: usize,
-    generation_started_at: Instant,
+    generation_started_at: Duration,
+    /// The latest generation whose checkpoint was started.
+    checkpoint_generation: Generation,
     /// How many of the two log files a large generation may have grown. Reuse shrinks them.
     large_file_count: u8,
-    directory: DataDirectory,
-    format_version: u32,
-    _directory_lock: File,
+    /// The `release_count` at the last selection of a compaction.
+    handled_release_count: Option<u64>,
+    /// Whether the store could grow by at most a quarter, at the last measurement.
+    is_space_scarce: bool,
+    /// Dropped last, because it holds the directory lock.
+    executor: Box<dyn Executor>,
 }
 
 impl Writer {
-    pub(super) fn start(
+    /// Recovers the store in `directory`, which no other writer may have open.
+    pub fn open_store(
         directory: DataDirectory,
-        directory_lock: File,
-        layers: SharedLayers,
-    ) -> Result<Self, StoreError> {
-        let format_version = directory.read_format_version()?;
+        executor: impl Executor + 'static,
+    ) -> Result<(Store, Self), StoreError> {
+        let (format_version, directory) = (directory.read_format_version()?, Arc::new(directory));
         // A killed process can leave its last manifest renamed but not synced.
-        files::sync_parent_directory(&directory.manifest_path())?;
-        let tree = Tree::load(&directory)?;
+        directory.files.sync_names()?;
+        let tree = Arc::new(Tree::load(&directory)?);
         let RecoveredLog { generation, previous, current } =
             RecoveredLog::read(&directory, tree.generation)?;
-        let frozen = previous.map(|contents| contents.replay().map(Arc::new)).transpose()?;
+        let layers = SharedLayers::default();
+        layers.lock().runs = TreeReader::new(tree.clone());
+        layers.lock().frozen = previous.map(|log| log.replay().map(Arc::new)).transpose()?;
         layers.lock().active = current.replay()?;
-        layers.lock().frozen = frozen.clone();
 
-        directory.retain_segments(|number| tree.segments.contains_key(&number))?;
-        let log = LogFile::resume(&directory.get_log_path(generation), &current)?;
-        let threads = StoreThreads::start(directory.clone(), log, tree)?;
-        if let Some(memtable) = frozen {
-            let checkpoint = Checkpoint { generation: generation - 1, memtable };
-            let _ = threads.checkpoint_requests.send(CheckpointRequest::Write(checkpoint));
-        }
+        tree.remove_unlisted_segments(&directory)?;
+        let has_large_log = is_large_log(LogFile::measure_files(&directory)? as usize);
+        let log = LogFile::resume(&directory, &current)?;
+        let (log_requests, receiver) = mpsc::channel();
+        let shared = Arc::new(SharedState::new(directory, tree.clone(), log, receiver));
         let mut writer = Self {
-            status: threads.subscribe(),
-            threads,
-            layers,
+            status: shared.status.subscribe(),
+            shared,
+            log_requests,
+            layers: layers.clone(),
+            format_version,
             buffered_batches: Vec::new(),
             appended_bytes: 0,
             generation,
             generation_bytes: current.end_position as usize,
-            generation_started_at: Instant::now(),
-            large_file_count: 0,
-            directory,
-            format_version,
-            _directory_lock: directory_lock,
+            generation_started_at: executor.read_clock(),
+            checkpoint_generation: tree.generation,
+            large_file_count: if has_large_log { 2 } else { 0 },
+            handled_release_count: None,
+            is_space_scarce: false,
+            executor: Box::new(executor),
         };
-        writer.adopt_latest_tree();
-        Ok(writer)
+        let mut store = Store::new(Reader::new(layers));
+        store.set_available_bytes(writer.measure_available_bytes());
+        writer.start_due_tasks();
+        Ok((store, writer))
     }
 
     pub fn format_version(&self) -> u32 {
@@ -93,7 +108,7 @@ impl Writer {
 
     /// Durably marks the store as having [`FORMAT_VERSION`].
     pub(crate) fn raise_format_version(&mut self) -> Result<(), StoreError> {
-        self.directory.write_format_version(FORMAT_VERSION)?;
+        self.shared.directory.write_format_version(FORMAT_VERSION)?;
         self.format_version = FORMAT_VERSION;
         Ok(())
     }
@@ -111,7 +126,7 @@ impl Writer {
     pub fn start_sync(&mut self) {
         if !self.buffered_batches.is_empty() {
             let batches = std::mem::take(&mut self.buffered_batches);
-            let _ = self.threads.log_requests.send(LogRequest::Append(batches));
+            self.send_log_request(LogRequest::Append(batches));
         }
     }
 
@@ -119,12 +134,13 @@ impl Writer {
     pub async fn sync(&mut self) -> Result<(), StoreError> {
         self.start_sync();
         loop {
-            let status = self.status.borrow_and_update().clone();
-            status.error().cloned().map_or(Ok(()), Err)?;
-            if status.durable_bytes == self.appended_bytes && self.has_capacity() {
+            self.status.borrow_and_update().error().cloned().map_or(Ok(()), Err)?;
+            self.start_due_tasks();
+            let is_durable = self.status.borrow().durable_bytes == self.appended_bytes;
+            if is_durable && self.has_capacity() {
                 return Ok(());
             }
-            self.status.changed().await.expect("self.threads holds the sender");
+            self.status.changed().await.expect("self.shared holds the sender");
         }
     }
 
@@ -144,15 +160,35 @@ impl Writer {
         self.status.clone()
     }
 
-    /// Adopts the results of the background threads, and starts the next checkpoint if it is due.
+    /// Returns the argument for [`Store::set_available_bytes`].
+    pub fn measure_available_bytes(&mut self) -> u64 {
+        let (layers, directory) = (self.layers.lock(), &self.shared.directory);
+        // Read before the free space, so that a concurrent write counts twice rather than never.
+        let pending_writes = PendingWrites {
+            unsynced_log_bytes: (self.appended_bytes - self.status.borrow().durable_bytes) as u64,
+            memtable_bytes: layers.iterate_memtables().map(|rows| rows.memory_bytes() as u64).sum(),
+            block_bytes: layers.runs.tree.runs.iter().map(|(_, run)| run.block_bytes).sum(),
+            unlisted_bytes: directory.unlisted_bytes.load(Ordering::Relaxed),
+        };
+        let available_bytes = pending_writes.compute_available_bytes(directory.measure_space());
+        let segment_bytes: u64 = layers.runs.tree.segments.values().map(|file| file.length).sum();
+        let is_scarce = available_bytes <= (segment_bytes + pending_writes.memtable_bytes) / 4;
+        if !std::mem::replace(&mut self.is_space_scarce, is_scarce) && is_scarce {
+            self.handled_release_count = None;
+        }
+        available_bytes
+    }
+
+    /// Adopts the results of the tasks, and starts the next checkpoint if it is due.
     pub fn advance_checkpoints(&mut self) {
-        self.adopt_latest_tree();
-        let age = self.generation_started_at.elapsed();
-        let is_worthwhile =
+        self.start_due_tasks();
+        let age = self.executor.read_clock() - self.generation_started_at;
+        let exceeds_min_size =
             self.generation_bytes >= MIN_GENERATION_BYTES || self.large_file_count > 0;
+        let max_age = if self.is_space_scarce { CHECKPOINT_DELAY } else { MAX_GENERATION_AGE };
         if self.exceeds_limits(1)
-            || (age >= CHECKPOINT_DELAY && is_worthwhile)
-            || (age >= MAX_GENERATION_AGE && self.layers.lock().active.memory_bytes() > 0)
+            || (age >= CHECKPOINT_DELAY && exceeds_min_size)
+            || (age >= max_age && self.layers.lock().active.memory_bytes() > 0)
         {
             self.start_checkpoint();
         }
@@ -163,33 +199,73 @@ impl Writer {
         if self.is_checkpoint_running() {
             return;
         }
-        self.adopt_latest_tree();
+        self.start_due_tasks();
         self.start_sync();
-        let mut layers = self.layers.lock();
-        let memtable = Arc::new(std::mem::take(&mut layers.active));
-        layers.frozen = Some(memtable.clone());
-        let checkpoint = Checkpoint { generation: self.generation, memtable };
-        let _ = self.threads.log_requests.send(LogRequest::Rotate(checkpoint));
+        let memtable = std::mem::take(&mut self.layers.lock().active);
+        self.layers.lock().frozen = Some(Arc::new(memtable));
+        self.send_log_request(LogRequest::Rotate);
 
-        let is_large = self.generation_bytes > 4 * MIN_GENERATION_BYTES;
+        let is_large = is_large_log(self.generation_bytes);
         self.large_file_count = if is_large { 2 } else { self.large_file_count.saturating_sub(1) };
         self.generation += 1;
         self.generation_bytes = 0;
-        self.generation_started_at = Instant::now();
+        self.generation_started_at = self.executor.read_clock();
     }
 
     pub fn is_checkpoint_running(&self) -> bool {
         self.status.borrow().tree.generation + 1 < self.generation
     }
 
-    fn adopt_latest_tree(&mut self) {
-        let (tree, mut layers) = (self.status.borrow().tree.clone(), self.layers.lock());
-        if !Arc::ptr_eq(&tree, &layers.runs.tree) {
-            let memtable = layers.frozen.take_if(|_| tree.generation + 1 == self.generation);
-            let runs = std::mem::replace(&mut layers.runs, TreeReader::new(tree));
-            let request = CheckpointRequest::Drop(Box::new((memtable, runs)));
-            let _ = self.threads.checkpoint_requests.send(request);
+    fn start_due_tasks(&mut self) {
+        let WriterStatus { tree, log_generation, compacting_runs, release_count, .. } =
+            self.status.borrow().clone();
+        self.adopt_tree(&tree);
+        // A release follows each change of the tree, and frees the space for the next compaction.
+        if self.handled_release_count.replace(release_count) != Some(release_count) {
+            self.start_due_compaction();
         }
+        if self.checkpoint_generation + 1 < log_generation
+            && (tree.runs.len() < MAX_RUN_COUNT || compacting_runs.is_empty())
+        {
+            self.checkpoint_generation += 1;
+            let memtable = self.layers.lock().frozen.clone().expect("the log was rotated");
+            self.submit_task(TaskKind::Checkpoint(self.checkpoint_generation, memtable));
+        }
+    }
+
+    fn adopt_tree(&mut self, tree: &Arc<Tree>) {
+        let mut layers = self.layers.lock();
+        if !Arc::ptr_eq(tree, &layers.runs.tree) {
+            let memtable = layers.frozen.take_if(|_| tree.generation + 1 == self.generation);
+            let runs = std::mem::replace(&mut layers.runs, TreeReader::new(tree.clone()));
+            drop(layers);
+            self.submit_task(TaskKind::Release(Some(Box::new((memtable, runs)))));
+        }
+    }
+
+    fn start_due_compaction(&mut self) {
+        let WriterStatus { tree, compacting_runs, .. } = self.status.borrow().clone();
+        let candidates = tree.runs.iter().take_while(|(run, _)| !compacting_runs.contains(run));
+        let mut space = self.shared.directory.measure_space();
+        // Each running compaction may still take half of the space that was free at its start.
+        space.available_bytes >>= compacting_runs.len();
+        let selected = select_compaction(&tree, candidates.count(), space, self.is_space_scarce);
+        if let Some(compaction) = selected {
+            let newest_input = compaction.newest_input();
+            self.shared.status.send_modify(|status| status.compacting_runs.push(newest_input));
+            self.submit_task(TaskKind::Compaction(Some(compaction)));
+        }
+    }
+
+    fn send_log_request(&mut self, request: LogRequest) {
+        self.log_requests.send(request).expect("self.shared holds the receiver");
+        self.submit_task(TaskKind::Log);
+    }
+
+    /// The status reports a failure.
+    fn submit_task(&mut self, kind: TaskKind) {
+        let result = self.executor.submit_task(StoreTask::new(self.shared.clone(), kind));
+        let _ = self.shared.record_failure(result.map_err(StoreError::from));
     }
 
     /// Returns whether the current generation has reached `factor` times one of its limits.
@@ -197,4 +273,15 @@ impl Writer {
         self.generation_bytes >= factor * MAX_GENERATION_BYTES
             || self.layers.lock().active.memory_bytes() >= factor * MAX_MEMTABLE_BYTES
     }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.shared.is_closing.store(true, Ordering::Relaxed);
+        self.submit_task(TaskKind::Log);
+    }
+}
+
+fn is_large_log(byte_count: usize) -> bool {
+    byte_count > 4 * MIN_GENERATION_BYTES
 }
