@@ -6,6 +6,7 @@
 
 mod application;
 pub mod checker;
+mod disk;
 pub mod history;
 mod monitor;
 mod network;
@@ -15,6 +16,7 @@ mod simulation;
 mod world;
 
 pub use application::{ConsumerMode, MessageRequest};
+pub use disk::{Disk, FreeSpace};
 pub use history::{MessageIndex, Observation, OperatorAction};
 pub use network::FrameAction;
 pub use process::{Backup, StopKind};

@@ -6,14 +6,17 @@ use std::fmt::Debug;
 use rand::RngExt;
 use zoweave_protocol::{Instant, Now, PublicKey, Timestamp};
 use zoweave_runtime::alerts::AlertLog;
-use zoweave_runtime::driver::{LAZY_SYNC_DELAY, STOP_TIMEOUT, SUSPENSION_THRESHOLD};
+use zoweave_runtime::driver::{
+    LAZY_SYNC_DELAY, MAINTENANCE_INTERVAL, STOP_TIMEOUT, SUSPENSION_THRESHOLD,
+};
 use zoweave_runtime::machine::{Runner, Step, WorkItem};
-use zoweave_runtime::store::{CommitNumber, MemoryDisk, Snapshot};
+use zoweave_runtime::store::Snapshot;
+use zoweave_runtime::store::disk::DISK_FULL_RETRY_INTERVAL;
 use zoweave_runtime::{Input, LinkId, Machine, Output, RequestId};
 
 use crate::network::Packet;
 use crate::world::World;
-use crate::{Host, Observation};
+use crate::{Disk, Host, Observation};
 
 /// A machine whose timeout is already due after this many steps in a row is in a busy loop.
 const MAX_IMMEDIATE_STEP_COUNT: u32 = 20_000;
@@ -59,10 +62,9 @@ pub(crate) struct Process<M: Machine> {
 /// What outlives a process.
 #[derive(Default)]
 pub(crate) struct Hardware {
-    pub disk: MemoryDisk,
+    pub disk: Disk,
     /// If present, each sync adds a backup.
     pub disk_states: Option<Vec<Backup>>,
-    pub is_disk_full: bool,
     pub clock_offset_ms: i64,
 }
 
@@ -78,6 +80,8 @@ struct Run<M: Machine> {
     /// When the running sync ends, and how many batches it covers.
     sync: Option<(Instant, usize)>,
     lazy_sync_deadline: Option<Instant>,
+    /// Only a real store has work between steps.
+    maintenance_deadline: Option<Instant>,
     /// The running worker tasks, in the order of their completion.
     work_items: VecDeque<(Instant, WorkItem)>,
     next_alert_number: u64,
@@ -138,7 +142,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
     fn finish_step(&mut self, world: &mut World, step: Step<M::Reply>) {
         let Some(run) = &mut self.run else { return };
         if let Some(batch) = step.batch {
-            self.hardware.disk.write(batch);
+            self.hardware.disk.write_batch(batch);
             run.record_new_alerts(world, self.host);
         }
         assert!(run.runner.io().store.error().is_none(), "{:?} cannot read its store", self.host);
@@ -199,11 +203,19 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
             if run.runner.is_waiting_for_sync() || deadline <= world.now {
                 run.sync = Some((world.draw_deadline(|timing| &timing.sync_latency), batch_count));
                 run.lazy_sync_deadline = None;
+                self.hardware.disk.start_sync();
             }
         }
         let sync_end = run.sync.map(|(time, _)| time);
         let work_end = run.work_items.front().map(|(time, _)| *time);
-        let times = [run.next_step, sync_end, work_end, run.lazy_sync_deadline, run.stop_deadline];
+        let times = [
+            run.next_step,
+            sync_end,
+            work_end,
+            run.lazy_sync_deadline,
+            run.maintenance_deadline,
+            run.stop_deadline,
+        ];
         self.next_event_time = times.into_iter().flatten().min();
     }
 
@@ -211,13 +223,8 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
         let Some(run) = self.run.take() else { return };
         self.next_event_time = None;
         self.replies.extend(run.open_requests.iter().map(|&request| (request, None)));
-        let unsynced_count = self.hardware.disk.unsynced_batch_count();
-        let surviving_count = match kind {
-            StopKind::Graceful | StopKind::Suspension => unsynced_count,
-            StopKind::Kill => world.rng.random_range(0..=unsynced_count),
-            StopKind::PowerLoss => 0,
-        };
-        self.hardware.sync_disk(world, surviving_count);
+        self.hardware.disk.close_store(kind, &mut world.rng);
+        self.hardware.record_disk_state(world);
         let has_power = kind != StopKind::PowerLoss;
         let arrival = has_power.then(|| world.draw_deadline(|timing| &timing.link_latency));
         world.network.close_all_links(self.host, arrival);
@@ -239,7 +246,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
         assert!(self.run.is_none(), "{:?} is already running", self.host);
         world.record_observation(Observation::Started { host: self.host });
         world.network.set_silent(self.host, false, world.now);
-        let store = self.hardware.disk.open_store();
+        let store = self.hardware.disk.open_store(world.now);
         let next_alert_number = AlertLog::load(&store).next_number();
         let now = self.hardware.read_clocks(world, world.now);
         let (mut runner, step) =
@@ -256,6 +263,7 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
             immediate_step_count: 0,
             sync: None,
             lazy_sync_deadline: None,
+            maintenance_deadline: self.hardware.disk.has_real_store().then_some(world.now),
             work_items: VecDeque::new(),
             next_alert_number,
         });
@@ -315,14 +323,23 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
     fn handle_event(&mut self, world: &mut World) {
         let Some(run) = &mut self.run else { return };
         if let Some((_, batch_count)) = run.sync.take_if(|(time, _)| *time <= world.now) {
-            let outputs = run.runner.mark_durable(self.hardware.sync_disk(world, batch_count));
-            self.perform_outputs(world, outputs);
+            if let Some(commit) = self.hardware.disk.finish_sync(batch_count) {
+                self.hardware.record_disk_state(world);
+                let outputs = run.runner.mark_durable(commit);
+                self.perform_outputs(world, outputs);
+            } else {
+                run.sync = Some((world.now + DISK_FULL_RETRY_INTERVAL, batch_count));
+            }
+        } else if run.maintenance_deadline.is_some_and(|time| time <= world.now) {
+            run.maintenance_deadline = Some(world.now + MAINTENANCE_INTERVAL);
+            run.request_step(world);
         } else if let Some((_, item)) = run.work_items.pop_front_if(|(end, _)| *end <= world.now) {
             item();
             run.request_step(world);
         } else if run.next_step.is_some_and(|time| time <= world.now) {
-            run.runner.io_mut().is_disk_full = self.hardware.is_disk_full;
-            let available_bytes = if self.hardware.is_disk_full { 0 } else { u64::MAX };
+            self.hardware.disk.advance_tasks(world.now);
+            let available_bytes = self.hardware.disk.measure_available_bytes();
+            run.runner.io_mut().is_disk_full = available_bytes == 0;
             run.runner.io_mut().usable_disk_bytes = available_bytes;
             run.runner.io_mut().store.set_available_bytes(available_bytes);
             let now = self.hardware.read_clocks(world, run.started_at);
@@ -344,13 +361,11 @@ impl Hardware {
         Backup { snapshot: self.disk.take_snapshot(), taken_at: world.now, history_length }
     }
 
-    fn sync_disk(&mut self, world: &World, batch_count: usize) -> CommitNumber {
-        let commit = self.disk.sync_prefix(batch_count);
+    fn record_disk_state(&mut self, world: &World) {
         let backup = self.take_backup(world);
         if let Some(disk_states) = &mut self.disk_states {
             disk_states.push(backup);
         }
-        commit
     }
 
     fn read_clocks(&self, world: &World, started_at: Instant) -> Now {

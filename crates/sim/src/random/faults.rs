@@ -9,7 +9,7 @@ use zoweave_protocol::{AgentId, RotationSecret};
 use super::Driver;
 use super::profile::choose_weighted;
 use crate::network::FilterKey;
-use crate::{Backup, ConsumerMode, Host, Observation, StopKind};
+use crate::{Backup, ConsumerMode, FreeSpace, Host, Observation, StopKind};
 
 const MAX_CLONE_COUNT: usize = 2;
 
@@ -179,7 +179,10 @@ impl Driver {
 
     pub(super) fn fill_disk(&mut self) {
         let host = self.choose_host();
-        self.simulation.set_disk_full(host, true);
+        // A node that cannot commit answers no call, so its outcomes would have no time bound.
+        let is_exhausted = matches!(host, Host::Hub(_)) && self.rng.random();
+        self.simulation.disk_mut(host).free_space =
+            if is_exhausted { FreeSpace::None } else { FreeSpace::OnlyReserve };
         self.schedule_repair(1, Repair::FreeDisk(host));
     }
 

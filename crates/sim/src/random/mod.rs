@@ -40,6 +40,8 @@ use crate::{Agent, Backup, Host, MessageIndex, Simulation};
 /// Keeps a hub that withholds a notice from being queried in an endless loop.
 const MAX_PROBES_PER_WAIT: usize = 4;
 const MAX_DEFERRED_ACTION_COUNT: usize = 2;
+/// The multiples of this seed run the real store, which is slower than an ordered map.
+const REAL_STORE_SEED_INTERVAL: u64 = 8;
 /// A run with more events than this is in a livelock.
 const MAX_EVENT_COUNT: u64 = 400_000;
 
@@ -101,6 +103,9 @@ impl Driver {
         rng.set_stream(1);
         let profile = Profile::draw(&mut rng, seed);
         let mut simulation = Simulation::new(profile.options.clone());
+        for host in simulation.hosts().filter(|_| seed.is_multiple_of(REAL_STORE_SEED_INTERVAL)) {
+            simulation.disk_mut(host).use_real_store(rng.random(), u64::MAX);
+        }
         simulation.event_budget = MAX_EVENT_COUNT;
         simulation.world.print_trace(format_args!("{profile:?}"));
         Self {

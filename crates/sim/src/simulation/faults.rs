@@ -11,7 +11,7 @@ use super::{NodeHost, Simulation};
 use crate::application::Call;
 use crate::network::FilterKey;
 use crate::process::Control;
-use crate::{Backup, ConsumerMode, FrameAction, Host, Observation, StopKind};
+use crate::{Backup, ConsumerMode, Disk, FrameAction, FreeSpace, Host, Observation, StopKind};
 
 impl Simulation {
     /// A paused process counts as running.
@@ -109,7 +109,16 @@ impl Simulation {
     }
 
     pub fn set_disk_full(&mut self, host: Host, is_full: bool) {
-        self.control_host(host, |process, _| process.hardware().is_disk_full = is_full);
+        self.disk_mut(host).free_space =
+            if is_full { FreeSpace::OnlyReserve } else { FreeSpace::All };
+    }
+
+    pub fn disk_mut(&mut self, host: Host) -> &mut Disk {
+        match host {
+            Host::Hub(hub) => &mut self.hubs[hub].hardware().disk,
+            Host::Node(node) => &mut self.nodes[node].process.hardware().disk,
+            _ => panic!("{host:?} has no disk"),
+        }
     }
 
     /// Stalls or releases what `sender` sends to `receiver`. A stalled link times out after 20 s.

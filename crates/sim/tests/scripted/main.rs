@@ -12,3 +12,4 @@ mod links;
 mod messaging;
 mod relay;
 mod steady_state;
+mod store;

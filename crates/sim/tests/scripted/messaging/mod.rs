@@ -5,6 +5,7 @@ mod consumers;
 mod delivery;
 mod expiry;
 mod inbox_limits;
+mod limited_disks;
 mod order;
 mod resend;
 mod restore;

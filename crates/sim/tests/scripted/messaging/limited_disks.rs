@@ -1,0 +1,56 @@
+//! A process whose own work fills its disk still drains it, and then returns to service.
+
+use zoweave_sim::StopKind;
+
+use super::*;
+
+const CAPACITY_BYTES: u64 = 2 << 20;
+
+/// Sends bursts to three of bob's neighbors until `host` stores no more, while `stall` keeps the
+/// messages there. After `resume` all of them must arrive, and the space must come back.
+fn fill_and_drain(host: Host, stall: fn(&mut Simulation), resume: fn(&mut Simulation)) {
+    for (seed, payload_bytes) in [(0, 4_000), (1, 60_000)] {
+        let options = Options { seed, hub_count: 2, node_hubs: vec![0, 1], ..Options::default() };
+        let mut simulation = Simulation::new(options);
+        simulation.disk_mut(host).use_real_store(seed, CAPACITY_BYTES);
+        simulation.start_stopped_hosts();
+        let pairs = ["first", "second", "third"]
+            .map(|name| [0, 1].map(|node| simulation.create_agent(node, name)));
+        let initial_bytes = simulation.disk_mut(host).measure_available_bytes();
+
+        stall(&mut simulation);
+        let (mut accepted_count, mut min_available_bytes) = (0, u64::MAX);
+        for [sender, recipient] in pairs.iter().cycle().take(6) {
+            let request = SendRequest::new(recipient.address.clone(), "x".repeat(payload_bytes));
+            let burst_size = CAPACITY_BYTES as usize / 3 / payload_bytes;
+            accepted_count += send_burst(&mut simulation, sender, &request, burst_size);
+            for _ in 0..20 {
+                simulation.run_for(Duration::from_secs(1));
+                let available_bytes = simulation.disk_mut(host).measure_available_bytes();
+                min_available_bytes = min_available_bytes.min(available_bytes);
+            }
+        }
+        assert!(min_available_bytes < initial_bytes / 3, "{min_available_bytes} bytes were left");
+        simulation.restart_host(host, StopKind::Kill);
+        resume(&mut simulation);
+
+        simulation.run_for(Duration::from_mins(3));
+        assert_eq!(list_handled_payloads(&simulation, 1).len(), accepted_count);
+        assert_eq!(simulation.disk_mut(host).blocked_task_count(), 0);
+        let final_bytes = simulation.disk_mut(host).measure_available_bytes();
+        assert!(
+            final_bytes > initial_bytes / 2,
+            "{final_bytes} of {initial_bytes} bytes came back"
+        );
+        let message =
+            simulation.send_message(&pairs[0][0], &pairs[0][1], "x".repeat(payload_bytes));
+        simulation.assert_delivered(message);
+    }
+}
+
+#[test]
+fn outbox_drains_after_an_outage_of_the_hub() {
+    let stall =
+        |simulation: &mut Simulation| simulation.stop_host(Host::Hub(0), StopKind::Graceful);
+    fill_and_drain(ALICE_NODE, stall, Simulation::start_stopped_hosts);
+}
