@@ -12,9 +12,12 @@ use zoweave_runtime::federation::load_latest_federation;
 use zoweave_runtime::machine::{Io, LinkId};
 
 use crate::broadcast::ROTATION_QUOTA_BYTES;
+use crate::clocks::PeerClocks;
 use crate::health::HEALTH_CHECK_INTERVAL;
+use crate::invitation_policies::InvitationPolicies;
 use crate::limits::LimitState;
 use crate::links::Links;
+use crate::primaries::Primaries;
 use crate::relay::Quotas;
 use crate::sessions::SessionLimits;
 use crate::status::Measurements;
@@ -65,6 +68,9 @@ pub struct Context<'a> {
     pub process_id: ProcessId,
     pub federation: &'a mut Federation,
     pub links: &'a mut Links,
+    pub(crate) primaries: &'a mut Primaries,
+    pub(crate) peer_clocks: &'a mut PeerClocks,
+    pub(crate) invitation_policies: &'a mut InvitationPolicies,
     pub(crate) alerts: &'a mut AlertLog,
     pub(crate) limits: &'a mut LimitState,
     pub(crate) measurements: &'a mut Measurements,
@@ -78,6 +84,9 @@ pub(crate) struct SharedState {
     process_id: ProcessId,
     federation: Federation,
     pub(crate) links: Links,
+    primaries: Primaries,
+    peer_clocks: PeerClocks,
+    invitation_policies: InvitationPolicies,
     alerts: AlertLog,
     limits: LimitState,
     measurements: Measurements,
@@ -91,6 +100,9 @@ impl SharedState {
             process_id: ProcessId(io.generate_bytes()),
             federation: load_latest_federation(&mut io.store, &config.federation),
             links: Links::default(),
+            primaries: Primaries::default(),
+            peer_clocks: PeerClocks::default(),
+            invitation_policies: InvitationPolicies::load(&io.store, &config),
             alerts: AlertLog::load(&io.store),
             limits: LimitState::default(),
             measurements: Measurements::default(),
@@ -106,6 +118,9 @@ impl SharedState {
             process_id,
             federation,
             links,
+            primaries,
+            peer_clocks,
+            invitation_policies,
             alerts,
             limits,
             measurements,
@@ -118,6 +133,9 @@ impl SharedState {
             process_id: *process_id,
             federation,
             links,
+            primaries,
+            peer_clocks,
+            invitation_policies,
             alerts,
             limits,
             measurements,

@@ -2,7 +2,7 @@
 //! step that emitted it, so their reactions commit together.
 
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
-use zoweave_protocol::{AgentId, Attachment, HubId, Notice, ProcessId, Tip};
+use zoweave_protocol::{AgentId, Attachment, HubId, InvitationId, Notice, ProcessId, Tip};
 use zoweave_runtime::machine::LinkId;
 
 use crate::witness::LogSource;
@@ -46,6 +46,16 @@ pub enum Event {
         /// Absent if the agent is withheld, is retired or has moved away.
         notice: Option<Notice>,
     },
+    /// The hub has new notices for these agents of `home`, outside a round of its own.
+    NoticesRenewed { home: HubId, agents: Vec<AgentId> },
+    /// The hub, as an acting primary, has loaded a group's stored notices.
+    NoticesLoaded,
+    /// Asked by the check with `check_number`, `r` current cosigners knew nothing beyond `tip`.
+    TipChecked { agent: AgentId, tip: Tip, check_number: u64 },
+    /// A cosigner has refused a round of this hub's view in the group of `home`.
+    RoundRefused { home: HubId, promised_number: u64 },
+    /// The witness has recorded a new view of the group of `home`.
+    ViewRecorded { home: HubId },
     /// A stored log got verified new events, or better attachments for known ones.
     LogExtended {
         agent: AgentId,
@@ -56,6 +66,12 @@ pub enum Event {
     },
     /// The hub has stored its first evidence against an agent.
     DuplicityFound { evidence: Evidence },
+
+    // From the context.
+    /// An invitation of `home` has been revoked, or a restored hub has learned of that again.
+    InvitationRevoked { home: HubId, id: InvitationId },
+    /// `context.get_primary(home)` has changed.
+    PrimaryChanged { home: HubId },
 
     // From the broadcast.
     /// The hub has merged its neighbors' rotations, so it may deliver envelopes.

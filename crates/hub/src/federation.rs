@@ -130,7 +130,7 @@ fn announce_new_version(context: &mut Context) {
 }
 
 fn build_report(context: &Context, witness: &Witness) -> FederationReport {
-    let groups = (witness.list_groups().into_iter().filter(|group| group.is_current))
+    let groups = (witness.list_groups(context).into_iter().filter(|group| group.is_current))
         .map(|GroupStatus { home, is_settled, agent_count, .. }| GroupReport {
             home,
             is_settled,

@@ -76,7 +76,12 @@ pub(crate) struct Inspector<'a> {
 impl Inspector<'_> {
     /// Lists the agents of the hub's own group.
     pub fn list_agents(&self, after: Option<AgentId>) -> Page<AgentSummary> {
-        let entries = self.witness.list_hosted_agents(self.context, after, AGENTS_PER_PAGE + 1);
+        let entries = self.witness.list_hosted_agents(
+            self.context,
+            self.context.hub_id,
+            after,
+            AGENTS_PER_PAGE + 1,
+        );
         let agents = entries.iter().map(|entry| self.summarize_agent(&entry.key_state));
         Page::new(agents, AGENTS_PER_PAGE, |agent| agent.id)
     }
@@ -106,7 +111,7 @@ impl Inspector<'_> {
         let id = key_state.agent;
         AgentSummary {
             id,
-            status: match self.witness.get_agent_status(self.context, id) {
+            status: match self.witness.get_agent_status(self.context, self.context.hub_id, id) {
                 AgentStatus::Unknown => "unknown",
                 AgentStatus::Withheld => "withheld",
                 AgentStatus::Unverifiable => "unverifiable",

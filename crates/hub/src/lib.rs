@@ -3,6 +3,7 @@
 //! [`Hub`] is a state machine without I/O. The server and the simulator both drive it.
 
 pub mod broadcast;
+mod clocks;
 pub mod command;
 mod context;
 mod directory;
@@ -10,11 +11,13 @@ mod event;
 mod federation;
 pub mod health;
 pub mod inspection;
+mod invitation_policies;
 pub mod limits;
 mod links;
 mod lookup;
 mod machine;
 mod migrations;
+mod primaries;
 pub mod relay;
 pub mod server;
 mod sessions;

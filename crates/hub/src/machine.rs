@@ -179,6 +179,7 @@ impl Components {
         let reply = match command {
             Command::GetStatus => Reply::Status(HubStatus::collect(context, self).into()),
             Command::RevokeInvitation(id) => {
+                context.revoke_invitation(id);
                 let link_count = self.sessions.revoke_invitation(context, id);
                 return context.io.reply(request, Reply::InvitationRevoked { link_count });
             }
@@ -217,8 +218,13 @@ impl Components {
             self.federation.handle_event(&event);
             self.witness.handle_event(context, &event);
             self.broadcast.handle_event(context, &self.witness, &event);
-            self.lookup.handle_event(context, &event);
+            self.lookup.handle_event(context, &self.witness, &event);
             self.sessions.handle_event(context, &mut self.witness, &event);
+            if let Event::InvitationRevoked { home, id } = event
+                && home == context.hub_id
+            {
+                self.sessions.revoke_invitation(context, id);
+            }
             self.relay.handle_event(context, &event);
             self.duplicates.handle_event(&event);
             self.health.handle_event(context, &event);

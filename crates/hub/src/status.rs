@@ -120,7 +120,7 @@ impl HubStatus {
             is_removed: group.is_none(),
             state: witness.status(),
             findings: components.assess_health(context),
-            groups: witness.list_groups(),
+            groups: witness.list_groups(context),
             cosigner_threshold: rounds.threshold.into(),
             spare_cosigner_count: rounds.count_spare_cosigners(),
             attached_agent_count: sessions.count_attached_agents(),

@@ -14,6 +14,8 @@ zoweave_runtime::define_table_ids! {
     MOVED_AGENTS = 15,
     EVIDENCE = 16,
     SIGNED_COUNTERS = 19,
+    NOTICE_BATCHES = 24,
+    INVITATION_POLICIES = 25,
     REVOKED_INVITATIONS = 30,
     BULLETINS = 50,
     BULLETIN_SUMMARIES = 51,

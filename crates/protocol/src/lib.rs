@@ -1,5 +1,6 @@
 //! Zoweave's wire types, key logs, sealing, notices and federation file. This crate does no I/O.
 
+pub mod acting;
 pub mod bulletin;
 pub mod card;
 pub mod content;

@@ -77,7 +77,7 @@ impl From<Attachment> for AgentRecord {
 impl Attachment {
     /// The later epoch wins, and within an epoch the record with a final version. The remaining
     /// fields are equal within an epoch, and only make the order total.
-    fn rank(self) -> impl Ord + Copy {
+    pub fn rank(self) -> impl Ord + Copy {
         let Self { epoch, process_id, sequence_number, fence, final_version, invitation } = self;
         (epoch, final_version, sequence_number, fence, process_id, invitation)
     }

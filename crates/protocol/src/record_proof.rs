@@ -17,9 +17,9 @@ use crate::wire::group::AgentUpdate;
 use crate::{Digest, Domain, HubId, Signature, SigningKey, codec, parallel};
 
 /// Doubling it halves the signatures, and adds 32 bytes to each proof that a cosigner stores.
-const RECORDS_PER_SIGNATURE: usize = 32;
+pub(crate) const RECORDS_PER_SIGNATURE: usize = 32;
 /// Covers one attach of each agent of the largest hub, in about 1 MiB.
-const ROOT_CACHE_CAPACITY: usize = 8192;
+pub(crate) const ROOT_CACHE_CAPACITY: usize = 8192;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordProof {
@@ -79,7 +79,7 @@ impl RecordVerifier {
     }
 }
 
-fn compute_signed_root(update: &AgentUpdate) -> Option<(Digest, Signature)> {
+pub(crate) fn compute_signed_root(update: &AgentUpdate) -> Option<(Digest, Signature)> {
     let proof = (update.record_proof.as_deref()).filter(|proof| {
         proof.sequence_number <= update.tip.sequence_number
             || mutation::is_removed(Rule::LoginMarkerReplicatesWithLog)
@@ -88,7 +88,7 @@ fn compute_signed_root(update: &AgentUpdate) -> Option<(Digest, Signature)> {
     Some((compute_root(leaf, proof.index, &proof.siblings)?, proof.signature))
 }
 
-fn build_tree(updates: &[AgentUpdate]) -> DigestTree {
+pub(crate) fn build_tree(updates: &[AgentUpdate]) -> DigestTree {
     let leaves = updates.iter().map(|update| hash_leaf(update, update.tip.sequence_number));
     DigestTree::new(leaves.collect())
 }

@@ -48,10 +48,12 @@ pub enum AlertKind {
     RoundsFailing,
     /// Two processes use one hub's key.
     HubClone,
+    /// A hub started together with its group, so a restore of the whole group cannot be ruled out.
+    ColdStart,
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Duplicity,
         Self::Clone,
         Self::Rollback,
@@ -62,6 +64,7 @@ impl AlertKind {
         Self::LimitReached,
         Self::RoundsFailing,
         Self::HubClone,
+        Self::ColdStart,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -76,6 +79,7 @@ impl AlertKind {
             Self::LimitReached => "limit_reached",
             Self::RoundsFailing => "rounds_failing",
             Self::HubClone => "hub_clone",
+            Self::ColdStart => "cold_start",
         }
     }
 
@@ -99,6 +103,9 @@ impl AlertKind {
             }
             Self::LimitReached => {
                 "stop the flood or raise the limit; see docs/runbooks/stop-a-flood.md"
+            }
+            Self::ColdStart => {
+                "none unless the hubs were restored; then see docs/runbooks/restore.md"
             }
             Self::HubClone => {
                 "stop the other process; if it is not yours, see docs/runbooks/replace-a-stolen-hub-key.md"

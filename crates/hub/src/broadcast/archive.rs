@@ -4,7 +4,7 @@
 //! in memory. The index holds prefixes only; a reader compares the events themselves.
 
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,7 +64,7 @@ struct Summary {
 }
 
 impl Archive {
-    pub fn load(context: &mut Context) -> Self {
+    pub fn load(context: &Context) -> Self {
         let mut archive = Self {
             numbers: BTreeMap::new(),
             entries: HashMap::default(),
@@ -83,7 +83,6 @@ impl Archive {
             }));
         }
         archive.rotation_index = index_entries.into_iter().collect();
-        archive.delete_expired(context);
         archive
     }
 
@@ -168,8 +167,10 @@ impl Archive {
     }
 
     pub fn delete_expired(&mut self, context: &mut Context) {
-        let oldest_time = *get_time_range(context).start();
-        for id in self.list_ids(Timestamp(0), Some(oldest_time)).collect::<Vec<_>>() {
+        let ranges = list_expired_ranges(context).into_iter();
+        for id in
+            ranges.flat_map(|range| self.list_ids(range.start, Some(range.end))).collect::<Vec<_>>()
+        {
             let number = self.numbers.remove(&id).expect("the id was just listed");
             let entry = self.entries.swap_remove(&number).expect("each number has an entry");
             self.used_bytes[&(entry.origin, Quota::Rotations)] -= entry.charged_bytes;
@@ -314,10 +315,25 @@ impl Archive {
     }
 }
 
-/// Returns the `issued_at` values of the rotation bulletins that a hub holds now.
+/// Returns the `issued_at` values of the rotation bulletins that a hub holds now. They are within the
+/// retention of its own clock or of its peers', so that one wrong clock hides no revocation.
 pub(super) fn get_time_range(context: &Context) -> RangeInclusive<Timestamp> {
     let (now, retention) = (context.io.now.wall, get_retention(context));
-    now - retention..=now + retention
+    let peer_time = context.estimate_peer_time().unwrap_or(now);
+    context.io.clock.steady_time().min(peer_time) - retention..=now.max(peer_time) + retention
+}
+
+/// Lists the times outside [`get_time_range`], except that of evidence. There are none until a peer
+/// has reported its clock.
+pub(super) fn list_expired_ranges(context: &Context) -> Vec<Range<Timestamp>> {
+    if context.estimate_peer_time().is_none() {
+        return Vec::new();
+    }
+    let (oldest_time, latest_time) = get_time_range(context).into_inner();
+    vec![
+        Timestamp(0)..oldest_time,
+        latest_time + Duration::from_millis(1)..BulletinId::EVIDENCE_TIME,
+    ]
 }
 
 /// An identifier is a digest, so no one can give an agent of their own a chosen prefix.

@@ -17,7 +17,7 @@ const NEAR_DELAY: Duration = Duration::from_secs(5);
 const NEAR_DELAY_AFTER_FETCH: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Audience {
+pub(super) enum NeighborClass {
     Distant,
     Near,
 }
@@ -41,11 +41,11 @@ impl OfferQueues {
         self.near.push(id, now + if was_fetched { NEAR_DELAY_AFTER_FETCH } else { NEAR_DELAY });
     }
 
-    pub fn pop_due(&mut self, now: Instant) -> Option<(Audience, Vec<BulletinId>)> {
-        [(Audience::Distant, &mut self.distant), (Audience::Near, &mut self.near)]
+    pub fn pop_due(&mut self, now: Instant) -> Option<(NeighborClass, Vec<BulletinId>)> {
+        [(NeighborClass::Distant, &mut self.distant), (NeighborClass::Near, &mut self.near)]
             .into_iter()
             .find(|(_, queue)| queue.next_timeout().is_some_and(|due_at| due_at <= now))
-            .map(|(audience, queue)| (audience, std::mem::take(&mut queue.ids)))
+            .map(|(neighbor_class, queue)| (neighbor_class, std::mem::take(&mut queue.ids)))
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {

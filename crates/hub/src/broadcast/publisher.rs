@@ -89,7 +89,7 @@ impl Publisher {
     ) -> Instant {
         let now = context.io.now.monotonic;
         let home = event.prior_home_hub();
-        if home == context.hub_id {
+        if [home, context.get_primary(home)].contains(&context.hub_id) {
             let is_routine = event.claims_reason(RotationReason::Routine);
             let interval = if is_routine { ROUTINE_INTERVAL } else { URGENT_INTERVAL };
             return self.last_published_at.map_or(now, |time| now.max(time + interval));

@@ -18,7 +18,7 @@ use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::archive::{self, Archive};
-use super::offers::{Audience, OfferQueues};
+use super::offers::{NeighborClass, OfferQueues};
 use super::overlay::{self, Overlay};
 use crate::{Context, Event};
 
@@ -195,11 +195,11 @@ impl Reconciler {
                 }
             }
         }
-        while let Some((audience, ids)) = self.offers.pop_due(now) {
+        while let Some((neighbor_class, ids)) = self.offers.pop_due(now) {
             for (&hub, &(link, _)) in &self.subscribers {
                 let is_distant =
                     overlay::is_distant_neighbor(context.federation, hub, context.hub_id);
-                if is_distant == (audience == Audience::Distant) {
+                if is_distant == (neighbor_class == NeighborClass::Distant) {
                     send_offers(context, link, &ids);
                 }
             }

@@ -15,7 +15,7 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::{Store, Table};
 
-use super::archive::get_time_range;
+use super::archive::list_expired_ranges;
 use super::quota::{BULLETIN_OVERHEAD_BYTES, Quota};
 use crate::limits::Limit;
 use crate::witness::Witness;
@@ -69,13 +69,12 @@ struct Usage {
 }
 
 impl Shares {
-    pub fn load(context: &mut Context) -> Self {
+    pub fn load(context: &Context) -> Self {
         let mut shares = Self::default();
         let rows = context.io.store.scan(&CHARGES, .., usize::MAX);
         for (account, byte_count) in rows.into_iter().flat_map(|(_, charges)| charges) {
             shares.usage.add_bytes(account, byte_count);
         }
-        shares.delete_expired(context);
         shares
     }
 
@@ -153,8 +152,10 @@ impl Shares {
     }
 
     pub fn delete_expired(&mut self, context: &mut Context) {
-        let oldest_time = *get_time_range(context).start();
-        for (time, charges) in context.io.store.scan(&CHARGES, ..oldest_time, usize::MAX) {
+        let ranges = list_expired_ranges(context).into_iter();
+        let rows: Vec<_> =
+            ranges.flat_map(|range| context.io.store.scan(&CHARGES, range, usize::MAX)).collect();
+        for (time, charges) in rows {
             for (account, byte_count) in charges {
                 self.usage.remove_bytes(account, byte_count);
             }

@@ -20,7 +20,7 @@ use crate::links::LinkRole;
 use crate::sessions::Sessions;
 use crate::witness::Witness;
 
-/// Per asker, in cards read and KiB returned. A search costs [`SEARCH_COST`] more, so the burst
+/// Per requester, in cards read and KiB returned. A search costs [`SEARCH_COST`] more, so the burst
 /// admits a few searches of 1,000 hubs.
 const SEARCH_RATE: Rate = Rate { tokens_per_second: 4_000, burst_tokens: 40_000 };
 const SEARCH_COST: u64 = 10;
@@ -31,7 +31,7 @@ const FORWARD_CAPACITY: usize = 16_384;
 const BUCKET_CAPACITY: usize = 16_384;
 
 pub(crate) struct Directory {
-    /// The asker's link and tag, by the target hub and this hub's tag.
+    /// The requester's link and tag, by the target hub and this hub's tag.
     forwards: Cache<(HubId, u64), (LinkId, u64)>,
     next_tag: u64,
     /// By link. All strangers share the key `None`.
@@ -54,10 +54,12 @@ impl Directory {
                 }
             }
             (Some(LinkRole::OutboundHub(hub)), DirectoryFrame::Found { tag, page }) => {
-                if let Some(&(asker, asker_tag)) = self.forwards.get(&(hub, tag)) {
+                if let Some(&(requester, requester_tag)) = self.forwards.get(&(hub, tag)) {
                     self.forwards.remove(&(hub, tag));
                     let page = page.filter(is_relayable);
-                    context.io.send_early(asker, DirectoryFrame::Found { tag: asker_tag, page });
+                    context
+                        .io
+                        .send_early(requester, DirectoryFrame::Found { tag: requester_tag, page });
                 }
             }
             (Some(role), DirectoryFrame::Search { tag, hub, query, limit }) => {
@@ -68,9 +70,9 @@ impl Directory {
                     );
                     return context.reject_link(link, message);
                 }
-                let (asker, now) =
+                let (requester, now) =
                     ((role != LinkRole::Stranger).then_some(link), context.io.now.monotonic);
-                let mut bucket = self.buckets.get(&asker).copied().unwrap_or_default();
+                let mut bucket = self.buckets.get(&requester).copied().unwrap_or_default();
                 let is_admitted = bucket.try_take(SEARCH_RATE, now, SEARCH_COST);
                 if is_admitted && hub == context.hub_id {
                     let is_current = |card: &Card| is_card_current(context, witness, card);
@@ -90,7 +92,7 @@ impl Directory {
                 } else {
                     context.io.send_early(link, DirectoryFrame::Found { tag, page: None });
                 }
-                self.buckets.insert(asker, bucket);
+                self.buckets.insert(requester, bucket);
             }
             (role, _) => {
                 let message =

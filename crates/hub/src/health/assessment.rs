@@ -1,6 +1,8 @@
 //! The checks of a running hub. To add one, define its conditions, write a method that returns a
 //! [`CheckResult`], and list it in [`Assessor::assess_health`] and in docs/monitoring.md.
 
+use std::collections::BTreeSet;
+
 use zoweave_protocol::AlertKind;
 
 use super::{CheckResult, Condition, DuplicateDetector, Finding, assess_quorum};
@@ -58,7 +60,7 @@ impl Assessor<'_> {
         if self.context.federation.get_hub(self.context.hub_id).is_none() {
             return (Some(REMOVED), "removed from the federation".to_owned());
         }
-        let groups = self.witness.list_groups();
+        let groups = self.witness.list_groups(self.context);
         let current_count = groups.iter().filter(|group| group.is_current).count();
         let (condition, state) = match self.witness.status() {
             WitnessStatus::Recovering => (Some(RECOVERING), "recovering"),
@@ -70,7 +72,19 @@ impl Assessor<'_> {
                 ((current_count < groups.len()).then_some(CATCHING_UP), "current")
             }
         };
-        (condition, format!("{state}, caught up in {current_count} of {} groups", groups.len()))
+        let mut message =
+            format!("{state}, caught up in {current_count} of {} groups", groups.len());
+        let awaited_hubs = groups
+            .iter()
+            .filter(|group| !group.is_current)
+            .flat_map(|group| &group.awaited_members);
+        let names = BTreeSet::from_iter(
+            awaited_hubs.map(|hub| self.context.federation.format_hub_name(*hub)),
+        );
+        if !names.is_empty() {
+            message = format!("{message}; waiting for {}", Vec::from_iter(names).join(", "));
+        }
+        (condition, message)
     }
 
     fn check_hub_key(&self) -> CheckResult {

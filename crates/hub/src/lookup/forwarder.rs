@@ -1,6 +1,6 @@
 //! Passes requests on to the hubs that hold the log, and their replies back.
 //!
-//! Nothing is cached or verified here. The asker verifies each answer, and this hub first pushes
+//! Nothing is cached or verified here. The requester verifies each answer, and this hub first pushes
 //! what the broadcast knows beyond it, so a dishonest home hub cannot pass off a revoked key.
 
 use std::time::Duration;
@@ -20,6 +20,9 @@ use crate::{Context, Event};
 
 /// Covers a redial, a handshake and a round at the other hub.
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
+/// After this time without an answer, the hub asks whether another member serves the group. It waits
+/// as long again for that if it cannot reach the primary.
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
 /// A forwarded event is sent to and verified by each member of a group. At this cost all strangers
 /// together keep under 5 MiB of events in memory.
 const TOKENS_PER_FORWARDED_EVENT: u64 = 20;
@@ -29,6 +32,10 @@ pub(super) struct Forwarder {
     /// By the tag that this hub gave the request.
     forwards: HashMap<u64, Forward>,
     timers: Timers<u64>,
+    /// When the primary of each group is suspected, unless it has answered by then.
+    suspicions: Timers<HubId>,
+    /// The groups whose primary has changed since the last flush.
+    pub rerouted_groups: Vec<HubId>,
     queued_queries: HashMap<HubId, Vec<Query>>,
     next_tag: u64,
 }
@@ -47,7 +54,7 @@ enum Request {
 
 impl Lookup {
     pub(super) fn forward_query(&mut self, context: &mut Context, link: LinkId, query: Query) {
-        let hub = query.target();
+        let hub = select_hub(context, query);
         if context.federation.get_hub(hub).is_none() {
             return self.queue_status(context, link, query.tag, AnswerStatus::Unreachable);
         }
@@ -59,6 +66,31 @@ impl Lookup {
         let forward = Forward { link, request: Request::Query(query), hubs: vec![hub] };
         let tag = self.forwarder.insert(forward, context.io.now.monotonic + timeout);
         self.forwarder.queued_queries.entry(hub).or_default().push(Query { tag, ..query });
+        if query.needs_notice() {
+            self.forwarder
+                .suspicions
+                .set_if_earlier(query.home, context.io.now.monotonic + SUSPICION_TIMEOUT);
+        }
+    }
+
+    /// Removes and returns the queries that went to a former primary.
+    pub(super) fn take_rerouted_queries(&mut self) -> Vec<(LinkId, Query)> {
+        let mut queries = Vec::new();
+        for home in std::mem::take(&mut self.forwarder.rerouted_groups) {
+            let forwards =
+                self.forwarder.forwards.iter().filter_map(|(&tag, forward)| {
+                    match forward.request {
+                        Request::Query(query) if query.needs_notice() && query.home == home => {
+                            Some((tag, query))
+                        }
+                        _ => None,
+                    }
+                });
+            for (tag, query) in forwards.collect::<Vec<_>>() {
+                queries.push((self.remove_forward(tag).link, query));
+            }
+        }
+        queries
     }
 
     /// Sends `submission` to every member of its group, since any one of them may ignore it.
@@ -99,6 +131,12 @@ impl Lookup {
         else {
             return;
         };
+        if query.needs_notice() && answer.status == AnswerStatus::Unreachable {
+            return self.forwarder.await_other_primary(context, answer.tag, query);
+        }
+        if query.needs_notice() {
+            self.forwarder.suspicions.cancel(&query.home);
+        }
         self.remove_forward(answer.tag);
         let answered_tip = match &answer.status {
             AnswerStatus::Noticed(notice) => Some(notice.tip),
@@ -139,6 +177,9 @@ impl Lookup {
         context: &mut Context,
         broadcast: &mut Broadcast,
     ) {
+        while let Some(home) = self.forwarder.suspicions.pop_due(context.io.now.monotonic) {
+            context.suspect_primary(home);
+        }
         while let Some(tag) = self.forwarder.timers.pop_due(context.io.now.monotonic) {
             let Forward { link, request, .. } = self.remove_forward(tag);
             match request {
@@ -172,19 +213,23 @@ impl Lookup {
 
 impl Forwarder {
     /// A query that awaits a notice is repeated on the next link, so that it is answered as soon as
-    /// a restarted hub can. Other requests fail at once.
-    pub fn handle_disconnect(&mut self, context: &Context, hub: HubId) {
+    /// a restarted hub can. Requests that no other member can answer fail at once.
+    pub fn handle_disconnect(&mut self, context: &mut Context, hub: HubId) {
+        let mut notice_queries = Vec::new();
         for (&tag, forward) in self.forwards.iter_mut().filter(|(_, open)| open.hubs.contains(&hub))
         {
-            if let Request::Query(query @ Query { mode: QueryMode::AwaitNotice, .. }) =
-                forward.request
-            {
-                self.queued_queries.entry(hub).or_default().push(Query { tag, ..query });
-                continue;
-            }
             forward.hubs.retain(|&member| member != hub);
-            if forward.hubs.is_empty() {
-                self.timers.set(tag, context.io.now.monotonic);
+            match forward.request {
+                Request::Query(query) if query.needs_notice() => notice_queries.push((tag, query)),
+                _ if forward.hubs.is_empty() => self.timers.set(tag, context.io.now.monotonic),
+                _ => {}
+            }
+        }
+        for (tag, query) in notice_queries {
+            self.await_other_primary(context, tag, query);
+            if query.mode == QueryMode::AwaitNotice {
+                self.forwards[&tag].hubs.push(hub);
+                self.queued_queries.entry(hub).or_default().push(Query { tag, ..query });
             }
         }
     }
@@ -201,7 +246,14 @@ impl Forwarder {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.timers.next()
+        self.timers.next().into_iter().chain(self.suspicions.next()).min()
+    }
+
+    fn await_other_primary(&mut self, context: &mut Context, tag: u64, query: Query) {
+        context.suspect_primary(query.home);
+        if query.mode == QueryMode::Notice {
+            self.timers.set_if_earlier(tag, context.io.now.monotonic + SUSPICION_TIMEOUT);
+        }
     }
 
     fn insert(&mut self, forward: Forward, deadline: Instant) -> u64 {
@@ -219,4 +271,9 @@ impl Forwarder {
         forward.hubs.swap_remove(index);
         Some(forward)
     }
+}
+
+/// Returns the hub that answers `query`.
+pub(super) fn select_hub(context: &Context, query: Query) -> HubId {
+    if query.needs_notice() { context.get_primary(query.home) } else { query.target() }
 }

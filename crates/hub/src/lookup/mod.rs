@@ -10,12 +10,14 @@ mod limiter;
 mod queries;
 mod submissions;
 
-use zoweave_protocol::Instant;
+use std::collections::BTreeSet;
+
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, LookupFrame, MAX_PAGE_LENGTH, MAX_QUERY_COUNT, Submission,
 };
 use zoweave_protocol::wire::{is_relayable, split_into_batches};
+use zoweave_protocol::{HubId, Instant};
 use zoweave_runtime::LinkId;
 
 use self::forwarder::Forwarder;
@@ -32,6 +34,8 @@ pub(crate) struct Lookup {
     held_queries: HeldQueries,
     pub limiter: Limiter,
     queued_answers: HashMap<LinkId, Vec<Answer>>,
+    /// The links that watch the view of a group of this hub, by its home hub.
+    view_watchers: HashMap<HubId, BTreeSet<LinkId>>,
 }
 
 impl Lookup {
@@ -55,8 +59,19 @@ impl Lookup {
                     self.relay_result(context, hub, result);
                 }
             }
-            (LinkRole::OutboundHub(_), _) | (_, LookupFrame::Answer(_) | LookupFrame::Shown(_)) => {
+            (LinkRole::OutboundHub(hub), LookupFrame::View { home, view }) => {
+                context.record_view_report(home, hub, view);
+            }
+            (LinkRole::OutboundHub(_), _)
+            | (_, LookupFrame::Answer(_) | LookupFrame::Shown(_) | LookupFrame::View { .. }) => {
                 context.reject_link(link, "only the side that dialed may send lookup requests");
+            }
+            (_, LookupFrame::WatchView { home }) => {
+                if context.is_member_of(home)
+                    && self.view_watchers.entry(home).or_default().insert(link)
+                {
+                    send_view(context, witness, link, home);
+                }
             }
             (_, LookupFrame::Query(queries)) if queries.len() <= MAX_QUERY_COUNT => {
                 self.handle_queries(context, witness, broadcast, link, queries);
@@ -74,9 +89,9 @@ impl Lookup {
         }
     }
 
-    pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
+    pub fn handle_event(&mut self, context: &mut Context, witness: &Witness, event: &Event) {
         match event {
-            Event::WitnessCurrent | Event::WitnessResumed { .. } => {
+            Event::NoticesLoaded | Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.held_queries.mark_all_changed()
             }
             Event::AgentCurrent { agent, .. }
@@ -85,8 +100,27 @@ impl Lookup {
                 self.held_queries.mark_changed(*agent);
             }
             Event::DuplicityFound { evidence } => self.held_queries.mark_changed(evidence.agent()),
-            Event::PeerDisconnected { hub } => self.forwarder.handle_disconnect(context, *hub),
-            Event::LinkClosed { link } => self.limiter.remove_link(*link),
+            Event::NoticesRenewed { agents, .. } => {
+                agents.iter().for_each(|agent| self.held_queries.mark_changed(*agent));
+            }
+            &Event::TipChecked { agent, tip, check_number } => {
+                self.held_queries.record_tip_check(agent, tip, check_number);
+            }
+            &Event::ViewRecorded { home } => {
+                self.held_queries.mark_all_changed();
+                for &link in self.view_watchers.get(&home).into_iter().flatten() {
+                    send_view(context, witness, link, home);
+                }
+            }
+            &Event::PrimaryChanged { home } => self.forwarder.rerouted_groups.push(home),
+            &Event::PeerDisconnected { hub } => {
+                context.discard_view_reports(hub);
+                self.forwarder.handle_disconnect(context, hub);
+            }
+            Event::LinkClosed { link } => {
+                self.limiter.remove_link(*link);
+                self.view_watchers.values_mut().for_each(|links| _ = links.remove(link));
+            }
             _ => {}
         }
     }
@@ -97,6 +131,9 @@ impl Lookup {
         witness: &mut Witness,
         broadcast: &mut Broadcast,
     ) {
+        for (link, query) in self.take_rerouted_queries() {
+            self.handle_queries(context, witness, broadcast, link, vec![query]);
+        }
         self.review_held_queries(context, witness);
         self.fail_expired_forwards(context, broadcast);
         self.forwarder.send_queries(context);
@@ -118,6 +155,12 @@ impl Lookup {
 
     fn queue_status(&mut self, context: &Context, link: LinkId, tag: u64, status: AnswerStatus) {
         self.queue_answer(context, link, Answer::from_status(tag, status));
+    }
+}
+
+fn send_view(context: &mut Context, witness: &Witness, link: LinkId, home: HubId) {
+    if let Some(view) = witness.get_view(home) {
+        context.io.send_early(link, LookupFrame::View { home, view });
     }
 }
 

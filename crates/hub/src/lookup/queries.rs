@@ -4,20 +4,21 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashSet;
+use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, MAX_NOTICE_WAIT, MAX_PAGE_LENGTH, Query, QueryMode,
 };
-use zoweave_protocol::{AgentId, Instant, Tip};
+use zoweave_protocol::{AgentId, Instant, Notice, Tip};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Lookup;
+use super::forwarder::select_hub;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
 use crate::witness::{AgentStatus, Witness, WitnessStatus};
 use crate::{Context, Event};
 
-/// How long a [`QueryMode::Notice`] query waits for a round that can succeed. Notices are kept in
-/// memory only, so the first query for an offline agent needs one.
+/// How long a [`QueryMode::Notice`] query waits for a round or a tip check that can succeed.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
 /// The answers to one frame share this many events, about 2 MiB.
 const MAX_EVENT_COUNT_PER_FRAME: usize = 4096;
@@ -37,6 +38,15 @@ struct Request {
     link: LinkId,
     query: Query,
     page_length: usize,
+    tip_check: TipCheck,
+}
+
+/// An acting primary serves a stored notice only after a check that began after the query.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum TipCheck {
+    None,
+    Pending { tip: Tip, check_number: u64 },
+    Passed(Tip),
 }
 
 /// The present answer to a query, and how long a better one is worth waiting for.
@@ -70,9 +80,14 @@ impl Lookup {
                 let status =
                     if is_received { AnswerStatus::Received } else { AnswerStatus::Unknown };
                 self.queue_status(context, link, query.tag, status);
-            } else if query.target() == context.hub_id || witness.has_evidence(context, query.agent)
+            } else if [query.target(), select_hub(context, query)].contains(&context.hub_id)
+                || witness.has_evidence(context, query.agent)
             {
-                self.serve_request(context, witness, Request { link, query, page_length });
+                self.serve_request(
+                    context,
+                    witness,
+                    Request { link, query, page_length, tip_check: TipCheck::None },
+                );
             } else if context.links.get_role(link) == Some(LinkRole::Node) {
                 self.forward_query(context, link, query);
             } else {
@@ -85,23 +100,31 @@ impl Lookup {
     pub(super) fn review_held_queries(&mut self, context: &mut Context, witness: &mut Witness) {
         for agent in std::mem::take(&mut self.held_queries.changed_agents) {
             let held = self.held_queries.queries.range((agent, 0)..=(agent, u64::MAX));
-            for (key, request) in held.map(|(key, request)| (*key, *request)).collect::<Vec<_>>() {
-                if let Decision { status, timeout: None } =
-                    decide_answer(context, witness, request.query)
-                {
+            for (key, mut request) in
+                held.map(|(key, request)| (*key, *request)).collect::<Vec<_>>()
+            {
+                let decision = self.held_queries.decide_answer(context, witness, &mut request);
+                self.held_queries.queries.insert(key, request);
+                if let Decision { status, timeout: None } = decision {
                     self.release_query(context, witness, key, status);
                 }
             }
         }
         while let Some(key) = self.held_queries.timers.pop_due(context.io.now.monotonic) {
-            let status =
-                decide_answer(context, witness, self.held_queries.queries[&key].query).status;
+            let mut request = self.held_queries.queries[&key];
+            let status = self.held_queries.decide_answer(context, witness, &mut request).status;
             self.release_query(context, witness, key, status);
         }
     }
 
-    fn serve_request(&mut self, context: &mut Context, witness: &mut Witness, request: Request) {
-        let Decision { status, timeout } = decide_answer(context, witness, request.query);
+    fn serve_request(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        mut request: Request,
+    ) {
+        let Decision { status, timeout } =
+            self.held_queries.decide_answer(context, witness, &mut request);
         match timeout {
             None => self.answer_request(context, witness, request, status),
             Some(timeout) if self.limiter.open_request(context, request.link) => {
@@ -160,6 +183,57 @@ impl HeldQueries {
         self.timers.next()
     }
 
+    pub fn record_tip_check(&mut self, agent: AgentId, checked_tip: Tip, last_number: u64) {
+        for (_, request) in self.queries.range_mut((agent, 0)..=(agent, u64::MAX)) {
+            if let TipCheck::Pending { tip, check_number } = request.tip_check
+                && tip == checked_tip
+                && check_number <= last_number
+            {
+                request.tip_check = TipCheck::Passed(tip);
+                self.changed_agents.insert(agent);
+            }
+        }
+    }
+
+    /// Also starts the round or the tip check that the answer needs.
+    fn decide_answer(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        request: &mut Request,
+    ) -> Decision {
+        let Query { agent, home, mode, .. } = request.query;
+        let decision = decide_from_replica(context, witness, request.query);
+        let AnswerStatus::Noticed(Notice { tip, .. }) = decision.status else { return decision };
+        match request.tip_check {
+            _ if home == context.hub_id
+                || mutation::is_removed(Rule::StoredNoticeNeedsTipCheck) =>
+            {
+                return decision;
+            }
+            TipCheck::Passed(checked_tip) if checked_tip == tip => return decision,
+            TipCheck::Pending { tip: pending_tip, .. } if pending_tip == tip => {}
+            _ => {
+                self.next_number += 1;
+                request.tip_check = TipCheck::Pending { tip, check_number: self.next_number };
+                witness.request_tip_check(home, agent, tip, self.next_number);
+            }
+        }
+        let status = if witness.is_overdue(context, home) {
+            AnswerStatus::Unverifiable
+        } else {
+            AnswerStatus::Withheld
+        };
+        Decision {
+            status,
+            timeout: Some(if mode == QueryMode::AwaitNotice {
+                MAX_NOTICE_WAIT
+            } else {
+                ROUND_TIMEOUT
+            }),
+        }
+    }
+
     fn insert(&mut self, request: Request, deadline: Instant) {
         let key = (request.query.agent, self.next_number);
         self.next_number += 1;
@@ -169,14 +243,15 @@ impl HeldQueries {
 }
 
 /// Also starts the round that the answer needs.
-fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> Decision {
+fn decide_from_replica(context: &mut Context, witness: &mut Witness, query: Query) -> Decision {
     let Query { agent, home, known_tip, mode, .. } = query;
     let notice_wait = (mode == QueryMode::AwaitNotice).then_some(MAX_NOTICE_WAIT);
     let is_behind =
         |own_tip: Tip| known_tip.is_some_and(|tip| tip.sequence_number > own_tip.sequence_number);
-    let is_agent_current =
-        home == context.hub_id && witness.poll_agent_current(context.hub_id, agent);
-    let (status, timeout) = match (witness.get_agent_status(context, agent), mode) {
+    if home == context.hub_id {
+        witness.poll_agent_current(home, agent);
+    }
+    let (status, timeout) = match (witness.get_agent_status(context, home, agent), mode) {
         (AgentStatus::Duplicitous, _) => {
             let evidence = witness.get_evidence(context, agent);
             (evidence.map_or(AnswerStatus::Withheld, AnswerStatus::Duplicitous), None)
@@ -186,13 +261,16 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
             None if witness.is_current_in(home) => (AnswerStatus::Unknown, None),
             None => (AnswerStatus::Withheld, None),
         },
+        _ if home != context.hub_id && !witness.is_primary(home) => {
+            (AnswerStatus::Unreachable, None)
+        }
         (AgentStatus::Unknown, _) => (AnswerStatus::Unknown, None),
         (AgentStatus::Retired, _) => {
             witness.add_retirement_receipts(context, agent);
             (AnswerStatus::Retired, None)
         }
         (AgentStatus::HomedElsewhere(_), _) => {
-            // An asker with a later tip has followed a move that this hub has lost or not yet seen.
+            // A requester with a later tip has followed a move that this hub has lost or not yet seen.
             let entry = witness.get_agent(context, agent);
             match (entry.is_some_and(|entry| is_behind(entry.key_state.tip)), witness.status()) {
                 (false, _) => (AnswerStatus::Referred, None),
@@ -201,18 +279,19 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
             }
         }
         (AgentStatus::Withheld, _) => {
-            // Such a hub has reached its cosigners, and needs one read and one round for the agent.
-            let is_catching_up = witness.start_number().is_some() && !is_agent_current;
+            let is_catching_up = witness.is_catching_up_on(home, agent);
             (AnswerStatus::Withheld, notice_wait.or(is_catching_up.then_some(ROUND_TIMEOUT)))
         }
         (AgentStatus::Unverifiable, _) => (AnswerStatus::Unverifiable, notice_wait),
         (AgentStatus::Active, _) => {
-            let notice = witness.get_notice(context, context.hub_id, agent);
-            // An attached agent renews its own notice well before this age.
+            let notice = witness.get_notice(context, home, agent);
+            // A renewal replaces a notice well before this age.
             let renewal_time =
                 context.io.now.wall - 2 * context.config.settings.notice_refresh_interval();
-            if notice.as_ref().is_none_or(|notice| notice.issued_at() < renewal_time) {
-                witness.request_notice(context, context.hub_id, agent);
+            if home == context.hub_id
+                && notice.as_ref().is_none_or(|notice| notice.issued_at() < renewal_time)
+            {
+                witness.request_notice(context, home, agent);
             }
             match notice {
                 Some(notice) => {
@@ -226,7 +305,7 @@ fn decide_answer(context: &mut Context, witness: &mut Witness, query: Query) -> 
     Decision { status, timeout }
 }
 
-/// Adds the page of the log that the asker lacks. A hub that withholds the notice also withholds the
+/// Adds the page of the log that the requester lacks. A hub that withholds the notice also withholds the
 /// log, which may end at a revoked key.
 fn build_answer(
     context: &Context,

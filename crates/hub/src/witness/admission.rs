@@ -1,11 +1,18 @@
-//! Bounds what the members of a group can make this hub store.
+//! Decides which members may write, and bounds what they can make this hub store.
 //!
 //! Only the home hub adds agents to its group, and a cosigner gives each group a share of its disk.
 //! Both rules must look like omissions to the rest of the protocol, which tolerates those.
 
-use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest, MemberState};
+use std::sync::Arc;
 
-use super::budget::Budget;
+use zoweave_protocol::HubId;
+use zoweave_protocol::acting::expand_attachments;
+use zoweave_protocol::wire::group::{
+    Authority, GroupBody, GroupReply, GroupRequest, MemberState, Proposal,
+};
+use zoweave_runtime::scheduling::{Cost, Job};
+
+use super::frames::InboundFrame;
 use super::replica::Replica;
 use crate::Context;
 use crate::limits::Limit;
@@ -15,13 +22,20 @@ use crate::limits::Limit;
 pub(super) fn admit_frame(
     context: &mut Context,
     replica: &mut Replica,
-    budget: &mut Budget,
+    job: Job,
     state: MemberState,
-    body: &mut GroupBody,
+    inbound: &mut InboundFrame,
 ) -> bool {
-    let updates = match body {
+    let peer = inbound.peer;
+    let updates = match &mut inbound.frame.body {
         // A cosigner that stores no further rotation must not renew a notice either.
-        GroupBody::Request(GroupRequest::Propose(_)) => return check_quota(context, replica),
+        GroupBody::Request(GroupRequest::Propose(proposal)) => {
+            return admit_proposal(context, replica, peer, proposal)
+                && check_quota(context, replica);
+        }
+        GroupBody::Request(GroupRequest::Renew(_) | GroupRequest::StoreNotices { .. }) => {
+            return peer == replica.group.home && check_quota(context, replica);
+        }
         GroupBody::Reply(
             GroupReply::Corrections(updates)
             | GroupReply::Fetched { updates, .. }
@@ -38,9 +52,33 @@ pub(super) fn admit_frame(
             proofs.next().flatten().is_some()
                 || replica.borrow_entry(&context.io.store, update.agent).is_some()
         });
-        budget.charge_verifications(received_count - updates.len());
+        context.io.budget.charge(job, Cost::of_signatures(received_count - updates.len()));
     }
     check_quota(context, replica)
+}
+
+/// Returns whether `peer` has the authority that it claims. An acting primary's proposal is reduced
+/// to what such a member may write.
+fn admit_proposal(
+    context: &Context,
+    replica: &mut Replica,
+    peer: HubId,
+    proposal: &mut Proposal,
+) -> bool {
+    match &proposal.authority {
+        Authority::Home { .. } => peer == replica.group.home,
+        Authority::Candidate { .. } => proposal.updates.is_empty(),
+        Authority::Acting(certificate) => {
+            let signatures = std::mem::take(&mut proposal.record_signatures);
+            proposal.updates = expand_attachments(&proposal.updates, &signatures, certificate);
+            // A read fetches the log of an unknown agent, with the home hub's proof.
+            for update in Arc::make_mut(&mut proposal.updates) {
+                update.events.retain(|event| event.sequence_number() > 0);
+            }
+            certificate.view.primary == peer
+                && replica.acting_verifier.verify_certificate(certificate, context.federation)
+        }
+    }
 }
 
 fn check_quota(context: &mut Context, replica: &Replica) -> bool {

@@ -8,16 +8,13 @@ use std::collections::BTreeMap;
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::wire::group::{GroupReply, GroupRequest};
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
-use zoweave_runtime::Store;
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::LogSource;
-use super::budget::Budget;
 use super::frames::{REQUEST_TIMEOUT, send_request};
 use super::replica::{Replica, UpdateBatch};
 use crate::Context;
 
-/// The most logs in one request.
-pub(super) const MAX_LOG_COUNT: usize = MAX_ROUND_ENTRY_COUNT;
 /// Bounds the outstanding requests to one peer for one purpose: two for each open round.
 const MAX_REQUEST_COUNT: usize = 256;
 
@@ -63,7 +60,7 @@ impl Downloads {
         purpose: Purpose,
         logs: &[(AgentId, u32)],
     ) -> bool {
-        logs.chunks(MAX_LOG_COUNT).all(|logs| {
+        logs.chunks(MAX_ROUND_ENTRY_COUNT).all(|logs| {
             self.last_request_id += 1;
             let request = GroupRequest::ReadLogs(logs.to_vec());
             let is_sent = self.count_requests(peer, purpose) < MAX_REQUEST_COUNT
@@ -93,6 +90,10 @@ impl Downloads {
         self.requests.retain(|_, download| download.peer != peer);
     }
 
+    pub fn cancel_all_requests(&mut self) {
+        self.requests.clear();
+    }
+
     pub fn pop_expired(&mut self, now: Instant) -> Option<Download> {
         self.requests
             .first_entry()
@@ -107,13 +108,13 @@ impl Downloads {
 
 /// Answers a peer's request for each agent's events from a sequence number on.
 pub(super) fn serve_logs(
-    store: &Store,
+    context: &mut Context,
     replica: &Replica,
-    budget: &mut Budget,
+    job: Job,
     logs: &[(AgentId, u32)],
 ) -> GroupReply {
-    let mut batch = UpdateBatch::new(store, replica);
+    let mut batch = UpdateBatch::new(&context.io.store, replica);
     logs.iter().for_each(|&(agent, from)| batch.push_agent(agent, from));
-    budget.charge_rows(logs.len() + batch.count_events());
+    context.io.budget.charge(job, Cost::of_rows(logs.len() + batch.count_events()));
     GroupReply::Logs(batch.into_proved_updates())
 }

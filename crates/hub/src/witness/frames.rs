@@ -30,7 +30,7 @@ pub(super) struct InboundFrame {
 }
 
 /// Where the replies to one request go.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) struct Requester {
     pub link: LinkId,
     home: HubId,
@@ -59,8 +59,14 @@ pub(super) fn send_request(
     request: GroupRequest,
 ) -> bool {
     let Some(link) = context.links.get_outbound_link(peer) else { return false };
-    // These two state that the sender stores their tips. The others only read.
-    let needs_durability = matches!(request, GroupRequest::Propose(_) | GroupRequest::Confirm(_));
+    // These state that the sender stores their tips.
+    let needs_durability = matches!(
+        request,
+        GroupRequest::Propose(_)
+            | GroupRequest::Confirm(_)
+            | GroupRequest::Renew(_)
+            | GroupRequest::ConfirmRenewal { .. }
+    );
     let (home, federation_version) = (group.home, group.version);
     let frame = GroupFrame { home, federation_version, request_id, body: request.into() };
     match needs_durability {
@@ -81,15 +87,6 @@ impl InboundFrame {
             }
             _ => None,
         }
-    }
-
-    pub fn belongs_to_round(&self) -> bool {
-        use GroupReply::{ClockMismatch, Confirmed, Cosigned};
-        matches!(
-            self.frame.body,
-            GroupBody::Request(GroupRequest::Propose(_) | GroupRequest::Confirm(_))
-                | GroupBody::Reply(Cosigned { .. } | ClockMismatch { .. } | Confirmed(_))
-        )
     }
 
     pub fn requester(&self) -> Requester {

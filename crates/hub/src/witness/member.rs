@@ -1,50 +1,27 @@
 //! This hub's membership in one group: what the home hub and a cosigner have in common.
 
+use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProofs, build_record_proofs};
-use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest, Proposal};
+use zoweave_protocol::wire::group::{
+    AgentUpdate, GroupBody, GroupReply, GroupRequest, GroupView, MemberState, Proposal,
+};
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::GroupStatus;
 use super::admission::admit_frame;
-use super::budget::Budget;
+use super::budget::{COSIGNING, PROPOSING, PULLING, SCANNING, compute_merge_cost};
 use super::catch_up::{self, CatchUp, Quorum};
+use super::cosigner::Cosigner;
 use super::downloads::{Download, Downloads, Purpose, serve_logs};
 use super::frames::{FrameQueue, InboundFrame};
+use super::proposer::Proposer;
 use super::replica::{LogChanges, Replica};
-use super::validation::is_within_limits;
-use crate::Context;
+use super::validation::check_limits;
+use crate::{Context, Event};
 
-/// A member's part in rounds.
-pub(super) trait Role {
-    /// The member has caught up, after its start or after a change of the group. It may sign.
-    fn handle_caught_up(&mut self, context: &mut Context, replica: &mut Replica, quorum: Quorum);
-
-    /// The recovering member has merged the group's counters from a read quorum. The call repeats.
-    fn handle_counters_merged(&mut self, _: &mut Context, _: &mut Replica) {}
-
-    /// Handles a frame of a round. The updates in it are merged already.
-    fn handle_frame(&mut self, context: &mut Context, replica: &mut Replica, inbound: InboundFrame);
-
-    /// The link to `peer` has opened, and nothing sent earlier is known to have arrived.
-    fn handle_connect(&mut self, context: &mut Context, replica: &Replica, peer: HubId);
-
-    /// The cosigners have changed, and the open rounds can no longer complete.
-    fn handle_group_change(&mut self, context: &Context);
-
-    fn handle_log_changes(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        changes: &LogChanges,
-    );
-
-    /// Makes all signatures. It runs after `handle_log_changes` has reported every change.
-    fn flush(&mut self, context: &mut Context, replica: &mut Replica, budget: &mut Budget);
-
-    fn next_timeout(&self) -> Option<Instant>;
-}
-
-pub(super) struct Member<R: ?Sized> {
+/// A hub that the group's last change has removed has neither role, and only answers pulls.
+pub(super) struct Member {
     pub replica: Replica,
     frames: FrameQueue,
     catch_up: CatchUp,
@@ -53,52 +30,67 @@ pub(super) struct Member<R: ?Sized> {
     pulls_resume_at: Option<Instant>,
     /// Caches the earliest timeout, so that a step without work for this group costs a comparison.
     due_at: Instant,
-    pub role: R,
+    cosigner: Option<Cosigner>,
+    /// Present at the home hub, and at a cosigner while it is the primary.
+    pub proposer: Option<Proposer>,
 }
 
-impl<R: Role> Member<R> {
-    pub fn start(context: &mut Context, group: Group, role: R) -> Self {
+impl Member {
+    pub fn start(context: &mut Context, group: Group) -> Self {
         let mut member = Self {
+            cosigner: group.cosigners.contains(&context.hub_id).then(Cosigner::default),
+            proposer: (group.home == context.hub_id).then(|| Proposer::new(context, group.home)),
             replica: Replica::load(context, group),
             frames: FrameQueue::default(),
             catch_up: CatchUp::new(context),
             downloads: Downloads::default(),
             pulls_resume_at: None,
             due_at: Instant::default(),
-            role,
         };
         member.contact_peers(context);
         member
     }
-}
 
-impl<R: Role + ?Sized> Member<R> {
+    pub fn home(&self) -> HubId {
+        self.replica.group.home
+    }
+
     pub fn is_current(&self) -> bool {
         self.catch_up.state().is_current()
     }
 
-    pub fn get_status(&self) -> GroupStatus {
+    pub fn has_caught_up(&self) -> bool {
+        self.catch_up.state() == MemberState::CaughtUp
+    }
+
+    pub fn get_status(&self, context: &Context) -> GroupStatus {
         GroupStatus {
             home: self.replica.group.home,
             is_current: self.is_current(),
             is_settled: self.replica.is_settled(),
             agent_count: self.replica.resident_count(),
             merged_members: self.catch_up.list_merged_members(),
+            awaited_members: self.catch_up.list_awaited_members(context, &self.replica),
             pending_bucket_count: self.catch_up.count_pending_buckets(),
             recovered_event_count: self.replica.recovered_event_count(),
         }
     }
 
-    /// Has a recovering home hub catch up on `agent` ahead of the others.
+    /// Has the member catch up on `agent` ahead of the others.
     pub fn prioritize_agent(&mut self, agent: AgentId) {
-        if !self.is_current() && self.catch_up.agent_reads.add_agent(agent) {
+        if !self.has_caught_up() && self.catch_up.agent_reads.add_agent(agent) {
             self.request_flush();
         }
     }
 
     /// Returns the prioritized agents that are now merged from a read quorum.
     pub fn take_caught_up_agents(&mut self) -> Vec<AgentId> {
-        self.catch_up.agent_reads.take_completed()
+        match &self.proposer {
+            Some(proposer) if proposer.is_established() => {
+                self.catch_up.agent_reads.take_completed()
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Applies a new federation version, in which the group may be the same.
@@ -106,11 +98,63 @@ impl<R: Role + ?Sized> Member<R> {
         if group != self.replica.group {
             self.replica.group = group;
             self.frames = FrameQueue::default();
-            self.downloads = Downloads::default();
-            self.catch_up.handle_group_change();
-            self.role.handle_group_change(context);
+            self.restart_catch_up();
+            self.cosigner.iter_mut().for_each(Cosigner::handle_group_change);
+            self.proposer.iter_mut().for_each(|proposer| proposer.replace_invalid_notices(context));
             self.contact_peers(context);
         }
+        self.request_flush();
+    }
+
+    pub fn record_promise(&mut self, context: &mut Context, number: u64) {
+        if number > self.replica.promised_number {
+            self.replica.promised_number = number;
+            self.catch_up.notify_subscribers(context);
+        }
+    }
+
+    /// Starts or ends this hub's time as the primary. Only the primary takes part in every round, so
+    /// a new one and a deposed home hub both catch up.
+    pub fn record_view(
+        &mut self,
+        context: &mut Context,
+        view: GroupView,
+        follows_other_primary: bool,
+    ) {
+        let (hub, home) = (context.hub_id, self.home());
+        let was_primary = self.replica.primary() == hub;
+        self.replica.view = Some(view);
+        self.record_promise(context, view.number);
+        self.request_flush();
+        if hub != home && view.primary != hub {
+            self.proposer = None;
+            return;
+        }
+        let proposer = self.proposer.get_or_insert_with(|| Proposer::new(context, home));
+        proposer.repeat_rounds();
+        if view.primary != hub {
+            if !was_primary || mutation::is_removed(Rule::DeposedHomeHubDiscardsNotices) {
+                return;
+            }
+            proposer.discard_notices();
+        } else if was_primary && !follows_other_primary {
+            return;
+        } else if mutation::is_removed(Rule::NewPrimaryCatchesUp)
+            && self.catch_up.state().is_current()
+        {
+            return proposer.handle_caught_up(context, &mut self.replica, Quorum::Complete);
+        }
+        self.restart_catch_up();
+        for peer in self.replica.group.members().chain(self.replica.group.former_cosigner()) {
+            self.catch_up.restart_pull(context, &self.replica, peer);
+        }
+    }
+
+    pub fn handle_log_changes(&mut self, context: &mut Context, changes: &LogChanges) {
+        if let Some(cosigner) = &mut self.cosigner {
+            cosigner.handle_log_changes(context, &self.replica, changes);
+        }
+        self.proposer.iter_mut().for_each(|proposer| proposer.handle_log_changes(changes));
         self.request_flush();
     }
 
@@ -119,8 +163,8 @@ impl<R: Role + ?Sized> Member<R> {
     pub fn enqueue_frame(&mut self, inbound: InboundFrame) {
         let group = &self.replica.group;
         let is_reply = matches!(inbound.frame.body, GroupBody::Reply(_));
-        let is_authorized = group.contains(inbound.peer)
-            || (self.is_peer(inbound.peer) && is_reply && !inbound.belongs_to_round());
+        let is_authorized =
+            group.contains(inbound.peer) || (self.is_peer(inbound.peer) && is_reply);
         if is_authorized && group.version == inbound.frame.federation_version {
             self.frames.push(inbound);
             self.request_flush();
@@ -133,7 +177,12 @@ impl<R: Role + ?Sized> Member<R> {
             self.request_flush();
         }
         if self.replica.group.contains(peer) {
-            self.role.handle_connect(context, &self.replica, peer);
+            self.cosigner
+                .iter_mut()
+                .for_each(|role| role.handle_connect(context, &self.replica, peer));
+            self.proposer
+                .iter_mut()
+                .for_each(|role| role.handle_connect(context, &self.replica, peer));
         }
     }
 
@@ -142,6 +191,7 @@ impl<R: Role + ?Sized> Member<R> {
             self.catch_up.cancel_pull(peer);
             self.catch_up.agent_reads.remove_cosigner(peer);
             self.downloads.cancel_requests(peer);
+            self.proposer.iter_mut().for_each(|proposer| proposer.handle_disconnect(peer));
             self.request_flush();
         }
     }
@@ -158,16 +208,17 @@ impl<R: Role + ?Sized> Member<R> {
         self.due_at
     }
 
-    pub fn process_frames(&mut self, context: &mut Context, budget: &mut Budget) {
-        while !budget.is_exhausted()
+    pub fn process_frames(&mut self, context: &mut Context) {
+        let job = if self.proposer.is_some() { PROPOSING } else { COSIGNING };
+        while !context.io.budget.is_exhausted(job)
             && let Some(inbound) = self.frames.pop()
         {
-            self.process_frame(context, budget, inbound);
+            self.process_frame(context, job, inbound);
         }
     }
 
     /// Sends, serves and merges fetches. New ones go first, so that the peers work meanwhile.
-    pub fn advance_pulls(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn advance_pulls(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
         if !self.is_due(now) {
             return;
@@ -181,28 +232,23 @@ impl<R: Role + ?Sized> Member<R> {
             self.catch_up.expire_claims(now);
         }
         loop {
-            self.catch_up.send_fetches(context, &mut self.replica, &self.downloads, budget);
-            if budget.is_exhausted() {
+            self.catch_up.send_fetches(context, &mut self.replica, &self.downloads);
+            if context.io.budget.is_exhausted(PULLING) {
                 self.pulls_resume_at = Some(now);
                 return;
             }
             let Some(inbound) = self.frames.pop_pull_frame() else { return };
-            self.process_frame(context, budget, inbound);
+            self.process_frame(context, PULLING, inbound);
         }
     }
 
     /// `fetch_deadline` is set while the hub awaits a later federation version.
-    pub fn flush(
-        &mut self,
-        context: &mut Context,
-        budget: &mut Budget,
-        fetch_deadline: Option<Instant>,
-    ) {
+    pub fn flush(&mut self, context: &mut Context, fetch_deadline: Option<Instant>) {
         let now = context.io.now.monotonic;
         if !self.is_due(now) {
             return;
         }
-        let Self { replica, frames, catch_up, downloads, role, .. } = self;
+        let Self { replica, frames, catch_up, downloads, cosigner, proposer, .. } = self;
         while let Some(download) = downloads.pop_expired(now) {
             if download.purpose == Purpose::Pull {
                 catch_up.restart_pull(context, replica, download.peer);
@@ -210,27 +256,44 @@ impl<R: Role + ?Sized> Member<R> {
         }
         let may_finish = fetch_deadline.is_none();
         if let Some(quorum) = catch_up.flush(context, replica, downloads, may_finish) {
-            role.handle_caught_up(context, replica, quorum);
+            cosigner.iter_mut().for_each(Cosigner::handle_caught_up);
+            proposer
+                .iter_mut()
+                .for_each(|proposer| proposer.handle_caught_up(context, replica, quorum));
         } else if may_finish && catch_up.agent_reads.has_quorum(replica) {
-            role.handle_counters_merged(context, replica);
+            proposer
+                .iter_mut()
+                .for_each(|proposer| proposer.handle_counters_merged(context, replica));
         }
-        role.flush(context, replica, budget);
+        let may_cosign = cosigner.is_some() && catch_up.state().is_current();
+        proposer.iter_mut().for_each(|proposer| proposer.flush(context, replica, may_cosign));
+        cosigner.iter_mut().for_each(|cosigner| cosigner.flush(context, replica));
+        replica.delete_obsolete_notices(context);
         // A pass ends by emptying the cache, which the pulls and the logins after them need.
         if catch_up.has_pulls() && !catch_up.state().is_current() {
             replica.postpone_rehash(now);
         }
-        replica.rehash_if_due(context, budget);
+        replica.rehash_if_due(context);
 
-        let backlog_timeout = (frames.has_frames() || budget.is_exhausted()).then_some(now);
+        let may_be_deferred =
+            [PROPOSING, SCANNING].into_iter().any(|job| context.io.budget.is_exhausted(job));
+        let backlog_timeout = (frames.has_frames() || may_be_deferred).then_some(now);
         let timeouts = [
             backlog_timeout,
             self.pulls_resume_at.or(catch_up.next_claim_expiry()),
             fetch_deadline,
             downloads.next_timeout(),
-            role.next_timeout(),
+            cosigner.as_ref().and_then(Cosigner::next_timeout),
+            proposer.as_ref().and_then(|proposer| proposer.next_timeout(replica)),
             replica.next_timeout(),
         ];
         self.due_at = timeouts.into_iter().flatten().fold(catch_up.next_timeout(), Instant::min);
+    }
+
+    fn restart_catch_up(&mut self) {
+        self.downloads.cancel_all_requests();
+        self.catch_up.restart(&self.replica);
+        self.proposer.iter_mut().for_each(Proposer::await_catch_up);
     }
 
     fn is_peer(&self, hub: HubId) -> bool {
@@ -251,61 +314,92 @@ impl<R: Role + ?Sized> Member<R> {
         }
     }
 
-    fn process_frame(
-        &mut self,
-        context: &mut Context,
-        budget: &mut Budget,
-        mut inbound: InboundFrame,
-    ) {
-        budget.charge_rows(1);
-        if !is_within_limits(&inbound.frame.body) {
-            let message = "a count or a size in a group frame is over its limit";
-            return context.reject_link(inbound.link, message);
+    fn process_frame(&mut self, context: &mut Context, job: Job, mut inbound: InboundFrame) {
+        context.io.budget.charge(job, Cost::of_rows(2));
+        if let Err(error) = check_limits(&inbound.frame.body) {
+            return context.reject_link(inbound.link, error.to_string());
         }
-        let state = self.catch_up.state();
-        if !admit_frame(context, &mut self.replica, budget, state, &mut inbound.frame.body) {
+        if let GroupBody::Request(GroupRequest::Propose(proposal)) = &inbound.frame.body
+            && self.replica.refuses_view(proposal.authority.view_number())
+        {
+            let promised_number = self.replica.promised_number;
+            return inbound
+                .requester()
+                .send_reply(context, GroupReply::Refused { promised_number });
+        }
+        if !admit_frame(context, &mut self.replica, job, self.catch_up.state(), &mut inbound) {
             return;
         }
         match &inbound.frame.body {
-            GroupBody::Request(GroupRequest::Propose(_))
-                if inbound.peer != self.replica.group.home =>
-            {
-                return;
-            }
-            GroupBody::Request(request) => self.serve_request(context, budget, &inbound, request),
-            GroupBody::Reply(reply) => self.handle_reply(context, budget, &inbound, reply),
+            GroupBody::Request(request) => self.serve_request(context, job, &inbound, request),
+            GroupBody::Reply(reply) => self.handle_reply(context, job, &inbound, reply),
         }
-        if inbound.belongs_to_round() {
-            self.role.handle_frame(context, &mut self.replica, inbound);
+        if let Some(cosigner) =
+            self.cosigner.as_mut().filter(|_| self.replica.group.contains(inbound.peer))
+        {
+            cosigner.handle_frame(context, &self.replica, inbound);
         }
     }
 
     fn serve_request(
         &mut self,
         context: &mut Context,
-        budget: &mut Budget,
+        job: Job,
         inbound: &InboundFrame,
         request: &GroupRequest,
     ) {
         let requester = inbound.requester();
         match request {
-            GroupRequest::Propose(Proposal { counters, updates, record_signatures, .. }) => {
+            GroupRequest::Propose(Proposal {
+                counters,
+                updates,
+                record_signatures,
+                policy,
+                ..
+            }) => {
+                policy.iter().for_each(|policy| context.merge_policy(self.home(), policy));
                 self.replica.merge_signed_counters(&mut context.io.store, counters);
                 // The link authenticates the home hub, so its signatures need no check.
                 let proofs = build_record_proofs(updates, record_signatures);
-                self.merge_updates(context, budget, inbound.peer, updates, proofs, Purpose::Round);
+                self.merge_updates(context, job, inbound.peer, updates, proofs, Purpose::Round);
             }
-            GroupRequest::Confirm(entries) => budget.charge_rows(entries.len()),
-            GroupRequest::Compare { root } => {
-                self.replica.rehash_buckets(&mut context.io.store, budget);
-                self.catch_up.serve_compare(context, &self.replica, requester, *root);
+            GroupRequest::Confirm(entries) | GroupRequest::CheckTips(entries) => {
+                context.io.budget.charge(job, Cost::of_rows(entries.len()))
+            }
+            GroupRequest::Renew(page) => {
+                context.io.budget.charge(job, Cost::of_rows(2 * page.entries.len()))
+            }
+            GroupRequest::ConfirmRenewal { .. } => {}
+            GroupRequest::StoreNotices { batches, superseded_before } => {
+                for batch in batches {
+                    context.io.budget.charge(job, Cost::of_rows(4 + batch.entries.len() / 8));
+                    self.replica.store_notices(context, batch, *superseded_before);
+                    if let Some(proposer) = &mut self.proposer {
+                        proposer.notices.add_stored_batch(context, batch.clone());
+                        let (home, agents) = (self.replica.group.home, batch.list_agents());
+                        context.emit(Event::NoticesRenewed {
+                            home,
+                            agents: agents.map(|(_, agent)| agent).collect(),
+                        });
+                    }
+                }
+            }
+            GroupRequest::Compare { root, min_promised_number } => {
+                self.replica.rehash_buckets(context);
+                self.catch_up.serve_compare(
+                    context,
+                    &self.replica,
+                    requester,
+                    *root,
+                    *min_promised_number,
+                );
             }
             GroupRequest::Fetch(fetch) => {
-                let reply = catch_up::serve_fetch(&context.io.store, &self.replica, budget, fetch);
+                let reply = catch_up::serve_fetch(context, &self.replica, fetch);
                 requester.send_reply(context, reply);
             }
             GroupRequest::ReadLogs(logs) => {
-                let reply = serve_logs(&context.io.store, &self.replica, budget, logs);
+                let reply = serve_logs(context, &self.replica, job, logs);
                 requester.send_reply(context, reply);
             }
         }
@@ -314,40 +408,49 @@ impl<R: Role + ?Sized> Member<R> {
     fn handle_reply(
         &mut self,
         context: &mut Context,
-        budget: &mut Budget,
+        job: Job,
         inbound: &InboundFrame,
         reply: &GroupReply,
     ) {
         let (peer, request_id) = (inbound.peer, inbound.frame.request_id);
         match reply {
             GroupReply::Corrections(updates) => {
-                self.merge_reply(context, budget, peer, updates, Purpose::Round);
+                self.merge_reply(context, job, peer, updates, Purpose::Round);
             }
             GroupReply::Summary(summary) => {
+                context.record_peer_time(peer, summary.sent_at);
+                summary.policy.iter().for_each(|policy| context.merge_policy(self.home(), policy));
                 self.replica.merge_signed_counters(&mut context.io.store, &summary.counters);
                 self.catch_up.handle_summary(context, &self.replica, peer, request_id, summary);
             }
             GroupReply::CaughtUp => self.catch_up.restart_pull(context, &self.replica, peer),
             GroupReply::Fetched { updates, next_agent } => {
-                self.merge_reply(context, budget, peer, updates, Purpose::Pull);
+                self.merge_reply(context, job, peer, updates, Purpose::Pull);
                 let Self { catch_up, replica, .. } = self;
-                catch_up.handle_fetched(context, replica, budget, peer, request_id, *next_agent);
+                catch_up.handle_fetched(context, replica, peer, request_id, *next_agent);
             }
             GroupReply::Logs(updates) => {
                 if let Some(download) = self.downloads.take_request(peer, request_id) {
-                    self.merge_download(context, budget, download, updates);
+                    self.merge_download(context, job, download, updates);
                 }
             }
-            GroupReply::Cosigned { .. }
-            | GroupReply::ClockMismatch { .. }
-            | GroupReply::Confirmed(_) => {}
+            GroupReply::Cosigned { counters, .. }
+            | GroupReply::RenewalCosigned { counters, .. } => {
+                self.replica.merge_signed_counters(&mut context.io.store, counters);
+            }
+            _ => {}
+        }
+        if let Some(proposer) =
+            self.proposer.as_mut().filter(|_| self.replica.group.cosigners.contains(&peer))
+        {
+            proposer.handle_reply(context, &self.replica, peer, request_id, reply);
         }
     }
 
     fn merge_download(
         &mut self,
         context: &mut Context,
-        budget: &mut Budget,
+        job: Job,
         Download { peer, purpose, agents, .. }: Download,
         updates: &[AgentUpdate],
     ) {
@@ -359,7 +462,7 @@ impl<R: Role + ?Sized> Member<R> {
                 || !self.replica.contains_update(&context.io.store, update)
         };
         let updates = &Vec::from_iter(updates.iter().filter(is_new).cloned());
-        budget.charge_updates(updates);
+        context.io.budget.charge(job, compute_merge_cost(updates));
         let proofs = self.replica.verify_record_proofs(updates);
         let missing_logs = self.replica.merge_updates(context, updates, proofs, purpose.into());
         // Asking again after a reply without content would never end.
@@ -378,25 +481,25 @@ impl<R: Role + ?Sized> Member<R> {
     fn merge_reply(
         &mut self,
         context: &mut Context,
-        budget: &mut Budget,
+        job: Job,
         peer: HubId,
         updates: &[AgentUpdate],
         purpose: Purpose,
     ) {
         let proofs = self.replica.verify_record_proofs(updates);
-        self.merge_updates(context, budget, peer, updates, proofs, purpose);
+        self.merge_updates(context, job, peer, updates, proofs, purpose);
     }
 
     fn merge_updates(
         &mut self,
         context: &mut Context,
-        budget: &mut Budget,
+        job: Job,
         peer: HubId,
         updates: &[AgentUpdate],
         proofs: RecordProofs,
         purpose: Purpose,
     ) {
-        budget.charge_updates(updates);
+        context.io.budget.charge(job, compute_merge_cost(updates));
         let missing_logs = self.replica.merge_updates(context, updates, proofs, purpose.into());
         self.request_missing_logs(context, peer, purpose, &missing_logs);
     }

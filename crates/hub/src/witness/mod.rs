@@ -5,7 +5,7 @@
 //! latest. Two rules make the group prove it:
 //!
 //! 1. The home hub signs a notice last, after `t` cosigners have stored the tip and signed
-//!    ([`home`], [`cosigner`]). Any two sets of `t` cosigners intersect.
+//!    ([`proposer`], [`cosigner`]). Any two sets of `t` cosigners intersect.
 //! 2. After every start, a member signs nothing for an agent until it has merged its state from
 //!    enough other members to include a signer of every earlier notice ([`catch_up`]).
 //!
@@ -21,9 +21,10 @@ mod deferred_events;
 mod downloads;
 mod evidence;
 mod frames;
-mod home;
 mod member;
+mod proposer;
 mod queries;
+mod renewal_pages;
 mod replica;
 mod submissions;
 #[cfg(test)]
@@ -33,19 +34,17 @@ mod validation;
 use std::time::Duration;
 
 use zoweave_protocol::key_log::Evidence;
-use zoweave_protocol::wire::GroupFrame;
-use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant};
+use zoweave_protocol::wire::group::{GroupFrame, GroupView};
+use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant, Tip};
 use zoweave_runtime::LinkId;
 
 use self::announcements::Announcements;
-use self::budget::Budget;
-use self::cosigner::Cosigner;
 use self::deferred_events::DeferredEvents;
 use self::frames::InboundFrame;
-use self::home::Home;
-use self::member::{Member, Role};
+use self::member::Member;
+use self::proposer::{Proposer, Role};
 pub use self::queries::{AgentStatus, GroupStatus, WitnessStatus};
-pub use self::replica::AgentEntry;
+pub use self::replica::{AgentEntry, ENTRY_MIGRATION, GROUP_MIGRATION};
 pub use self::submissions::LogSubmission;
 use crate::{Context, Event};
 
@@ -56,15 +55,13 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const STOP_IDLE_TIMEOUT: Duration = Duration::from_millis(100);
 
 pub struct Witness {
-    own: Member<Home>,
-    cosigned: Vec<Member<Cosigner>>,
+    /// The hub's own group comes first.
+    members: Vec<Member>,
     /// The groups whose last change removed this hub. It only answers their pulls.
-    former: Vec<Member<Cosigner>>,
+    former: Vec<Member>,
     deferred_events: DeferredEvents,
     announcements: Announcements,
-    budget: Budget,
-    /// Pulls have their own budget, so that neither they nor the rounds starve the other.
-    pull_budget: Budget,
+    flushed_at: Instant,
     stop: Option<GracefulStop>,
 }
 
@@ -85,36 +82,57 @@ struct GracefulStop {
 
 impl Witness {
     pub(crate) fn start(context: &mut Context) -> Self {
-        let home = Home::new(context);
-        let own = Member::start(context, get_own_group(context), home);
-        let now = context.io.now.monotonic;
         let mut witness = Self {
-            own,
-            cosigned: Vec::new(),
+            members: vec![Member::start(context, get_own_group(context))],
             former: Vec::new(),
             deferred_events: DeferredEvents::default(),
             announcements: Announcements::default(),
-            budget: Budget::new(now),
-            pull_budget: Budget::new(now),
+            flushed_at: context.io.now.monotonic,
             stop: None,
         };
         witness.update_groups(context);
         witness
     }
 
-    /// Returns whether the hub may attach `agent` and sign for it. If not, it catches up on `agent`
+    /// Has this hub refuse the rounds of the views below `number` in the group of `home`.
+    #[allow(dead_code, reason = "the components for failover call it")]
+    pub fn record_promise(&mut self, context: &mut Context, home: HubId, number: u64) {
+        if let Some(member) = self.get_member_mut(home) {
+            member.record_promise(context, number);
+        }
+    }
+
+    /// Records an installed view of the group of `home`. If it names this hub as the primary, this
+    /// process must have installed it, and `follows_other_primary` says whether the preceding view
+    /// named another hub.
+    #[allow(dead_code, reason = "the components for failover call it")]
+    pub fn record_view(
+        &mut self,
+        context: &mut Context,
+        home: HubId,
+        view: GroupView,
+        follows_other_primary: bool,
+    ) {
+        if let Some(member) =
+            self.get_member_mut(home).filter(|member| member.replica.view < Some(view))
+        {
+            member.record_view(context, view, follows_other_primary);
+            context.record_view_report(home, context.hub_id, view);
+            context.emit(Event::ViewRecorded { home });
+        }
+    }
+
+    /// Returns whether the hub may start rounds for `agent` of `home`. If not, it catches up on `agent`
     /// ahead of the others. [`Event::AgentCurrent`], [`Event::WitnessCurrent`] or
     /// [`Event::WitnessResumed`] announces the change.
     pub fn poll_agent_current(&mut self, home: HubId, agent: AgentId) -> bool {
-        if !self.is_primary(home) {
-            return false;
-        }
-        self.own.prioritize_agent(agent);
-        self.own.role.is_current_for(agent)
+        let member = self.get_member_mut(home).filter(|member| member.proposer.is_some());
+        member.into_iter().for_each(|member| member.prioritize_agent(agent));
+        self.get_proposer(home).is_some_and(|proposer| proposer.is_current_for(agent))
     }
 
-    /// As [`Self::propose_record`], and notes that the agent has proved its current key. That ends
-    /// the withholding of its notice after a cold start.
+    /// As [`Self::propose_record`], and notes that the agent has proved its current key. At the home
+    /// hub, that ends the withholding of its notice after a cold start.
     pub fn record_login(
         &mut self,
         context: &mut Context,
@@ -122,13 +140,13 @@ impl Witness {
         agent: AgentId,
         record: AgentRecord,
     ) {
-        let login_marker = self.own.replica.counters().cold_start_number;
+        let login_marker = self.members[0].replica.counters().cold_start_number;
         self.propose_entry(context, home, agent, &record, login_marker);
     }
 
-    /// Merges `record` into the stored one at once, and repeats rounds until `t` cosigners store
-    /// the agent's tip and record. [`Event::AgentWitnessed`] follows, unless this hub's own group
-    /// does not hold the agent or the agent is duplicitous.
+    /// Merges `record` into the agent's at once, and repeats rounds until `t` cosigners store its tip
+    /// and record. An acting primary writes only the attachment. [`Event::AgentWitnessed`] follows,
+    /// unless the group does not hold the agent, the agent is duplicitous or this hub is deposed.
     pub fn propose_record(
         &mut self,
         context: &mut Context,
@@ -142,8 +160,18 @@ impl Witness {
     /// Starts a round for `agent` unless one is in progress. [`Event::AgentWitnessed`] follows, as
     /// for [`Self::propose_record`].
     pub fn request_notice(&mut self, context: &mut Context, home: HubId, agent: AgentId) {
-        if !self.own.role.has_proposal(agent) {
+        if self.get_proposer(home).is_some_and(|proposer| !proposer.has_proposal(agent)) {
             self.propose_record(context, home, agent, AgentRecord::default());
+        }
+    }
+
+    /// Has an acting primary ask the cosigners whether `tip` is still the agent's latest. If so,
+    /// [`Event::TipChecked`] follows with `check_number` or a later call's, which must be higher.
+    pub fn request_tip_check(&mut self, home: HubId, agent: AgentId, tip: Tip, check_number: u64) {
+        let Some(member) = self.get_member_mut(home) else { return };
+        if let Some(Proposer { role: Role::Acting(acting), .. }) = &mut member.proposer {
+            acting.tip_checks.queue_tip(agent, tip, check_number);
+            member.request_flush();
         }
     }
 
@@ -153,14 +181,14 @@ impl Witness {
             && let Some(entry) = self.get_hosted_agent(context, context.hub_id, agent)
             && entry.key_state.is_retired()
         {
-            self.own.replica.add_receipts(context, vec![entry]);
+            self.members[0].replica.add_receipts(context, vec![entry]);
         }
     }
 
     /// Stores evidence that the caller has verified, for any agent. If it is the first for that
     /// agent, this raises an alert, emits [`Event::DuplicityFound`] and returns true.
     pub fn store_evidence(&mut self, context: &mut Context, evidence: Evidence) -> bool {
-        for member in self.members_mut() {
+        for member in &mut self.members {
             member.replica.mark_duplicitous(&mut context.io.store, evidence.agent());
         }
         let is_new = evidence::store_evidence(context, evidence);
@@ -177,14 +205,8 @@ impl Witness {
         if let Some(stop) = &mut self.stop {
             stop.idle_at = context.io.now.monotonic + STOP_IDLE_TIMEOUT;
         }
-        let home = inbound.frame.home;
-        if let Some(member) =
-            self.former.iter_mut().find(|member| member.replica.group.home == home)
-        {
-            member.enqueue_frame(inbound);
-        } else if let Some(member) =
-            self.members_mut().find(|member| member.replica.group.home == home)
-        {
+        let mut members = self.members.iter_mut().chain(&mut self.former);
+        if let Some(member) = members.find(|member| member.home() == inbound.frame.home) {
             member.enqueue_frame(inbound);
         }
     }
@@ -203,11 +225,12 @@ impl Witness {
                 self.merge_deferred_events(context, events);
             }
             Event::PeerConnected { hub } | Event::PeerAppliedFederation { hub } => {
-                self.members_mut().for_each(|member| member.handle_connect(context, hub));
+                self.members.iter_mut().for_each(|member| member.handle_connect(context, hub));
             }
             Event::PeerDisconnected { hub } => {
-                self.members_mut().for_each(|member| member.handle_disconnect(hub));
+                self.members.iter_mut().for_each(|member| member.handle_disconnect(hub));
             }
+            Event::InvitationRevoked { .. } => self.members[0].request_flush(),
             Event::StopRequested => {
                 let now = context.io.now.monotonic;
                 let (deadline, idle_at) = (now + STOP_TIMEOUT, now + STOP_IDLE_TIMEOUT);
@@ -220,81 +243,81 @@ impl Witness {
     /// Serves the hub's own group first, and then the others in turn.
     pub(crate) fn flush(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
-        if self.budget.renew(now, !self.own.is_current()) && !self.cosigned.is_empty() {
-            self.cosigned.rotate_left(1);
+        if std::mem::replace(&mut self.flushed_at, now) != now && self.members.len() > 1 {
+            self.members[1..].rotate_left(1);
         }
-        self.pull_budget.renew(now, false);
-        for member in &mut self.former {
-            member.process_frames(context, &mut self.pull_budget);
-            member.advance_pulls(context, &mut self.pull_budget);
-            member.flush(context, &mut self.pull_budget, None);
-        }
-        if !self.members().any(|member| member.is_due(now)) {
+        if !self.members.iter().chain(&self.former).any(|member| member.is_due(now)) {
             return;
         }
-        self.own.process_frames(context, &mut self.budget);
-        self.own.advance_pulls(context, &mut self.pull_budget);
-        for member in &mut self.cosigned {
-            member.process_frames(context, &mut self.budget);
-            member.advance_pulls(context, &mut self.pull_budget);
+        for member in self.members.iter_mut().chain(&mut self.former) {
+            member.process_frames(context);
+        }
+        for member in self.members.iter_mut().chain(&mut self.former) {
+            member.advance_pulls(context);
         }
         self.propagate_log_changes(context);
         let fetch_deadline = self.announcements.get_deadline(context);
-        self.own.flush(context, &mut self.budget, fetch_deadline);
-        if fetch_deadline.is_none() && self.start_number().is_some() {
-            self.serve_caught_up_agents(context);
+        for index in 0..self.members.len() {
+            self.members[index].flush(context, fetch_deadline);
+            if fetch_deadline.is_none() {
+                self.serve_caught_up_agents(context, index);
+            }
         }
-        for member in &mut self.cosigned {
-            member.flush(context, &mut self.budget, fetch_deadline);
-        }
+        self.former.iter_mut().for_each(|member| member.flush(context, None));
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let earliest = self.budget.next_renewal();
+        let next_step_time = self.flushed_at + Duration::from_micros(1);
         let stop_timeouts = self.stop.iter().flat_map(|stop| [stop.idle_at, stop.deadline]);
-        (self.members().map(|member| member.next_timeout().max(earliest)))
-            .chain(self.former.iter().map(|member| member.next_timeout().max(earliest)))
-            .chain(stop_timeouts.filter(|timeout| *timeout >= earliest))
-            .min()
+        (self
+            .members
+            .iter()
+            .chain(&self.former)
+            .map(|member| member.next_timeout().max(next_step_time)))
+        .chain(stop_timeouts.filter(|timeout| *timeout > self.flushed_at))
+        .min()
     }
 
     /// Whether a graceful stop has completed this hub's rounds, or has given up on them.
     pub(crate) fn is_stopped(&self) -> bool {
-        let has_passed = |instant| instant < self.budget.next_renewal();
-        let is_idle = self.count_proposals() == 0 || self.start_number().is_none();
-        (self.stop.as_ref())
-            .is_some_and(|stop| has_passed(stop.deadline) || (is_idle && has_passed(stop.idle_at)))
+        let is_idle = self
+            .list_proposers()
+            .all(|proposer| proposer.count_proposals() == 0 || !proposer.is_established());
+        (self.stop.as_ref()).is_some_and(|stop| {
+            stop.deadline <= self.flushed_at || (is_idle && stop.idle_at <= self.flushed_at)
+        })
     }
 
     /// Joins, changes and leaves groups as the federation version in force says. The replica of a
     /// group that the hub leaves stays in the store, and is a valid starting point if it rejoins.
     fn update_groups(&mut self, context: &mut Context) {
-        self.own.update_group(context, get_own_group(context));
+        self.members[0].update_group(context, get_own_group(context));
         let (federation, hub) = (context.federation.clone(), context.hub_id);
-        let mut former_members = std::mem::take(&mut self.cosigned);
+        let mut old_members = self.members.split_off(1);
         for group in federation.groups().filter(|group| group.cosigners.contains(&hub)) {
-            let former = former_members
-                .extract_if(.., |member| member.replica.group.home == group.home)
-                .next();
-            let mut member = former
-                .unwrap_or_else(|| Member::start(context, group.clone(), Cosigner::default()));
+            let old_member =
+                old_members.extract_if(.., |member| member.home() == group.home).next();
+            let mut member = old_member.unwrap_or_else(|| Member::start(context, group.clone()));
             member.update_group(context, group.clone());
-            self.cosigned.push(member);
+            self.members.push(member);
         }
         self.former = (federation.groups().filter(|group| group.former_cosigner() == Some(hub)))
-            .map(|group| Member::start(context, group.clone(), Cosigner::default()))
+            .map(|group| Member::start(context, group.clone()))
             .collect();
     }
 
-    fn serve_caught_up_agents(&mut self, context: &mut Context) {
-        let agents = self.own.take_caught_up_agents();
+    fn serve_caught_up_agents(&mut self, context: &mut Context, member_index: usize) {
+        let agents = self.members[member_index].take_caught_up_agents();
         if agents.is_empty() {
             return;
         }
         let events = self.deferred_events.take_for_agents(&agents);
         self.merge_deferred_events(context, events);
-        agents.into_iter().for_each(|agent| self.own.role.mark_agent_current(context, agent));
-        self.own.request_flush();
+        let member = &mut self.members[member_index];
+        let (home, proposer) =
+            (member.home(), member.proposer.as_mut().expect("a proposer read the agents"));
+        agents.into_iter().for_each(|agent| proposer.mark_agent_current(context, home, agent));
+        member.request_flush();
     }
 
     fn propose_entry(
@@ -305,26 +328,31 @@ impl Witness {
         record: &AgentRecord,
         login_marker: u64,
     ) {
-        if !self.is_primary(home) {
-            return;
-        }
+        let Some(member) = self.get_member_mut(home) else { return };
         let store = &mut context.io.store;
-        let Some(entry) = self.own.replica.get_entry(store, agent) else { return };
-        self.own.replica.merge_record(store, entry, record, login_marker);
-        self.own.role.propose_agent(agent);
-        self.own.request_flush();
+        let Some((proposer, entry)) =
+            member.proposer.as_mut().zip(member.replica.get_entry(store, agent))
+        else {
+            return;
+        };
+        match (&mut proposer.role, record.attachment) {
+            (Role::Home(_), _) => member.replica.merge_record(store, entry, record, login_marker),
+            (Role::Acting(acting), Some(attachment)) => acting.add_attachment(entry, attachment),
+            (Role::Acting(_), None) => {}
+        }
+        proposer.propose_agent(agent);
+        member.request_flush();
     }
 
     /// Tells each role which of its logs changed. If an agent has moved between two groups of this
     /// hub, each gets the other's events, so that neither signs a tip that the hub knows to be
     /// revoked, and a fork across the two is found.
     fn propagate_log_changes(&mut self, context: &mut Context) {
-        let mut members: Vec<_> = self.members_mut().collect();
+        let mut members: Vec<_> = self.members.iter_mut().collect();
         while let Some(index) = members.iter().position(|member| member.replica.has_log_changes()) {
             let source = members.swap_remove(index);
             let changes = source.replica.take_log_changes();
-            source.role.handle_log_changes(context, &source.replica, &changes);
-            source.request_flush();
+            source.handle_log_changes(context, &changes);
             for (&agent, change) in &changes {
                 if replica::has_moved(&context.io.store, agent) {
                     for target in &mut members {
@@ -338,14 +366,24 @@ impl Witness {
         }
     }
 
-    /// The hub's own group comes first.
-    fn members(&self) -> impl Iterator<Item = &Member<dyn Role>> {
-        std::iter::once(&self.own as _).chain(self.cosigned.iter().map(|member| member as _))
+    fn get_member(&self, home: HubId) -> Option<&Member> {
+        self.members.iter().find(|member| member.home() == home)
     }
 
-    fn members_mut(&mut self) -> impl Iterator<Item = &mut Member<dyn Role>> {
-        std::iter::once(&mut self.own as _)
-            .chain(self.cosigned.iter_mut().map(|member| member as _))
+    fn get_member_mut(&mut self, home: HubId) -> Option<&mut Member> {
+        self.members.iter_mut().find(|member| member.home() == home)
+    }
+
+    fn get_proposer(&self, home: HubId) -> Option<&Proposer> {
+        self.get_member(home)?.proposer.as_ref()
+    }
+
+    fn list_proposers(&self) -> impl Iterator<Item = &Proposer> {
+        self.members.iter().flat_map(|member| &member.proposer)
+    }
+
+    fn own_proposer(&self) -> &Proposer {
+        self.members[0].proposer.as_ref().expect("a hub proposes in its own group")
     }
 }
 

@@ -6,8 +6,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
 use zoweave_protocol::wire::federation::RoundReport;
+use zoweave_protocol::wire::group::GroupView;
 use zoweave_protocol::{AgentId, HubId, InvitationId, Notice, OwnerTag, Tip};
 
+use super::member::Member;
+use super::proposer::{Proposer, Role};
 use super::replica::Replica;
 use super::{AgentEntry, Witness, evidence};
 use crate::Context;
@@ -23,7 +26,7 @@ pub enum WitnessStatus {
     Current,
 }
 
-/// What this hub, as a home hub, can say about an agent.
+/// What this hub, as a home hub or an acting primary, can say about an agent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum AgentStatus {
     /// The hub is current, and none of its groups holds the agent.
@@ -51,6 +54,8 @@ pub struct GroupStatus {
     pub agent_count: u64,
     /// The members whose state this process has merged.
     pub merged_members: Vec<HubId>,
+    /// Until this hub has caught up, the hubs from which it has completed no pull.
+    pub awaited_members: Vec<HubId>,
     /// Buckets that differ from a peer's and are still to be merged.
     pub pending_bucket_count: usize,
     /// Events that this process lacked and got through catch-up or reconciliation.
@@ -59,52 +64,82 @@ pub struct GroupStatus {
 
 impl Witness {
     pub fn status(&self) -> WitnessStatus {
-        self.own.role.status()
+        self.own_proposer().status()
     }
 
     /// The number for this process's epochs. It is absent until a round has replicated it.
     pub fn start_number(&self) -> Option<u64> {
-        self.own.role.start_number()
+        self.own_proposer().start_number()
     }
 
-    /// Whether the hub is current, and is not catching up after a change of its cosigners.
+    /// [`Self::is_current_for_group`] for the hub's own group.
     pub fn is_current_for_all(&self) -> bool {
-        self.own.role.is_current_for_all()
+        self.own_proposer().is_current_for_all()
     }
 
-    /// Whether this hub belongs to the group of `home` and has caught up there.
+    /// Whether the hub may start rounds for all agents of `home`.
+    pub fn is_current_for_group(&self, home: HubId) -> bool {
+        self.get_proposer(home).is_some_and(Proposer::is_current_for_all)
+    }
+
+    /// Whether this hub belongs to the group of `home` and has caught up there since its start.
     pub fn is_current_in(&self, home: HubId) -> bool {
-        self.members().any(|member| member.replica.group.home == home && member.is_current())
+        self.get_member(home).is_some_and(Member::is_current)
     }
 
-    /// Counts the entries that wait for a round or are in one.
+    /// As [`Self::is_current_in`], and also since the last change of the cosigners or of its role.
+    #[allow(dead_code, reason = "the components for failover call it")]
+    pub fn has_caught_up(&self, home: HubId) -> bool {
+        self.get_member(home).is_some_and(Member::has_caught_up)
+    }
+
+    /// Whether a notice for `agent` may follow soon: the home hub has reached its cosigners and needs
+    /// one read and one round, or an acting primary is loading its stored notices.
+    pub fn is_catching_up_on(&self, home: HubId, agent: AgentId) -> bool {
+        self.get_proposer(home).is_some_and(|proposer| match &proposer.role {
+            Role::Home(_) => proposer.is_established() && !proposer.is_current_for(agent),
+            Role::Acting(acting) => !acting.has_loaded_notices,
+        })
+    }
+
+    /// Whether `recovery_timeout` has passed since this hub began to withhold notices of `home`.
+    pub fn is_overdue(&self, context: &Context, home: HubId) -> bool {
+        self.get_proposer(home).is_some_and(|proposer| proposer.is_overdue(context))
+    }
+
+    pub fn get_view(&self, home: HubId) -> Option<GroupView> {
+        self.get_member(home)?.replica.view
+    }
+
+    /// Counts the entries that wait for a round or are in one, in all groups.
     pub fn count_proposals(&self) -> usize {
-        self.own.role.count_proposals()
+        self.list_proposers().map(Proposer::count_proposals).sum()
     }
 
     /// The duration of this process's fastest round.
     pub fn min_round_duration(&self) -> Duration {
-        self.own.role.progress.min_duration()
+        self.own_proposer().progress.min_duration()
     }
 
     /// Whether entries wait, and no round has completed for a second longer than the fastest took.
     pub fn is_stalled(&self) -> bool {
-        self.own.role.progress.is_stalled()
+        self.list_proposers().any(|proposer| proposer.progress.is_stalled())
     }
 
     pub fn report_rounds(&self, context: &Context) -> RoundReport {
-        self.own.role.progress.report_rounds(context, &self.own.replica.group)
+        self.own_proposer().progress.report_rounds(context, &self.members[0].replica.group)
     }
 
     /// Lists the hub's own group, and then the others by home hub.
-    pub fn list_groups(&self) -> Vec<GroupStatus> {
-        let mut groups: Vec<_> = self.members().map(|member| member.get_status()).collect();
+    pub fn list_groups(&self, context: &Context) -> Vec<GroupStatus> {
+        let mut groups: Vec<_> =
+            self.members.iter().map(|member| member.get_status(context)).collect();
         groups[1..].sort_by_key(|group| group.home);
         groups
     }
 
     pub fn count_cosigned_groups(&self) -> usize {
-        self.cosigned.len()
+        self.members.len() - 1
     }
 
     /// Returns the home hub of a group that holds `agent`, and the invitation in that group's record.
@@ -115,10 +150,9 @@ impl Witness {
         agent: AgentId,
         home: HubId,
     ) -> Option<(HubId, Option<InvitationId>)> {
-        let named_member = self.members().find(|member| member.replica.group.home == home);
-        named_member.into_iter().chain(self.members()).find_map(|member| {
-            let attachment =
-                member.replica.borrow_entry(&context.io.store, agent)?.record.attachment;
+        let named_member = self.get_member(home);
+        named_member.into_iter().chain(self.members.iter()).find_map(|member| {
+            let attachment = member.replica.borrow_entry(&context.io.store, agent)?.attachment();
             Some((member.replica.group.home, attachment.map(|attachment| attachment.invitation)))
         })
     }
@@ -130,7 +164,8 @@ impl Witness {
 
     /// Whether this hub attaches the agents of `home`.
     pub fn is_primary(&self, home: HubId) -> bool {
-        self.own.replica.group.home == home
+        self.get_member(home)
+            .is_some_and(|member| member.replica.primary() == self.members[0].home())
     }
 
     /// Returns the agent's entry in the group of `home`.
@@ -140,49 +175,66 @@ impl Witness {
         home: HubId,
         agent: AgentId,
     ) -> Option<AgentEntry> {
-        let member = self.members().find(|member| member.replica.group.home == home)?;
-        member.replica.get_entry(&context.io.store, agent)
+        let member = self.get_member(home)?;
+        let entry = member.replica.get_entry(&context.io.store, agent)?;
+        Some(match &member.proposer {
+            Some(Proposer { role: Role::Acting(acting), .. }) => acting.complete_entry(entry),
+            _ => entry,
+        })
     }
 
     pub fn get_hosted_inception(&self, context: &Context, agent: AgentId) -> Option<KeyEvent> {
-        self.own.replica.get_event(&context.io.store, agent, 0)
+        self.members[0].replica.get_event(&context.io.store, agent, 0)
     }
 
-    /// Lists the own group's entries in ascending order, for the agents above `after`.
+    /// Lists the entries of the group of `home` in ascending order, for the agents above `after`.
     pub fn list_hosted_agents(
         &self,
         context: &Context,
+        home: HubId,
         after: Option<AgentId>,
         limit: usize,
     ) -> Vec<AgentEntry> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.own.replica.list_entries(&context.io.store, start, AgentId::MAX, limit).collect()
+        self.get_member(home)
+            .into_iter()
+            .flat_map(|member| {
+                member.replica.list_entries(&context.io.store, start, AgentId::MAX, limit)
+            })
+            .collect()
     }
 
-    pub fn get_agent_status(&self, context: &Context, agent: AgentId) -> AgentStatus {
-        let withheld = match self.own.role.is_overdue() {
+    /// Only the home hub calls an agent unknown, since only it takes part in every creation.
+    pub fn get_agent_status(&self, context: &Context, home: HubId, agent: AgentId) -> AgentStatus {
+        let withheld = match self.is_overdue(context, home) {
             true => AgentStatus::Unverifiable,
             false => AgentStatus::Withheld,
         };
-        let is_current = self.status() == WitnessStatus::Current;
+        let is_home = home == context.hub_id;
+        let is_current = is_home && self.status() == WitnessStatus::Current;
         let Some((replica, entry)) = self.find_agent(context, agent) else {
             return match evidence::has_evidence(&context.io.store, agent) {
                 true => AgentStatus::Duplicitous,
-                false if self.own.role.is_current_for_all() => AgentStatus::Unknown,
+                false if is_current && self.is_current_for_group(home) => AgentStatus::Unknown,
                 false if is_current => AgentStatus::Withheld,
                 false => withheld,
             };
+        };
+        let may_have_notice = || match is_home {
+            true => {
+                (is_current || self.own_proposer().is_current_for(agent))
+                    && replica.group.home == home
+                    && replica.is_valid_login_marker(entry.login_marker)
+            }
+            false => self.get_notice(context, home, agent).is_some(),
         };
         if entry.is_duplicitous {
             AgentStatus::Duplicitous
         } else if entry.key_state.is_retired() {
             AgentStatus::Retired
-        } else if entry.key_state.home_hub != context.hub_id {
+        } else if entry.key_state.home_hub != home {
             AgentStatus::HomedElsewhere(entry.key_state.home_hub)
-        } else if (is_current || self.own.role.is_current_for(agent))
-            && replica.group.home == context.hub_id
-            && replica.is_valid_login_marker(entry.login_marker)
-        {
+        } else if may_have_notice() {
             AgentStatus::Active
         } else {
             withheld
@@ -191,7 +243,8 @@ impl Witness {
 
     /// Returns a notice for the agent's stored tip that recipients accept now, if the hub has one.
     pub fn get_notice(&self, context: &Context, home: HubId, agent: AgentId) -> Option<Notice> {
-        self.own.role.get_notice(context, agent).filter(|_| self.is_primary(home)).cloned()
+        let member = self.get_member(home)?;
+        member.proposer.as_ref()?.get_notice(context, &member.replica, agent)
     }
 
     /// Returns at most `limit` events from sequence number `from` on. At the home hub,
@@ -241,11 +294,11 @@ impl Witness {
         after: Option<AgentId>,
         limit: usize,
     ) -> Vec<AgentId> {
-        self.own.replica.list_registered_agents(&context.io.store, owner_tag, after, limit)
+        self.members[0].replica.list_registered_agents(&context.io.store, owner_tag, after, limit)
     }
 
     fn find_agent(&self, context: &Context, agent: AgentId) -> Option<(&Replica, AgentEntry)> {
-        self.members().find_map(|member| {
+        self.members.iter().find_map(|member| {
             Some((&member.replica, member.replica.get_entry(&context.io.store, agent)?))
         })
     }

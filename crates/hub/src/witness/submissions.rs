@@ -18,7 +18,7 @@ pub struct LogSubmission {
 
 impl Witness {
     /// Verifies and stores events, and returns one outcome per submission: `None` if no group of
-    /// this hub holds the agent. New events of this hub's own agents go into a round.
+    /// this hub holds the agent. New events of the agents that this hub serves go into a round.
     pub fn merge_logs(
         &mut self,
         context: &mut Context,
@@ -27,7 +27,7 @@ impl Witness {
         let mut outcomes = vec![None; submissions.len()];
         // The second pass finds an agent that has moved, or whose events make false claims.
         for is_first_pass in [true, false] {
-            for member in self.members_mut() {
+            for member in &mut self.members {
                 let (home, hub) = (member.replica.group.home, context.hub_id);
                 let (logs, slots): (Vec<_>, Vec<_>) = (submissions.iter().zip(&mut outcomes))
                     .filter(|(log, outcome)| {
@@ -53,7 +53,7 @@ impl Witness {
         let is_current = self.status() == WitnessStatus::Current;
         let events = events.iter().filter(|event| {
             is_current
-                || self.own.role.is_current_for(event.agent())
+                || self.own_proposer().is_current_for(event.agent())
                 || !self.deferred_events.try_insert(event)
         });
         let logs = events.cloned().map(LogSubmission::from).collect();
@@ -67,7 +67,7 @@ impl Witness {
         mut events: Vec<KeyEvent>,
     ) {
         events.retain(|event| {
-            let entry = self.own.replica.borrow_entry(&context.io.store, event.agent());
+            let entry = self.members[0].replica.borrow_entry(&context.io.store, event.agent());
             let fence = event.unverified_statement().map_or(0, |statement| statement.fence);
             entry.is_none_or(|entry| {
                 entry.key_state.tip != event.tip() || entry.key_state.fence < fence

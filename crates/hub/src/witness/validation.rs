@@ -1,48 +1,75 @@
 //! Bounds on what another member's frame may contain.
 
-use zoweave_protocol::Registration;
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
+use zoweave_protocol::record::MAX_ENCRYPTED_NAME_BYTES;
 use zoweave_protocol::wire::group::{
     AgentUpdate, GroupBody, GroupReply, GroupRequest, SignedCounters,
 };
-
-use super::catch_up::AGENTS_PER_FETCH;
-use super::downloads::MAX_LOG_COUNT;
 
 /// Updates and events per frame, each of which can cost a signature check. Each takes over 64 bytes,
 /// so this is twice what fits into a full batch.
 const MAX_ITEM_COUNT: usize = TARGET_BATCH_BYTES / 32;
 
-pub(super) fn is_within_limits(body: &GroupBody) -> bool {
-    let are_valid_updates = |updates: &[AgentUpdate]| {
-        let mut registrations = updates.iter().flat_map(|update| &update.record.registration);
-        let item_count: usize = updates.iter().map(|update| 1 + update.events.len()).sum();
-        item_count <= MAX_ITEM_COUNT && registrations.all(Registration::has_valid_size)
-    };
-    let are_valid_counters =
-        |counters: &[SignedCounters]| counters.len() <= SignedCounters::MAX_COUNT;
+#[derive(Debug, thiserror::Error)]
+#[error("a group frame has {count} {items}, and the limit is {limit}")]
+pub(super) struct LimitExceeded {
+    items: &'static str,
+    count: usize,
+    limit: usize,
+}
+
+pub(super) fn check_limits(body: &GroupBody) -> Result<(), LimitExceeded> {
+    let check_entries = |count| check_count("entries", count, MAX_ROUND_ENTRY_COUNT);
+    let check_counters = |count| check_count("counters", count, SignedCounters::MAX_COUNT);
     match body {
         GroupBody::Request(request) => match request {
             GroupRequest::Propose(proposal) => {
-                proposal.updates.len() <= MAX_ROUND_ENTRY_COUNT
-                    && are_valid_counters(&proposal.counters)
-                    && are_valid_updates(&proposal.updates)
+                check_entries(proposal.updates.len())?;
+                check_counters(proposal.counters.len())?;
+                check_updates(&proposal.updates)
             }
-            GroupRequest::Confirm(entries) => entries.len() <= MAX_ROUND_ENTRY_COUNT,
-            GroupRequest::Fetch(fetch) => fetch.buckets.len() <= AGENTS_PER_FETCH,
-            GroupRequest::ReadLogs(logs) => logs.len() <= MAX_LOG_COUNT,
-            GroupRequest::Compare { .. } => true,
+            GroupRequest::Confirm(entries) | GroupRequest::CheckTips(entries) => {
+                check_entries(entries.len())
+            }
+            GroupRequest::Fetch(fetch) => check_entries(fetch.buckets.len()),
+            GroupRequest::ReadLogs(logs) => check_entries(logs.len()),
+            GroupRequest::Renew(page) => check_entries(page.entries.len()),
+            GroupRequest::StoreNotices { batches, .. } => {
+                check_count("batches", batches.len(), MAX_ITEM_COUNT)?;
+                batches.iter().try_for_each(|batch| check_entries(batch.entries.len()))
+            }
+            GroupRequest::Compare { .. } | GroupRequest::ConfirmRenewal { .. } => Ok(()),
         },
         GroupBody::Reply(reply) => match reply {
-            GroupReply::Cosigned { counters, .. } => are_valid_counters(counters),
-            GroupReply::Summary(summary) => are_valid_counters(&summary.counters),
+            GroupReply::Cosigned { counters, .. }
+            | GroupReply::RenewalCosigned { counters, .. } => check_counters(counters.len()),
+            GroupReply::Summary(summary) => check_counters(summary.counters.len()),
             GroupReply::Corrections(updates)
             | GroupReply::Fetched { updates, .. }
-            | GroupReply::Logs(updates) => are_valid_updates(updates),
-            GroupReply::ClockMismatch { .. } | GroupReply::Confirmed(_) | GroupReply::CaughtUp => {
-                true
-            }
+            | GroupReply::Logs(updates) => check_updates(updates),
+            GroupReply::ClockMismatch { .. }
+            | GroupReply::Confirmed(_)
+            | GroupReply::CaughtUp
+            | GroupReply::Refused { .. }
+            | GroupReply::TipsChecked { .. }
+            | GroupReply::RenewalConfirmed(_) => Ok(()),
         },
     }
+}
+
+fn check_updates(updates: &[AgentUpdate]) -> Result<(), LimitExceeded> {
+    let item_count = updates.iter().map(|update| 1 + update.events.len()).sum();
+    check_count("updates and events", item_count, MAX_ITEM_COUNT)?;
+    updates.iter().flat_map(|update| &update.record.registration).try_for_each(|registration| {
+        check_count(
+            "bytes in a name",
+            registration.encrypted_name.0.len(),
+            MAX_ENCRYPTED_NAME_BYTES,
+        )
+    })
+}
+
+fn check_count(items: &'static str, count: usize, limit: usize) -> Result<(), LimitExceeded> {
+    if count <= limit { Ok(()) } else { Err(LimitExceeded { items, count, limit }) }
 }

@@ -17,7 +17,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::certificate::{Cosignature, RoundCertificate, RoundHeader, RoundSignature};
 pub use self::entry_set::EntrySet;
-pub use self::merkle::MerkleTree;
+pub use self::merkle::{MerkleTree, RenewalTree};
+pub(crate) use self::verifier::verify_cosignatures;
 pub use self::verifier::{
     ExpectedNotice, NoticeError, NoticeVerifier, VerifiedNotice, check_notice_age,
 };
@@ -26,6 +27,8 @@ use crate::{AgentId, Digest, HubId, Timestamp, Tip};
 /// The most entries in one round. An index then fits in a byte and a proof in 8 digests, and the
 /// round's signatures cost under 1 µs per entry.
 pub const MAX_ROUND_ENTRY_COUNT: usize = 256;
+/// The most pages in one renewal, each of the size of a round. They add 16 digests to a proof.
+pub const MAX_RENEWAL_PAGE_COUNT: usize = 1 << 16;
 
 /// An unverified notice. Cloning allocates nothing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +40,25 @@ pub struct Notice {
     /// The sibling digests from the entry's leaf up to the root.
     pub proof: Arc<[Digest]>,
     pub certificate: Arc<RoundCertificate>,
+}
+
+/// The notices of one round, or of one page of a renewal, in about 70 bytes each.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoticeBatch {
+    /// Also lists the entries that the home hub's signature excludes.
+    pub entries: Arc<[(AgentId, Tip)]>,
+    /// The sibling digests from the root of `entries` up to the certificate's.
+    pub root_proof: Arc<[Digest]>,
+    pub certificate: Arc<RoundCertificate>,
+}
+
+impl NoticeBatch {
+    /// Lists the index and the agent of each entry that the home hub has signed.
+    pub fn list_agents(&self) -> impl Iterator<Item = (u8, AgentId)> {
+        ((0..=u8::MAX).zip(self.entries.iter()))
+            .filter(|(index, _)| self.certificate.home_signature.covers(*index))
+            .map(|(index, &(agent, _))| (index, agent))
+    }
 }
 
 impl Notice {

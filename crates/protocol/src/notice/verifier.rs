@@ -6,7 +6,7 @@ use std::time::Duration;
 use humantime::format_duration;
 
 use super::merkle::verify_proof;
-use super::{Notice, RoundCertificate};
+use super::{Cosignature, Notice, RoundCertificate, RoundHeader};
 use crate::collections::Cache;
 use crate::federation::SigningGroup;
 use crate::{AgentId, Federation, HubId, Instant, Settings, Timestamp, Tip};
@@ -86,7 +86,7 @@ impl NoticeVerifier {
     ) -> Result<VerifiedNotice, NoticeError> {
         expected.check_subject(notice)?;
         notice.check_age(settings, now)?;
-        notice.check_group(federation, settings)?;
+        notice.certificate.header.check_group(federation, settings)?;
         let certificate = self.verify_signatures(notice, federation)?;
         Ok(VerifiedNotice(Notice { certificate, ..notice.clone() }))
     }
@@ -98,7 +98,7 @@ impl NoticeVerifier {
         notice: &Notice,
         federation: &Federation,
     ) -> Result<Arc<RoundCertificate>, NoticeError> {
-        let group = find_group(notice, federation)?;
+        let group = find_group(&notice.certificate.header, federation)?;
         check_coverage(notice, group)?;
         if let Some(certificate) = self.certificates.get(&notice.certificate) {
             return Ok(certificate.clone());
@@ -120,21 +120,23 @@ impl Default for NoticeVerifier {
     }
 }
 
-impl Notice {
-    /// Checks that the notice's group was in force at `issued_at`, or within `notice_ttl` before.
+impl RoundHeader {
+    /// Checks that the round's group was in force at `issued_at`, or within `notice_ttl` before.
     pub fn check_group(
         &self,
         federation: &Federation,
         settings: &Settings,
     ) -> Result<(), NoticeError> {
         match find_group(self, federation)?.replaced_at {
-            Some(replaced_at) if self.issued_at() > replaced_at + settings.notice_ttl => {
-                Err(NoticeError::FormerGroup { version: self.federation_version(), replaced_at })
+            Some(replaced_at) if self.issued_at > replaced_at + settings.notice_ttl => {
+                Err(NoticeError::FormerGroup { version: self.federation_version, replaced_at })
             }
             _ => Ok(()),
         }
     }
+}
 
+impl Notice {
     /// Checks that the notice is neither too old nor too far in the future at `now`.
     pub fn check_age(&self, settings: &Settings, now: Timestamp) -> Result<(), NoticeError> {
         check_notice_age(self.issued_at(), settings, now)
@@ -188,10 +190,10 @@ impl std::ops::Deref for VerifiedNotice {
 }
 
 fn find_group<'a>(
-    notice: &Notice,
+    header: &RoundHeader,
     federation: &'a Federation,
 ) -> Result<SigningGroup<'a>, NoticeError> {
-    let (home, version) = (notice.home(), notice.federation_version());
+    let (home, version) = (header.home, header.federation_version);
     let known_version = federation.version();
     if version > known_version {
         return Err(NoticeError::UnknownFederationVersion { version, known_version });
@@ -225,8 +227,16 @@ fn verify_certificate(
     if !header.verify_home_signature(&certificate.home_signature) {
         return Err(NoticeError::InvalidHomeSignature { home: header.home });
     }
+    verify_cosignatures(header, &certificate.cosignatures, group)
+}
+
+pub(crate) fn verify_cosignatures(
+    header: &RoundHeader,
+    cosignatures: &[Cosignature],
+    group: SigningGroup,
+) -> Result<(), NoticeError> {
     let mut previous_index = None;
-    for cosignature in &certificate.cosignatures {
+    for cosignature in cosignatures {
         let cosigner_index = cosignature.cosigner_index;
         let is_valid = previous_index < Some(cosigner_index)
             && (group.cosigners.get(usize::from(cosigner_index))).is_some_and(|cosigner| {

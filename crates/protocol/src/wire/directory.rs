@@ -16,7 +16,7 @@ pub enum DirectoryFrame {
     Updated { tag: u64 },
     /// From anyone. A hub passes its nodes' searches on to `hub`.
     Search { tag: u64, hub: HubId, query: String, limit: u32 },
-    /// `page` is absent if the asker is over its rate limit, or the hub cannot pass the search on.
+    /// `page` is absent if the requester is over its rate limit, or the hub cannot pass the search on.
     Found { tag: u64, page: Option<SearchPage> },
 }
 

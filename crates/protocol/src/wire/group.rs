@@ -2,13 +2,18 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::acting::{ActingAttachment, ViewCertificate};
 use crate::crypto::Verify;
 use crate::key_log::{Evidence, KeyEvent};
-use crate::notice::{EntrySet, RoundSignature};
+use crate::notice::{EntrySet, MerkleTree, NoticeBatch, RoundHeader, RoundSignature};
 use crate::record_proof::RecordProof;
-use crate::{AgentId, AgentRecord, Domain, HubId, Signature, SigningKey, Timestamp, Tip};
+use crate::{
+    AgentId, AgentRecord, Attachment, Digest, Domain, Group, HubId, InvitationId, Signature,
+    SigningKey, Timestamp, Tip,
+};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct GroupFrame {
@@ -29,17 +34,28 @@ pub enum GroupBody {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum GroupRequest {
-    /// From the home hub. Answered by `Cosigned`, possibly several times, or by `ClockMismatch`.
+    /// From the home hub or the acting primary. Answered by `Cosigned`, possibly several times, by
+    /// `ClockMismatch` or by `Refused`.
     Propose(Proposal),
     /// From a cosigner to another: "do you store these tips too?" Answered by `Confirmed`,
     /// possibly several times.
     Confirm(Vec<RoundEntry>),
     /// Answered by `Summary`. `root` is the requester's, and absent if it has unhashed changes.
-    Compare { root: Option<Fingerprint> },
+    /// The requester needs a member that has promised at least `min_promised_number`.
+    Compare { root: Option<Fingerprint>, min_promised_number: u64 },
     /// Answered by `Fetched`.
     Fetch(Fetch),
     /// Asks for each agent's events from a sequence number on. Answered by `Logs`.
     ReadLogs(Vec<(AgentId, u32)>),
+    /// From the acting primary. A current cosigner answers with `TipsChecked`.
+    CheckTips(Vec<RoundEntry>),
+    /// From the home hub. The last page is answered by `RenewalCosigned`, possibly several times.
+    Renew(RenewalPage),
+    /// As `Confirm`, for the renewal with this root. Answered by `RenewalConfirmed`.
+    ConfirmRenewal { root: Digest },
+    /// From the home hub, without an answer. It has replaced every notice from before
+    /// `superseded_before`.
+    StoreNotices { batches: Vec<NoticeBatch>, superseded_before: Timestamp },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -58,7 +74,8 @@ pub enum GroupReply {
     /// The sender holds a longer log, or evidence, for entries of a `Propose` or a `Confirm`.
     Corrections(Vec<AgentUpdate>),
     Summary(Summary),
-    /// Follows a `Summary` with another state once the sender is [`MemberState::CaughtUp`].
+    /// Follows a `Summary` with another state once the sender is [`MemberState::CaughtUp`], and a
+    /// current one with too low a promise once that has risen.
     CaughtUp,
     /// If `next_agent` is present, the reply was full, and the fetch must continue there.
     Fetched {
@@ -66,6 +83,21 @@ pub enum GroupReply {
         next_agent: Option<AgentId>,
     },
     Logs(Vec<AgentUpdate>),
+    /// The proposal's view is below the sender's promise.
+    Refused {
+        promised_number: u64,
+    },
+    /// The sender holds a longer log, or evidence, for the entries with these indexes.
+    TipsChecked {
+        superseded: EntrySet,
+    },
+    /// `signature` is absent if the sender cannot sign any entry.
+    RenewalCosigned {
+        signature: Option<RoundSignature>,
+        counters: Vec<SignedCounters>,
+    },
+    /// The sender durably stores the tips with these indexes, in every page.
+    RenewalConfirmed(EntrySet),
 }
 
 /// A batch whose tips the home hub has not signed. Cosigners sign the Merkle root of those.
@@ -77,6 +109,54 @@ pub struct Proposal {
     pub updates: Arc<[AgentUpdate]>,
     /// Cosigners build the updates' record proofs from these, so the updates carry none.
     pub record_signatures: Vec<Signature>,
+    pub authority: Authority,
+    /// Present until a round has replicated it.
+    pub policy: Option<Arc<SignedPolicy>>,
+}
+
+/// What entitles a member to propose.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Authority {
+    /// The home hub. Outside a view of its own it writes no attachment, and no member refuses it.
+    Home { view_number: Option<u64> },
+    /// A cosigner that has become the primary. The round has no updates, and certifies its view.
+    Candidate { view_number: u64 },
+    /// A cosigner as the primary. Its records have only attachments.
+    Acting(Arc<ViewCertificate>),
+}
+
+/// The member that attaches a group's agents, and the number of the view in which it does.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct GroupView {
+    pub number: u64,
+    pub primary: HubId,
+}
+
+/// Part of the tips of all agents, in strictly ascending order of agent.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RenewalPage {
+    pub issued_at: Timestamp,
+    pub index: u16,
+    pub entries: Arc<[(AgentId, Tip)]>,
+    pub is_last: bool,
+}
+
+/// Which invitations of a hub its group refuses, and what it allows the others.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InvitationPolicy {
+    /// The `start_number` of the process that signed.
+    pub start_number: u64,
+    /// In ascending order.
+    pub revoked: Vec<InvitationId>,
+    /// The encoding of the hub's limits per invitation.
+    pub limits: Bytes,
+}
+
+/// A policy with the home hub's signature.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedPolicy {
+    pub policy: InvitationPolicy,
+    signature: Signature,
 }
 
 /// The replicated state of the group as a whole. Each number merges by maximum.
@@ -112,6 +192,8 @@ pub struct AgentUpdate {
     /// Outside a proposal, `record` and `login_marker` count only if this is valid.
     pub record_proof: Option<Arc<RecordProof>>,
     pub evidence: Option<Evidence>,
+    /// Present while it is later than the attachment of `record`.
+    pub acting_attachment: Option<Arc<ActingAttachment>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -131,6 +213,13 @@ pub struct Bucket(pub u16);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub state: MemberState,
+    /// The sender refuses the rounds of lower views.
+    pub promised_number: u64,
+    /// The view as whose primary the sender has caught up, or 0.
+    pub primary_view_number: u64,
+    pub sent_at: Timestamp,
+    /// Absent if the sender's root equals the requester's.
+    pub policy: Option<Arc<SignedPolicy>>,
     /// Empty if the sender's root equals the requester's.
     pub counters: Vec<SignedCounters>,
     /// The sender's non-empty buckets, or none if its root equals the requester's.
@@ -176,7 +265,55 @@ pub struct AgentSummary {
 impl Proposal {
     /// Returns a proposal that replicates only key logs.
     pub fn new(issued_at: Timestamp, updates: Arc<[AgentUpdate]>) -> Self {
-        Self { issued_at, counters: Vec::new(), updates, record_signatures: Vec::new() }
+        let (counters, record_signatures, policy) = Default::default();
+        let authority = Authority::Home { view_number: None };
+        Self { issued_at, counters, updates, record_signatures, authority, policy }
+    }
+
+    /// Returns what the members of `group` sign for this proposal of `proposer`, and its tree of tips.
+    pub fn build_header(&self, group: &Group, proposer: HubId) -> (RoundHeader, MerkleTree) {
+        let tree =
+            MerkleTree::new(self.updates.iter().map(|update| (update.agent, update.tip)).collect());
+        let (home, federation_version) = (group.home, group.version);
+        let header = match self.authority {
+            Authority::Candidate { view_number } => {
+                GroupView { number: view_number, primary: proposer }
+                    .build_header(home, federation_version)
+            }
+            _ => RoundHeader {
+                home,
+                federation_version,
+                issued_at: self.issued_at,
+                root: tree.root(),
+            },
+        };
+        (header, tree)
+    }
+}
+
+impl Authority {
+    pub fn view_number(&self) -> Option<u64> {
+        match self {
+            Self::Home { view_number } => *view_number,
+            Self::Candidate { view_number } => Some(*view_number),
+            Self::Acting(certificate) => Some(certificate.view.number),
+        }
+    }
+}
+
+impl SignedPolicy {
+    pub fn sign(policy: InvitationPolicy, home_key: &SigningKey) -> Self {
+        Self { signature: home_key.sign(Domain::InvitationPolicy, &policy), policy }
+    }
+
+    #[must_use]
+    pub fn verify(&self, home: HubId) -> bool {
+        home.public_key().verify(Domain::InvitationPolicy, &self.policy, &self.signature)
+    }
+
+    /// Members keep the highest. Within one process of the home hub, `revoked` only grows.
+    pub fn rank(&self) -> (u64, usize, Signature) {
+        (self.policy.start_number, self.policy.revoked.len(), self.signature)
     }
 }
 
@@ -206,7 +343,23 @@ impl AgentUpdate {
             login_marker: 0,
             record_proof: None,
             evidence: None,
+            acting_attachment: None,
         }
+    }
+
+    /// The agent's latest epoch.
+    pub fn attachment(&self) -> Option<Attachment> {
+        self.acting_attachment.as_ref().map(|acting| acting.attachment).or(self.record.attachment)
+    }
+}
+
+impl GroupFrame {
+    /// Whether the frame is part of a transfer that grows with the group, and that nobody waits for.
+    pub fn is_background(&self) -> bool {
+        matches!(
+            self.body,
+            GroupBody::Request(GroupRequest::Renew(_) | GroupRequest::StoreNotices { .. })
+        )
     }
 }
 

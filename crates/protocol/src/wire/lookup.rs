@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::key_log::MergeOutcome;
+use crate::wire::group::GroupView;
 use crate::{AgentId, Evidence, HubId, KeyEvent, Notice, Tip};
 
 /// The most queries in one frame. Such a frame fits the size limit of an unauthenticated link.
@@ -26,17 +27,25 @@ pub enum LookupFrame {
     Show(Vec<Submission>),
     /// Sent once the shown events are durable.
     Shown(Vec<SubmissionResult>),
+    /// From a hub. A member of the group answers with `View`, now and after each change.
+    WatchView {
+        home: HubId,
+    },
+    View {
+        home: HubId,
+        view: GroupView,
+    },
 }
 
 /// Asks for an agent's log and notice.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Query {
-    /// Chosen by the asker, and repeated in the answer.
+    /// Chosen by the requester, and repeated in the answer.
     pub tag: u64,
     pub agent: AgentId,
-    /// The agent's home hub, as far as the asker knows.
+    /// The agent's home hub, as far as the requester knows.
     pub home: HubId,
-    /// The last event that the asker holds. The answer starts after it if the hub's log contains it.
+    /// The last event that the requester holds. The answer starts after it if the hub's log contains it.
     pub known_tip: Option<Tip>,
     pub mode: QueryMode,
 }
@@ -78,13 +87,13 @@ pub enum AnswerStatus {
     Duplicitous(Evidence),
     /// The log ends with a retirement.
     Retired,
-    /// The log names another home hub, which the asker should query.
+    /// The log names another home hub, which the requester should query.
     Referred,
     /// The hub is current and has no log for the agent.
     Unknown,
-    /// The hub that the query names did not answer, or this hub does not forward for the asker.
+    /// The hub that the query names did not answer, or this hub does not forward for the requester.
     Unreachable,
-    /// The asker is over its rate limit.
+    /// The requester is over its rate limit.
     RateLimited,
     /// Answers [`QueryMode::Broadcast`]. A hub that lacks the event answers `Unknown`.
     Received,
@@ -136,6 +145,10 @@ pub enum SubmissionOutcome {
 }
 
 impl Query {
+    pub fn needs_notice(&self) -> bool {
+        matches!(self.mode, QueryMode::Notice | QueryMode::AwaitNotice)
+    }
+
     /// Returns the hub that is to answer.
     pub fn target(&self) -> HubId {
         match self.mode {
@@ -145,10 +158,10 @@ impl Query {
     }
 }
 
-/// What an asker does after it has merged an answer's events into its own log.
+/// What a requester does after it has merged an answer's events into its own log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Continuation {
-    /// The asker has seen the hub's whole log, and can act on the status.
+    /// The requester has seen the hub's whole log, and can act on the status.
     Complete,
     /// Query again with the cursor's `known_tip`.
     QueryAgain,
@@ -156,8 +169,8 @@ pub enum Continuation {
     Invalid,
 }
 
-/// The progress of one asker through one hub's log. It ensures that paging ends whatever the hub
-/// answers: each page advances, and the asker starts over at most once.
+/// The progress of one requester through one hub's log. It ensures that paging ends whatever the hub
+/// answers: each page advances, and the requester starts over at most once.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct PageCursor {
     pub known_tip: Option<Tip>,
@@ -175,7 +188,7 @@ impl PageCursor {
         let last_tip = answer.events.last().map(KeyEvent::tip);
         match outcome {
             MergeOutcome::Fork(_) => return Continuation::Complete,
-            // The hub's log may fork from the asker's anywhere, so compare from the inception.
+            // The hub's log may fork from the requester's anywhere, so compare from the inception.
             MergeOutcome::Gap { .. } if !self.has_restarted => *self = Self::new(None),
             MergeOutcome::Gap { .. } | MergeOutcome::Invalid(_) => return Continuation::Invalid,
             _ if answer.status != AnswerStatus::Truncated => return Continuation::Complete,

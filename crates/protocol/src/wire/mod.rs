@@ -69,6 +69,7 @@ impl Frame {
         match self {
             Self::Relay(RelayFrame::Transfer(_)) | Self::Directory(_) => Lane::Bulk,
             Self::Relay(RelayFrame::BackgroundTransfer(_)) => Lane::Background,
+            Self::Group(frame) if frame.is_background() => Lane::Background,
             _ => Lane::Control,
         }
     }

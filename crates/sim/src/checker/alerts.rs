@@ -15,6 +15,7 @@ impl Check<'_> for AlertCheck {
         let uptime = record.time.duration_since(model.get_host(host).started_at);
         let has_cause = match (alert.kind, alert.agent) {
             (AlertKind::Unverifiable, _) => uptime >= model.settings.recovery_timeout,
+            (AlertKind::ColdStart, _) => model.get_host(host).start_count > 1,
             (kind, Some(agent)) => {
                 model.is_unprotected(agent) || has_cause(model, host, kind, agent)
             }

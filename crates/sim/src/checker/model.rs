@@ -34,6 +34,7 @@ pub(crate) struct Model<'a> {
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct HostModel {
     pub start_index: usize,
+    pub start_count: usize,
     pub restore_index: usize,
     /// The latest backup from which a clone was made.
     cloned_backup_index: usize,
@@ -103,6 +104,7 @@ impl<'a> Model<'a> {
             Observation::Started { host } => {
                 let host = self.hosts.entry(host).or_default();
                 (host.start_index, host.started_at, host.disturbed_at) = (index, time, time);
+                host.start_count += 1;
             }
             Observation::Resumed { host } => {
                 self.hosts.entry(host).or_default().disturbed_at = time

@@ -45,15 +45,17 @@ impl FrameLoss {
                 GroupRequest::Fetch(_) => {
                     [self.stalled_hub, self.lagging_hub].contains(&Some(sender))
                 }
-                GroupRequest::Propose(_) => self.lagging_hub == Some(receiver),
-                GroupRequest::Confirm(_) => {
+                GroupRequest::Propose(_) | GroupRequest::StoreNotices { .. } => {
+                    self.lagging_hub == Some(receiver)
+                }
+                GroupRequest::Confirm(_) | GroupRequest::ConfirmRenewal { .. } => {
                     self.lagging_hub == Some(receiver)
                         && rng.random_bool(self.confirm_loss_probability)
                 }
-                GroupRequest::ReadLogs(_) => {
+                GroupRequest::ReadLogs(_) | GroupRequest::CheckTips(_) => {
                     self.unreadable_hubs.contains(&receiver) && self.lagging_hub != Some(receiver)
                 }
-                GroupRequest::Compare { .. } => false,
+                GroupRequest::Compare { .. } | GroupRequest::Renew(_) => false,
             },
             _ => false,
         }

@@ -133,7 +133,8 @@ fn run_random_changes(seed: u64) {
         [request, reply].into_iter().for_each(|message| simulation.assert_delivered(message));
     }
     let alerts = simulation.history().list_alerts();
-    assert!(alerts.iter().all(|(_, alert)| alert.kind == AlertKind::NoSpareCosigner), "{alerts:?}");
+    let expected_kinds = [AlertKind::NoSpareCosigner, AlertKind::ColdStart];
+    assert!(alerts.iter().all(|(_, alert)| expected_kinds.contains(&alert.kind)), "{alerts:?}");
 }
 
 #[test]

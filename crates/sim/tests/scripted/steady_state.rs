@@ -10,7 +10,8 @@ const SEND_INTERVAL: Duration = Duration::from_secs(2);
 /// Exceeds the longest retention, which is that of outcomes.
 const WARM_UP_TIME: Duration = Duration::from_mins(12);
 
-/// Returns the bytes on the heap and in the store of each process after `duration`.
+/// Returns the bytes on the heap and in the store of each process after `duration`. The store's are the
+/// most in the last minute, since a cosigner's notices come and go with each renewal.
 fn measure_usage(duration: Duration) -> Vec<(Host, [u64; 2])> {
     // Each message then has a new notice.
     let ttl = Some(6 * SEND_INTERVAL);
@@ -20,16 +21,24 @@ fn measure_usage(duration: Duration) -> Vec<(Host, [u64; 2])> {
     let mut simulation = Simulation::start(options);
     let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
     let end_time = simulation.now() + duration;
+    let mut peak_stored_bytes = vec![0; simulation.hosts().count()];
     while simulation.now() < end_time {
         let message = simulation.send_message(&alice, &bob, "hello");
         simulation.assert_delivered(message);
         simulation.run_for(SEND_INTERVAL);
+        if simulation.now() + Duration::from_mins(1) > end_time {
+            for (host, peak) in simulation.hosts().zip(&mut peak_stored_bytes) {
+                let backup = simulation.take_backup(host);
+                let rows = backup.snapshot.rows().iter();
+                *peak = rows
+                    .map(|(key, value)| (key.len() + value.len()) as u64)
+                    .sum::<u64>()
+                    .max(*peak);
+            }
+        }
     }
-    let hosts = simulation.hosts();
-    let measure_host = |host| {
-        let backup = simulation.take_backup(host);
-        let rows = backup.snapshot.rows().iter();
-        let stored_bytes = rows.map(|(key, value)| (key.len() + value.len()) as u64).sum();
+    let hosts = simulation.hosts().zip(peak_stored_bytes);
+    let measure_host = |(host, stored_bytes)| {
         let stop = allocation_counter::measure(|| simulation.stop_host(host, StopKind::PowerLoss));
         (host, [u64::try_from(-stop.bytes_current).unwrap(), stored_bytes])
     };

@@ -11,10 +11,11 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::{AgentId, HubId, Instant};
 
 use crate::Context;
-use crate::witness::downloads::{Downloads, MAX_LOG_COUNT, Purpose};
+use crate::witness::downloads::{Downloads, Purpose};
 use crate::witness::replica::Replica;
 
 /// Anyone can ask for any identifier. This many take about 12 MiB, and the others await the pulls.
@@ -34,12 +35,18 @@ pub(in crate::witness) struct AgentReads {
     requested_counts: BTreeMap<HubId, usize>,
     /// The agents that have reached the read quorum since the last [`Self::take_completed`].
     completed_agents: Vec<AgentId>,
+    /// Whether the reader is a current cosigner, and so counts towards the quorum.
+    is_own_replica_counted: bool,
     pause_end: Instant,
     /// How many of `agents` have extended the pause.
     pausing_agent_count: usize,
 }
 
 impl AgentReads {
+    pub fn new(is_own_replica_counted: bool) -> Self {
+        Self { is_own_replica_counted, ..Self::default() }
+    }
+
     /// Returns whether `agent` is new.
     pub fn add_agent(&mut self, agent: AgentId) -> bool {
         let is_new = self.agents.len() < MAX_AGENT_COUNT && !self.agents.contains_key(&agent);
@@ -60,14 +67,14 @@ impl AgentReads {
 
     /// Whether the group's counters are merged from a read quorum.
     pub fn has_quorum(&self, replica: &Replica) -> bool {
-        self.requested_counts.len() >= compute_quorum(replica)
+        self.requested_counts.len() >= self.compute_quorum(replica)
     }
 
     /// Records that the replica holds all that `cosigner` had for `agent` when it replied.
     pub fn record_merge(&mut self, replica: &Replica, cosigner: HubId, agent: AgentId) {
         let read_quorum = match mutation::is_removed(Rule::AgentReadNeedsQuorum) {
             true => 1,
-            false => compute_quorum(replica),
+            false => self.compute_quorum(replica),
         };
         if let Some(cosigners) = self.agents.get_mut(&agent)
             && !cosigners.contains(&cosigner)
@@ -102,7 +109,7 @@ impl AgentReads {
             while *requested_count < self.agents.len()
                 && downloads.count_requests(cosigner, Purpose::AgentRead) < REQUEST_WINDOW
             {
-                let agents = self.agents[*requested_count..].keys().take(MAX_LOG_COUNT);
+                let agents = self.agents[*requested_count..].keys().take(MAX_ROUND_ENTRY_COUNT);
                 let logs = Vec::from_iter(agents.map(|&agent| {
                     let entry = replica.load_entry(&context.io.store, agent);
                     (agent, entry.map_or(0, |entry| entry.log_length()))
@@ -118,8 +125,9 @@ impl AgentReads {
             }
         }
     }
-}
 
-fn compute_quorum(replica: &Replica) -> usize {
-    replica.group.threshold().max(replica.read_quorum())
+    fn compute_quorum(&self, replica: &Replica) -> usize {
+        replica.group.threshold().max(replica.read_quorum())
+            - usize::from(self.is_own_replica_counted)
+    }
 }

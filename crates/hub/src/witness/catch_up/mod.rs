@@ -8,7 +8,7 @@
 //!
 //! After a change of the group every member catches up again, and only the cosigners keep signing
 //! meanwhile. Once `t` cosigners have caught up, the change is settled: `t` members of the new group
-//! hold every earlier fact.
+//! hold every earlier fact. A member also catches up again when it follows another as the primary.
 
 mod agent_reads;
 mod pull;
@@ -23,14 +23,14 @@ use zoweave_protocol::wire::group::{
     Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
 };
 use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_runtime::scheduling::Cost;
 use zoweave_runtime::{LinkId, Store};
 
 use self::agent_reads::AgentReads;
-pub(super) use self::pull::AGENTS_PER_FETCH;
 use self::pull::{Claims, Pull};
 pub(super) use self::quorum::Quorum;
 use self::quorum::{MergedMembers, find_quorum};
-use super::budget::Budget;
+use super::budget::PULLING;
 use super::downloads::{Downloads, Purpose};
 use super::frames::Requester;
 use super::replica::{Replica, UpdateBatch};
@@ -46,8 +46,14 @@ pub(super) struct CatchUp {
     pulls: BTreeMap<HubId, Pull>,
     pull_count: u32,
     claims: Claims,
-    /// Empty unless this member is a recovering home hub.
+    /// Empty unless this member is catching up, and is the home hub or the primary.
     pub agent_reads: AgentReads,
+    /// A current peer counts only once it has promised this view, and so signs no earlier one's round.
+    min_promised_number: u64,
+    /// The highest promise in any summary.
+    max_promised_number: u64,
+    /// The latest view as whose primary the home hub had caught up, in a complete pull from it.
+    home_view_number: u64,
     /// The links that were told that this member has not caught up. A peer can have several, and
     /// the request on the one that it has abandoned can arrive last.
     subscribers: BTreeMap<LinkId, Requester>,
@@ -63,6 +69,9 @@ impl CatchUp {
             pull_count: 0,
             claims: Claims::new(),
             agent_reads: AgentReads::default(),
+            min_promised_number: 0,
+            max_promised_number: 0,
+            home_view_number: 0,
             subscribers: BTreeMap::new(),
             reconcile_at: draw_reconciliation_time(context),
         }
@@ -72,13 +81,32 @@ impl CatchUp {
         self.merged[&self.member]
     }
 
-    /// Forgets all that was merged under the group's previous version.
-    pub fn handle_group_change(&mut self) {
+    /// Discards all merges, after a change of the group or of its primary.
+    pub fn restart(&mut self, replica: &Replica) {
+        self.min_promised_number = (replica.get_view_number_of(self.member))
+            .filter(|_| !mutation::is_removed(Rule::NewPrimaryReadsAfterPromise))
+            .unwrap_or(0);
         self.merged = [(self.member, self.state().min(MemberState::Transitioning))].into();
         self.pulls.clear();
         self.claims = Claims::new();
-        self.agent_reads = AgentReads::default();
-        self.subscribers.clear();
+        self.agent_reads =
+            AgentReads::new(self.member != replica.group.home && self.state().is_current());
+    }
+
+    /// Has the requesters that could not use this member's summary ask again.
+    pub fn notify_subscribers(&mut self, context: &mut Context) {
+        if self.state().is_current() {
+            for subscriber in std::mem::take(&mut self.subscribers).into_values() {
+                subscriber.send_reply(context, GroupReply::CaughtUp);
+            }
+        }
+    }
+
+    /// Lists the hubs from which a member that has not caught up has completed no pull.
+    pub fn list_awaited_members(&self, context: &Context, replica: &Replica) -> Vec<HubId> {
+        (replica.group.members().chain(self.find_unread_former_cosigner(context, replica)))
+            .filter(|hub| self.state() != MemberState::CaughtUp && !self.merged.contains_key(hub))
+            .collect()
     }
 
     pub fn list_merged_members(&self) -> Vec<HubId> {
@@ -117,17 +145,36 @@ impl CatchUp {
         replica: &Replica,
         requester: Requester,
         root: Option<Fingerprint>,
+        min_promised_number: u64,
     ) {
-        if self.state() != MemberState::CaughtUp {
+        let (state, promised_number) = (self.state(), replica.promised_number);
+        if state != MemberState::CaughtUp || promised_number < min_promised_number {
             self.subscribers.retain(|link, _| context.links.get_role(*link).is_some());
             self.subscribers.insert(requester.link, requester);
         }
-        let is_equal = root.is_some() && root == replica.compute_root();
-        let (counters, buckets) = match is_equal {
+        let is_equal = root.is_some() && root == replica.compute_root(context);
+        let (counters, policy, buckets) = match is_equal {
             true => Default::default(),
-            false => (replica.signed_counters().to_vec(), replica.list_buckets()),
+            false => (
+                replica.signed_counters().to_vec(),
+                context.get_policy(replica.group.home).cloned(),
+                replica.list_buckets(),
+            ),
         };
-        let summary = Summary { state: self.state(), counters, buckets };
+        let primary_view_number = replica
+            .get_view_number_of(self.member)
+            .filter(|_| state == MemberState::CaughtUp)
+            .unwrap_or(0);
+        let sent_at = context.io.now.wall;
+        let summary = Summary {
+            state,
+            promised_number,
+            primary_view_number,
+            sent_at,
+            policy,
+            counters,
+            buckets,
+        };
         requester.send_reply(context, GroupReply::Summary(summary));
     }
 
@@ -140,8 +187,13 @@ impl CatchUp {
         summary: &Summary,
     ) {
         let is_caught_up = self.state() == MemberState::CaughtUp;
-        if is_caught_up && !summary.state.is_current() {
+        self.max_promised_number = self.max_promised_number.max(summary.promised_number);
+        let is_useless = match summary.state.is_current() {
+            true => !is_caught_up && summary.promised_number < self.min_promised_number,
             // A recovering peer is busy, and mostly differs by what it lacks.
+            false => is_caught_up,
+        };
+        if is_useless && self.pulls.get(&peer).is_some_and(|pull| pull.awaits_summary(request_id)) {
             return self.cancel_pull(peer);
         }
         // Rounds are changing a peer's dirty buckets, so the background can leave those for later.
@@ -149,10 +201,10 @@ impl CatchUp {
             .filter(|bucket| !is_caught_up || bucket.fingerprint.is_some())
             .filter(|bucket| !replica.matches_bucket(bucket));
         if let Some(pull) = self.pulls.get_mut(&peer)
-            && pull.handle_summary(context, request_id, summary.state, differing_buckets)
+            && pull.handle_summary(context, request_id, summary, differing_buckets)
             && summary.state.is_current()
             && replica.group.cosigners.contains(&peer)
-            && (self.member, self.state()) == (replica.group.home, MemberState::Recovering)
+            && !is_caught_up
         {
             self.agent_reads.add_cosigner(peer);
         }
@@ -163,13 +215,12 @@ impl CatchUp {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
-        budget: &mut Budget,
         peer: HubId,
         request_id: u64,
         next_agent: Option<AgentId>,
     ) {
         if let Some(pull) = self.pulls.get_mut(&peer) {
-            pull.handle_fetched(context, replica, &mut self.claims, budget, request_id, next_agent);
+            pull.handle_fetched(context, replica, &mut self.claims, request_id, next_agent);
         }
     }
 
@@ -184,13 +235,12 @@ impl CatchUp {
         context: &mut Context,
         replica: &mut Replica,
         downloads: &Downloads,
-        budget: &mut Budget,
     ) {
         let mut has_sent = true;
         while std::mem::take(&mut has_sent) {
             for (&peer, pull) in &mut self.pulls {
                 has_sent |= pull.has_window(downloads.count_requests(peer, Purpose::Pull))
-                    && pull.send_next_fetch(context, replica, &mut self.claims, budget);
+                    && pull.send_next_fetch(context, replica, &mut self.claims);
             }
         }
     }
@@ -208,6 +258,9 @@ impl CatchUp {
         self.pulls.retain(|&peer, pull| {
             let has_downloads = downloads.count_requests(peer, Purpose::Pull) > 0;
             let Some(state) = pull.get_result().filter(|_| !has_downloads) else { return true };
+            if peer == replica.group.home {
+                self.home_view_number = self.home_view_number.max(pull.primary_view_number);
+            }
             let merged_state = self.merged.entry(peer).or_insert(state);
             *merged_state = state.max(*merged_state);
             false
@@ -229,7 +282,15 @@ impl CatchUp {
         if self.state() == MemberState::CaughtUp {
             return None;
         }
-        let quorum = find_quorum(&replica.group, replica.read_quorum(), self.member, &self.merged)?;
+        let may_be_deposed =
+            self.max_promised_number.max(replica.promised_number) > self.home_view_number;
+        let quorum = find_quorum(
+            &replica.group,
+            replica.read_quorum(),
+            self.member,
+            &self.merged,
+            may_be_deposed,
+        )?;
         if quorum == Quorum::ColdStart
             && self.find_unread_former_cosigner(context, replica).is_some()
         {
@@ -237,9 +298,7 @@ impl CatchUp {
         }
         self.merged.insert(self.member, MemberState::CaughtUp);
         self.agent_reads = AgentReads::default();
-        for subscriber in std::mem::take(&mut self.subscribers).into_values() {
-            subscriber.send_reply(context, GroupReply::CaughtUp);
-        }
+        self.notify_subscribers(context);
         Some(quorum)
     }
 
@@ -292,23 +351,21 @@ impl CatchUp {
 
     fn start_pull(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
         self.pull_count = self.pull_count.wrapping_add(1);
-        self.pulls
-            .extend(Pull::start(context, replica, peer, self.pull_count).map(|pull| (peer, pull)));
+        self.pulls.extend(
+            Pull::start(context, replica, peer, self.pull_count, self.min_promised_number)
+                .map(|pull| (peer, pull)),
+        );
     }
 }
 
 /// Returns the entries in the range of `fetch` that the requester does not know.
-pub(super) fn serve_fetch(
-    store: &Store,
-    replica: &Replica,
-    budget: &mut Budget,
-    fetch: &Fetch,
-) -> GroupReply {
+pub(super) fn serve_fetch(context: &mut Context, replica: &Replica, fetch: &Fetch) -> GroupReply {
+    let (store, budget) = (&context.io.store, &mut context.io.budget);
     let mut batch = UpdateBatch::new(store, replica);
     let mut next_agent = None;
     'buckets: for &bucket in &fetch.buckets {
         let entries = replica.list_bucket_entries(store, bucket);
-        budget.charge_rows(entries.len());
+        budget.charge(PULLING, Cost::of_rows(1 + entries.len()));
         for entry in entries.iter().filter(|entry| entry.key_state.agent >= fetch.first_agent) {
             let agent = entry.key_state.agent;
             if batch.is_full() {
@@ -325,7 +382,7 @@ pub(super) fn serve_fetch(
             }
         }
     }
-    budget.charge_rows(batch.count_events());
+    budget.charge(PULLING, Cost::of_rows(batch.len() + batch.count_events()));
     GroupReply::Fetched { updates: batch.into_proved_updates(), next_agent }
 }
 

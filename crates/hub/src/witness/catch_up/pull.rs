@@ -8,17 +8,18 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use zoweave_protocol::wire::group::{Bucket, BucketSummary, Fetch, GroupRequest, MemberState};
+use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
+use zoweave_protocol::wire::group::{
+    Bucket, BucketSummary, Fetch, GroupRequest, MemberState, Summary,
+};
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::Timers;
 
 use crate::Context;
-use crate::witness::budget::Budget;
+use crate::witness::budget::PULLING;
 use crate::witness::frames::{REQUEST_TIMEOUT, send_request};
 use crate::witness::replica::Replica;
 
-/// With one new event each, this many agents fit into one reply.
-pub(in crate::witness) const AGENTS_PER_FETCH: usize = 256;
 /// The outstanding requests per peer. Five peers then deliver 20,000 agents per round trip.
 const REQUEST_WINDOW: usize = 16;
 /// A claim lasts for this long plus three round trips, after which a paused peer delays no other.
@@ -36,6 +37,8 @@ pub(super) struct Pull {
     claim_duration: Duration,
     /// Absent until the peer's summary arrives.
     result: Option<MemberState>,
+    /// From the peer's summary.
+    pub primary_view_number: u64,
     /// The peer's buckets that have neither been requested nor found equal.
     pending_buckets: BTreeMap<Bucket, BucketSummary>,
     /// The buckets of each outstanding fetch.
@@ -49,15 +52,18 @@ impl Pull {
         replica: &Replica,
         peer: HubId,
         number: u32,
+        min_promised_number: u64,
     ) -> Option<Self> {
         let last_request_id = u64::from(number) << 32;
-        let request = GroupRequest::Compare { root: replica.compute_root() };
+        let request =
+            GroupRequest::Compare { root: replica.compute_root(context), min_promised_number };
         send_request(context, &replica.group, peer, last_request_id, request).then(|| Self {
             peer,
             last_request_id,
             progress_at: context.io.now.monotonic,
             claim_duration: MIN_CLAIM_DURATION,
             result: None,
+            primary_view_number: 0,
             pending_buckets: BTreeMap::new(),
             fetches: BTreeMap::new(),
         })
@@ -81,20 +87,25 @@ impl Pull {
         self.fetches.len() + download_count < REQUEST_WINDOW
     }
 
+    pub fn awaits_summary(&self, request_id: u64) -> bool {
+        self.result.is_none() && request_id == self.last_request_id
+    }
+
     /// Returns whether the summary answers this pull's request.
     pub fn handle_summary<'a>(
         &mut self,
         context: &Context,
         request_id: u64,
-        state: MemberState,
+        summary: &Summary,
         differing_buckets: impl Iterator<Item = &'a BucketSummary>,
     ) -> bool {
-        if self.result.is_some() || request_id != self.last_request_id {
+        if !self.awaits_summary(request_id) {
             return false;
         }
         let now = context.io.now.monotonic;
         self.claim_duration += 3 * now.duration_since(self.progress_at);
-        self.result = Some(state);
+        (self.result, self.primary_view_number) =
+            (Some(summary.state), summary.primary_view_number);
         self.pending_buckets = differing_buckets
             .take(Bucket::COUNT)
             .map(|summary| (summary.bucket, *summary))
@@ -108,13 +119,12 @@ impl Pull {
         context: &mut Context,
         replica: &mut Replica,
         claims: &mut Claims,
-        budget: &mut Budget,
     ) -> bool {
         let mut fetch = Fetch { buckets: Vec::new(), first_agent: AgentId::MIN, known: Vec::new() };
         let mut agent_count = 0;
         let mut start = Bound::Unbounded;
-        while agent_count < AGENTS_PER_FETCH
-            && !budget.is_exhausted()
+        while agent_count < MAX_ROUND_ENTRY_COUNT
+            && !context.io.budget.is_exhausted(PULLING)
             && let Some((&bucket, &summary)) =
                 (self.pending_buckets.range((start, Bound::Unbounded)))
                     .find(|(bucket, _)| !claims.contains(bucket))
@@ -124,7 +134,7 @@ impl Pull {
             if replica.matches_bucket(&summary) {
                 continue;
             }
-            let known = replica.summarize_bucket(&mut context.io.store, budget, bucket);
+            let known = replica.summarize_bucket(context, bucket);
             if !replica.matches_bucket(&summary) {
                 agent_count += known.len().max(summary.agent_count as usize).max(1);
                 fetch.buckets.push(bucket);
@@ -143,7 +153,6 @@ impl Pull {
         context: &mut Context,
         replica: &mut Replica,
         claims: &mut Claims,
-        budget: &mut Budget,
         request_id: u64,
         next_agent: Option<AgentId>,
     ) {
@@ -155,7 +164,7 @@ impl Pull {
         if let Some(first_agent) = next_agent {
             buckets.retain(|bucket| *bucket >= Bucket::from_agent(first_agent));
             let known = (buckets.iter())
-                .flat_map(|&bucket| replica.summarize_bucket(&mut context.io.store, budget, bucket))
+                .flat_map(|&bucket| replica.summarize_bucket(context, bucket))
                 .filter(|known| known.agent >= first_agent)
                 .collect();
             self.send_fetch(context, replica, claims, Fetch { buckets, first_agent, known });

@@ -1,7 +1,8 @@
 //! Which merges make a member current.
 //!
-//! Every witnessed fact is stored by the home hub and `t` of the `m` cosigners, and a current member
-//! has lost nothing that it signed. Any `r = m - t + 1` cosigners include one of those `t`.
+//! Every witnessed fact is stored by `t` of the `m` cosigners, and a current member has lost nothing
+//! that it signed. Any `r = m - t + 1` cosigners include one of those `t`. The home hub stores the
+//! fact too, unless another member was the primary.
 //!
 //! The home hub also hears from `t` cosigners, as its first round must anyway. If `m` is even, two of
 //! those store each fact, so a dishonest one cannot hide it.
@@ -24,11 +25,14 @@ pub(in crate::witness) enum Quorum {
     ColdStart,
 }
 
+/// `may_be_deposed` says that a member has promised a view above the one in which the home hub, as
+/// its primary, has caught up.
 pub(super) fn find_quorum(
     group: &Group,
     read_quorum: usize,
     member: HubId,
     merged: &MergedMembers,
+    may_be_deposed: bool,
 ) -> Option<Quorum> {
     let is_current = |hub| merged.get(hub).is_some_and(|state| state.is_current());
     let other_cosigners = || group.cosigners.iter().filter(|cosigner| **cosigner != member);
@@ -49,9 +53,13 @@ pub(super) fn find_quorum(
         // again. A removed hub has no cosigners.
         (true, true) => group.cosigners.is_empty().then_some(Quorum::Complete),
         (true, false) => (merged_count == group.cosigners.len()).then_some(Quorum::ColdStart),
-        // The other cosigners keep a dishonest home hub from hiding an event from this one.
+        // The other cosigners keep a dishonest home hub from hiding an event from this one, and
+        // unless `t` were restored, one of them knows of any later view.
         (false, true) => {
-            (merged_count >= read_quorum.min(other_cosigners().count())).then_some(Quorum::Complete)
+            let needs_all =
+                may_be_deposed && !mutation::is_removed(Rule::DeposedHomeHubClearsNoCosigner);
+            let quorum = if needs_all { usize::MAX } else { read_quorum.max(group.threshold()) };
+            (merged_count >= quorum.min(other_cosigners().count())).then_some(Quorum::Complete)
         }
         (false, false) => None,
     }
@@ -64,7 +72,7 @@ mod tests {
 
     /// Each character is a member, the home hub first. The member itself is `*` if recovering and
     /// `T` if transitioning. A peer is `C` if merged while current, `r` if merged while recovering,
-    /// and `-` if not merged.
+    /// and `-` if not merged. `D` is a current home hub that may be deposed.
     fn find_quorum_for(states: &str) -> Option<Quorum> {
         let members = || (0..).map(|index| HubId([index; 32])).zip(states.chars());
         let cosigners = members().skip(1).map(|(hub, _)| hub).collect();
@@ -74,10 +82,10 @@ mod tests {
         let merged = members().filter_map(|(hub, state)| match state {
             '*' | 'r' => Some((hub, MemberState::Recovering)),
             'T' => Some((hub, MemberState::Transitioning)),
-            'C' => Some((hub, MemberState::CaughtUp)),
+            'C' | 'D' => Some((hub, MemberState::CaughtUp)),
             _ => None,
         });
-        find_quorum(&group, group.read_quorum(), member, &merged.collect())
+        find_quorum(&group, group.read_quorum(), member, &merged.collect(), states.contains('D'))
     }
 
     #[test]
@@ -91,6 +99,9 @@ mod tests {
             ("r*CCrr", None),
             ("C*rrr-", Some(Complete)),
             ("C*CC--", None),
+            ("D*rrr-", None),
+            ("D*rrrr", Some(Complete)),
+            ("C*Cr-", None),
             ("-TCC--", Some(Complete)),
             ("CTC---", None),
             ("TCCrrr", None),

@@ -8,25 +8,29 @@
 //!    tip too. Otherwise a dishonest home hub could collect signatures one at a time, from
 //!    cosigners that lose the event again, so that `t` of them never store it at once.
 //! 4. The round's `issued_at` is within `max_clock_skew` of its clock.
+//! 5. It has promised no view above the round's.
 //!
 //! It signs the entries that are ready and excludes the others, and signs again when more are
 //! ready. So an entry that is contested, or whose log is still in transit, delays no other.
 
+mod renewal;
 mod tip_check;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use zoweave_protocol::collections::Cache;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::notice::{EntrySet, MerkleTree, RoundHeader};
-use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest, Proposal, RoundEntry};
+use zoweave_protocol::notice::{EntrySet, RoundHeader};
+use zoweave_protocol::wire::group::{
+    Authority, GroupBody, GroupReply, GroupRequest, Proposal, RoundEntry,
+};
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
+use zoweave_runtime::scheduling::Cost;
 
+use self::renewal::RenewalCosigner;
 use self::tip_check::TipCheck;
-use super::budget::Budget;
-use super::catch_up::Quorum;
+use super::budget::COSIGNING;
 use super::frames::{InboundFrame, Requester, send_request};
-use super::member::Role;
 use super::replica::{LogChanges, Replica};
 use crate::Context;
 
@@ -46,10 +50,14 @@ pub(super) struct Cosigner {
     waiting_requests: VecDeque<TipCheck>,
     /// The sequence number of each agent's latest tip that meets condition 3.
     confirmed_tips: Cache<AgentId, u32>,
+    renewal: RenewalCosigner,
+    /// Each member's request to certify a view that this hub has not installed yet.
+    candidates: BTreeMap<HubId, (Requester, RoundHeader, u64)>,
 }
 
 struct PendingRound {
     header: RoundHeader,
+    view_number: Option<u64>,
     check: TipCheck,
     /// Present if a log was missing. It can arrive from another source, without the record.
     unmerged_proposal: Option<Proposal>,
@@ -70,32 +78,29 @@ impl Default for Cosigner {
             rounds: BTreeMap::new(),
             waiting_requests: VecDeque::new(),
             confirmed_tips: Cache::new(CONFIRMED_TIP_CACHE_CAPACITY),
+            renewal: RenewalCosigner::default(),
+            candidates: BTreeMap::new(),
         }
     }
 }
 
-impl Role for Cosigner {
-    fn handle_caught_up(&mut self, _: &mut Context, _: &mut Replica, _: Quorum) {
+impl Cosigner {
+    pub fn handle_caught_up(&mut self) {
         self.is_current = true;
     }
 
-    fn handle_frame(
+    /// The updates in the frame are merged already.
+    pub fn handle_frame(
         &mut self,
         context: &mut Context,
-        replica: &mut Replica,
+        replica: &Replica,
         inbound: InboundFrame,
     ) {
         let requester = inbound.requester();
         let is_from_cosigner = inbound.peer != replica.group.home;
         match inbound.frame.body {
             GroupBody::Request(GroupRequest::Propose(proposal)) => {
-                self.add_round(
-                    context,
-                    replica,
-                    requester,
-                    inbound.frame.federation_version,
-                    &proposal,
-                );
+                self.add_round(context, replica, inbound.peer, requester, &proposal);
             }
             GroupBody::Request(GroupRequest::Confirm(entries)) if is_from_cosigner => {
                 let check = TipCheck::new(context, replica, requester, entries);
@@ -114,11 +119,25 @@ impl Role for Cosigner {
                     round.has_progress = true;
                 }
             }
+            GroupBody::Request(GroupRequest::CheckTips(entries)) if self.is_current => {
+                let superseded = TipCheck::new(context, replica, requester, entries)
+                    .find_superseded(context, replica);
+                requester.send_reply(context, GroupReply::TipsChecked { superseded });
+            }
+            GroupBody::Request(GroupRequest::Renew(page)) => {
+                self.renewal.add_page(context, replica, requester, page, self.is_current);
+            }
+            GroupBody::Request(GroupRequest::ConfirmRenewal { root }) => {
+                self.renewal.add_request(inbound.peer, requester, root);
+            }
+            GroupBody::Reply(GroupReply::RenewalConfirmed(stored)) if is_from_cosigner => {
+                self.renewal.add_confirmation(inbound.peer, inbound.frame.request_id, stored);
+            }
             _ => {}
         }
     }
 
-    fn handle_connect(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
+    pub fn handle_connect(&mut self, context: &mut Context, replica: &Replica, peer: HubId) {
         if peer != replica.group.home {
             for (&round_id, round) in &self.rounds {
                 let unconfirmed = round.requested.difference(round.confirmed);
@@ -127,16 +146,17 @@ impl Role for Cosigner {
         }
     }
 
-    fn handle_group_change(&mut self, _: &Context) {
+    pub fn handle_group_change(&mut self) {
         *self = Self { is_current: self.is_current, ..Self::default() };
     }
 
-    fn handle_log_changes(
+    pub fn handle_log_changes(
         &mut self,
         context: &mut Context,
         replica: &Replica,
         changes: &LogChanges,
     ) {
+        self.renewal.handle_log_changes(changes);
         for round in self.rounds.values_mut() {
             round.has_progress |= round.check.handle_log_changes(context, replica, changes);
         }
@@ -148,7 +168,10 @@ impl Role for Cosigner {
         });
     }
 
-    fn flush(&mut self, context: &mut Context, replica: &mut Replica, budget: &mut Budget) {
+    /// Makes all signatures. It runs after [`Self::handle_log_changes`] has reported every change.
+    pub fn flush(&mut self, context: &mut Context, replica: &mut Replica) {
+        self.renewal.flush(context, replica, self.is_current);
+        self.certify_view(context, replica);
         let now = context.io.now.monotonic;
         while self.waiting_requests.pop_front_if(|check| check.deadline <= now).is_some() {}
         self.rounds.retain(|&round_id, round| {
@@ -156,7 +179,10 @@ impl Role for Cosigner {
                 let has_more =
                     round.update_confirmed(context, replica, round_id, &mut self.confirmed_tips);
                 if has_more || round.check.entries.is_empty() {
-                    budget.charge_rows(round.check.entries.len());
+                    context.io.budget.charge(
+                        COSIGNING,
+                        Cost::of_signatures(1) + Cost::of_rows(round.check.entries.len()),
+                    );
                     return round.sign_confirmed(context, replica) && !round.is_finished();
                 }
                 return !round.is_finished();
@@ -165,7 +191,7 @@ impl Role for Cosigner {
         });
     }
 
-    fn next_timeout(&self) -> Option<Instant> {
+    pub fn next_timeout(&self) -> Option<Instant> {
         let oldest_round = self.rounds.values().next().map(|round| &round.check);
         oldest_round
             .into_iter()
@@ -173,26 +199,38 @@ impl Role for Cosigner {
             .map(|check| check.deadline)
             .min()
     }
-}
 
-impl Cosigner {
+    /// Signs the installed view, if its primary has asked for that.
+    fn certify_view(&mut self, context: &mut Context, replica: &Replica) {
+        let is_installed = |hub: &HubId, &mut (.., number): &mut (_, _, u64)| {
+            replica.get_view_number_of(*hub) == Some(number)
+        };
+        for (_, (requester, header, _)) in self.candidates.extract_if(.., is_installed) {
+            let signature = header.sign_as_cosigner(&context.config.key, EntrySet::default());
+            requester.send_reply(context, GroupReply::Cosigned { signature, counters: Vec::new() });
+        }
+    }
+
     fn add_round(
         &mut self,
         context: &mut Context,
         replica: &Replica,
+        proposer: HubId,
         requester: Requester,
-        federation_version: u32,
-        proposal @ Proposal { issued_at, updates, .. }: &Proposal,
+        proposal: &Proposal,
     ) {
-        let tree =
-            MerkleTree::new(updates.iter().map(|update| (update.agent, update.tip)).collect());
+        let (header, tree) = proposal.build_header(&replica.group, proposer);
+        if let Authority::Candidate { view_number } = proposal.authority {
+            self.candidates.insert(proposer, (requester, header, view_number));
+            return;
+        }
         let entries = (tree.entries().iter().zip(0..=u8::MAX))
             .map(|(&(agent, tip), index)| RoundEntry { index, agent, tip })
             .collect();
-        let (home, root) = (replica.group.home, tree.root());
         let check = TipCheck::new(context, replica, requester, entries);
         let round = PendingRound {
-            header: RoundHeader { home, federation_version, issued_at: *issued_at, root },
+            header,
+            view_number: proposal.authority.view_number(),
             unmerged_proposal: check.has_missing_tips().then(|| proposal.clone()),
             check,
             requested: EntrySet::default(),
@@ -218,10 +256,7 @@ impl PendingRound {
         round_id: u64,
         confirmed_tips: &mut Cache<AgentId, u32>,
     ) -> bool {
-        let required_count = match mutation::is_removed(Rule::CosignerConfirmsReplication) {
-            true => 0,
-            false => replica.group.threshold() - 1,
-        };
+        let required_count = count_required_confirmations(replica);
         let previously_confirmed = self.confirmed;
         for index in self.check.latest.difference(self.confirmed).iter() {
             let RoundEntry { agent, tip, .. } = self.check.entries[usize::from(index)];
@@ -258,15 +293,22 @@ impl PendingRound {
     }
 
     /// Signs the confirmed entries whose tips are still the latest. Returns false if the clock
-    /// forbids signing this round.
+    /// or a promise forbids signing this round.
     fn sign_confirmed(&mut self, context: &mut Context, replica: &mut Replica) -> bool {
         let (now, requester) = (context.io.now.wall, self.check.requester);
+        if replica.refuses_view(self.view_number) {
+            requester.send_reply(
+                context,
+                GroupReply::Refused { promised_number: replica.promised_number },
+            );
+            return false;
+        }
         if now.abs_diff(self.header.issued_at) > context.config.settings.max_clock_skew {
             requester.send_reply(context, GroupReply::ClockMismatch { cosigner_time: now });
             return false;
         }
         if let Some(proposal) = &self.unmerged_proposal {
-            replica.merge_proposed_records(&mut context.io.store, proposal);
+            replica.merge_proposed_records(context, &proposal.updates, &proposal.record_signatures);
         }
         self.check.check_entries(context, replica, self.confirmed);
         let all = EntrySet::with_first(self.check.entries.len());
@@ -279,5 +321,12 @@ impl PendingRound {
 
     fn is_finished(&self) -> bool {
         !self.check.has_missing_tips() && self.check.latest.difference(self.confirmed).is_empty()
+    }
+}
+
+fn count_required_confirmations(replica: &Replica) -> usize {
+    match mutation::is_removed(Rule::CosignerConfirmsReplication) {
+        true => 0,
+        false => replica.group.threshold() - 1,
     }
 }

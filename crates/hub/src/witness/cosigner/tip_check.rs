@@ -84,6 +84,17 @@ impl TipCheck {
         }
     }
 
+    /// Returns the entries for which the replica has evidence, or another tip that is not shorter.
+    pub fn find_superseded(&self, context: &Context, replica: &Replica) -> EntrySet {
+        let is_superseded = |&&RoundEntry { index, agent, tip }: &&RoundEntry| {
+            !self.latest.contains(index)
+                && replica.borrow_entry(&context.io.store, agent).is_some_and(|entry| {
+                    entry.is_duplicitous || entry.log_length() > tip.sequence_number
+                })
+        };
+        self.entries.iter().filter(is_superseded).map(|entry| entry.index).collect()
+    }
+
     pub fn send_confirmation(&self, context: &mut Context) {
         if !self.stored.is_empty() {
             self.requester.send_reply(context, GroupReply::Confirmed(self.stored));

@@ -10,13 +10,15 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use serde::Serialize;
+use zoweave_protocol::acting::ActingVerifier;
 use zoweave_protocol::record_proof::RecordVerifier;
 use zoweave_protocol::wire::group::{AgentSummary, Bucket, BucketSummary, Fingerprint};
 use zoweave_protocol::{AgentId, Digest, Instant, codec};
+use zoweave_runtime::scheduling::Cost;
 use zoweave_runtime::{Store, Table};
 
 use super::{AgentEntry, EntryCache, GroupNumber, Replica};
-use crate::witness::budget::Budget;
+use crate::witness::budget::{PULLING, SCANNING};
 use crate::{Context, table_ids};
 
 const BUCKETS: Table<(GroupNumber, u16), BucketSummary> = Table::new(table_ids::BUCKETS);
@@ -50,12 +52,12 @@ impl Replica {
         self.buckets.summaries.values().copied().collect()
     }
 
-    /// Returns the fingerprint of all entries and signed counters, or `None` while a bucket is dirty.
-    pub fn compute_root(&self) -> Option<Fingerprint> {
-        self.buckets
-            .dirty
-            .is_empty()
-            .then(|| compute_fingerprint(&(self.list_buckets(), self.signed_counters())))
+    /// Returns the fingerprint of the whole replica, or `None` while a bucket is dirty.
+    pub fn compute_root(&self, context: &Context) -> Option<Fingerprint> {
+        let policy_rank = context.get_policy(self.group.home).map(|signed| signed.rank());
+        self.buckets.dirty.is_empty().then(|| {
+            compute_fingerprint(&(self.list_buckets(), self.signed_counters(), policy_rank))
+        })
     }
 
     /// Whether this replica's bucket is known to have the same entries as a peer's.
@@ -75,16 +77,11 @@ impl Replica {
 
     /// Summarizes the entries of `bucket` for a pull, which goes on to merge into them, and brings its
     /// fingerprint up to date.
-    pub fn summarize_bucket(
-        &mut self,
-        store: &mut Store,
-        budget: &mut Budget,
-        bucket: Bucket,
-    ) -> Vec<AgentSummary> {
-        budget.charge_rows(1);
+    pub fn summarize_bucket(&mut self, context: &mut Context, bucket: Bucket) -> Vec<AgentSummary> {
+        let store = &mut context.io.store;
         if !self.cache.summaries.contains_key(&bucket) {
             let entries = self.list_bucket_entries(store, bucket);
-            budget.charge_rows(entries.len());
+            context.io.budget.charge(PULLING, Cost::of_rows(1 + entries.len()));
             self.cache.put_bucket(bucket, &entries);
         }
         let agents = self.cache.summaries[&bucket].clone();
@@ -106,14 +103,15 @@ impl Replica {
     /// Continues one ascending pass over the dirty buckets. A bucket that changes behind the cursor
     /// waits for the next pass, so continuous writes cannot keep a pass running. Returns whether
     /// the pass is complete.
-    pub fn rehash_buckets(&mut self, store: &mut Store, budget: &mut Budget) -> bool {
+    pub fn rehash_buckets(&mut self, context: &mut Context) -> bool {
+        let (store, budget) = (&mut context.io.store, &mut context.io.budget);
         while let Some(&bucket) = self.buckets.dirty.range(self.buckets.rehash_cursor..).next() {
             self.buckets.rehash_cursor = bucket;
-            if budget.is_exhausted() {
+            if budget.is_exhausted(SCANNING) {
                 return false;
             }
             let entries = self.list_bucket_entries(store, bucket);
-            budget.charge_rows(1 + entries.len());
+            budget.charge(SCANNING, Cost::of_rows(1 + entries.len()));
             let agents = Vec::from_iter(entries.iter().map(AgentEntry::summarize));
             self.update_fingerprint(store, bucket, &agents);
         }
@@ -125,14 +123,15 @@ impl Replica {
         self.buckets.rehash_at = Some(now + REHASH_DELAY);
     }
 
-    pub fn rehash_if_due(&mut self, context: &mut Context, budget: &mut Budget) {
+    pub fn rehash_if_due(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
         if self.buckets.rehash_at.is_some_and(|rehash_at| rehash_at <= now)
-            && self.rehash_buckets(&mut context.io.store, budget)
+            && self.rehash_buckets(context)
         {
             self.buckets.rehash_at = None;
             self.cache = EntryCache::default();
             self.record_verifier = RecordVerifier::new(self.group.home);
+            self.acting_verifier = ActingVerifier::new(self.group.home);
         }
         if !self.buckets.dirty.is_empty() || !self.cache.is_empty() {
             self.buckets.rehash_at.get_or_insert(now + REHASH_DELAY);
@@ -165,7 +164,10 @@ impl AgentEntry {
         let (agent, tip) = (self.key_state.agent, self.key_state.tip);
         // Members that hold evidence agree, whichever branch each of them stores.
         let state = (!self.is_duplicitous).then_some((tip, &self.record, self.login_marker));
-        let fingerprint = compute_fingerprint(&(agent, state));
+        let fingerprint = match self.acting_attachment.as_ref().filter(|_| state.is_some()) {
+            Some(acting) => compute_fingerprint(&(agent, state, acting.attachment)),
+            None => compute_fingerprint(&(agent, state)),
+        };
         AgentSummary { agent, sequence_number: tip.sequence_number, fingerprint }
     }
 }

@@ -6,7 +6,7 @@ use zoweave_protocol::key_log::{self, Evidence, KeyEvent, Merge, MergeOutcome};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::RecordProofs;
 use zoweave_protocol::wire::group::AgentUpdate;
-use zoweave_protocol::{AgentId, AgentRecord, Tip, codec};
+use zoweave_protocol::{AgentId, AgentRecord, Attachment, Tip, codec};
 use zoweave_runtime::Store;
 
 use super::{AgentEntry, LogChange, MOVED_AGENTS, Replica, UpdateBatch};
@@ -57,7 +57,7 @@ impl Replica {
                 may_create: true,
             })
             .collect();
-        let mut missing_logs = Vec::new();
+        let (mut missing_logs, federation) = (Vec::new(), context.federation.clone());
         self.merge_batch(context, &logs, source, |replica, store, index, entry, outcome| {
             let update = &updates[index];
             let log_length = entry.as_ref().map_or(0, |entry| entry.log_length());
@@ -65,9 +65,9 @@ impl Replica {
                 entry.as_ref().is_some_and(|entry| replica.contains_tip(store, entry, update.tip));
             if let Some(entry) = entry
                 && (has_tip || mutation::is_removed(Rule::LoginMarkerReplicatesWithLog))
-                && let Some(proof) = proofs.get_mut(index).and_then(Option::take)
             {
-                replica.apply_received_record(store, entry, update, proof);
+                let proof = proofs.get_mut(index).and_then(Option::take);
+                replica.apply_update(store, &federation, entry, update, proof);
             }
             if !has_tip && let Some(from) = find_first_missing(update, log_length, &outcome) {
                 missing_logs.push((update.agent, from));
@@ -82,6 +82,8 @@ impl Replica {
             update.evidence.is_none()
                 && entry.key_state.tip == update.tip
                 && entry.login_marker >= update.login_marker
+                && entry.attachment().map(Attachment::rank)
+                    >= update.attachment().map(Attachment::rank)
                 && !entry.record.clone().merge(&update.record)
         })
     }
@@ -125,7 +127,7 @@ impl Replica {
             }
             evidence::store_evidence(context, evidence.clone());
             let byte_count = codec::compute_encoded_size(evidence) as u64;
-            self.add_stored_bytes(&mut context.io.store, byte_count);
+            context.io.store.charge_account(&self.account, byte_count);
         }
         self.mark_duplicitous(&mut context.io.store, agent);
         // Without an entry, this replica's bucket would differ from the sender's for ever.
@@ -207,6 +209,7 @@ impl Replica {
                     login_marker: 0,
                     record_proof: None,
                     receipt_count: 0,
+                    acting_attachment: None,
                 });
             }
             (_, None) => {}

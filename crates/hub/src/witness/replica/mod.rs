@@ -8,6 +8,8 @@ mod buckets;
 mod cache;
 mod counters;
 mod merge;
+mod migrations;
+mod notices;
 mod records;
 mod updates;
 
@@ -16,19 +18,23 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zoweave_protocol::acting::{ActingAttachment, ActingVerifier};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::key_log::{KeyEvent, KeyState};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProof, RecordVerifier};
-use zoweave_protocol::wire::group::{GroupCounters, SignedCounters};
+use zoweave_protocol::wire::group::{GroupCounters, GroupView, SignedCounters};
 use zoweave_protocol::{
-    AgentId, AgentRecord, Attachment, Group, HubId, OwnerTag, SigningKey, Tip, parallel,
+    AgentId, AgentRecord, Attachment, Group, HubId, OwnerTag, SigningKey, Timestamp, Tip, parallel,
 };
+use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Store, Table};
 
 use self::buckets::BucketIndex;
 use self::cache::EntryCache;
 pub(super) use self::merge::IncomingLog;
+pub use self::migrations::{ENTRY_MIGRATION, GROUP_MIGRATION};
+pub(super) use self::notices::NoticeKey;
 pub(super) use self::updates::UpdateBatch;
 use super::LogSource;
 use crate::{Context, table_ids};
@@ -46,8 +52,6 @@ const MOVED_AGENTS: Table<AgentId, ()> = Table::new(table_ids::MOVED_AGENTS);
 
 /// The estimated size of an event's row, and of an entry's.
 const ROW_BYTES: u64 = 512;
-/// The estimate is saved each time it has grown by this much, so most rotations write no extra row.
-const SIZE_SAVE_INTERVAL_BYTES: u64 = 1 << 20;
 /// A scan reads a block of every run and sorts the unsorted rows, so a few point reads are cheaper.
 const MAX_POINT_READ_COUNT: usize = 4;
 
@@ -64,10 +68,22 @@ pub struct AgentEntry {
     record_proof: Option<Arc<RecordProof>>,
     /// How many leading events this hub has given its KERI receipt. It is not replicated.
     receipt_count: u32,
+    /// Present while it is later than the attachment of `record`.
+    pub(super) acting_attachment: Option<Arc<ActingAttachment>>,
 }
 
 pub(super) struct Replica {
     pub group: Group,
+    /// The member refuses the rounds of lower views.
+    pub promised_number: u64,
+    /// The latest view that this process knows to be installed.
+    pub view: Option<GroupView>,
+    pub acting_verifier: ActingVerifier,
+    account: Account,
+    /// The earliest `issued_at` of the stored notices, if it is known.
+    oldest_notice_time: Option<Timestamp>,
+    /// Present while the notices from before this time are being deleted.
+    obsolete_notice_time: Option<Timestamp>,
     row: GroupRow,
     initial_counters: GroupCounters,
     signed_counters: Vec<SignedCounters>,
@@ -85,8 +101,6 @@ struct GroupRow {
     number: GroupNumber,
     counters: GroupCounters,
     resident_count: u64,
-    /// An estimate of the size of the entries, events and evidence.
-    stored_bytes: u64,
 }
 
 /// The logs that got new events or attachments, or turned out to be duplicitous.
@@ -103,22 +117,27 @@ pub(super) fn has_moved(store: &Store, agent: AgentId) -> bool {
     store.contains(&MOVED_AGENTS, &agent)
 }
 
+fn build_account(home: HubId) -> Account {
+    Account::root().child(AccountKind("witness"), &()).child(AccountKind("group"), &home)
+}
+
 impl Replica {
     pub fn load(context: &mut Context, group: Group) -> Self {
         let store = &mut context.io.store;
         let row = store.get(&GROUPS, &group.home).unwrap_or_else(|| {
             let rows = store.scan(&GROUPS, .., GroupNumber::MAX.into());
             let number = rows.iter().map(|(_, row)| row.number + 1).max().unwrap_or(0);
-            let row = GroupRow {
-                number,
-                counters: GroupCounters::default(),
-                resident_count: 0,
-                stored_bytes: 0,
-            };
+            let row = GroupRow { number, counters: GroupCounters::default(), resident_count: 0 };
             store.put(&GROUPS, &group.home, &row);
             row
         });
         let mut replica = Self {
+            promised_number: 0,
+            view: None,
+            oldest_notice_time: None,
+            obsolete_notice_time: None,
+            acting_verifier: ActingVerifier::new(group.home),
+            account: build_account(group.home),
             initial_counters: row.counters,
             signed_counters: Vec::new(),
             home_key: (group.home == context.hub_id).then(|| context.config.key.clone()),
@@ -144,11 +163,27 @@ impl Replica {
         self.row.resident_count
     }
 
-    /// Whether a group that this hub cosigns for has used its share of the disk: half of what the
-    /// others leave free, and at least `group_bytes`.
+    /// Whether a group that this hub cosigns for has used both `group_bytes` and its share of the disk.
     pub fn is_over_quota(&self, context: &Context) -> bool {
-        let quota_bytes = context.io.usable_disk_bytes.max(context.config.quotas.group_bytes.0);
-        self.row.stored_bytes > quota_bytes && self.group.home != context.hub_id
+        let store = &context.io.store;
+        self.group.home != context.hub_id
+            && store.get_usage(&self.account).byte_count > context.config.quotas.group_bytes.0
+            && store.check_admission(&self.account, ROW_BYTES).is_err()
+    }
+
+    /// Whether the member has promised to refuse the rounds of this view.
+    pub fn refuses_view(&self, view_number: Option<u64>) -> bool {
+        view_number.is_some_and(|number| number < self.promised_number)
+            && !mutation::is_removed(Rule::CosignerRefusesLowerViews)
+    }
+
+    pub fn primary(&self) -> HubId {
+        self.view.map_or(self.group.home, |view| view.primary)
+    }
+
+    /// Returns the number of the installed view if `hub` is its primary.
+    pub fn get_view_number_of(&self, hub: HubId) -> Option<u64> {
+        self.view.filter(|view| view.primary == hub).map(|view| view.number)
     }
 
     /// Whether `t` cosigners are known to have caught up since the group's last change.
@@ -303,14 +338,6 @@ impl Replica {
         self.cache.put_entry(entry);
     }
 
-    fn add_stored_bytes(&mut self, store: &mut Store, byte_count: u64) {
-        let unsaved_bytes = self.row.stored_bytes % SIZE_SAVE_INTERVAL_BYTES + byte_count;
-        self.row.stored_bytes += byte_count;
-        if unsaved_bytes >= SIZE_SAVE_INTERVAL_BYTES {
-            store.put(&GROUPS, &self.group.home, &self.row);
-        }
-    }
-
     /// Stores `entry` if it differs from `stored`, the agent's entry in the store.
     fn put_entry(&mut self, store: &mut Store, stored: Option<&AgentEntry>, entry: &AgentEntry) {
         if stored == Some(entry) {
@@ -321,7 +348,9 @@ impl Replica {
         self.invalidate_bucket(store, entry.key_state.agent, stored.is_none());
         let stored_row_count = stored.map_or(0, |stored| 1 + stored.log_length());
         let new_row_count = 1 + entry.log_length() - stored_row_count;
-        self.add_stored_bytes(store, ROW_BYTES * u64::from(new_row_count));
+        if new_row_count > 0 {
+            store.charge_account(&self.account, ROW_BYTES * u64::from(new_row_count));
+        }
         let was_resident = stored.is_some_and(|stored| stored.is_resident_at(self.group.home));
         if was_resident != entry.is_resident_at(self.group.home) {
             self.row.resident_count =
@@ -334,7 +363,12 @@ impl Replica {
 impl AgentEntry {
     /// The agent's latest epoch.
     pub fn attachment(&self) -> Option<Attachment> {
-        self.record.attachment
+        self.acting_attachment.as_ref().map(|acting| acting.attachment).or(self.record.attachment)
+    }
+
+    /// Whether this hub has given each event its KERI receipt.
+    pub(super) fn has_receipts(&self) -> bool {
+        self.receipt_count == self.log_length()
     }
 
     pub(super) fn log_length(&self) -> u32 {

@@ -1,14 +1,16 @@
-//! Merges agents' records and login markers. Only the home hub writes them, and it signs them.
+//! Merges agents' records and login markers. Only the home hub writes them, and it signs them. An
+//! acting primary's attachment is a separate value, until the home hub writes it into the record.
 
 use std::sync::Arc;
 
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProof, RecordProofs, build_record_proofs};
-use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters, Proposal};
-use zoweave_protocol::{AgentId, AgentRecord, Attachment, InvitationId};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters};
+use zoweave_protocol::{AgentId, AgentRecord, Attachment, Federation, InvitationId, Signature};
 use zoweave_runtime::Store;
 
 use super::{AgentEntry, REGISTRATIONS, Replica};
+use crate::Context;
 
 impl Replica {
     pub fn verify_record_proofs(&mut self, updates: &[AgentUpdate]) -> RecordProofs {
@@ -18,7 +20,7 @@ impl Replica {
         }
     }
 
-    /// Writes to an entry of the hub's own group.
+    /// Writes to an entry of the hub's own group, and takes over any acting primary's attachment.
     pub fn merge_record(
         &mut self,
         store: &mut Store,
@@ -29,18 +31,28 @@ impl Replica {
         self.cache.put_entry(&stored);
         let mut entry = stored.clone();
         self.apply_own_record(store, &mut entry, record, login_marker);
+        if let Some(acting) = entry.acting_attachment.take() {
+            entry.record.merge(&acting.attachment.into());
+        }
         self.put_entry(store, Some(&stored), &entry);
     }
 
-    /// Merges the records of an earlier proposal whose logs have arrived since.
-    pub fn merge_proposed_records(&mut self, store: &mut Store, proposal: &Proposal) {
-        let proofs = build_record_proofs(&proposal.updates, &proposal.record_signatures);
-        for (update, proof) in proposal.updates.iter().zip(proofs) {
-            if let (Some(stored), Some(proof)) = (self.get_entry(store, update.agent), proof)
+    /// Merges the records of a proposal whose logs are stored.
+    pub fn merge_proposed_records(
+        &mut self,
+        context: &mut Context,
+        updates: &[AgentUpdate],
+        home_signatures: &[Signature],
+    ) {
+        let store = &mut context.io.store;
+        let mut proofs = build_record_proofs(updates, home_signatures).into_iter();
+        for update in updates {
+            let proof = proofs.next().flatten();
+            if let Some(stored) = self.get_entry(store, update.agent)
                 && self.contains_tip(store, &stored, update.tip)
             {
                 let mut entry = stored.clone();
-                self.apply_received_record(store, &mut entry, update, proof);
+                self.apply_update(store, context.federation, &mut entry, update, proof);
                 self.put_entry(store, Some(&stored), &entry);
             }
         }
@@ -58,7 +70,7 @@ impl Replica {
             && let Some(entry) = self.get_entry(store, agent)
             && entry.key_state.home_hub == other.group.home
             && let Some(attachment) =
-                other.get_entry(store, agent).and_then(|entry| entry.record.attachment)
+                other.get_entry(store, agent).and_then(|entry| entry.attachment())
             // These bounds keep the other hub's record from having an effect after a move back.
             && attachment.epoch.move_count == entry.key_state.move_count
             && attachment.sequence_number <= entry.key_state.tip.sequence_number
@@ -70,11 +82,43 @@ impl Replica {
         }
     }
 
+    /// Merges the record and the acting attachment of `update` into `entry`, for the caller to store.
+    /// `proof` is present if the record is authentic.
+    pub(super) fn apply_update(
+        &mut self,
+        store: &mut Store,
+        federation: &Federation,
+        entry: &mut AgentEntry,
+        update: &AgentUpdate,
+        proof: Option<Arc<RecordProof>>,
+    ) {
+        if let Some(proof) = proof {
+            self.apply_received_record(store, entry, update, proof);
+            let rank = entry.record.attachment.map(Attachment::rank);
+            entry.acting_attachment.take_if(|acting| Some(acting.attachment.rank()) <= rank);
+        }
+        let Some(attachment) = update.acting_attachment.as_ref().map(|acting| acting.attachment)
+        else {
+            return;
+        };
+        // Within these bounds, the next view can replace whatever a dishonest primary wrote.
+        let is_within_log = attachment.epoch.move_count <= entry.key_state.move_count
+            && attachment.sequence_number < entry.log_length()
+            && attachment.fence <= entry.log_length();
+        if is_within_log
+            && !entry.is_duplicitous
+            && Some(attachment.rank()) > entry.attachment().map(Attachment::rank)
+            && self.acting_verifier.verify_attachment(update, federation)
+        {
+            entry.acting_attachment.clone_from(&update.acting_attachment);
+        }
+    }
+
     /// Merges the authentic record of `update` into `entry`, for the caller to store.
     ///
     /// A cosigner could not prove a combination of two records, so it keeps the later one as a whole.
     /// That loses nothing witnessed: a registration and a marker are written only with a new epoch.
-    pub(super) fn apply_received_record(
+    fn apply_received_record(
         &mut self,
         store: &mut Store,
         entry: &mut AgentEntry,

@@ -69,14 +69,22 @@ impl<'a> UpdateBatch<'a> {
     fn push_update(&mut self, entry: AgentEntry, from: u32) {
         let limit = if entry.is_duplicitous || self.is_full() { 0 } else { EVENTS_PER_PAGE };
         let events = self.replica.read_log(self.store, &entry, from, limit);
-        let AgentEntry { key_state, record, login_marker, record_proof, is_duplicitous, .. } =
-            entry;
+        let AgentEntry {
+            key_state,
+            record,
+            login_marker,
+            record_proof,
+            is_duplicitous,
+            acting_attachment,
+            ..
+        } = entry;
         let (agent, tip) = (key_state.agent, key_state.tip);
         let mut update = AgentUpdate {
             events,
             record,
             login_marker,
             record_proof,
+            acting_attachment,
             ..AgentUpdate::new(agent, tip)
         };
         if is_duplicitous && self.is_full() {

@@ -209,7 +209,9 @@ impl Network {
     }
 
     pub fn get_agent_status(&mut self, agent: AgentId) -> AgentStatus {
-        self.run_step(0, |witness, context| witness.get_agent_status(context, agent))
+        self.run_step(0, |witness, context| {
+            witness.get_agent_status(context, context.hub_id, agent)
+        })
     }
 
     /// The agent of each stored alert of `kind`.

@@ -108,3 +108,31 @@ fn member_never_holds_a_login_without_its_log() {
         network.request_notice_tip(agent.id).is_none()
     });
 }
+
+#[test]
+fn only_a_cold_start_after_the_first_raises_an_alert() {
+    let (mut network, _, backups) = Network::start_with_agent();
+    for (restored_hubs, expected_count) in [(&ALL_HUBS[..3], 0), (&ALL_HUBS[..], 1)] {
+        network.restore_hubs(restored_hubs, &backups);
+        network.run_until_settled();
+        assert_eq!(network.list_alerts(0, AlertKind::ColdStart).len(), expected_count);
+    }
+}
+
+#[test]
+fn start_under_a_wrong_clock_does_not_make_later_numbers_repeat() {
+    let (mut network, _, backups) = Network::start_with_agent();
+    network.hubs[0].clock_offset = Duration::from_hours(72);
+    network.restore_hubs(&ALL_HUBS, &backups);
+    network.run_until_settled();
+    network.hubs[0].clock_offset = Duration::ZERO;
+    let backups = network.back_up_all();
+
+    let [first, second] = [(); 2].map(|()| {
+        network.restore_hubs(&ALL_HUBS, &backups);
+        network.run_until_settled();
+        network.run_step(0, |witness, _| witness.members[0].replica.counters())
+    });
+    assert!(second.start_number > first.start_number, "{first:?} {second:?}");
+    assert!(second.cold_start_number > first.cold_start_number, "{first:?} {second:?}");
+}

@@ -28,7 +28,7 @@ fn remove_hub(network: &mut Network, hub: usize) -> [FederationFile; 2] {
 }
 
 fn is_settled(network: &mut Network) -> bool {
-    network.run_step(0, |witness, _| witness.list_groups()[0].is_settled)
+    network.run_step(0, |witness, context| witness.list_groups(context)[0].is_settled)
 }
 
 fn can_decide_logins(network: &mut Network) -> bool {
@@ -136,8 +136,9 @@ fn old_group_refers_to_the_new_hub_after_a_move() {
     network.log_in_agent(1, agent.id);
     network.run_until_settled();
     assert_eq!(network.get_notice_tip(1, agent.id), Some(agent.tip()));
-    let agent_counts =
-        [0, 1].map(|hub| network.run_step(hub, |witness, _| witness.list_groups()[0].agent_count));
+    let agent_counts = [0, 1].map(|hub| {
+        network.run_step(hub, |witness, context| witness.list_groups(context)[0].agent_count)
+    });
     assert_eq!(agent_counts, [0, 1]);
 }
 

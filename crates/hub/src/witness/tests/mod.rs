@@ -8,6 +8,8 @@ mod cold_start;
 mod duplicity;
 mod group_changes;
 mod network;
+mod renewals;
 mod rounds;
+mod views;
 
 use zoweave_protocol::mutation::assert_rule_is_needed;

@@ -174,6 +174,7 @@ impl Network {
         let Process { io, shared, witness, updates } =
             process.as_mut().expect("the hub is running");
         io.now = now;
+        io.budget.begin_step();
         let context = &mut shared.create_context(io);
         let result = action(witness, updates, context);
         context.handle_link_timeouts();

@@ -44,8 +44,12 @@ pub(super) async fn propose_stale_tips(context: &Context, identities: &[Arc<Stol
         identities.iter().map(|identity| (identity.notice.agent, identity.notice.tip)).collect();
     let updates = entries.iter().map(|&(agent, tip)| AgentUpdate::new(agent, tip)).collect();
     let (federation_version, issued_at) = (federation.version(), SystemTime::now().into());
-    let header =
-        RoundHeader { home, federation_version, issued_at, root: MerkleTree::new(entries).root() };
+    let header = RoundHeader {
+        home,
+        federation_version,
+        issued_at,
+        root: MerkleTree::new(entries.into()).root(),
+    };
     let proposal = Proposal::new(issued_at, updates);
     let body = GroupRequest::Propose(proposal).into();
     let frame = GroupFrame { home, federation_version, request_id: rand::random(), body };

@@ -82,3 +82,18 @@ fn rate_limits_delay_creations_and_routine_rotations_but_no_emergency() {
     assert_eq!(count_witnessed(RotateRequest::default()), 3);
     assert_eq!(count_witnessed(RotateRequest::emergency(false)), 10);
 }
+
+#[test]
+fn revocation_survives_the_loss_of_the_hubs_whole_directory() {
+    let (mut simulation, ..) = start_with_agents();
+    let [revoked, valid] = [(); 2].map(|()| simulation.create_invitation(0));
+    simulation.call_hub(0, zoweave_hub::Command::RevokeInvitation(revoked.id));
+    simulation.run_for(SECOND);
+    for hub in 0..3 {
+        simulation.restore_host(Host::Hub(hub), &Default::default());
+    }
+    simulation.run_for(SECOND);
+
+    assert!(join_hub(&mut simulation, revoked).unwrap_err().contains("is revoked"));
+    join_hub(&mut simulation, valid).unwrap();
+}

@@ -9,6 +9,11 @@ use super::*;
 /// Checks that `inject_fault` ends no task, causes no rotation and raises no alert.
 #[track_caller]
 fn assert_harmless(inject_fault: impl FnOnce(&mut Simulation)) {
+    assert_no_alerts(&assert_work_continues(inject_fault));
+}
+
+#[track_caller]
+fn assert_work_continues(inject_fault: impl FnOnce(&mut Simulation)) -> Simulation {
     let (mut simulation, alice, bob) = start_with_agents();
     let task = open_task(&mut simulation, &bob, &alice);
     inject_fault(&mut simulation);
@@ -16,7 +21,7 @@ fn assert_harmless(inject_fault: impl FnOnce(&mut Simulation)) {
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).tip.sequence_number, 0);
     assert_messages_flow(&mut simulation, &alice, &bob);
     assert!(!is_task_ended(&mut simulation, &alice, task));
-    assert_no_alerts(&simulation);
+    simulation
 }
 
 #[test]
@@ -52,11 +57,15 @@ fn final_version_survives_a_hub_wipe_one_second_after_the_node_crashed() {
 
 #[test]
 fn whole_federation_stops_at_once_and_reports_no_restore() {
-    assert_harmless(|simulation| {
+    let simulation = assert_work_continues(|simulation| {
         simulation.hosts().for_each(|host| simulation.request_stop(host, StopKind::Graceful));
         simulation
             .wait_until(|simulation| simulation.hosts().all(|host| !simulation.is_running(host)));
     });
+    for host in simulation.hosts() {
+        let expected = matches!(host, Host::Hub(_)).then_some(AlertKind::ColdStart);
+        assert_eq!(list_alert_kinds(&simulation, host), expected.as_slice(), "{host:?}");
+    }
 }
 
 #[test]
@@ -177,5 +186,19 @@ fn idle_agent_reattaches_when_only_its_own_link_closes() {
 
         let status = simulation.get_node_status(0);
         assert_eq!(status.agent_counts, [(AgentState::Attached, 2)].into());
+    }
+}
+
+#[test]
+fn hubs_that_cannot_catch_up_without_a_stopped_one_name_it() {
+    let (mut simulation, ..) = start_with_agents();
+    for hub in [5, 0, 1, 2] {
+        simulation.stop_host(Host::Hub(hub), StopKind::Graceful);
+    }
+    (0..3).for_each(|hub| simulation.start_host(Host::Hub(hub)));
+    simulation.run_for(5 * SECOND);
+    for hub in 0..3 {
+        let findings = simulation.get_hub_status(hub).findings;
+        assert!(findings[0].message.ends_with("; waiting for hub5"), "{findings:?}");
     }
 }

@@ -195,11 +195,12 @@ fn rotations_expire_after_twice_the_notice_ttl_and_evidence_does_not() {
     simulation.run_for(5 * SECOND);
 
     let retention = 2 * Settings::default().notice_ttl;
-    for (age, expected_count) in [(retention - 120 * SECOND, 3), (retention, 1)] {
+    for (age, expected_count) in [(retention - 180 * SECOND, 3), (retention, 1)] {
         simulation
             .hosts()
             .for_each(|host| simulation.set_clock_offset(host, age.as_millis() as i64));
-        simulation.run_for(61 * SECOND);
+        // A step of the clock counts after a minute, and deletion runs once a minute.
+        simulation.run_for(121 * SECOND);
         assert_bulletin_count(&mut simulation, expected_count);
     }
 }
@@ -266,5 +267,21 @@ fn flood_is_limited_to_its_origin_and_does_not_block_an_emergency_rotation() {
         rotate_for_emergency(&mut simulation, &alice);
         simulation.run_for(SECOND);
         assert_rejected(send_with_keys(&mut simulation, &old_keys, &bob, 1), "revoked");
+    }
+}
+
+#[test]
+fn wrong_clock_neither_deletes_nor_refuses_a_bulletin() {
+    for offset_days in [3, -3] {
+        let (mut simulation, alice, _) = start_federation();
+        rotate_for_emergency(&mut simulation, &alice);
+        simulation.run_for(2 * SECOND);
+        simulation.set_clock_offset(Host::Hub(OTHER_HUB), offset_days * 86_400_000);
+        simulation.restart_host(Host::Hub(OTHER_HUB), StopKind::Kill);
+        simulation.run_for(SECOND);
+        rotate_for_emergency(&mut simulation, &alice);
+        simulation.run_for(70 * SECOND);
+
+        assert_eq!(simulation.get_hub_status(OTHER_HUB).broadcast.stored_bulletin_count, 2);
     }
 }

@@ -53,7 +53,8 @@ fn exhaust_shares(simulation: &mut Simulation, agent: &Agent) {
 fn expire_rotations(simulation: &mut Simulation) {
     let retention_ms = (2 * Settings::default().notice_ttl).as_millis() as i64;
     simulation.hosts().for_each(|host| simulation.set_clock_offset(host, retention_ms));
-    simulation.run_for(61 * SECOND);
+    // A step of the clock counts after a minute, and deletion runs once a minute.
+    simulation.run_for(121 * SECOND);
 }
 
 /// Rotates `agent`, and returns whether Bob's node learns of it within 2 s.

@@ -24,7 +24,7 @@ fn wait_for_answers(simulation: &mut Simulation, link: LinkId) -> Vec<Answer> {
 }
 
 #[test]
-fn answer_starts_where_the_asker_needs_it() {
+fn answer_starts_where_the_requester_needs_it() {
     let (mut simulation, alice, _) = start_federation();
     for _ in 0..2 {
         simulation.rotate_agent(&alice, RotateRequest::default());
@@ -155,7 +155,7 @@ fn wrong_hub_refers_to_the_home_hub_or_does_not_know_the_agent() {
 }
 
 #[test]
-fn hub_does_not_refer_an_asker_that_knows_a_later_tip() {
+fn hub_does_not_refer_a_requester_that_knows_a_later_tip() {
     let (mut simulation, alice, _) = start_federation();
     let known_tip = Some(Tip { sequence_number: 1, digest: Digest::MIN });
     let query =
@@ -170,7 +170,7 @@ fn hub_does_not_refer_an_asker_that_knows_a_later_tip() {
 #[test]
 fn flood_of_unknown_identifiers_is_limited_and_stores_nothing() {
     let (mut simulation, alice, bob) = start_federation();
-    simulation.run_for(SECOND);
+    simulation.run_for(10 * SECOND);
     let backup = simulation.take_backup(Host::Hub(ALICE_HUB));
     let links: Vec<_> = (0..4).map(|_| simulation.connect(ALICE_HUB, None)).collect();
     let build_unknown_query = |index: usize| {
@@ -210,7 +210,7 @@ fn links_of_one_invitation_share_a_lookup_budget() {
 
     let frames = links.map(|link| simulation.take_frames(link)).concat();
     assert!(frames.iter().any(|frame| matches!(frame, Frame::Lookup(LookupFrame::Answer(answers))
-        if answers[0].status == AnswerStatus::RateLimited)));
+        if answers.iter().any(|answer| answer.status == AnswerStatus::RateLimited))));
     exchange_message(&mut simulation, &alice, &bob);
 }
 

@@ -241,7 +241,7 @@ fn oversized_group_reply_closes_its_link() {
     let updates = vec![AgentUpdate::new(alice.id, simulation.get_agent_info(&alice).tip); 10_000];
     let (home, body) = (simulation.hub_id(ALICE_HUB), GroupReply::Corrections(updates).into());
     let error_count = sum_frames(&mut simulation, |_, frame| {
-        usize::from(matches!(frame, Frame::Error(error) if error.message.contains("its limit")))
+        usize::from(matches!(frame, Frame::Error(error) if error.message.contains("10000 updates")))
     });
     let frame = GroupFrame { home, federation_version: 1, request_id: 0, body };
     simulation.inject_frame(Host::Hub(1), Host::Hub(ALICE_HUB), frame);

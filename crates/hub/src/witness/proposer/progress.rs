@@ -10,7 +10,7 @@ use zoweave_protocol::{Group, HubId, Instant, Timestamp};
 use crate::Context;
 
 /// Two round trips between continents fit. A slower round has waited for a cosigner to return.
-const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
+pub(super) const MAX_ROUND_DURATION: Duration = Duration::from_secs(1);
 /// Operators are told of a longer wait. A burst of load causes shorter ones.
 const ANSWER_TIMEOUT: Duration = MAX_ROUND_DURATION.saturating_mul(3);
 

@@ -1,4 +1,4 @@
-//! Batches the home hub's proposals into pipelined rounds, and repeats those that fail.
+//! Batches a proposer's entries into pipelined rounds, and repeats those that fail.
 //!
 //! An agent is queued, and a round takes its entry as it is when the round starts. Until the agent
 //! is witnessed or found duplicitous, it is always waiting or in an open round.
@@ -6,11 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use rand::RngExt;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::notice::{EntrySet, MAX_ROUND_ENTRY_COUNT, RoundSignature};
-use zoweave_protocol::wire::group::AgentUpdate;
+use zoweave_protocol::wire::group::{AgentUpdate, Proposal};
 use zoweave_protocol::{AgentId, Group, HubId, Instant, Timestamp};
 use zoweave_runtime::Timers;
+use zoweave_runtime::scheduling::{Coalescer, Spacing};
 
 use super::round::Round;
 use crate::Context;
@@ -22,10 +24,12 @@ pub(super) const NO_EVENTS: u32 = u32::MAX;
 
 /// While proposals overlap, rounds that are not full start this far apart. A round costs the group
 /// 50 frames and 6 syncs however small it is. journal/rounds.md has the measurements.
-const ROUND_SPACING: Duration = Duration::from_millis(10);
-/// Under a stream of rotations the spacing grows by this much for each event of the previous round.
-const SPACING_PER_EVENT: Duration = Duration::from_millis(5);
-const MAX_ROUND_SPACING: Duration = Duration::from_millis(40);
+/// Under a stream of rotations the spacing grows with the events of the previous round.
+const ROUND_SPACING: Spacing = Spacing {
+    min: Duration::from_millis(10),
+    per_item: Duration::from_millis(5),
+    max: Duration::from_millis(40),
+};
 /// At `ROUND_SPACING`, this many rounds cover two round trips of 600 ms.
 const MAX_OPEN_ROUND_COUNT: usize = 128;
 /// Bounds the work that is queued at a cosigner ahead of an emergency rotation.
@@ -43,7 +47,7 @@ pub(super) struct Rounds {
     last_round_id: u64,
     last_started_at: Instant,
     last_entry_count: usize,
-    last_event_count: u32,
+    coalescer: Coalescer,
     rounds: BTreeMap<u64, Round>,
     /// The agent, round id and index of each open entry.
     open_entries: BTreeSet<(AgentId, u64, u8)>,
@@ -53,6 +57,12 @@ pub(super) struct Rounds {
 }
 
 impl Rounds {
+    /// A cosignature covers no record, so the ids must differ from those of an earlier proposer in this
+    /// process, whose replies can still arrive.
+    pub fn new(context: &mut Context) -> Self {
+        Self { last_round_id: context.io.rng.random_range(..1 << 48), ..Self::default() }
+    }
+
     pub fn count_entries(&self) -> usize {
         self.first_sequence_numbers.len() + self.open_entries.len()
     }
@@ -62,8 +72,8 @@ impl Rounds {
         self.rounds.is_empty() && self.first_sequence_numbers.is_empty()
     }
 
-    pub fn last_round_id(&self) -> u64 {
-        self.last_round_id
+    pub fn has_open_round(&self) -> bool {
+        !self.rounds.is_empty()
     }
 
     pub fn contains_agent(&self, agent: AgentId) -> bool {
@@ -112,25 +122,22 @@ impl Rounds {
         // Waiting cannot enlarge the batch of a caller that makes one proposal at a time.
         let is_sequential = self.rounds.is_empty() && self.last_entry_count <= 1;
         let is_eager = is_sequential || self.queue.len() >= MAX_ROUND_ENTRY_COUNT;
-        let spacing = if is_eager {
-            Duration::ZERO
-        } else {
-            (SPACING_PER_EVENT * self.last_event_count).clamp(ROUND_SPACING, MAX_ROUND_SPACING)
-        };
-        (has_window && !self.queue.is_empty()).then(|| self.last_started_at + spacing)
+        let start_time =
+            if is_eager { self.last_started_at } else { self.coalescer.next_batch_time() };
+        (has_window && !self.queue.is_empty()).then_some(start_time)
     }
 
     pub fn next_deadline(&self) -> Option<Instant> {
         self.deadlines.next()
     }
 
-    /// Starts a round for the current agents at the front of the queue, if one is due.
-    pub fn start_next_round(
+    /// If a round is due, returns its updates: those of the current agents at the front of the queue.
+    pub fn take_due_updates(
         &mut self,
-        context: &mut Context,
+        context: &Context,
         replica: &Replica,
         is_current: impl Fn(AgentId) -> bool,
-    ) -> Option<&Round> {
+    ) -> Option<Vec<AgentUpdate>> {
         self.next_start_time().filter(|start_time| *start_time <= context.io.now.monotonic)?;
         let mut batch = UpdateBatch::new(&context.io.store, replica);
         while batch.len() < MAX_ROUND_ENTRY_COUNT
@@ -148,15 +155,7 @@ impl Rounds {
             self.queue.shrink_to(MAX_ROUND_ENTRY_COUNT);
             self.first_sequence_numbers.shrink_to(MAX_ROUND_ENTRY_COUNT);
         }
-        let updates = batch.into_updates();
-        (!updates.is_empty()).then(|| self.start_round(context, replica, updates))
-    }
-
-    /// Starts a round that replicates only the group's counters, unless a round is open.
-    pub fn start_empty_round(&mut self, context: &mut Context, replica: &Replica) {
-        if self.rounds.is_empty() {
-            self.start_round(context, replica, Vec::new());
-        }
+        Some(batch.into_updates()).filter(|updates| !updates.is_empty())
     }
 
     pub fn resend_proposals(&self, context: &mut Context, group: &Group, cosigner: HubId) {
@@ -172,11 +171,8 @@ impl Rounds {
         cosigner: HubId,
         signature: RoundSignature,
     ) {
-        // A signature beyond the threshold would only enlarge the notices.
-        if let Some(round) = self.rounds.get_mut(&round_id)
-            && round.find_approved(group) != Some(round.open)
-        {
-            round.add_cosignature(group, cosigner, signature);
+        if let Some(round) = self.rounds.get_mut(&round_id) {
+            round.cosignatures.add_signature(group, round.open, cosigner, signature);
             self.cosigned_rounds.insert(round_id);
         }
     }
@@ -206,7 +202,8 @@ impl Rounds {
     /// Returns a round that `t` cosigners have answered, and its open entries that `t` have signed.
     pub fn pop_approved(&mut self, group: &Group) -> Option<(u64, EntrySet)> {
         std::iter::from_fn(|| self.cosigned_rounds.pop_first()).find_map(|round_id| {
-            Some((round_id, self.rounds.get(&round_id)?.find_approved(group)?))
+            let round = self.rounds.get(&round_id)?;
+            Some((round_id, round.cosignatures.find_approved(group, round.open)?))
         })
     }
 
@@ -238,25 +235,33 @@ impl Rounds {
         }
     }
 
-    fn start_round(
+    /// With `is_cosigned`, this hub adds its own cosignature.
+    pub fn start_round(
         &mut self,
         context: &mut Context,
-        replica: &Replica,
-        updates: Vec<AgentUpdate>,
+        group: &Group,
+        proposal: Proposal,
+        is_cosigned: bool,
     ) -> &Round {
-        self.last_round_id += 1;
-        self.last_started_at = context.io.now.monotonic;
-        self.last_entry_count = updates.len();
-        self.last_event_count = updates.iter().map(|update| update.events.len() as u32).sum();
-        let round_id = self.last_round_id;
+        let (round_id, now, updates) =
+            (self.last_round_id + 1, context.io.now.monotonic, &proposal.updates);
+        (self.last_round_id, self.last_started_at, self.last_entry_count) =
+            (round_id, now, updates.len());
+        let event_count = updates.iter().map(|update| update.events.len()).sum();
+        self.coalescer.record_batch(ROUND_SPACING, now, event_count);
         let entries = updates.iter().zip(0..=u8::MAX);
         self.open_entries.extend(entries.map(|(update, index)| (update.agent, round_id, index)));
-        self.deadlines.set(round_id, self.last_started_at + REQUEST_TIMEOUT);
-        let round = Round::new(context, replica, updates);
-        for &cosigner in &replica.group.cosigners {
-            round.send_proposal(context, &replica.group, round_id, cosigner);
+        self.deadlines.set(round_id, now + REQUEST_TIMEOUT);
+        let round = self.rounds.entry(round_id).or_insert(Round::new(context, group, proposal));
+        group.members().for_each(|member| round.send_proposal(context, group, round_id, member));
+        if is_cosigned {
+            let signature = round
+                .cosignatures
+                .header
+                .sign_as_cosigner(&context.config.key, EntrySet::default());
+            self.add_cosignature(group, round_id, context.hub_id, signature);
         }
-        self.rounds.entry(round_id).or_insert(round)
+        self.get_round(round_id)
     }
 
     fn find_open_entry(&self, agent: AgentId) -> Option<(u64, u8)> {

@@ -3,13 +3,13 @@
 use std::ops::Bound;
 
 use humantime::format_duration;
+use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::{AgentId, AlertKind, Group, Instant};
+use zoweave_runtime::scheduling::Cost;
 
 use crate::Context;
-use crate::witness::budget::Budget;
+use crate::witness::budget::SCANNING;
 use crate::witness::replica::Replica;
-
-const ENTRIES_PER_SCAN_STEP: usize = 1024;
 
 pub(super) struct Alerts {
     /// When `withheld` turns into `unverifiable`. Absent once it has.
@@ -43,13 +43,7 @@ impl Alerts {
         self.schedule_agent_scan(context);
     }
 
-    pub fn flush(
-        &mut self,
-        context: &mut Context,
-        replica: &Replica,
-        budget: &mut Budget,
-        is_current: bool,
-    ) {
+    pub fn flush(&mut self, context: &mut Context, replica: &Replica, is_current: bool) {
         let now = context.io.now.monotonic;
         if self.recovery_deadline.take_if(|deadline| *deadline <= now).is_some() && !is_current {
             let detail = format!(
@@ -59,10 +53,10 @@ impl Alerts {
             );
             context.raise_alert(AlertKind::Unverifiable, None, detail);
         }
-        if !budget.is_exhausted()
+        if !context.io.budget.is_exhausted(SCANNING)
             && let Some(scan) = self.agent_scan.take_if(|scan| scan.start_at <= now)
         {
-            budget.charge_rows(ENTRIES_PER_SCAN_STEP);
+            context.io.budget.charge(SCANNING, Cost::of_rows(MAX_ROUND_ENTRY_COUNT));
             self.agent_scan = scan.scan_next_entries(context, replica);
         }
     }
@@ -80,9 +74,9 @@ impl AgentScan {
             &context.io.store,
             self.cursor,
             AgentId::MAX,
-            ENTRIES_PER_SCAN_STEP,
+            MAX_ROUND_ENTRY_COUNT,
         );
-        let is_complete = entries.len() < ENTRIES_PER_SCAN_STEP;
+        let is_complete = entries.len() < MAX_ROUND_ENTRY_COUNT;
         let timeout = format_duration(context.config.settings.recovery_timeout);
         for entry in entries {
             self.cursor = Bound::Excluded(entry.key_state.agent);

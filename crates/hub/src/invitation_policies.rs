@@ -1,0 +1,113 @@
+//! The revoked invitations and the limits per invitation, of each group that this hub belongs to.
+//!
+//! The home hub signs both as one policy, and the witness replicates the latest. A restored home hub
+//! merges its cosigners' policies before it signs another, so a revocation is lost only with the
+//! whole group.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::group::{InvitationPolicy, SignedPolicy};
+use zoweave_protocol::{HubId, InvitationId, codec};
+use zoweave_runtime::{Store, Table};
+
+use crate::{Context, Event, HubConfig, SessionLimits, table_ids};
+
+/// This hub's revocations, besides those in its configuration.
+const REVOKED_INVITATIONS: Table<[u8; 8], ()> = Table::new(table_ids::REVOKED_INVITATIONS);
+const POLICIES: Table<HubId, Arc<SignedPolicy>> = Table::new(table_ids::INVITATION_POLICIES);
+
+pub(crate) struct InvitationPolicies {
+    policies: HashMap<HubId, Arc<SignedPolicy>>,
+    /// Includes every revocation of this hub's signed policy.
+    own_revocations: BTreeSet<InvitationId>,
+}
+
+impl InvitationPolicies {
+    pub fn load(store: &Store, config: &HubConfig) -> Self {
+        let rows = store.scan(&REVOKED_INVITATIONS, .., usize::MAX);
+        let mut own_revocations = config.revoked_invitations.clone();
+        own_revocations.extend(rows.into_iter().map(|(id, ())| InvitationId(id)));
+        let policies = store.scan(&POLICIES, .., usize::MAX).into_iter().collect();
+        Self { policies, own_revocations }
+    }
+}
+
+impl Context<'_> {
+    pub(crate) fn is_invitation_revoked(&self, home: HubId, id: InvitationId) -> bool {
+        match self.get_policy(home) {
+            _ if home == self.hub_id => self.invitation_policies.own_revocations.contains(&id),
+            Some(signed) => signed.policy.revoked.binary_search(&id).is_ok(),
+            None => false,
+        }
+    }
+
+    /// Returns the limits that `home` has configured, or this hub's until those have arrived.
+    #[allow(dead_code, reason = "the components for failover call it")]
+    pub(crate) fn get_session_limits(&self, home: HubId) -> SessionLimits {
+        let signed = self.get_policy(home).filter(|_| home != self.hub_id);
+        signed
+            .and_then(|signed| codec::decode(&signed.policy.limits).ok())
+            .unwrap_or(self.config.session_limits)
+    }
+
+    /// Revokes one of this hub's invitations.
+    pub(crate) fn revoke_invitation(&mut self, id: InvitationId) {
+        self.io.store.put(&REVOKED_INVITATIONS, &id.0, &());
+        if self.invitation_policies.own_revocations.insert(id) {
+            self.emit(Event::InvitationRevoked { home: self.hub_id, id });
+        }
+    }
+
+    pub(crate) fn get_policy(&self, home: HubId) -> Option<&Arc<SignedPolicy>> {
+        self.invitation_policies.policies.get(&home)
+    }
+
+    /// Merges a member's copy of the policy of `home`. The home hub takes the revocations even of an
+    /// outranked one, which a process that lacked it may have replaced.
+    pub(crate) fn merge_policy(&mut self, home: HubId, signed: &Arc<SignedPolicy>) {
+        let is_later = self.get_policy(home).is_none_or(|stored| signed.rank() > stored.rank());
+        let mut new_ids = signed.policy.revoked.clone();
+        new_ids.retain(|id| {
+            (is_later || home == self.hub_id) && !self.is_invitation_revoked(home, *id)
+        });
+        if (!is_later && new_ids.is_empty()) || !signed.verify(home) {
+            return;
+        }
+        if is_later {
+            self.io.store.put(&POLICIES, &home, signed);
+            self.invitation_policies.policies.insert(home, signed.clone());
+        }
+        if home == self.hub_id {
+            signed.policy.revoked.iter().for_each(|id| self.revoke_invitation(*id));
+        } else {
+            new_ids.into_iter().for_each(|id| self.emit(Event::InvitationRevoked { home, id }));
+        }
+    }
+
+    /// Signs a new policy for this hub if the latest lacks a revocation or has other limits.
+    pub(crate) fn update_own_policy(&mut self, start_number: u64) {
+        let (revoked, limits) =
+            (&self.invitation_policies.own_revocations, self.config.session_limits);
+        let is_unchanged = self.get_policy(self.hub_id).is_some_and(|signed| {
+            signed.policy.revoked.len() == revoked.len()
+                && codec::decode(&signed.policy.limits) == Ok(limits)
+        });
+        if !is_unchanged {
+            // After a loss of the whole group, a policy with a higher number can surface.
+            let latest_number =
+                self.get_policy(self.hub_id).map_or(0, |signed| signed.policy.start_number);
+            let policy = InvitationPolicy {
+                start_number: if latest_number > start_number {
+                    latest_number + 1
+                } else {
+                    start_number
+                },
+                revoked: revoked.iter().copied().collect(),
+                limits: codec::encode(&limits).into(),
+            };
+            self.merge_policy(self.hub_id, &Arc::new(SignedPolicy::sign(policy, &self.config.key)));
+        }
+    }
+}

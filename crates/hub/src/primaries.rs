@@ -1,0 +1,82 @@
+//! Which member serves each group, as far as this hub knows.
+//!
+//! Views are not broadcast. A hub uses the home hub until that fails it, and then asks the group's
+//! members, which report each later view for as long as the link stays open. Reports are unsigned, so
+//! one cosigner's report never diverts a group's traffic.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::LookupFrame;
+use zoweave_protocol::wire::group::GroupView;
+use zoweave_protocol::{Group, HubId};
+
+use crate::{Context, Event};
+
+/// By home hub, the groups whose members were asked.
+#[derive(Default)]
+pub(crate) struct Primaries(HashMap<HubId, WatchedGroup>);
+
+#[derive(Default)]
+struct WatchedGroup {
+    primary: Option<HubId>,
+    /// The members that were asked on their current link, and the latest report of each.
+    reports: BTreeMap<HubId, Option<GroupView>>,
+}
+
+impl Context<'_> {
+    /// Returns the hub to which lookups and mail for the agents of `home` go.
+    pub fn get_primary(&self, home: HubId) -> HubId {
+        self.primaries.0.get(&home).and_then(|group| group.primary).unwrap_or(home)
+    }
+
+    /// Asks the members of the group of `home` for its view, unless they report it already.
+    /// [`Event::PrimaryChanged`] follows if another member serves the group, now or later.
+    pub fn suspect_primary(&mut self, home: HubId) {
+        let federation = self.federation.clone();
+        for member in federation.get_group(home).into_iter().flat_map(Group::members) {
+            let reports = &mut self.primaries.0.entry(home).or_default().reports;
+            if member != self.hub_id && !reports.contains_key(&member) {
+                reports.insert(member, None);
+                self.send_early_to_hub(member, LookupFrame::WatchView { home });
+            }
+        }
+    }
+
+    /// Records that `member`, which may be this hub, has installed `view`.
+    pub(crate) fn record_view_report(&mut self, home: HubId, member: HubId, view: GroupView) {
+        if !self
+            .federation
+            .get_group(home)
+            .is_some_and(|group| group.contains(member) && group.contains(view.primary))
+        {
+            return;
+        }
+        let old_primary = self.get_primary(home);
+        let group = self.primaries.0.entry(home).or_default();
+        group.reports.insert(member, Some(view));
+        let is_credible = |&(reporter, view): &(&HubId, &Option<GroupView>)| {
+            [home, self.hub_id].contains(reporter)
+                || group.reports.values().filter(|report| *report == view).count() > 1
+        };
+        let latest = group.reports.iter().filter(is_credible).filter_map(|(_, view)| *view).max();
+        group.primary = latest.map(|view| view.primary).or(group.primary);
+        if self.get_primary(home) != old_primary {
+            self.emit(Event::PrimaryChanged { home });
+        }
+        if self.get_primary(home) != view.primary {
+            self.suspect_primary(home);
+        }
+    }
+
+    /// Discards the reports of `hub`, whose link has closed.
+    pub(crate) fn discard_view_reports(&mut self, hub: HubId) {
+        self.primaries.0.retain(|&home, group| {
+            group.reports.remove(&hub);
+            if group.reports.is_empty() && group.primary.is_some_and(|primary| primary != home) {
+                self.events.push_back(Event::PrimaryChanged { home });
+            }
+            !group.reports.is_empty()
+        });
+    }
+}

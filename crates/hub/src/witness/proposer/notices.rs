@@ -1,0 +1,134 @@
+//! The notices that a proposer can serve, in about 200 bytes per agent.
+//!
+//! The home hub has them only in memory, so that a restore cannot bring back one for an old tip.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock, Weak};
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::notice::{EntrySet, MerkleTree, NoticeBatch, check_notice_age};
+use zoweave_protocol::{AgentId, Notice, Timestamp};
+
+use crate::Context;
+
+#[derive(Default)]
+pub(in crate::witness) struct Notices {
+    /// Each agent's batch, and its index there.
+    agents: HashMap<AgentId, (Arc<HashedBatch>, u8)>,
+    /// In the order of their arrival. A batch is dropped with its last agent.
+    batches: BTreeMap<u64, Weak<HashedBatch>>,
+    next_batch_number: u64,
+    /// The `issued_at` of the latest complete renewal.
+    pub(super) renewed_at: Timestamp,
+}
+
+struct HashedBatch {
+    batch: NoticeBatch,
+    /// An acting primary hashes only the batches that it serves from.
+    tree: OnceLock<MerkleTree>,
+}
+
+impl Notices {
+    /// Adds the notices of `batch` that are not worse than their agent's: invalid now, or else for a
+    /// shorter log.
+    pub fn add_stored_batch(&mut self, context: &Context, batch: NoticeBatch) {
+        let compute_rank = |batch: &NoticeBatch, index: u8| {
+            (is_valid_now(context, batch), batch.entries[usize::from(index)].1.sequence_number)
+        };
+        let is_better = |&(index, agent): &(u8, AgentId)| {
+            self.agents.get(&agent).is_none_or(|(held, held_index)| {
+                compute_rank(&batch, index) >= compute_rank(&held.batch, *held_index)
+            })
+        };
+        let indexes = batch.list_agents().filter(is_better).map(|(index, _)| index).collect();
+        self.add_batch(batch, None, indexes);
+        // Only the home hub passes batches on.
+        self.batches.clear();
+    }
+
+    pub(super) fn add_batch(
+        &mut self,
+        batch: NoticeBatch,
+        tree: Option<MerkleTree>,
+        indexes: EntrySet,
+    ) {
+        let hashed =
+            Arc::new(HashedBatch { batch, tree: tree.map(OnceLock::from).unwrap_or_default() });
+        for index in indexes.iter() {
+            self.agents.insert(hashed.batch.entries[usize::from(index)].0, (hashed.clone(), index));
+        }
+        self.batches.insert(self.next_batch_number, Arc::downgrade(&hashed));
+        self.next_batch_number += 1;
+    }
+
+    /// Returns the agent's notice if recipients accept its time now.
+    pub(super) fn get_notice(&self, context: &Context, agent: AgentId) -> Option<Notice> {
+        self.agents.get(&agent).filter(|(hashed, _)| is_valid_now(context, &hashed.batch))?;
+        self.build_notice(agent)
+    }
+
+    pub(super) fn build_notice(&self, agent: AgentId) -> Option<Notice> {
+        let (hashed, index) = self.agents.get(&agent)?;
+        let NoticeBatch { entries, root_proof, certificate } = &hashed.batch;
+        let tree = hashed.tree.get_or_init(|| MerkleTree::new(entries.clone()));
+        Some(tree.build_page_notice(*index, root_proof, certificate.clone()))
+    }
+
+    pub(super) fn remove_notice(&mut self, agent: AgentId) {
+        self.agents.swap_remove(&agent);
+    }
+
+    pub(super) fn clear(&mut self) {
+        *self = Self { next_batch_number: self.next_batch_number, ..Self::default() };
+    }
+
+    /// Removes the notices that the federation file no longer admits, and returns their agents.
+    pub(super) fn remove_notices_of_former_groups(&mut self, context: &Context) -> Vec<AgentId> {
+        let mut agents = Vec::new();
+        self.agents.retain(|&agent, (hashed, _)| {
+            let is_valid = has_valid_group(context, &hashed.batch);
+            agents.extend((!is_valid).then_some(agent));
+            is_valid
+        });
+        agents
+    }
+
+    pub(super) fn next_batch_number(&self) -> u64 {
+        self.next_batch_number
+    }
+
+    /// Lists the batches in use from `first_number` on, with their numbers.
+    pub(super) fn list_batches(
+        &self,
+        first_number: u64,
+    ) -> impl Iterator<Item = (u64, NoticeBatch)> {
+        self.batches
+            .range(first_number..)
+            .filter_map(|(&number, hashed)| Some((number, hashed.upgrade()?.batch.clone())))
+    }
+
+    /// Removes the oldest batches that are no longer in use. Returns the time of the latest renewal
+    /// once no earlier notice is in use, and otherwise 0.
+    pub(super) fn remove_superseded_batches(&mut self) -> Timestamp {
+        while self.batches.first_key_value().is_some_and(|(_, hashed)| hashed.strong_count() == 0) {
+            self.batches.pop_first();
+        }
+        let oldest_time =
+            self.list_batches(0).next().map(|(_, batch)| batch.certificate.header.issued_at);
+        if oldest_time >= Some(self.renewed_at) { self.renewed_at } else { Timestamp(0) }
+    }
+}
+
+fn is_valid_now(context: &Context, batch: &NoticeBatch) -> bool {
+    check_notice_age(
+        batch.certificate.header.issued_at,
+        &context.config.settings,
+        context.io.now.wall,
+    )
+    .is_ok()
+        && has_valid_group(context, batch)
+}
+
+fn has_valid_group(context: &Context, batch: &NoticeBatch) -> bool {
+    batch.certificate.header.check_group(context.federation, &context.config.settings).is_ok()
+}

@@ -1,0 +1,275 @@
+//! Renews the notices of all agents under one certificate, every sixth of `notice_ttl`.
+//!
+//! A renewal is a round in pages, with tips but without records or events. An agent whose entry needs
+//! more than that, or whose index a signer excludes, goes into an ordinary round.
+//! journal/renewals.md has the alternatives and the costs.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use zoweave_protocol::notice::{
+    EntrySet, MAX_RENEWAL_PAGE_COUNT, MAX_ROUND_ENTRY_COUNT, MerkleTree, RenewalTree,
+    RoundCertificate, RoundSignature,
+};
+use zoweave_protocol::wire::group::{GroupRequest, RenewalPage};
+use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant, Timestamp};
+use zoweave_runtime::scheduling::Cost;
+
+use super::cosignatures::Cosignatures;
+use super::notices::Notices;
+use super::progress::MAX_ROUND_DURATION;
+use super::rounds::{NO_EVENTS, Rounds};
+use crate::witness::budget::SCANNING;
+use crate::witness::frames::send_request;
+use crate::witness::renewal_pages::RenewalPages;
+use crate::witness::replica::{LogChanges, Replica};
+use crate::{Context, Event};
+
+/// The longest time until the hub renews after its start, after a failed renewal or after a step of
+/// its clock.
+const MAX_CHECK_INTERVAL: Duration = Duration::from_mins(1);
+/// Keeps a renewal under a fifth of a core and 3.5 MB/s per cosigner. 100,000 agents take 4 s.
+const PAGE_INTERVAL: Duration = Duration::from_millis(5);
+
+#[derive(Default)]
+pub(super) struct Renewals {
+    check_at: Instant,
+    /// The `issued_at` of the last renewal, unless another is needed regardless of that.
+    last_issued_at: Option<Timestamp>,
+    request_id: u64,
+    renewal: Option<Renewal>,
+}
+
+struct Renewal {
+    pages: RenewalPages,
+    /// The pages that are not yet in use as notices.
+    trees: Vec<MerkleTree>,
+    /// The cosigners that have got every page so far, and have not answered.
+    awaited_cosigners: BTreeSet<HubId>,
+    /// When the next page is due, or when the wait for cosignatures ends.
+    due_at: Instant,
+    stage: Stage,
+}
+
+enum Stage {
+    Sending { cursor: Bound<AgentId> },
+    Cosigning { tree: RenewalTree, cosignatures: Cosignatures },
+    Signed { tree: RenewalTree, certificate: Arc<RoundCertificate> },
+    Failed,
+}
+
+impl Renewals {
+    pub fn postpone_check(&mut self, context: &Context) {
+        let check_interval =
+            (context.config.settings.notice_refresh_interval() / 4).min(MAX_CHECK_INTERVAL);
+        let due_in = self.compute_remaining_time(context).unwrap_or(check_interval);
+        self.check_at = context.io.now.monotonic + due_in.min(check_interval);
+    }
+
+    pub fn cancel_renewal(&mut self) {
+        self.renewal = None;
+    }
+
+    /// Cancels any renewal, and has the next check start one.
+    pub fn schedule_again(&mut self) {
+        (self.renewal, self.last_issued_at) = (None, None);
+    }
+
+    /// The link to `cosigner` has been replaced or lost, and pages with it.
+    pub fn remove_cosigner(&mut self, cosigner: HubId) {
+        if let Some(renewal) = &mut self.renewal {
+            renewal.awaited_cosigners.remove(&cosigner);
+        }
+    }
+
+    pub fn handle_log_changes(&mut self, changes: &LogChanges) {
+        if let Some(renewal) = &mut self.renewal {
+            renewal.pages.handle_log_changes(changes);
+        }
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        context: &Context,
+        group: &Group,
+        cosigner: HubId,
+        request_id: u64,
+        signature: Option<RoundSignature>,
+    ) {
+        let Some(renewal) = self.renewal.as_mut().filter(|_| request_id == self.request_id) else {
+            return;
+        };
+        renewal.awaited_cosigners.remove(&cosigner);
+        if let (Stage::Cosigning { cosignatures, .. }, Some(signature)) =
+            (&mut renewal.stage, signature)
+        {
+            let latest = renewal.pages.find_latest();
+            cosignatures.add_signature(group, latest, cosigner, signature);
+            if cosignatures.find_approved(group, latest).is_some() {
+                renewal.due_at = renewal.due_at.min(context.io.now.monotonic + MAX_ROUND_DURATION);
+            }
+        }
+    }
+
+    /// The hub must be current for all agents.
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        rounds: &mut Rounds,
+        notices: &mut Notices,
+    ) {
+        if self.check_at <= context.io.now.monotonic {
+            if self.renewal.is_none() && self.compute_remaining_time(context).is_none() {
+                self.request_id += 1;
+                self.renewal = Some(Renewal::new(context, &replica.group));
+            }
+            self.postpone_check(context);
+        }
+        let Some(renewal) = &mut self.renewal else { return };
+        renewal.send_due_page(context, replica, rounds, self.request_id);
+        renewal.sign_if_approved(context, &replica.group);
+        renewal.install_due_page(context, rounds, notices);
+        if matches!(renewal.stage, Stage::Failed) {
+            self.renewal = None;
+        } else if renewal.is_complete() {
+            notices.renewed_at = renewal.pages.issued_at;
+            (self.last_issued_at, self.renewal) = (Some(notices.renewed_at), None);
+        }
+    }
+
+    pub fn next_timeout(&self) -> Instant {
+        self.renewal.as_ref().map_or(self.check_at, |renewal| renewal.due_at)
+    }
+
+    /// Returns `None` if a renewal is due. One from the future shows that a clock has been corrected.
+    fn compute_remaining_time(&self, context: &Context) -> Option<Duration> {
+        let (now, settings) = (context.io.now.wall, &context.config.settings);
+        let issued_at =
+            self.last_issued_at.filter(|time| *time <= now + settings.max_clock_skew)?;
+        Some((issued_at + settings.notice_refresh_interval()).duration_since(now))
+            .filter(|time| !time.is_zero())
+    }
+}
+
+impl Renewal {
+    fn new(context: &Context, group: &Group) -> Self {
+        let cosigners = group.cosigners.iter().copied();
+        Self {
+            pages: RenewalPages::new(context.io.now.wall),
+            trees: Vec::new(),
+            awaited_cosigners: cosigners
+                .filter(|hub| context.links.get_outbound_link(*hub).is_some())
+                .collect(),
+            due_at: context.io.now.monotonic,
+            stage: Stage::Sending { cursor: Bound::Unbounded },
+        }
+    }
+
+    /// A hub without agents has no pages, and needs no signature.
+    fn is_complete(&self) -> bool {
+        self.trees.is_empty() && !matches!(self.stage, Stage::Sending { .. })
+    }
+
+    fn send_due_page(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        rounds: &mut Rounds,
+        request_id: u64,
+    ) {
+        let now = context.io.now.monotonic;
+        let Stage::Sending { cursor } = &mut self.stage else { return };
+        if self.awaited_cosigners.len() < replica.group.threshold() {
+            self.stage = Stage::Failed;
+            return;
+        }
+        if self.due_at > now
+            || !context.io.budget.try_charge(SCANNING, Cost::of_rows(MAX_ROUND_ENTRY_COUNT))
+        {
+            return;
+        }
+        let entries =
+            replica.list_entries(&context.io.store, *cursor, AgentId::MAX, MAX_ROUND_ENTRY_COUNT);
+        let index = self.pages.page_count();
+        let is_last = entries.len() < MAX_ROUND_ENTRY_COUNT || index + 1 == MAX_RENEWAL_PAGE_COUNT;
+        let mut tips = Vec::with_capacity(entries.len());
+        for entry in entries {
+            let agent = entry.key_state.agent;
+            *cursor = Bound::Excluded(agent);
+            if !entry.is_resident_at(context.hub_id)
+                || !replica.is_valid_login_marker(entry.login_marker)
+                || rounds.contains_agent(agent)
+            {
+                continue;
+            }
+            if entry.has_receipts() && entry.acting_attachment.is_none() {
+                tips.push((agent, entry.key_state.tip));
+            } else {
+                replica.merge_record(&mut context.io.store, entry, &AgentRecord::default(), 0);
+                rounds.enqueue_agent(agent, NO_EVENTS);
+            }
+        }
+        let tree = MerkleTree::new(tips.into());
+        if !tree.entries().is_empty() || (is_last && index > 0) {
+            let (issued_at, entries) = (self.pages.issued_at, tree.entries().clone());
+            let request = GroupRequest::Renew(RenewalPage {
+                issued_at,
+                index: index as u16,
+                entries,
+                is_last,
+            });
+            for &cosigner in &self.awaited_cosigners {
+                send_request(context, &replica.group, cosigner, request_id, request.clone());
+            }
+            self.pages.add_page(&tree, EntrySet::with_first(tree.entries().len()));
+            self.trees.push(tree);
+        }
+        self.due_at = now + PAGE_INTERVAL;
+        if is_last {
+            let (header, tree) = self.pages.build_header(&replica.group);
+            self.stage = Stage::Cosigning { tree, cosignatures: Cosignatures::new(header) };
+            // The pages yield to all other traffic, and cosigners refuse them after this time.
+            self.due_at = now + context.config.settings.max_clock_skew;
+        }
+    }
+
+    /// Waits for further cosigners only while those that have answered exclude an index.
+    fn sign_if_approved(&mut self, context: &Context, group: &Group) {
+        let Stage::Cosigning { tree, cosignatures } = &self.stage else { return };
+        let (now, latest) = (context.io.now.monotonic, self.pages.find_latest());
+        let approved = cosignatures.find_approved(group, latest);
+        if approved == Some(latest) || self.awaited_cosigners.is_empty() || self.due_at <= now {
+            self.due_at = now;
+            self.stage = approved.map_or(Stage::Failed, |approved| Stage::Signed {
+                tree: tree.clone(),
+                certificate: cosignatures
+                    .sign_as_home(&context.config.key, self.pages.used.difference(approved)),
+            });
+        }
+    }
+
+    fn install_due_page(
+        &mut self,
+        context: &mut Context,
+        rounds: &mut Rounds,
+        notices: &mut Notices,
+    ) {
+        let now = context.io.now.monotonic;
+        let Stage::Signed { tree, certificate } = &self.stage else { return };
+        let Some(page) = self.trees.pop_if(|_| self.due_at <= now) else { return };
+        self.due_at = now + PAGE_INTERVAL;
+        let batch = tree.build_batch(self.trees.len(), &page, certificate.clone());
+        let latest = self.pages.find_latest();
+        let (indexes, agents): (Vec<u8>, _) =
+            batch.list_agents().filter(|(index, _)| latest.contains(*index)).unzip();
+        let indexes = EntrySet::from_iter(indexes);
+        for index in EntrySet::with_first(batch.entries.len()).difference(indexes).iter() {
+            rounds.enqueue_agent(batch.entries[usize::from(index)].0, NO_EVENTS);
+        }
+        notices.add_batch(batch, Some(page), indexes);
+        context.emit(Event::NoticesRenewed { home: context.hub_id, agents });
+    }
+}
