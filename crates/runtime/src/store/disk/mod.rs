@@ -16,6 +16,8 @@ mod empty_ranges;
 mod encoding;
 mod file_system;
 mod filter;
+#[cfg(feature = "fjall")]
+pub mod fjall_store;
 mod log;
 mod memtable;
 mod merge;
