@@ -43,10 +43,7 @@ async fn main() -> Result<()> {
             println!("case rows/s cpu_us written_kib p99_ms max_ms seconds memory_mib disk_mib");
             for cases in CASE_GROUPS {
                 let directory = tempfile::tempdir()?;
-                // fjall has no backup from another process.
-                for case in
-                    cases.iter().filter(|case| **case != "backup" || !cfg!(feature = "fjall"))
-                {
+                for case in *cases {
                     let mut command = Command::new(program);
                     let status = command.arg(case).arg(directory.path()).status()?;
                     status.success().then_some(()).ok_or(format!("case {case} failed"))?;
@@ -83,7 +80,7 @@ async fn measure_case(case: &str, directory: &Path) -> Result<()> {
         let index = commits.latencies.len().saturating_sub(1) * percent / 100;
         commits.latencies.get(index).map_or(0.0, |latency| latency.as_secs_f64() * 1e3)
     };
-    let sizes = list_files(directory)?.into_iter().filter_map(|path| path.metadata().ok());
+    let sizes = directory.read_dir()?.filter_map(|entry| entry.ok()?.metadata().ok());
     println!(
         "{case:<12} {:>7.0} {:>9.1} {:>9.1} {:>6.1} {:>6.0} {seconds:>7.3} {:>5} {:>5}",
         row_count / seconds,
@@ -207,18 +204,9 @@ fn generate_envelope(byte_count: usize) -> Bytes {
     (0..byte_count).map(|index| (index % 251) as u8).collect()
 }
 
-fn list_files(directory: &Path) -> Result<Vec<std::path::PathBuf>> {
-    let mut paths = Vec::new();
-    for entry in directory.read_dir()? {
-        let path = entry?.path();
-        paths.extend(if path.is_dir() { list_files(&path)? } else { vec![path] });
-    }
-    Ok(paths)
-}
-
 fn evict_page_cache(directory: &Path) -> Result<()> {
-    for path in list_files(directory)? {
-        let file = std::fs::File::open(path)?;
+    for entry in directory.read_dir()? {
+        let file = std::fs::File::open(entry?.path())?;
         rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
     }
     Ok(())

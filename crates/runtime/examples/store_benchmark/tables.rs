@@ -4,9 +4,6 @@ use std::path::Path;
 
 use bytes::Bytes;
 use zoweave_protocol::Digest;
-#[cfg(feature = "fjall")]
-use zoweave_runtime::store::disk::fjall_store::{FjallWriter as Writer, open_fjall_store};
-#[cfg(not(feature = "fjall"))]
 use zoweave_runtime::store::disk::{self, Writer};
 use zoweave_runtime::{Store, Table, TableId};
 
@@ -26,15 +23,8 @@ pub struct Tables {
 
 impl Tables {
     pub fn open(directory: &Path) -> Result<Self> {
-        #[cfg(feature = "fjall")]
-        let (store, writer) = open_fjall_store(
-            directory,
-            std::env::var("KEYSPACE_COUNT")?.parse()?,
-            std::env::var("SEPARATES_VALUES")?.parse()?,
-        )?;
-        #[cfg(not(feature = "fjall"))]
-        let (store, writer) =
-            disk::create_store(directory).and_then(|()| disk::open_store(directory))?;
+        disk::create_store(directory)?;
+        let (store, writer) = disk::open_store(directory)?;
         let next_position = store.scan_reverse(&ENVELOPES, .., 1).pop().map_or(0, |row| row.0 + 1);
         Ok(Self { store, writer, next_position })
     }
@@ -70,12 +60,6 @@ impl Tables {
         Ok(())
     }
 
-    #[cfg(feature = "fjall")]
-    pub async fn commit(&mut self) -> Result<()> {
-        Ok(self.store.take_batch().map_or(Ok(()), |batch| self.writer.commit_batch(batch))?)
-    }
-
-    #[cfg(not(feature = "fjall"))]
     pub async fn commit(&mut self) -> Result<()> {
         if let Some(batch) = self.store.take_batch() {
             self.writer.append(batch);

@@ -16,8 +16,6 @@ mod empty_ranges;
 mod encoding;
 mod file_system;
 mod filter;
-#[cfg(feature = "fjall")]
-pub mod fjall_store;
 mod log;
 mod memtable;
 mod merge;
