@@ -69,10 +69,9 @@ impl LogFile {
         directory.replace_file(&format_log_name(generation), &contents)
     }
 
-    /// Returns the total length of both files.
-    pub fn measure_files(directory: &DataDirectory) -> std::io::Result<u64> {
+    pub fn measure_longer_file(directory: &DataDirectory) -> std::io::Result<u64> {
         let open_file = |index| directory.files.open_file(&format_log_name(index), OpenMode::Read);
-        (0..2).map(|index| open_file(index)?.read_length()).sum()
+        Ok(open_file(0)?.read_length()?.max(open_file(1)?.read_length()?))
     }
 
     /// Reuses the other file, whose generation must be in a run, and shrinks it to about the size

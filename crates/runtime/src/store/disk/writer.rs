@@ -75,7 +75,7 @@ impl Writer {
         layers.lock().active = current.replay()?;
 
         tree.remove_unlisted_segments(&directory)?;
-        let has_large_log = is_large_log(LogFile::measure_files(&directory)? as usize);
+        let has_large_log = LogFile::measure_longer_file(&directory)? > MIN_GENERATION_BYTES as u64;
         let log = LogFile::resume(&directory, &current)?;
         let (log_requests, receiver) = mpsc::channel();
         let shared = Arc::new(SharedState::new(directory, tree.clone(), log, receiver));
@@ -205,7 +205,7 @@ impl Writer {
         self.layers.lock().frozen = Some(Arc::new(memtable));
         self.send_log_request(LogRequest::Rotate);
 
-        let is_large = is_large_log(self.generation_bytes);
+        let is_large = self.generation_bytes > MIN_GENERATION_BYTES;
         self.large_file_count = if is_large { 2 } else { self.large_file_count.saturating_sub(1) };
         self.generation += 1;
         self.generation_bytes = 0;
@@ -280,8 +280,4 @@ impl Drop for Writer {
         self.shared.is_closing.store(true, Ordering::Relaxed);
         self.submit_task(TaskKind::Log);
     }
-}
-
-fn is_large_log(byte_count: usize) -> bool {
-    byte_count > 4 * MIN_GENERATION_BYTES
 }
