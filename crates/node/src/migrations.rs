@@ -10,4 +10,5 @@ pub const MIGRATIONS: &[Migration] = &[
     ADD_HUB_LOCATIONS,
     outbox_migrations::EXTEND_PENDING_MESSAGES,
     outbox_migrations::CHARGE_OUTCOMES,
+    crate::pins::CHARGE_PINS,
 ];

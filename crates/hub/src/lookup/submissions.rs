@@ -9,7 +9,7 @@ use zoweave_runtime::LinkId;
 
 use super::Lookup;
 use crate::Context;
-use crate::witness::{LogSubmission, Witness};
+use crate::witness::{LogSubmission, Witness, read_retained_log};
 
 impl Lookup {
     /// Each of `submissions` has at least one event.
@@ -30,6 +30,8 @@ impl Lookup {
                 results.push(self.build_result(context, witness, link, &submission, None));
             } else if context.is_member_of(home) {
                 local_submissions.push(submission);
+            } else if context.federation.get_hub(home).is_none() {
+                results.push(self.build_retained_result(context, link, &submission));
             } else if let Err(outcome) = self.forward_submission(context, link, submission) {
                 results.push(SubmissionResult::from_outcome(tag, outcome));
             }
@@ -59,6 +61,27 @@ impl Lookup {
         for batch in split_into_batches(results) {
             context.io.send(link, LookupFrame::Shown(batch));
         }
+    }
+
+    fn build_retained_result(
+        &mut self,
+        context: &Context,
+        link: LinkId,
+        submission: &Submission,
+    ) -> SubmissionResult {
+        let Submission { tag, agent, home, ref events } = *submission;
+        if !self.limiter.admit_request(context, link, 1) {
+            return SubmissionResult::from_outcome(tag, SubmissionOutcome::RateLimited);
+        }
+        let mut result = SubmissionResult::from_outcome(tag, SubmissionOutcome::GroupRemoved);
+        let first = events.last().map_or(0, |event| event.sequence_number().saturating_add(1));
+        if let Some((tip, events)) =
+            read_retained_log(&context.io.store, (home, agent), first, MAX_PAGE_LENGTH)
+        {
+            (result.tip, result.later_events) = (Some(tip), events);
+        }
+        self.limiter.charge_reply(context, link, &result);
+        result
     }
 
     fn build_result(

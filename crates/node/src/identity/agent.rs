@@ -6,7 +6,6 @@ use zoweave_runtime::LinkId;
 
 use super::keys::Controller;
 use super::sessions::Session;
-use crate::keyring::Change;
 use crate::links::Links;
 
 #[derive(Clone, Copy)]
@@ -92,7 +91,7 @@ impl<'a> Agent<'a> {
         } else if let Some(error) = links.get_last_error(home) {
             let detail = if controller.has_urgent_rotation() {
                 "; the rotation needs answers from more of its cosigners"
-            } else if matches!(controller.pending_change(), Some(Change::Move(_))) {
+            } else if controller.has_pending_move() {
                 "; if it is gone for good, move with --without-old-hub"
             } else {
                 ""

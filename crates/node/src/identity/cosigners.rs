@@ -2,6 +2,9 @@
 //!
 //! This spreads an emergency rotation when the home hub is down or dishonest, and stores a move in
 //! the old group. The answers also replace an attach as the source of a [`SigningPermit`].
+//!
+//! The former cosigners of a removed hub store nothing more, but still report later events. That
+//! suffices for the two events of a move, which a restored node repeats from its journal.
 
 use std::time::Duration;
 
@@ -10,7 +13,8 @@ use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::{
     MAX_PAGE_LENGTH, Submission, SubmissionOutcome, SubmissionResult,
 };
-use zoweave_protocol::{AgentId, Frame, HubId, Instant, Tip};
+use zoweave_protocol::{AgentId, Frame, Group, HubId, Instant, Tip};
+use zoweave_runtime::federation::find_last_group;
 use zoweave_runtime::{LinkId, Timers};
 
 use super::Identity;
@@ -29,6 +33,8 @@ const MAX_REDUNDANT_DURATION: Duration = Duration::from_mins(1);
 pub(super) struct Cosigners {
     replications: HashMap<AgentId, Replication>,
     peers: HashMap<HubId, CosignerLink>,
+    /// The last stored group of each removed hub, if there is one.
+    removed_groups: HashMap<HubId, Option<Group>>,
     timers: Timers<Timer>,
     tag_count: u64,
 }
@@ -70,8 +76,12 @@ impl Cosigners {
     pub fn submit_tip(&mut self, context: &Context, controller: &Controller) {
         let (id, home, tip) =
             (controller.id(), controller.witness_group(), controller.latest_key_state().tip);
-        let Some(group) = context.federation.get_group(home) else { return };
-        let group_version = group.version;
+        let Some(group) = self.load_group(context, home) else { return };
+        let is_removed = context.federation.get_hub(home).is_none();
+        if is_removed && !controller.has_pending_move() {
+            return;
+        }
+        let group_version = if is_removed { context.federation.version() } else { group.version };
         let known =
             self.replications.get(&id).map(|known| (known.home, known.group_version, known.tip));
         if known == Some((home, group_version, tip)) {
@@ -94,6 +104,18 @@ impl Cosigners {
             let request = Request { id, tip, first_event: tip.sequence_number };
             self.peers.entry(cosigner).or_default().unsent.push(request);
         }
+    }
+
+    /// Returns the group of `home`. For a removed hub that is its last one, unless all its cosigners
+    /// are removed too.
+    pub fn load_group(&mut self, context: &Context, home: HubId) -> Option<Group> {
+        context.federation.get_group(home).cloned().or_else(|| {
+            let group = self
+                .removed_groups
+                .entry(home)
+                .or_insert_with(|| find_last_group(&context.io.store, home));
+            group.clone().filter(|group| count_remaining_cosigners(context, group) > 0)
+        })
     }
 
     pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
@@ -235,11 +257,18 @@ impl Identity {
                 }
                 first_event
             }
-            (SubmissionOutcome::Stored, Some(stored)) if controller.can_attach() => {
+            (SubmissionOutcome::Stored | SubmissionOutcome::GroupRemoved, Some(stored))
+                if stored.sequence_number > tip.sequence_number && controller.can_attach() =>
+            {
                 if self.keys.merge_later_events(context, id, &result.later_events, stored) {
                     self.sessions.detach(context, id);
                 }
                 first_event
+            }
+            (SubmissionOutcome::GroupRemoved, retained)
+                if context.federation.get_hub(controller.witness_group()).is_none() =>
+            {
+                return self.count_cosigner(context, hub, request, retained.is_some());
             }
             (SubmissionOutcome::Gap { first_missing }, _) => first_missing.min(tip.sequence_number),
             _ => first_event,
@@ -263,22 +292,18 @@ impl Identity {
         is_current: bool,
     ) {
         let Request { id, tip, .. } = request;
-        let Some(replication) =
-            self.cosigners.replications.get_mut(&id).filter(|known| known.tip == tip)
-        else {
-            return;
-        };
-        let home = replication.home;
-        let Some(group) =
-            context.federation.get_group(home).filter(|group| group.cosigners.contains(&hub))
-        else {
-            return;
-        };
+        let known = self.cosigners.replications.get(&id).filter(|known| known.tip == tip);
+        let group =
+            known.map(|known| known.home).and_then(|home| self.cosigners.load_group(context, home));
+        let Some(group) = group.filter(|group| group.cosigners.contains(&hub)) else { return };
+        let (home, replication) = (group.home, &mut self.cosigners.replications[&id]);
         replication.storing_cosigners.insert(hub);
         replication.current_cosigners.extend(is_current.then_some(hub));
         let cosigner_count = replication.storing_cosigners.len();
-        let has_quorum = cosigner_count >= group.threshold()
-            && replication.current_cosigners.len() >= group.read_quorum();
+        let has_quorum = (cosigner_count >= group.threshold()
+            && replication.current_cosigners.len() >= group.read_quorum())
+            || (context.federation.get_hub(home).is_none()
+                && cosigner_count >= count_remaining_cosigners(context, &group));
         if has_quorum {
             self.cosigners.replications.swap_remove(&id);
         }
@@ -297,4 +322,8 @@ impl Identity {
             context.emit(Event::AgentStatusChanged { agent: id });
         }
     }
+}
+
+fn count_remaining_cosigners(context: &Context, group: &Group) -> usize {
+    group.cosigners.iter().filter(|hub| context.federation.get_hub(**hub).is_some()).count()
 }

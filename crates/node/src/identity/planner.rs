@@ -71,6 +71,7 @@ impl Identity {
     ) -> Option<Action> {
         let home = self.keys.select_login_group(context.federation, id);
         self.sessions.assign_slot(context, links, id, home);
+        self.permit_move_without_group(context, id);
         let controller = &self.keys[id];
         if !controller.has_pending_rotation() {
             self.sessions.discard_rotation_grant(id);
@@ -95,6 +96,17 @@ impl Identity {
                 self.plan_rotation(context, links, id)
             }
             Phase::Active => self.plan_attach(links, id),
+        }
+    }
+
+    /// If no member of the old group is left to ask, the operator's command is the only basis.
+    fn permit_move_without_group(&mut self, context: &Context, id: AgentId) {
+        let (group, controller) = (self.keys[id].witness_group(), &mut self.keys[id]);
+        if controller.has_pending_move()
+            && controller.bypass_time().is_some()
+            && self.cosigners.load_group(context, group).is_none()
+        {
+            controller.grant_permit(SigningPermit::new(group, controller.latest_key_state().tip));
         }
     }
 

@@ -11,7 +11,7 @@ use zoweave_protocol::key_log::export_cesr;
 use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_runtime::RequestId;
 
-use super::resolver::{Conclusion, Goal};
+use super::resolver::{LookupKind, LookupResult};
 use super::{Pins, table};
 use crate::command::PinsCommand;
 use crate::contacts::resolve_address;
@@ -50,11 +50,11 @@ impl Pins {
         };
         let home = self.get_peer(context, agent).map(|peer| peer.home).or(hub_hint);
         if self.is_duplicitous(agent) {
-            let conclusion = Conclusion::Status(AnswerStatus::LogOnly);
-            let reply = self.build_report(context, agent, report, conclusion);
+            let result = LookupResult::Status(AnswerStatus::LogOnly);
+            let reply = self.build_report(context, agent, report, result);
             context.io.reply(request, reply);
         } else if let Some(home) = home {
-            self.start_lookup(context, (agent, Goal::Report(request, report)), home);
+            self.start_lookup(context, (agent, LookupKind::Report(request, report)), home);
         } else {
             let message = format!("this node has never met {agent}; use IDENTIFIER@hub");
             context.io.reply(request, ApiError::invalid_request(message).into());
@@ -66,9 +66,9 @@ impl Pins {
         context: &Context,
         agent: AgentId,
         report: Report,
-        conclusion: Conclusion,
+        result: LookupResult,
     ) -> Reply {
-        let info = self.describe_identity(context, agent, conclusion);
+        let info = self.describe_identity(context, agent, result);
         match report {
             Report::Identity => info.map(Box::new).into(),
             Report::Log => info.and_then(|info| export_log(context, &info)).into(),
@@ -79,33 +79,35 @@ impl Pins {
         &mut self,
         context: &Context,
         agent: AgentId,
-        conclusion: Conclusion,
+        result: LookupResult,
     ) -> Result<IdentityInfo, ApiError> {
         let is_duplicitous = self.is_duplicitous(agent);
         let state = self.table.get_pin(&context.io.store, agent).map(|pin| &pin.state);
         let build_error = |code, cause: &str| {
             Err(ApiError::new(code, format!("cannot resolve {agent}: {cause}")))
         };
-        let (status, notice) = match conclusion {
+        let (status, notice) = match result {
             _ if is_duplicitous => (IdentityStatus::Duplicitous, None),
             _ if state.is_some_and(|state| state.is_retired()) => (IdentityStatus::Retired, None),
-            Conclusion::Noticed(notice) => (IdentityStatus::Verified, Some(notice)),
-            Conclusion::Status(AnswerStatus::Withheld) => (IdentityStatus::Withheld, None),
-            Conclusion::Status(AnswerStatus::Unverifiable) => (IdentityStatus::Unverifiable, None),
-            Conclusion::Status(AnswerStatus::Unknown) => (IdentityStatus::Unknown, None),
-            Conclusion::Status(AnswerStatus::RateLimited) => {
+            LookupResult::Noticed(notice) => (IdentityStatus::Verified, Some(notice)),
+            LookupResult::Status(AnswerStatus::Withheld) => (IdentityStatus::Withheld, None),
+            LookupResult::Status(AnswerStatus::Unverifiable) => {
+                (IdentityStatus::Unverifiable, None)
+            }
+            LookupResult::Status(AnswerStatus::Unknown) => (IdentityStatus::Unknown, None),
+            LookupResult::Status(AnswerStatus::RateLimited) => {
                 return build_error(ErrorCode::Backpressure, "a hub's lookup limit is reached");
             }
-            Conclusion::Status(AnswerStatus::Unreachable) => {
+            LookupResult::Status(AnswerStatus::Unreachable) => {
                 return build_error(ErrorCode::Unavailable, "its home hub is unreachable");
             }
-            Conclusion::TimedOut => {
+            LookupResult::TimedOut => {
                 return build_error(ErrorCode::Timeout, "this node's hub did not answer");
             }
-            Conclusion::InvalidNotice(error) => {
+            LookupResult::InvalidNotice(error) => {
                 return build_error(ErrorCode::Unavailable, &error.to_string());
             }
-            Conclusion::InvalidAnswer | Conclusion::Status(_) => {
+            LookupResult::InvalidAnswer | LookupResult::Status(_) => {
                 return build_error(ErrorCode::Unavailable, "its home hub's answer is invalid");
             }
         };

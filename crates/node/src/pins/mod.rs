@@ -1,7 +1,7 @@
 //! What the node has verified about other agents' keys (promises P2 and P5).
 //!
 //! A pin is the longest verified log of a peer. Pins are durable, shared by the node's agents, and
-//! only grow. Every event, by whatever path it arrives, passes [`Pins::merge_log`], which detects
+//! only grow. Every event, by whatever path it arrives, passes [`Pins::store_merge`], which detects
 //! forks. The hub pushes a sender's later events ahead of each envelope and each answer, so a
 //! revoked key is rejected even at the first contact.
 
@@ -14,15 +14,17 @@ mod watch;
 use bytes::Bytes;
 use zoweave_client::types::EventData;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::key_log::{MergeOutcome, merge_events};
+use zoweave_protocol::key_log::{Merge, MergeOutcome};
 use zoweave_protocol::{
     AgentId, AlertKind, Credentials, EncryptionKey, Evidence, HubId, Instant, KeyEvent, KeyState,
     PublicKey, RotationReason, Tip,
 };
+use zoweave_runtime::store::AdmissionError;
 
 use self::resolver::Resolver;
 pub use self::resolver::{Resolution, ResolveError};
 pub use self::sender::{SenderCheck, VerifiedSender};
+pub use self::table::CHARGE_PINS;
 use self::table::PinTable;
 use self::watch::WatchList;
 use crate::{Context, Event, read_log};
@@ -44,6 +46,13 @@ pub struct Peer {
     pub encryption_key: EncryptionKey,
     /// The highest fence in the peer's rotation statements.
     pub fence: u32,
+}
+
+/// Who caused the node to receive key events. Only a peer's are refused for lack of disk space.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Initiator {
+    Node,
+    Peer,
 }
 
 impl Pins {
@@ -102,6 +111,7 @@ impl Pins {
         let (now, settings) = (context.io.now.monotonic, &context.config.settings);
         context.notice_verifier.evict_unused_certificates(now, settings);
         self.table.evict_unused_pins(now, settings);
+        self.resolver.renewed_notices.evict_unused(now, settings.notice_refresh_interval());
         self.handle_lookup_timeouts(context);
         self.watch_list.flush(context);
         if let Some(link) = self.watch_list.get_synchronized_link() {
@@ -113,47 +123,47 @@ impl Pins {
         self.resolver.next_timeout().into_iter().chain(self.watch_list.next_timeout()).min()
     }
 
-    /// Verifies consecutive `events`, and advances or creates the pin of `agent`.
+    /// Verifies consecutive `events`, and advances or creates the pin of `agent`. A new pin is
+    /// charged to the account of `hub`.
     fn merge_log(
         &mut self,
         context: &mut Context,
-        agent: AgentId,
+        (agent, hub): (AgentId, HubId),
         events: &[KeyEvent],
-    ) -> MergeOutcome {
-        let outcome = self.merge_into_pin(context, agent, events);
+        initiator: Initiator,
+    ) -> Result<MergeOutcome, AdmissionError> {
+        let merge = self.table.compute_merge(&context.io.store, agent, events);
+        if initiator == Initiator::Peer && !merge.appended.is_empty() {
+            self.table.admit_events(&context.io.store, (agent, hub), merge.appended.len())?;
+        }
+        let outcome = self.store_merge(context, hub, merge);
         if outcome != MergeOutcome::Known {
             self.merge_own_log(context, agent);
         }
-        outcome
+        Ok(outcome)
     }
 
     /// Advances the pin of a local agent to its stored log, which is ahead of every hub's.
     fn merge_own_log(&mut self, context: &mut Context, agent: AgentId) {
-        let Some(tip) = self.table.get_tip(&context.io.store, agent) else { return };
+        let Some(Peer { tip, home, .. }) = self.get_peer(context, agent) else { return };
         // A gap means that the pin is on another branch. The whole log then yields the evidence.
         for first in [tip.sequence_number, 0] {
             let events = read_log(&context.io.store, agent, first, usize::MAX);
-            if !matches!(self.merge_into_pin(context, agent, &events), MergeOutcome::Gap { .. }) {
+            let merge = self.table.compute_merge(&context.io.store, agent, &events);
+            if !matches!(self.store_merge(context, home, merge), MergeOutcome::Gap { .. }) {
                 break;
             }
         }
     }
 
-    fn merge_into_pin(
-        &mut self,
-        context: &mut Context,
-        agent: AgentId,
-        events: &[KeyEvent],
-    ) -> MergeOutcome {
-        let store = &context.io.store;
-        let old_state = self.table.get_pin(store, agent).map(|pin| &pin.state);
-        let was_pinned = old_state.is_some();
-        let merge =
-            merge_events(agent, old_state, events, |number| table::get_event(store, agent, number));
+    fn store_merge(&mut self, context: &mut Context, hub: HubId, merge: Merge) -> MergeOutcome {
         table::put_events(&mut context.io.store, merge.changed_events());
         if let Some(state) = merge.state {
-            let (tip, fence) = (state.tip, state.fence);
-            self.update_pin(context, state, |_| {});
+            let KeyState { agent, tip, fence, .. } = state;
+            let old_pin = self.table.get_pin(&context.io.store, agent);
+            let (was_pinned, hub) = (old_pin.is_some(), old_pin.map_or(hub, |pin| pin.account_hub));
+            table::charge_events(&mut context.io.store, hub, merge.appended.len());
+            self.update_pin(context, state, |pin| pin.account_hub = hub);
             if was_pinned {
                 context.emit(Event::PinAdvanced { agent, fence });
             }

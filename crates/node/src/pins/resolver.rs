@@ -16,18 +16,19 @@ use zoweave_protocol::{AgentId, HubId, Instant, Notice, Tip};
 use zoweave_runtime::{LinkId, RequestId, Timers};
 
 use super::commands::Report;
-use super::{Peer, Pins, table};
+use super::{Initiator, Peer, Pins, table};
 use crate::{Context, Event};
 
 /// Applies if the node's own hub never answers. It restarts with each page.
 const LOOKUP_TIMEOUT: Duration = MAX_NOTICE_WAIT.saturating_add(Duration::from_secs(5));
 /// How long the home hub has to deliver a page of a log before its cosigners are asked too.
 const COSIGNER_QUERY_DELAY: Duration = Duration::from_millis(400);
-/// The least time between the starts of two unsuccessful lookups of one notice.
+/// The least time between the starts of two unsuccessful lookups of one notice, for each hub that
+/// they may ask.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a failed lookup is reported instead of repeated.
 const FAILURE_LIFETIME: Duration = Duration::from_secs(1);
-const FAILURE_CACHE_CAPACITY: usize = 16_384;
+const RESULT_CACHE_CAPACITY: usize = 16_384;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Resolution {
@@ -51,9 +52,13 @@ pub enum ResolveError {
 
 /// What a lookup is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Goal {
+pub(super) enum LookupKind {
     /// A notice for the latest tip, starting at this hub.
     Notice(HubId),
+    /// As `Notice`, from any hub, because the last known home hub has left the federation.
+    Search,
+    /// A valid notice for this tip, in place of an envelope's outdated one.
+    Renewal(Tip),
     /// A log that contains this tip, from any member of the group.
     Log(Tip),
     /// The reply to a command.
@@ -61,7 +66,7 @@ pub(super) enum Goal {
 }
 
 /// How a lookup ended.
-pub(super) enum Conclusion {
+pub(super) enum LookupResult {
     /// The notice is valid and names the pinned tip.
     Noticed(Notice),
     InvalidNotice(NoticeError),
@@ -71,7 +76,7 @@ pub(super) enum Conclusion {
     Status(AnswerStatus),
 }
 
-type LookupKey = (AgentId, Goal);
+type LookupKey = (AgentId, LookupKind);
 
 pub(super) struct Resolver {
     lookups: HashMap<LookupKey, Lookup>,
@@ -82,6 +87,8 @@ pub(super) struct Resolver {
     next_tag: u64,
     /// When each lookup last failed.
     failures: Cache<LookupKey, Instant>,
+    /// The results of [`LookupKind::Renewal`].
+    pub renewed_notices: Cache<AgentId, Notice>,
 }
 
 struct Lookup {
@@ -90,6 +97,8 @@ struct Lookup {
     tags: Vec<u64>,
     /// The home hub whose cosigners are still to be asked for the log.
     fallback_group: Option<HubId>,
+    /// How many hubs have yet to answer `Unknown` before the agent counts as unknown.
+    undecided_hub_count: usize,
 }
 
 /// One hub's log, read page by page.
@@ -113,9 +122,7 @@ impl Pins {
             return Resolution::Failed(ResolveError::Duplicitous);
         }
         let Some(pin) = self.table.get_pin(&context.io.store, agent) else {
-            let is_pending = hub_hint.is_some_and(|hub| {
-                context.federation.get_hub(hub).is_some() && self.fetch_notice(context, agent, hub)
-            });
+            let is_pending = hub_hint.is_some_and(|hub| self.fetch_notice(context, agent, hub));
             let failure = Resolution::Failed(ResolveError::Unknown);
             return if is_pending { Resolution::Pending } else { failure };
         };
@@ -126,12 +133,14 @@ impl Pins {
             (Peer::from(&pin.state), context.config.settings, context.io.now);
         let notice_time = pin
             .get_notice_time()
-            .filter(|&time| check_notice_age(time, &settings, now.wall).is_ok());
+            .filter(|&time| check_notice_age(time, &settings, now.wall).is_ok())
+            .filter(|_| self.table.check_complete(agent).is_ok());
         // Renewing at half the lifetime keeps the lookup off the path of a peer in regular use.
         if notice_time.is_none_or(|time| now.wall > time + settings.max_notice_age() / 2) {
             // The hint matters if the agent has moved away from an unreachable hub.
+            let hub_hint = hub_hint.filter(|hub| context.federation.get_hub(*hub).is_some());
             for hub in std::iter::once(peer.home).chain(hub_hint) {
-                self.start_lookup(context, (agent, Goal::Notice(hub)), hub);
+                self.start_lookup(context, (agent, select_notice_lookup(context, hub)), hub);
             }
         }
         if notice_time.is_some() && self.watch_list.poll_up_to_date(agent) {
@@ -163,11 +172,16 @@ impl Pins {
         home: HubId,
         tip: Tip,
     ) -> bool {
-        self.start_lookup_unless_failed(context, (agent, Goal::Log(tip)), home)
+        self.start_lookup_unless_failed(context, (agent, LookupKind::Log(tip)), home)
     }
 
     pub(super) fn fetch_notice(&mut self, context: &Context, agent: AgentId, home: HubId) -> bool {
-        self.start_lookup_unless_failed(context, (agent, Goal::Notice(home)), home)
+        self.start_lookup_unless_failed(context, (agent, select_notice_lookup(context, home)), home)
+    }
+
+    pub(super) fn fetch_renewal(&mut self, context: &Context, expected: ExpectedNotice) -> bool {
+        let ExpectedNotice { agent, tip, home } = expected;
+        self.start_lookup_unless_failed(context, (agent, LookupKind::Renewal(tip)), home)
     }
 
     fn start_lookup_unless_failed(
@@ -190,22 +204,37 @@ impl Pins {
         }
         let pinned_tip = self.table.get_tip(&context.io.store, key.0);
         let (mode, known_tip) = match key.1 {
-            Goal::Notice(_) => (QueryMode::AwaitNotice, pinned_tip),
-            Goal::Log(_) => (QueryMode::Log { member: home }, pinned_tip),
-            Goal::Report(_, Report::Identity) => (QueryMode::Notice, pinned_tip),
+            LookupKind::Notice(_) => (QueryMode::AwaitNotice, pinned_tip),
+            LookupKind::Log(_) => (QueryMode::Log { member: home }, pinned_tip),
+            LookupKind::Search
+            | LookupKind::Renewal(_)
+            | LookupKind::Report(_, Report::Identity) => (QueryMode::Notice, pinned_tip),
             // Pushed events have no receipts, which an exported log needs.
-            Goal::Report(_, Report::Log) => (QueryMode::Notice, None),
+            LookupKind::Report(_, Report::Log) => (QueryMode::Notice, None),
         };
-        let fallback_group = matches!(key.1, Goal::Log(_)).then_some(home);
+        let fallback_group = matches!(key.1, LookupKind::Log(_)).then_some(home);
         let started_at = context.io.now.monotonic;
-        self.resolver.lookups.insert(key, Lookup { started_at, tags: Vec::new(), fallback_group });
+        let hubs = match key.1 {
+            LookupKind::Search => context.federation.hubs().iter().map(|hub| hub.id).collect(),
+            _ => vec![home],
+        };
+        let lookup = Lookup {
+            started_at,
+            tags: Vec::new(),
+            fallback_group,
+            undecided_hub_count: hubs.len(),
+        };
+        self.resolver.lookups.insert(key, lookup);
         let cursor = PageCursor::new(known_tip);
-        self.resolver.queue_query(context, Exchange { key, home, mode, cursor });
+        for home in hubs {
+            self.resolver.queue_query(context, Exchange { key, home, mode, cursor });
+        }
     }
 
     /// Resumes the callers that await a notice which an envelope has just supplied.
     pub(super) fn announce_notice(&self, context: &mut Context, agent: AgentId, home: HubId) {
-        if self.resolver.lookups.contains_key(&(agent, Goal::Notice(home))) {
+        let is_running = |kind| self.resolver.lookups.contains_key(&(agent, kind));
+        if is_running(LookupKind::Notice(home)) || is_running(LookupKind::Search) {
             context.emit(Event::LookupFinished { agent });
         }
     }
@@ -213,14 +242,22 @@ impl Pins {
     pub(super) fn handle_lookup_timeouts(&mut self, context: &mut Context) {
         while let Some(key) = self.resolver.timers.pop_due(context.io.now.monotonic) {
             if !self.query_cosigners(context, key) {
-                self.finish_lookup(context, key, Conclusion::TimedOut);
+                self.finish_lookup(context, key, LookupResult::TimedOut);
             }
         }
     }
 
     fn handle_answer(&mut self, context: &mut Context, mut exchange: Exchange, answer: Answer) {
-        let key @ (agent, goal) = exchange.key;
-        let outcome = self.merge_log(context, agent, &answer.events);
+        let key @ (agent, kind) = exchange.key;
+        let initiator = match kind {
+            LookupKind::Log(_) | LookupKind::Renewal(_) => Initiator::Peer,
+            _ => Initiator::Node,
+        };
+        let Ok(outcome) =
+            self.merge_log(context, (agent, exchange.home), &answer.events, initiator)
+        else {
+            return self.finish_lookup(context, key, LookupResult::InvalidAnswer);
+        };
         if let AnswerStatus::Duplicitous(evidence) = &answer.status
             && evidence.agent() == agent
             && evidence.verify().is_ok()
@@ -228,35 +265,36 @@ impl Pins {
             self.report_evidence(context, evidence.clone());
         }
         if self.is_duplicitous(agent) || is_log_fetched(context, key) {
-            return self.finish_lookup(context, key, Conclusion::Status(answer.status));
+            return self.finish_lookup(context, key, LookupResult::Status(answer.status));
         }
         let queried_tip = exchange.cursor.known_tip;
-        let conclusion = match (exchange.cursor.advance(&answer, &outcome), answer.status) {
+        let result = match (exchange.cursor.advance(&answer, &outcome), answer.status) {
             (Continuation::QueryAgain, _) => return self.resolver.queue_query(context, exchange),
-            (Continuation::Invalid, _) => Conclusion::InvalidAnswer,
+            (Continuation::Invalid, _) => LookupResult::InvalidAnswer,
             (Continuation::Complete, AnswerStatus::Noticed(notice)) => {
                 if queried_tip.is_some_and(|tip| tip.sequence_number > notice.tip.sequence_number) {
                     self.show_next_event(context, (agent, exchange.home), notice.tip);
                 }
                 self.record_notice(context, agent, notice)
             }
-            (Continuation::Complete, status) => Conclusion::Status(status),
+            (Continuation::Complete, status) => LookupResult::Status(status),
         };
-        if !matches!(goal, Goal::Log(_))
+        if matches!(kind, LookupKind::Notice(_) | LookupKind::Report(..))
             && let Some(Peer { tip, home, .. }) = self.get_peer(context, agent)
         {
             // Each repetition needs a pin that has advanced, so no hub can cause a loop.
-            let is_overtaken = matches!(conclusion, Conclusion::InvalidNotice(_))
-                || (matches!(goal, Goal::Report(..)) && !self.watch_list.is_up_to_date(agent));
+            let is_overtaken = matches!(result, LookupResult::InvalidNotice(_))
+                || (matches!(kind, LookupKind::Report(..))
+                    && !self.watch_list.is_up_to_date(agent));
             if home != exchange.home || (is_overtaken && queried_tip != Some(tip)) {
                 // Only the new home hub has the receipt of a move.
                 let needs_receipts =
-                    home != exchange.home && matches!(goal, Goal::Report(_, Report::Log));
+                    home != exchange.home && matches!(kind, LookupKind::Report(_, Report::Log));
                 let cursor = PageCursor::new((!needs_receipts).then_some(tip));
                 return self.resolver.queue_query(context, Exchange { home, cursor, ..exchange });
             }
         }
-        self.conclude_exchange(context, key, conclusion);
+        self.finish_exchange(context, key, result);
     }
 
     /// Gives a group the pinned event after its `tip`. A restore can erase an event that has reached
@@ -275,9 +313,9 @@ impl Pins {
         context: &mut Context,
         agent: AgentId,
         notice: Notice,
-    ) -> Conclusion {
+    ) -> LookupResult {
         let Some(pin) = self.table.get_pin(&context.io.store, agent) else {
-            return Conclusion::InvalidAnswer;
+            return LookupResult::InvalidAnswer;
         };
         let state = pin.state.clone();
         let claimed = ExpectedNotice { agent, tip: notice.tip, home: notice.home() };
@@ -288,31 +326,42 @@ impl Pins {
         }
         let expected = ExpectedNotice { agent, tip: state.tip, home: state.home_hub };
         if let Err(error) = context.verify_notice(&notice, expected) {
-            return Conclusion::InvalidNotice(error);
+            return LookupResult::InvalidNotice(error);
         }
-        self.update_pin(context, state, |pin| pin.record_notice(notice.issued_at()));
-        Conclusion::Noticed(notice)
+        let max_time = context.io.now.wall + context.config.settings.max_clock_skew;
+        self.update_pin(context, state, |pin| pin.record_notice(notice.issued_at(), max_time));
+        LookupResult::Noticed(notice)
     }
 
-    fn conclude_exchange(&mut self, context: &mut Context, key: LookupKey, conclusion: Conclusion) {
+    fn finish_exchange(&mut self, context: &mut Context, key: LookupKey, result: LookupResult) {
         let pin = self.table.get_pin(&context.io.store, key.0);
-        let is_final = match (key.1, &conclusion) {
-            (Goal::Log(_), _) => {
+        let (is_pinned, is_retired) =
+            (pin.is_some(), pin.is_some_and(|pin| pin.state.is_retired()));
+        let lookup = &mut self.resolver.lookups[&key];
+        let is_final = match (key.1, &result) {
+            (LookupKind::Log(_), _) => {
                 !self.query_cosigners(context, key) && self.resolver.lookups[&key].tags.is_empty()
             }
-            (Goal::Report(..), _) => true,
+            (LookupKind::Report(..) | LookupKind::Renewal(_), _) => true,
             // A fresh notice ends the lookup at once. A hub that serves an old one is asked slowly.
-            (Goal::Notice(_), Conclusion::Noticed(notice)) => {
+            (_, LookupResult::Noticed(notice)) => {
                 let renewal_age = context.config.settings.max_notice_age() / 2;
-                context.io.now.wall <= notice.issued_at() + renewal_age
+                key.1 == LookupKind::Search
+                    || context.io.now.wall <= notice.issued_at() + renewal_age
             }
-            (Goal::Notice(_), Conclusion::Status(AnswerStatus::Unknown)) => pin.is_none(),
-            (Goal::Notice(_), _) => pin.is_some_and(|pin| pin.state.is_retired()),
+            (_, LookupResult::Status(AnswerStatus::Unknown)) => {
+                lookup.undecided_hub_count -= 1;
+                !is_pinned && lookup.undecided_hub_count == 0
+            }
+            _ => is_retired,
         };
+        let lookup = &self.resolver.lookups[&key];
         if is_final {
-            self.finish_lookup(context, key, conclusion);
-        } else if let Goal::Notice(_) = key.1 {
-            self.resolver.timers.set(key, self.resolver.lookups[&key].started_at + RETRY_INTERVAL);
+            self.finish_lookup(context, key, result);
+        } else if lookup.tags.is_empty() {
+            let hub_count =
+                if key.1 == LookupKind::Search { context.federation.hubs().len() } else { 1 };
+            self.resolver.timers.set(key, lookup.started_at + RETRY_INTERVAL * hub_count as u32);
         }
     }
 
@@ -330,14 +379,23 @@ impl Pins {
         true
     }
 
-    fn finish_lookup(&mut self, context: &mut Context, key: LookupKey, conclusion: Conclusion) {
-        let (agent, goal) = key;
+    fn finish_lookup(&mut self, context: &mut Context, key: LookupKey, result: LookupResult) {
+        let (agent, kind) = key;
         self.resolver.remove_lookup(key);
-        let has_failed = match goal {
-            Goal::Notice(_) => matches!(conclusion, Conclusion::Status(AnswerStatus::Unknown)),
-            Goal::Log(_) => !is_log_fetched(context, key),
-            Goal::Report(request, report) => {
-                let reply = self.build_report(context, agent, report, conclusion);
+        let has_failed = match kind {
+            LookupKind::Notice(_) | LookupKind::Search => {
+                matches!(result, LookupResult::Status(AnswerStatus::Unknown))
+            }
+            // A caller that asks again has found the result unusable.
+            LookupKind::Renewal(_) => {
+                if let LookupResult::Noticed(notice) = result {
+                    self.resolver.renewed_notices.insert(agent, notice);
+                }
+                true
+            }
+            LookupKind::Log(_) => !is_log_fetched(context, key),
+            LookupKind::Report(request, report) => {
+                let reply = self.build_report(context, agent, report, result);
                 return context.io.reply(request, reply);
             }
         };
@@ -410,14 +468,19 @@ impl Default for Resolver {
             exchanges: HashMap::default(),
             unsent_tags: Vec::new(),
             next_tag: 0,
-            failures: Cache::new(FAILURE_CACHE_CAPACITY),
+            failures: Cache::new(RESULT_CACHE_CAPACITY),
+            renewed_notices: Cache::new(RESULT_CACHE_CAPACITY),
         }
     }
 }
 
+fn select_notice_lookup(context: &Context, home: HubId) -> LookupKind {
+    context.federation.get_hub(home).map_or(LookupKind::Search, |_| LookupKind::Notice(home))
+}
+
 /// Whether the lookup is for a log, and the stored log contains its tip.
-fn is_log_fetched(context: &Context, (agent, goal): LookupKey) -> bool {
-    let Goal::Log(tip) = goal else { return false };
+fn is_log_fetched(context: &Context, (agent, kind): LookupKey) -> bool {
+    let LookupKind::Log(tip) = kind else { return false };
     table::get_event(&context.io.store, agent, tip.sequence_number)
         .is_some_and(|event| event.tip() == tip)
 }

@@ -9,9 +9,10 @@ use zoweave_protocol::{
     AgentId, AlertKind, Credentials, Digest, Envelope, EnvelopeHeader, HubId, KeyState, Notice,
     PublicKey, Timestamp, Tip, codec,
 };
+use zoweave_runtime::store::AdmissionError;
 
-use super::Pins;
 use super::table::{self, KnownNotice, Pin};
+use super::{Initiator, Pins};
 use crate::Context;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,6 +44,8 @@ pub enum SenderRejection {
     Revoked { tip: Tip, pinned_tip: Tip },
     #[error("no verified log of the sender contains sender_tip {tip}")]
     UnverifiedTip { tip: Tip },
+    #[error("cannot store the sender's key events: {0}")]
+    Storage(#[from] AdmissionError),
     #[error("the sender is retired")]
     Retired,
     #[error("the sender is duplicitous")]
@@ -78,6 +81,8 @@ impl Pins {
             Some(verified_sender) => Ok(Some(verified_sender)),
             None => self.verify_credentials(context, envelope),
         };
+        let result =
+            result.and_then(|verified| self.table.check_complete(sender).map(|()| verified));
         match result {
             _ if self.is_duplicitous(sender) => SenderCheck::Reject(SenderRejection::Duplicitous),
             Err(rejection) => SenderCheck::Reject(rejection),
@@ -97,7 +102,7 @@ impl Pins {
     ) -> Result<(), SenderRejection> {
         match self.table.get_tip(&context.io.store, agent) {
             _ if self.is_duplicitous(agent) => Err(SenderRejection::Duplicitous),
-            Some(pinned_tip) if pinned_tip == tip => Ok(()),
+            Some(pinned_tip) if pinned_tip == tip => self.table.check_complete(agent),
             Some(pinned_tip) => Err(SenderRejection::Revoked { tip, pinned_tip }),
             None => Err(SenderRejection::UnverifiedTip { tip }),
         }
@@ -117,7 +122,13 @@ impl Pins {
             && check_notice_age(notice.issued_at, &context.config.settings, context.io.now.wall)
                 .is_ok()
             && Digest::hash_bytes(envelope.credentials.get(..notice.byte_count)?) == notice.digest;
-        is_known.then(|| VerifiedSender::new(&pin.state, notice, envelope))
+        is_known.then(|| {
+            VerifiedSender::new(
+                &pin.state,
+                notice.issued_at,
+                envelope.credentials.slice(..notice.byte_count),
+            )
+        })
     }
 
     /// Returns `None` while the sender's log is being fetched.
@@ -132,12 +143,16 @@ impl Pins {
             Some((encoded, decoded)) if encoded == envelope.credentials => decoded,
             _ => Credentials::decode(&envelope.credentials)?,
         };
-        let notice_result = context.verify_notice(&notice, ExpectedNotice { agent, tip, home });
+        let carried_notice = codec::encode(&notice);
+        let expected = ExpectedNotice { agent, tip, home };
+        let notice_result = self.verify_or_renew_notice(context, notice, expected);
         // Only a valid notice creates a pin, but a rotation or a fork counts without one.
-        if notice_result.is_ok() || self.table.get_pin(&context.io.store, agent).is_some() {
-            self.merge_log(context, agent, &events);
+        if matches!(notice_result, Ok(Some(_)))
+            || self.table.get_pin(&context.io.store, agent).is_some()
+        {
+            self.merge_log(context, (agent, home), &events, Initiator::Peer)?;
         }
-        notice_result?;
+        let Some(notice) = notice_result? else { return Ok(None) };
 
         let state = self.table.get_pin(&context.io.store, agent).map(|pin| pin.state.clone());
         let Some(state) = state.filter(|state| state.tip.sequence_number >= tip.sequence_number)
@@ -160,23 +175,49 @@ impl Pins {
             return Err(SenderRejection::Retired);
         }
 
-        let encoded_notice = codec::encode(&notice);
-        if !envelope.credentials.starts_with(&encoded_notice) {
+        if !envelope.credentials.starts_with(&carried_notice) {
             return Err(CredentialsError::NotCanonical.into());
         }
+        let encoded_notice = codec::encode(&notice);
         let known_notice = KnownNotice {
             byte_count: encoded_notice.len(),
             digest: Digest::hash_bytes(&encoded_notice),
             issued_at: notice.issued_at(),
             federation_version: context.federation.version(),
         };
-        let verified_sender = VerifiedSender::new(&state, known_notice, envelope);
+        let verified_sender =
+            VerifiedSender::new(&state, notice.issued_at(), encoded_notice.into());
+        let max_time = context.io.now.wall + context.config.settings.max_clock_skew;
         self.update_pin(context, state, |pin| {
-            pin.record_notice(known_notice.issued_at);
+            pin.record_notice(known_notice.issued_at, max_time);
             pin.known_notice = Some(known_notice);
         });
         self.announce_notice(context, agent, home);
         Ok(Some(verified_sender))
+    }
+
+    /// Replaces a notice that only its time makes invalid, as after a long stay in a mailbox, with
+    /// the group's current one for the same tip. Returns `None` while that is being fetched.
+    fn verify_or_renew_notice(
+        &mut self,
+        context: &mut Context,
+        notice: Notice,
+        expected: ExpectedNotice,
+    ) -> Result<Option<Notice>, NoticeError> {
+        let error = match context.verify_notice(&notice, expected) {
+            Err(error @ (NoticeError::Expired { .. } | NoticeError::IssuedInFuture { .. })) => {
+                error
+            }
+            result => return result.map(|()| Some(notice)),
+        };
+        if let Some(renewed) = self.resolver.renewed_notices.get(&expected.agent)
+            && context.verify_notice(renewed, expected).is_ok()
+        {
+            return Ok(Some(renewed.clone()));
+        }
+        let is_revoked = (self.table.get_tip(&context.io.store, expected.agent))
+            .is_some_and(|tip| tip.sequence_number > expected.tip.sequence_number);
+        if !is_revoked && self.fetch_renewal(context, expected) { Ok(None) } else { Err(error) }
     }
 
     /// Handles a valid `notice` whose tip is not `pinned_tip` and not beyond it.
@@ -211,12 +252,7 @@ impl Pins {
 }
 
 impl VerifiedSender {
-    fn new(state: &KeyState, notice: KnownNotice, envelope: &Envelope) -> Self {
-        Self {
-            signing_key: state.signing_key,
-            home: state.home_hub,
-            notice_issued_at: notice.issued_at,
-            notice: envelope.credentials.slice(..notice.byte_count),
-        }
+    fn new(state: &KeyState, notice_issued_at: Timestamp, notice: Bytes) -> Self {
+        Self { signing_key: state.signing_key, home: state.home_hub, notice_issued_at, notice }
     }
 }

@@ -3,17 +3,22 @@
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::collections::{Cache, HashSet};
+use zoweave_protocol::collections::{Cache, HashMap, HashSet};
+use zoweave_protocol::key_log::{Merge, merge_events};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{
-    AgentId, Digest, Evidence, Instant, KeyEvent, KeyState, Settings, Timestamp, Tip,
+    AgentId, Digest, Evidence, HubId, Instant, KeyEvent, KeyState, Settings, Timestamp, Tip,
 };
+use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration};
 use zoweave_runtime::{Io, Store, Table};
 
+use super::sender::SenderRejection;
 use crate::{Reply, table_ids};
 
 /// A cached pin takes about 400 bytes, so a full cache takes 13 MiB.
 const PIN_CACHE_CAPACITY: usize = 32_768;
+/// The encoded size of an event with both attachments.
+const EVENT_BYTES: u64 = 512;
 const MILLISECONDS_PER_DAY: u64 = 86_400_000;
 
 const PINS: Table<AgentId, Pin> = Table::new(table_ids::PINS);
@@ -23,7 +28,25 @@ const EVIDENCE: Table<AgentId, Evidence> = Table::new(table_ids::PEER_EVIDENCE);
 /// The sequence number of each fork, so that listing evidence does not read it.
 const FORKS: Table<AgentId, u32> = Table::new(table_ids::PEER_FORKS);
 
-/// The negated day of a pin's last update, so that recent pins come first, and its agent.
+pub const CHARGE_PINS: Migration = Migration {
+    format_version: 2,
+    name: "charge_pins",
+    run_batch: |batch| {
+        const OLD_PINS: Table<AgentId, (KeyState, Option<NoticeHistory>, i64)> =
+            Table::new(table_ids::PINS);
+        batch.rewrite_rows(&OLD_PINS, |store, agent, (state, notices, recency)| {
+            let account_hub = state.home_hub;
+            charge_events(store, account_hub, state.tip.sequence_number as usize + 1);
+            store.put(
+                &PINS,
+                &agent,
+                &Pin { state, notices, recency, account_hub, known_notice: None },
+            );
+        })
+    },
+};
+
+/// The negated day of a pin's last update in run time, so that recent pins come first, and its agent.
 pub(super) type RecencyKey = (i64, AgentId);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -34,6 +57,8 @@ pub(super) struct Pin {
     /// The first element of the pin's [`RecencyKey`]. A pin in use gets a new notice, and so an
     /// update, at least once per `notice_ttl`.
     recency: i64,
+    /// The hub that vouched for the agent first. An agent can name any later home hub at will.
+    pub account_hub: HubId,
     /// Recognizes the notice that the peer's envelopes carry. It is cleared when the tip changes.
     #[serde(skip)]
     pub known_notice: Option<KnownNotice>,
@@ -67,13 +92,19 @@ pub(super) struct PinTable {
     /// `None` records that an agent has no pin.
     cache: Cache<AgentId, Option<Pin>>,
     duplicitous_agents: HashSet<AgentId>,
+    /// The pins whose verified next event was refused. Their keys are revoked.
+    incomplete_pins: HashMap<AgentId, AdmissionError>,
 }
 
 impl PinTable {
     pub fn load(store: &Store) -> Self {
         let forks = store.scan(&FORKS, .., usize::MAX);
         let duplicitous_agents = forks.into_iter().map(|(agent, _)| agent).collect();
-        Self { cache: Cache::new(PIN_CACHE_CAPACITY), duplicitous_agents }
+        Self {
+            cache: Cache::new(PIN_CACHE_CAPACITY),
+            duplicitous_agents,
+            incomplete_pins: HashMap::default(),
+        }
     }
 
     pub fn get_pin(&mut self, store: &Store, agent: AgentId) -> Option<&Pin> {
@@ -87,17 +118,47 @@ impl PinTable {
         self.get_pin(store, agent).map(|pin| pin.state.tip)
     }
 
+    pub fn compute_merge(&mut self, store: &Store, agent: AgentId, events: &[KeyEvent]) -> Merge {
+        let state = self.get_pin(store, agent).map(|pin| &pin.state);
+        merge_events(agent, state, events, |number| get_event(store, agent, number))
+    }
+
+    /// Checks that the pin's account, or else that of `hub`, can take `event_count` verified events.
+    /// A refusal makes the pin unusable until it advances.
+    pub fn admit_events(
+        &mut self,
+        store: &Store,
+        (agent, hub): (AgentId, HubId),
+        event_count: usize,
+    ) -> Result<(), AdmissionError> {
+        let account_hub = self.get_pin(store, agent).map(|pin| pin.account_hub);
+        let account = build_account(account_hub.unwrap_or(hub));
+        let result = store.check_admission(&account, event_count as u64 * EVENT_BYTES);
+        if let (Some(_), Err(error)) = (account_hub, &result) {
+            self.incomplete_pins.insert(agent, *error);
+        }
+        result
+    }
+
+    pub fn check_complete(&self, agent: AgentId) -> Result<(), SenderRejection> {
+        self.incomplete_pins.get(&agent).map_or(Ok(()), |&error| Err(error.into()))
+    }
+
     pub fn update_pin(
         &mut self,
         io: &mut Io<Reply>,
         state: KeyState,
         modify: impl FnOnce(&mut Pin),
     ) -> IndexChange {
-        let (agent, tip, recency) = (state.agent, state.tip, compute_recency(io.now.wall));
+        let (agent, tip, recency) = (state.agent, state.tip, compute_recency(io.clock.run_time()));
         let old_pin = self.get_pin(&io.store, agent);
         let old_entry = old_pin.map(|pin| (pin.recency, pin.state.tip));
         let notices = old_pin.and_then(|pin| pin.notices);
-        let mut pin = Pin { state, notices, recency, known_notice: None };
+        let account_hub = old_pin.map_or(state.home_hub, |pin| pin.account_hub);
+        if old_entry.is_some_and(|(_, old_tip)| old_tip != tip) {
+            self.incomplete_pins.swap_remove(&agent);
+        }
+        let mut pin = Pin { state, notices, recency, account_hub, known_notice: None };
         modify(&mut pin);
         io.store.put(&PINS, &agent, &pin);
         self.cache.insert(agent, Some(pin));
@@ -137,10 +198,11 @@ impl PinTable {
 }
 
 impl Pin {
-    /// Records a valid notice for the pinned tip.
-    pub fn record_notice(&mut self, issued_at: Timestamp) {
+    /// Records a valid notice for the pinned tip. Times beyond `max_time` came from a wrong clock.
+    pub fn record_notice(&mut self, issued_at: Timestamp, max_time: Timestamp) {
         let sequence_number = self.state.tip.sequence_number;
-        let history = self.notices.filter(|history| history.sequence_number == sequence_number);
+        let history = (self.notices)
+            .filter(|old| old.sequence_number == sequence_number && old.last_issued_at <= max_time);
         self.notices = Some(NoticeHistory {
             sequence_number,
             first_issued_at: history.map_or(issued_at, |old| old.first_issued_at.min(issued_at)),
@@ -196,6 +258,16 @@ pub(super) fn list_forks(
     limit: usize,
 ) -> Vec<(AgentId, u32)> {
     store.scan(&FORKS, (start, Bound::Unbounded), limit)
+}
+
+/// Pinned events are never deleted, so nothing releases them.
+pub(super) fn charge_events(store: &mut Store, hub: HubId, event_count: usize) {
+    let account = build_account(hub);
+    (0..event_count).for_each(|_| store.charge_account(&account, EVENT_BYTES));
+}
+
+fn build_account(hub: HubId) -> Account {
+    Account::root().child(AccountKind("pins"), &()).child(AccountKind("peer hub"), &hub)
 }
 
 fn compute_recency(time: Timestamp) -> i64 {

@@ -17,8 +17,8 @@ use zoweave_protocol::wire::broadcast::{MAX_LATER_EVENT_SPAN, MAX_WATCH_ENTRY_CO
 use zoweave_protocol::{AgentId, Digest, Instant, KeyEvent, Tip};
 use zoweave_runtime::{LinkId, Table};
 
-use super::Pins;
 use super::table::{self, RecencyKey};
+use super::{Initiator, Pins};
 use crate::{Context, Event, table_ids};
 
 /// How many pins are sent per round trip: about 1 MiB.
@@ -110,15 +110,18 @@ impl Pins {
         if self.watch_list.is_unusable(event, tip) {
             return tip;
         }
-        match self.merge_log(context, agent, std::slice::from_ref(event)) {
-            MergeOutcome::Extended => return event.tip(),
-            MergeOutcome::Known | MergeOutcome::Fork(_) => return tip,
-            MergeOutcome::Invalid(_) => {}
-            MergeOutcome::Gap { .. } => {
+        let home = self.get_peer(context, agent).expect("`tip` is the tip of its pin").home;
+        match self.merge_log(context, (agent, home), std::slice::from_ref(event), Initiator::Peer) {
+            Ok(MergeOutcome::Extended) => return event.tip(),
+            Ok(MergeOutcome::Known | MergeOutcome::Fork(_)) => return tip,
+            Ok(MergeOutcome::Invalid(_)) => {}
+            Ok(MergeOutcome::Gap { .. }) => {
                 self.watch_list.mark_unapplied(agent);
-                if let Some(peer) = self.get_peer(context, agent) {
-                    self.fetch_log(context, agent, peer.home, event.tip());
-                }
+                self.fetch_log(context, agent, home, event.tip());
+            }
+            Err(_) => {
+                self.watch_list.mark_unapplied(agent);
+                return tip;
             }
         }
         self.watch_list.unusable_events.insert(event.compute_fingerprint(), tip);
@@ -228,7 +231,7 @@ impl WatchList {
     fn handle_watched(&mut self, context: &mut Context, tag: u64) {
         self.unconfirmed_pins.retain(|_, pin_tag| *pin_tag > tag);
         if let Some(Page { last_key, .. }) = self.open_page.take_if(|page| page.tag <= tag) {
-            let now = context.io.now.wall;
+            let now = context.io.clock.run_time();
             if !self.is_synchronized && last_key.is_none_or(|key| !table::is_recent(key, now)) {
                 self.is_synchronized = true;
                 context.emit(Event::PinsSynchronized);

@@ -142,6 +142,9 @@ pub enum SubmissionOutcome {
     Unreachable,
     /// The sender is over its rate limit.
     RateLimited,
+    /// `home` has left the federation, so nothing was stored. `tip` and `later_events` describe the
+    /// log that the answering hub kept from that group, if any.
+    GroupRemoved,
 }
 
 impl Query {

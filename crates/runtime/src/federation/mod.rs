@@ -9,5 +9,5 @@ pub use self::client::{FederationClient, FederationClientError};
 pub use self::file::spawn_file_updates;
 pub use self::updater::{FederationUpdater, PeerKind};
 pub use self::versions::{
-    ADD_HUB_LOCATIONS, build_version_reply, load_latest_federation, read_version,
+    ADD_HUB_LOCATIONS, build_version_reply, find_last_group, load_latest_federation, read_version,
 };

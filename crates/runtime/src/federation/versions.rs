@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use zoweave_protocol::federation::{FederationFile, Maintainers};
 use zoweave_protocol::wire::FederationFrame;
-use zoweave_protocol::{Federation, HubEntry, PublicKey, Signature, Timestamp};
+use zoweave_protocol::{Federation, Group, HubEntry, PublicKey, Signature, Timestamp};
 
 use crate::store::{Migration, table_ids};
 use crate::{Store, Table};
@@ -45,6 +45,14 @@ pub fn load_latest_federation(store: &mut Store, configured: &Federation) -> Fed
     let later_versions = configured.version().saturating_add(1)..;
     let latest = store.scan_reverse(&VERSIONS, later_versions, 1).pop();
     latest.and_then(|(_, file)| Federation::new(file).ok()).unwrap_or_else(|| configured.clone())
+}
+
+/// Returns the group of `home` in the latest stored version that has that hub.
+pub fn find_last_group(store: &Store, home: HubId) -> Option<Group> {
+    let read_before = |version| store.scan_reverse(&VERSIONS, ..version, 1).pop();
+    std::iter::successors(read_before(u32::MAX), |(version, _)| read_before(*version))
+        .find(|(_, file)| file.hubs.iter().any(|hub| hub.id == home))
+        .and_then(|(_, file)| Federation::new(file).ok()?.get_group(home).cloned())
 }
 
 pub fn read_version(store: &Store, version: u32) -> Option<FederationFile> {

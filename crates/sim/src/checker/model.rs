@@ -205,8 +205,8 @@ impl<'a> Model<'a> {
         hubs.filter_map(|hub| self.federations[0].get_index(*hub))
     }
 
-    /// Whether a hub that the agent has left was removed, so that an old address leads nowhere.
-    pub fn has_removed_home(&self, agent: AgentId) -> bool {
+    /// Whether a hub that the agent has left was removed.
+    fn has_removed_home(&self, agent: AgentId) -> bool {
         let mut hubs = self.list_home_hubs(agent).map(|hub| self.get_hub_id(hub));
         hubs.any(|hub| self.federations.iter().any(|federation| federation.get_hub(hub).is_none()))
     }

@@ -121,6 +121,19 @@ fn build_account(home: HubId) -> Account {
     Account::root().child(AccountKind("witness"), &()).child(AccountKind("group"), &home)
 }
 
+/// Returns the tip and `limit` events, from `first` on, of a log in a group that no longer exists.
+pub fn read_retained_log(
+    store: &Store,
+    (home, agent): (HubId, AgentId),
+    first: u32,
+    limit: usize,
+) -> Option<(Tip, Vec<KeyEvent>)> {
+    let group = store.get(&GROUPS, &home)?.number;
+    let tip = store.get(&ENTRIES, &(group, agent))?.key_state.tip;
+    let numbers = (first..=tip.sequence_number).take(limit);
+    Some((tip, numbers.map_while(|number| store.get(&EVENTS, &(group, agent, number))).collect()))
+}
+
 impl Replica {
     pub fn load(context: &mut Context, group: Group) -> Self {
         let store = &mut context.io.store;

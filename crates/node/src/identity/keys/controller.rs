@@ -209,7 +209,7 @@ impl Controller {
         event: &KeyEvent,
         keys: AgentKeys,
     ) {
-        let (store, now) = (&mut context.io.store, context.io.now.wall);
+        let (store, now) = (&mut context.io.store, context.io.clock.run_time());
         let old_key = std::mem::replace(&mut self.stored.keys, keys).decryption_key;
         tables::write_old_key(store, (self.id(), self.tip().sequence_number), &old_key, now);
         tables::write_event(store, event);

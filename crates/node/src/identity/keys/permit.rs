@@ -6,7 +6,7 @@ use super::Controller;
 
 /// States that `t` cosigners of `group` store `tip`, and that the group has reported no later event
 /// to this process. Three answers establish that: `Attached`, a verdict on a recovery's inquiry, and
-/// the results of `r` current cosigners.
+/// the results of `r` current cosigners. A removed group stores nothing, and permits only a move.
 ///
 /// It is neither stored nor cloned, so it permits one event of one process.
 #[derive(Debug, PartialEq, Eq)]

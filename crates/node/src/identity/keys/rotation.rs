@@ -92,6 +92,10 @@ impl Controller {
         self.rotation.as_ref()?.change
     }
 
+    pub fn has_pending_move(&self) -> bool {
+        matches!(self.pending_change(), Some(Change::Move(_)))
+    }
+
     /// From this time on the pending rotation goes through the cosigners if the agent is detached.
     pub fn bypass_time(&self) -> Option<Instant> {
         self.rotation.as_ref()?.bypass_time
@@ -158,7 +162,9 @@ impl Keys {
         let sequence_number = prior.tip.sequence_number + 1;
         let prepared_change = (controller.rotation.as_deref())
             .filter(|rotation| rotation.prepared_sequence_number == Some(prior.tip.sequence_number))
-            .and_then(|rotation| rotation.change);
+            .and_then(|rotation| rotation.change)
+            // Every event before a recorded move is either ordinary or recorded too.
+            .filter(|_| self.secrets.find_lost_move(controller).is_none());
         let change = self.secrets.get_recorded_change(id, sequence_number).or(prepared_change);
         let next_secret = match change {
             Some(Change::ReplaceSecret(tag)) => self.secrets.find_by_tag(tag)?,

@@ -15,6 +15,7 @@ pub(super) const AGENTS: Table<AgentId, (StoredAgent, StoredPhase)> = Table::new
 const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::OWN_LOGS);
 const OLD_DECRYPTION_KEYS: Table<(AgentId, u32), DecryptionKey> =
     Table::new(table_ids::OLD_DECRYPTION_KEYS);
+/// In run time, which no wrong wall clock advances.
 const KEY_EXPIRIES: Table<(Timestamp, AgentId, u32), ()> = Table::new(table_ids::KEY_EXPIRIES);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,7 +94,8 @@ pub(super) fn write_old_key(
 
 /// Returns false if the step's budget ends before all expired keys are deleted.
 pub fn delete_expired_keys(io: &mut Io<Reply>) -> bool {
-    let (mut start, end) = ((Timestamp(0), AgentId::MIN, 0), (io.now.wall, AgentId::MIN, 0));
+    let (mut start, end) =
+        ((Timestamp(0), AgentId::MIN, 0), (io.clock.run_time(), AgentId::MIN, 0));
     while let Some((expiry, ())) = io.store.scan(&KEY_EXPIRIES, start..end, 1).pop() {
         if !io.budget.try_charge(Job("deletion of old keys"), Cost::of_rows(3)) {
             return false;

@@ -46,6 +46,7 @@ pub struct Sessions {
     unreported_agents: HashSet<AgentId>,
     /// Whether a caller waits for the confirmation of an unreported version.
     needs_confirmation: bool,
+    notice_checks: notices::NoticeChecks,
     timers: Timers<Timer>,
     /// Set by a graceful stop: the links whose hub has yet to confirm the detach.
     leaving_links: Option<HashSet<LinkId>>,
@@ -131,6 +132,9 @@ impl Sessions {
     }
 
     pub fn attach(&mut self, context: &mut Context, id: AgentId, attachment: Attachment) {
+        if !attachment.has_valid_time(context) {
+            self.schedule_notice_retry(context);
+        }
         let session = &mut self.sessions[&id];
         (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
         context.emit(Event::AgentAttached { agent: id });
@@ -185,6 +189,7 @@ impl Sessions {
     pub fn flush(&mut self, context: &mut Context, links: &mut Links) {
         self.report_versions(context);
         self.schedule_prioritized_agents(links);
+        self.refresh_after_clock_step(context);
         while let Some(timer) = self.timers.pop_due(context.io.now.monotonic) {
             match timer {
                 Timer::Login(id) => self.detach(context, id),

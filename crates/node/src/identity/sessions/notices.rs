@@ -3,17 +3,30 @@
 //! One jittered timer serves all agents, so that a node's requests share rounds and different nodes
 //! do not refresh at the same moment.
 
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
 use rand::RngExt;
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::LinkBatches;
-use zoweave_protocol::{Epoch, Notice, NoticeError};
+use zoweave_protocol::{Epoch, Notice, NoticeError, Now};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::Backoff;
 
 use super::{Attachment, Sessions, State, Timer};
 use crate::{Context, Event};
 
 /// The least number of checks per refresh interval. Each also repeats the unanswered requests.
 const CHECKS_PER_INTERVAL: u32 = 4;
+/// Between the checks while a notice is expired or issued in the future by this node's clock.
+const INVALID_NOTICE_DELAYS: RangeInclusive<Duration> =
+    Duration::from_millis(250)..=Duration::from_secs(15);
+
+#[derive(Default)]
+pub(super) struct NoticeChecks {
+    last_check: Now,
+    backoff: Backoff,
+}
 
 impl Attachment {
     /// Checks that the group has witnessed the notice's tip, so that a home hub cannot fake that.
@@ -28,6 +41,10 @@ impl Attachment {
             context.notice_verifier.verify_signatures(&notice, context.federation)?;
         Ok(Self { link, epoch, notice, notice_received_at: context.io.now.monotonic })
     }
+
+    pub(super) fn has_valid_time(&self, context: &Context) -> bool {
+        self.notice.check_age(&context.config.settings, context.io.now.wall).is_ok()
+    }
 }
 
 impl Sessions {
@@ -40,12 +57,33 @@ impl Sessions {
                 && let Ok(renewed) = Attachment::verify(context, link, current.epoch, notice)
             {
                 context.emit(Event::NoticeRenewed { agent: renewed.notice.agent });
+                let is_valid = renewed.has_valid_time(context);
                 *current = renewed;
+                if !is_valid {
+                    self.schedule_notice_retry(context);
+                }
             }
         }
     }
 
+    /// A step of the wall clock can invalidate every notice.
+    pub(super) fn refresh_after_clock_step(&mut self, context: &mut Context) {
+        let (now, last) = (context.io.now, self.notice_checks.last_check);
+        let expected = last.wall + now.monotonic.duration_since(last.monotonic);
+        let step = now.wall.duration_since(expected).max(expected.duration_since(now.wall));
+        if step > context.config.settings.max_clock_skew / 2 {
+            self.notice_checks.backoff.reset();
+            self.refresh_notices(context);
+        }
+    }
+
+    pub(super) fn schedule_notice_retry(&mut self, context: &Context) {
+        let delay = self.notice_checks.backoff.compute_delay(INVALID_NOTICE_DELAYS);
+        self.timers.set_if_earlier(Timer::RefreshNotices, context.io.now.monotonic + delay);
+    }
+
     pub(super) fn schedule_notice_refresh(&mut self, context: &mut Context) {
+        self.notice_checks.last_check = context.io.now;
         let period = context.config.settings.notice_refresh_interval() / CHECKS_PER_INTERVAL;
         let delay = context.io.rng.random_range(period / 2..=period);
         self.timers.set(Timer::RefreshNotices, context.io.now.monotonic + delay);
@@ -57,19 +95,28 @@ impl Sessions {
         let min_age = interval - interval / CHECKS_PER_INTERVAL;
         let now = context.io.now;
         let mut requests = LinkBatches::default();
+        let mut are_all_valid = true;
         for (&id, session) in &self.sessions {
             let Some(attachment) = session.attachment() else { continue };
             // The wall clock covers a notice that was old on arrival, and the monotonic clock a
-            // hub whose clock is ahead.
+            // hub whose clock is slightly ahead.
             let wall_age = now.wall.duration_since(attachment.notice.issued_at());
-            if wall_age.max(now.monotonic.duration_since(attachment.notice_received_at)) >= min_age
-            {
+            let age = wall_age.max(now.monotonic.duration_since(attachment.notice_received_at));
+            let is_valid = attachment.has_valid_time(context);
+            if age >= min_age || !is_valid {
                 requests.push(attachment.link, id);
             }
+            are_all_valid &= is_valid;
         }
         for (link, batch) in requests.drain() {
             context.io.send_early(link, SessionFrame::RefreshNotices(batch));
         }
         self.schedule_notice_refresh(context);
+        if are_all_valid {
+            self.notice_checks.backoff.reset();
+        } else {
+            self.notice_checks.backoff.record_failure(INVALID_NOTICE_DELAYS);
+            self.schedule_notice_retry(context);
+        }
     }
 }

@@ -3,10 +3,11 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
+use zoweave_node::command::ContactsCommand;
 use zoweave_node::keyring::KeyringStorage;
 use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::wire::{LookupFrame, RelayFrame};
-use zoweave_sim::Observation;
+use zoweave_sim::{MessageRequest, Observation};
 
 use super::*;
 use crate::federation_changes::publish_change;
@@ -35,6 +36,14 @@ fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) -> AgentIn
         (AgentState::Attached, &Address::new(agent.id, format!("hub{hub}")))
     );
     info
+}
+
+fn remove_first_hub(simulation: &mut Simulation) {
+    let base = simulation.federation().file().clone();
+    let removal = FederationChange::RemoveHubs(vec!["hub0".into()]);
+    let departure = publish_change(simulation, 3, &base, removal.clone());
+    publish_change(simulation, 3, &departure, removal);
+    simulation.run_for(SECOND);
 }
 
 /// With 14 hubs, the new hub is sometimes a cosigner of the old one and sometimes not.
@@ -232,11 +241,7 @@ fn backup_from_before_a_move_recovers_without_the_old_hub() {
     simulation.restore_host(NODE, &backup);
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 3);
 
-    let base = simulation.federation().file().clone();
-    let removal = FederationChange::RemoveHubs(vec!["hub0".into()]);
-    let departure = publish_change(&mut simulation, 3, &base, removal.clone());
-    publish_change(&mut simulation, 3, &departure, removal);
-    simulation.run_for(SECOND);
+    remove_first_hub(&mut simulation);
     for (backup, expected_fence) in [(backup, 4), (Backup::default(), 5)] {
         simulation.restore_host(NODE, &backup);
         assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, expected_fence);
@@ -347,4 +352,52 @@ fn power_loss_of_the_former_hub_delays_no_lookup() {
 
     let elapsed = simulation.now().duration_since(start);
     assert!(elapsed < SECOND, "delivery took {elapsed:?} of virtual time");
+}
+
+#[test]
+fn abandoned_agent_moves_without_forking_the_log_that_its_former_cosigners_kept() {
+    for is_restored in [false, true] {
+        let (mut simulation, alice, bob) = start_with_agents();
+        let backup = simulation.take_backup(NODE);
+        for _ in 0..3 {
+            simulation.rotate_agent(&alice, RotateRequest::default());
+        }
+        assert_messages_flow(&mut simulation, &alice, &bob);
+        simulation.stop_host(HUB, StopKind::PowerLoss);
+        remove_first_hub(&mut simulation);
+        if is_restored {
+            simulation.restore_host(NODE, &backup);
+        }
+        // The node fetches the federation file from another hub meanwhile.
+        simulation.run_for(6 * WAIT);
+        assert_eq!(simulation.get_node_status(0).federation_version, 3);
+
+        let command = build_move(&mut simulation, &[], 3, true);
+        let info = call_for_agent(&mut simulation, 0, command).unwrap();
+
+        assert_eq!((info.state, info.tip.sequence_number), (AgentState::Attached, 5));
+        assert_messages_flow(&mut simulation, &Agent { address: info.address, ..alice }, &bob);
+    }
+}
+
+#[test]
+fn unused_alias_leads_to_an_agent_whose_former_hub_was_removed() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let unknown_address = Address::new(AgentId::MIN, "hub0");
+    for (alias, address) in [("moved", alice.address.clone()), ("unknown", unknown_address)] {
+        let request = AddContactRequest { alias: alias.parse().unwrap(), address, replace: false };
+        simulation.call_node::<Contact>(bob.node, ContactsCommand::Add(request));
+    }
+    move_agent(&mut simulation, &alice, 3);
+    remove_first_hub(&mut simulation);
+    simulation.stop_host(HUB, StopKind::PowerLoss);
+
+    let [to_moved, to_unknown] = ["moved", "unknown"].map(|alias| {
+        let request = SendRequest::new(alias.parse().unwrap(), alias);
+        simulation.send_request(&bob, MessageRequest::Send(request))
+    });
+
+    simulation.assert_delivered(to_moved);
+    let failure = simulation.wait_for_outcome(to_unknown).failure;
+    assert_eq!(failure.map(|failure| failure.reason), Some(FailureReason::UnknownRecipient));
 }

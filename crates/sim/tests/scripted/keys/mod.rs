@@ -3,6 +3,7 @@
 mod broadcast;
 mod broadcast_shares;
 mod bursts;
+mod clock_steps;
 mod directory;
 mod distant_hubs;
 mod duplicity;

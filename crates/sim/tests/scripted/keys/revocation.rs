@@ -80,6 +80,27 @@ fn revoked_key_is_rejected_at_first_contact_after_invalid_events_were_broadcast(
 }
 
 #[test]
+fn full_disk_refuses_a_pushed_event_but_still_revokes_the_key() {
+    let (mut simulation, alice, bob) = start_federation();
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    let old_keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
+    let envelope = seal_envelope(&mut simulation, &old_keys, &bob, 1);
+    transfer_envelope(&mut simulation, envelope);
+    simulation.run_for(SECOND);
+
+    simulation.set_disk_full(Host::Node(bob.node), true);
+    rotate_for_emergency(&mut simulation, &alice);
+    simulation.run_for(SECOND);
+    simulation.set_disk_full(Host::Node(bob.node), false);
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+    simulation.run_for(SECOND);
+
+    assert!(!has_pin(&simulation, bob.node, &alice, 1));
+    assert!(simulation.history().list_handled_messages(bob.node).is_empty());
+    exchange_message(&mut simulation, &alice, &bob);
+}
+
+#[test]
 fn invalid_events_do_not_block_the_current_key() {
     let (mut simulation, alice, bob) = start_federation();
     let keys = copy_keys(&mut simulation, &alice, ALICE_HUB);
@@ -164,7 +185,21 @@ fn notice_must_name_the_envelope_tip_and_be_fresh() {
     simulation.run_for(settings.max_notice_age() - SECOND);
     assert_eq!(send_with_keys(&mut simulation, &keys, &bob, 4), Ok(()));
     simulation.run_for(SECOND);
+    simulation.filter_frames(FrameAction::Drop, |_, receiver, frame| {
+        receiver == Host::Hub(ALICE_HUB) && matches!(frame, Frame::Lookup(_))
+    });
     assert_rejected(send_with_keys(&mut simulation, &keys, &bob, 5), "notice age");
+
+    // The group's current notice replaces the expired one, but only for the same tip.
+    simulation.clear_frame_filter();
+    simulation.run_for(2 * SECOND);
+    assert_eq!(send_with_keys(&mut simulation, &keys, &bob, 6), Ok(()));
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+        matches!(frame, Frame::Broadcast(BroadcastFrame::LaterEvents(_)))
+    });
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    simulation.run_for(settings.notice_ttl);
+    assert_rejected(send_with_keys(&mut simulation, &keys, &bob, 7), "notice age");
 }
 
 #[test]
