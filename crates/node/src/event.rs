@@ -5,6 +5,7 @@ use zoweave_client::types::ApiError;
 use zoweave_protocol::{AgentId, Evidence};
 use zoweave_runtime::LinkId;
 
+use crate::keyring::writer::WriteOwner;
 use crate::links::SlotId;
 
 #[derive(Debug, Clone)]
@@ -62,6 +63,10 @@ pub enum Event {
     RotationFailed {
         agent: AgentId,
         error: ApiError,
+    },
+    KeyringWritten {
+        owner: WriteOwner,
+        result: Result<(), ApiError>,
     },
     NoticeRenewed {
         agent: AgentId,

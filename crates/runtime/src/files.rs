@@ -35,6 +35,15 @@ pub fn create_secret_file(path: &Path, secret: &str) -> io::Result<()> {
     sync_parent_directory(path)
 }
 
+/// Replaces the secret file that `path` resolves to, so that a crash leaves one whole version.
+pub fn replace_secret_file(path: &Path, secret: &str) -> io::Result<()> {
+    let path = path.canonicalize().map_err(add_context("resolve", path))?;
+    let temporary_path = path.with_added_extension(format!("{:08x}.tmp", rand::random::<u32>()));
+    create_secret_file(&temporary_path, secret)
+        .and_then(|()| rename_durably(&temporary_path, &path))
+        .inspect_err(|_| drop(std::fs::remove_file(&temporary_path)))
+}
+
 /// Creates a secret file with 32 random bytes in hexadecimal, for a key seed or a bearer token.
 pub fn create_seed_file(path: &Path) -> io::Result<[u8; 32]> {
     let seed = crate::process::generate_seed();

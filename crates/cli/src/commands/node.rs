@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use zoweave_client::types::{AgentInfo, NodeStatus};
+use zoweave_client::types::{AgentInfo, AgentState, NodeStatus};
 use zoweave_node::keyring::{FileKeyring, KeyringStorage};
 use zoweave_node::server::{NodeDirectory, run_node};
 use zoweave_protocol::RotationSecret;
@@ -126,7 +126,15 @@ async fn print_status(directory: &NodeDirectory, should_wait: bool, output: Outp
     } else {
         directory.create_client()?.get_status().await?
     };
-    output.print(&status, format_status(&status))
+    output.print(&status, format_status(&status))?;
+    let blocked_states = [AgentState::Conflict, AgentState::NeedsSecret];
+    let blocked_count: u64 =
+        blocked_states.iter().filter_map(|state| status.agent_counts.get(state)).sum();
+    ensure!(
+        !should_wait || blocked_count == 0,
+        "{blocked_count} agents cannot attach without `zoweave agent recover`"
+    );
+    Ok(())
 }
 
 fn format_status(status: &NodeStatus) -> String {
@@ -143,5 +151,7 @@ fn format_status(status: &NodeStatus) -> String {
     let counts = status.agent_counts.iter();
     let counts = counts.map(|(state, count)| [format!("{state} agents"), count.to_string()]);
     let reason = status.wait_reason.clone().map(|reason| ["waits because".to_owned(), reason]);
-    format_table(summary.into_iter().chain(counts).chain(reason))
+    let error =
+        status.rotation_secret_error.clone().map(|error| ["secret error".to_owned(), error]);
+    format_table(summary.into_iter().chain(counts).chain(reason).chain(error))
 }

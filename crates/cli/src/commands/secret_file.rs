@@ -68,7 +68,7 @@ impl ExportArguments {
             SecretFile::load(&NodeDirectory::load(&self.directory)?.rotation_secret_path(), None)?;
         let passphrase = self.encrypt.then(|| self.read_new_passphrase()).transpose()?;
         let export = SecretFile { path: self.file, secrets: source.secrets, passphrase };
-        export.create_file(&export.path)?;
+        files::create_secret_file(&export.path, export.format_contents()?.trim())?;
         let mut text = format!("Wrote the rotation secret to {}.", export.path.display());
         if self.remove {
             std::fs::remove_file(&source.path)
@@ -110,10 +110,7 @@ impl SecretFile {
             );
         };
         self.secrets.push(RotationSecret::from_bytes(process::generate_seed()));
-        let temporary_path = path.with_added_extension(format!("{}.tmp", std::process::id()));
-        self.create_file(&temporary_path)?;
-        std::fs::rename(&temporary_path, &path).map_err(files::add_context("replace", &path))?;
-        Ok(files::sync_parent_directory(&path)?)
+        Ok(files::replace_secret_file(&path, self.format_contents()?.trim())?)
     }
 
     fn load(path: &Path, passphrase_file: Option<&Path>) -> Result<Self> {
@@ -141,14 +138,14 @@ impl SecretFile {
         Ok(Self { path: path.to_owned(), secrets, passphrase })
     }
 
-    fn create_file(&self, path: &Path) -> Result<()> {
+    fn format_contents(&self) -> Result<Zeroizing<String>> {
         let mut text = format_secrets(&self.secrets);
         if let Some(passphrase) = &self.passphrase {
             let mut recipient = age::scrypt::Recipient::new(passphrase.clone());
             recipient.set_work_factor(WORK_FACTOR);
             text = age::encrypt_and_armor(&recipient, text.as_bytes())?.into();
         }
-        Ok(files::create_secret_file(path, text.trim())?)
+        Ok(text)
     }
 }
 

@@ -40,6 +40,34 @@ async fn emergency_rotation_replaces_the_secret_and_reports_its_spread() {
 }
 
 #[tokio::test]
+async fn damaged_secret_is_reported_and_yields_no_agent() {
+    let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
+    let path = &federation.path().to_owned();
+    let secret_path = path.join("node-0/secrets/rotation.secret");
+    let secret = std::fs::read_to_string(&secret_path).unwrap();
+    federation.nodes[0].process.stop().await.unwrap();
+    for (length, message) in [(30, "64 hexadecimal digits"), (0, "is empty")] {
+        std::fs::write(&secret_path, &secret[..length]).unwrap();
+        assert_command_fails(path, "node run node-0", message);
+    }
+
+    let changed_secret = format!("{}{}", u8::from(secret.starts_with('0')), &secret[1..]);
+    std::fs::write(&secret_path, &changed_secret).unwrap();
+    federation.nodes[0].start().await.unwrap();
+    for command in ["agent create carol", "agent rotate --all --replace-secret"] {
+        assert_command_fails(path, &format!("{command} --node node-0"), "cannot rotate agent");
+    }
+    let report = build_command(path, "doctor node-0").output().unwrap();
+    assert!(!report.status.success());
+    assert!(String::from_utf8_lossy(&report.stdout).contains("cannot rotate agent"));
+    assert_eq!(std::fs::read_to_string(&secret_path).unwrap(), changed_secret);
+    deliver_text(&alice, &bob, "needs no secret").await;
+
+    std::fs::write(&secret_path, secret).unwrap();
+    run_command(path, "agent create carol --node node-0");
+}
+
+#[tokio::test]
 async fn encrypted_secret_off_the_host_is_replaced_and_recovers_a_lost_disk() {
     let (mut federation, alice, bob) = TestFederation::start_with_agents(2).await;
     let path = &federation.path().to_owned();
@@ -84,6 +112,7 @@ async fn restored_node_waits_in_needs_secret_until_the_secret_is_supplied() {
     wait_for_state(alice.client(), &alice, AgentState::NeedsSecret).await;
     submit_text(&bob, &alice, "waits in the mailbox").await;
 
+    assert_command_fails(path, "node status node-0 --wait", "1 agents cannot attach");
     let recover = "agent recover --all --node node-0";
     assert_command_fails(path, recover, "--secret-file");
     let with_other_secret = format!("{recover} --secret-file node-1/secrets/rotation.secret");

@@ -22,6 +22,9 @@ pub struct NodeStatus {
     /// The node refuses new messages and agents until its disk has free space.
     pub is_disk_full: bool,
     pub has_rotation_secret: bool,
+    /// Why the stored secret or its journal is unusable for some agents. No agent is created meanwhile.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rotation_secret_error: Option<String>,
     pub federation_version: u64,
     pub agent_counts: BTreeMap<AgentState, u64>,
     /// Agents with a rotation, move or retirement that their group has yet to acknowledge.

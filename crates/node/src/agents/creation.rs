@@ -51,9 +51,11 @@ impl AgentCommands {
         }
         while let Some(request) = self.creations.iter().map(|(request, _)| request).min()
             && self.discovery.is_complete(services)
+            // The newest secret or the default hub is about to change.
+ && self.unrecorded_commands.is_empty()
             && let Some(creation) = self.creations.get_mut(request)
         {
-            let error = creation.create_batch(services).err();
+            let error = creation.create_batch(services, request).err();
             if error.is_none() && creation.created_count < creation.names.len() {
                 return;
             }
@@ -80,15 +82,22 @@ impl AgentCommands {
 }
 
 impl Creation {
-    fn create_batch(&mut self, services: &mut Services) -> Result<(), ApiError> {
+    fn create_batch(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+    ) -> Result<(), ApiError> {
         let Services { context, identity, .. } = services;
         if context.io.is_disk_full {
             return Err(ApiError::new(ErrorCode::Backpressure, "the node's disk is full"));
         }
-        let secrets = &mut identity.keys.secrets;
-        let secret = secrets.list_secrets().last().cloned();
-        let secret = &secret.ok_or_else(|| secrets.build_missing_error())?;
-        let hub = secrets.default_hub();
+        if self.created_count == 0
+            && let Some(problem) = identity.keys.diagnose_secrets(Some(request))
+        {
+            return Err(ApiError::new(ErrorCode::NeedsSecret, problem));
+        }
+        let secret = &identity.keys.select_newest_secret(request)?;
+        let hub = identity.keys.secrets.default_hub();
         let names: Vec<_> = (self.names[self.created_count..].iter())
             .take_while(|_| context.io.budget.try_charge(CREATION, Cost::of_signatures(1)))
             .inspect(|_| self.created_count += 1)

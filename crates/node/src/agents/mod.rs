@@ -8,7 +8,8 @@ mod requests;
 mod rotations;
 mod status;
 
-use zoweave_client::types::KeyLogExport;
+use zoweave_client::types::{KeyLogExport, RotateAgentsRequest};
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{Instant, key_log};
 use zoweave_runtime::RequestId;
 
@@ -16,10 +17,12 @@ use self::creation::Creations;
 use self::discovery::Discovery;
 use self::moves::PendingMove;
 use self::requests::Requests;
+use self::rotations::RotationCommand;
 use crate::command::IdentityCommand;
 use crate::identity::keys::RotationRequest;
 use crate::identity::{Agent, Identity};
 use crate::keyring::Change;
+use crate::keyring::writer::WriteOwner;
 use crate::links::Links;
 use crate::{Context, Event, Reply, read_log};
 
@@ -28,6 +31,8 @@ pub(crate) struct AgentCommands {
     pub discovery: Discovery,
     creations: Creations,
     pending_moves: Vec<PendingMove>,
+    /// The commands that wait for the keyring to store their new secret or invitation.
+    unrecorded_commands: HashMap<RequestId, RotationCommand>,
     requests: Requests,
 }
 
@@ -51,58 +56,67 @@ impl AgentCommands {
         request: RequestId,
         command: IdentityCommand,
     ) {
-        let (conditions, wait) = match command {
+        match command {
             IdentityCommand::GetStatus => {
                 let status = services.describe_node(&self.discovery);
-                return services.context.io.reply_early(request, status.into());
+                services.context.io.reply_early(request, status.into());
             }
             IdentityCommand::List(query) => {
-                return services.reply(request, services.list_agents(&query));
+                services.reply(request, services.list_agents(&query));
             }
             IdentityCommand::Get { agent } => {
                 let agent = services.identity.require_agent(&agent);
-                return services.reply(request, agent.map(|agent| services.describe_agent(agent)));
+                services.reply(request, agent.map(|agent| services.describe_agent(agent)));
             }
             IdentityCommand::ExportLog { agent } => {
                 let export = services.identity.require_agent(&agent).map(Agent::id).map(|id| {
                     let events = read_log(&services.context.io.store, id, 0, usize::MAX);
                     KeyLogExport { id, cesr: key_log::export_cesr(&events) }
                 });
-                return services.reply(request, export);
+                services.reply(request, export);
             }
             IdentityCommand::WithSecrets { secrets, command } => {
                 services.identity.keys.secrets.supply_secrets(request, secrets);
                 self.discovery.discover_agents(services);
-                return self.handle_command(services, request, *command);
+                self.handle_command(services, request, *command);
             }
             IdentityCommand::Create { names, wait } => {
-                return self.request_creation(services, request, names, wait);
+                self.request_creation(services, request, names, wait);
             }
             IdentityCommand::Move { request: moves, wait } => {
                 match PendingMove::start(services, request, moves, wait) {
                     Ok(pending_move) => self.pending_moves.push(pending_move),
                     Err(error) => services.reply(request, error),
                 }
-                return self.start_pending_moves(services);
+                self.start_pending_moves(services);
             }
-            IdentityCommand::Rotate { request: rotation, wait } => {
-                (services.start_rotations(request, rotation), wait)
+            IdentityCommand::Rotate {
+                request: RotateAgentsRequest { agents, all, request: options },
+                wait,
+            } => {
+                let is_emergency = options.emergency;
+                let rotation =
+                    RotationRequest { is_emergency, change: None, may_bypass_hub: is_emergency };
+                let command = RotationCommand { agents, all, rotation, wait };
+                if options.replace_secret != Some(true) {
+                    self.start_rotations(services, request, command);
+                } else if let Err(error) = self.replace_secret(services, request, command) {
+                    services.reply(request, error);
+                }
             }
             IdentityCommand::Retire { agents, wait } => {
                 let rotation =
                     RotationRequest { change: Some(Change::Retire), ..Default::default() };
-                (
-                    Ok(agents.iter().map(|name| services.start_rotation(name, rotation)).collect()),
-                    wait,
-                )
+                self.start_rotations(
+                    services,
+                    request,
+                    RotationCommand { agents, all: false, rotation, wait },
+                );
             }
             IdentityCommand::Recover { agents, wait } => {
-                (Ok(agents.iter().map(|name| services.start_recovery(name)).collect()), wait)
+                let conditions = agents.iter().map(|name| services.start_recovery(name)).collect();
+                self.requests.wait_for_agents(services, request, conditions, wait);
             }
-        };
-        match conditions {
-            Ok(conditions) => self.requests.wait_for_agents(services, request, conditions, wait),
-            Err(error) => services.reply(request, error),
         }
     }
 
@@ -136,6 +150,15 @@ impl AgentCommands {
             | Event::AgentBlocked { agent }
             | Event::AgentStatusChanged { agent } => {
                 self.requests.check_conditions(services, agent, None)
+            }
+            Event::KeyringWritten { owner: WriteOwner::Request(request), ref result } => {
+                let command =
+                    self.unrecorded_commands.swap_remove(&request).expect("it started the write");
+                self.discovery.discover_agents(services);
+                match result {
+                    Ok(()) => self.start_rotations(services, request, command),
+                    Err(error) => services.reply(request, error.clone()),
+                }
             }
             Event::RotationFailed { agent, ref error } => {
                 self.requests.check_conditions(services, agent, Some(error))

@@ -7,6 +7,7 @@ use zoweave_client::types::{ApiError, ErrorCode, MoveAgentsRequest};
 use zoweave_protocol::{HubId, Invitation};
 use zoweave_runtime::RequestId;
 
+use super::rotations::RotationCommand;
 use super::{AgentCommands, Services};
 use crate::identity::keys::RotationRequest;
 use crate::keyring::{Change, JournalEntry};
@@ -53,19 +54,11 @@ impl AgentCommands {
             let hub = invitation.hub;
             let mut entries = vec![JournalEntry::Invitation(invitation)];
             entries.extend(moves.all.then_some(JournalEntry::DefaultHub(hub)));
-            if let Err(error) = services.identity.keys.secrets.record_entries(&entries) {
-                services.reply(request, error);
-                continue;
-            }
-            if moves.all {
-                self.discovery.discover_agents(services);
-            }
+            services.identity.keys.secrets.record_entries(request, entries);
             let (change, may_bypass_hub) = (Some(Change::Move(hub)), moves.request.without_old_hub);
             let rotation = RotationRequest { is_emergency: false, change, may_bypass_hub };
-            let names = services.select_names(moves.agents, moves.all);
-            let conditions =
-                names.iter().map(|name| services.start_rotation(name, rotation)).collect();
-            self.requests.wait_for_agents(services, request, conditions, wait);
+            let command = RotationCommand { agents: moves.agents, all: moves.all, rotation, wait };
+            self.unrecorded_commands.insert(request, command);
         }
     }
 

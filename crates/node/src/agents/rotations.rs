@@ -2,19 +2,83 @@
 
 use std::collections::BTreeSet;
 use std::mem::discriminant;
+use std::time::Duration;
 
-use zoweave_client::types::{AgentState, ApiError, BatchResults, ErrorCode, RotateAgentsRequest};
-use zoweave_protocol::{AgentId, Name, OwnerTag, RotationSecret};
+use zoweave_client::types::{AgentState, ApiError, ErrorCode};
+use zoweave_protocol::{AgentId, Name, RotationSecret};
 use zoweave_runtime::RequestId;
 
-use super::Services;
 use super::requests::{Condition, build_state_error};
+use super::{AgentCommands, Services};
 use crate::identity::keys::{Phase, RotationRequest};
 use crate::keyring::Change;
 
+/// One rotation, move or retirement of several agents.
+pub(super) struct RotationCommand {
+    pub agents: Vec<Name>,
+    pub all: bool,
+    pub rotation: RotationRequest,
+    pub wait: Duration,
+}
+
+impl AgentCommands {
+    pub(super) fn start_rotations(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        command: RotationCommand,
+    ) {
+        let RotationCommand { agents, all, rotation, wait } = command;
+        let names = services.select_names(agents, all);
+        let conditions = names.iter().map(|name| services.start_rotation(name, rotation)).collect();
+        self.requests.wait_for_agents(services, request, conditions, wait);
+    }
+
+    /// A caller that supplies the secrets supplies the new one last, having stored it first.
+    pub(super) fn replace_secret(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        mut command: RotationCommand,
+    ) -> Result<(), ApiError> {
+        let (names, selected) =
+            (services.select_names(Vec::new(), true), BTreeSet::from_iter(&command.agents));
+        if !command.all && !names.iter().all(|name| selected.contains(name)) {
+            return Err(ApiError::invalid_request(
+                "replace_secret needs all: the node's agents share one secret",
+            ));
+        }
+        let keys = &mut services.identity.keys;
+        match keys.secrets.get_supplied_secrets(request) {
+            [_, .., newest] => {
+                command.rotation.change = Some(Change::ReplaceSecret(newest.derive_owner_tag()));
+                self.start_rotations(services, request, command);
+            }
+            [_] => {
+                return Err(ApiError::invalid_request(
+                    "replace_secret needs the new secret after the old one",
+                ));
+            }
+            [] => {
+                keys.select_newest_secret(request)?;
+                if let Some(problem) = keys.diagnose_secrets(None)
+                    && names.iter().all(|name| keys.find_secret(keys.ids_by_name()[name]).is_none())
+                {
+                    return Err(ApiError::new(ErrorCode::NeedsSecret, problem));
+                }
+                let secret = RotationSecret::from_bytes(services.context.io.generate_bytes());
+                command.rotation.change = Some(Change::ReplaceSecret(secret.derive_owner_tag()));
+                keys.secrets.append_secret(request, secret);
+                self.unrecorded_commands.insert(request, command);
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Services<'_, '_> {
     /// With `all`, returns the names of the agents that can still sign.
-    pub(super) fn select_names(&self, names: Vec<Name>, all: bool) -> Vec<Name> {
+    fn select_names(&self, names: Vec<Name>, all: bool) -> Vec<Name> {
         if !all {
             return names;
         }
@@ -25,34 +89,17 @@ impl Services<'_, '_> {
             .collect()
     }
 
-    pub(super) fn start_rotations(
-        &mut self,
-        request: RequestId,
-        RotateAgentsRequest { agents, all, request: options }: RotateAgentsRequest,
-    ) -> Result<BatchResults<(AgentId, Condition)>, ApiError> {
-        let is_emergency = options.emergency;
-        let mut rotation =
-            RotationRequest { is_emergency, change: None, may_bypass_hub: is_emergency };
-        let names = self.select_names(agents, all);
-        if options.replace_secret == Some(true) {
-            let selected = BTreeSet::from_iter(&names);
-            if !self.select_names(Vec::new(), true).iter().all(|name| selected.contains(name)) {
-                return Err(ApiError::invalid_request(
-                    "replace_secret needs all: the node's agents share one secret",
-                ));
-            }
-            rotation.change = Some(Change::ReplaceSecret(self.prepare_new_secret(request)?));
-        }
-        Ok(names.iter().map(|name| self.start_rotation(name, rotation)).collect())
-    }
-
-    pub(super) fn start_rotation(
+    fn start_rotation(
         &mut self,
         name: &Name,
         mut rotation: RotationRequest,
     ) -> Result<(AgentId, Condition), ApiError> {
-        let agent = self.identity.require_agent(name)?;
-        let (id, controller) = (agent.id(), agent.controller);
+        let id = self.identity.require_agent(name)?.id();
+        if rotation.may_bypass_hub && matches!(rotation.change, Some(Change::Move(_))) {
+            self.identity.limit_departure_wait(id, self.context.io.now.monotonic);
+        }
+        let agent = self.get_agent(id);
+        let controller = agent.controller;
         let replaces_secret = matches!(rotation.change, Some(Change::ReplaceSecret(_)));
         if rotation.change.take_if(|change| controller.has_made_change(*change)).is_some()
             && !rotation.is_emergency
@@ -96,21 +143,5 @@ impl Services<'_, '_> {
         }
         self.identity.take_over_agent(self.context, id);
         Ok((id, Condition::Attached))
-    }
-
-    /// A caller that supplies the secrets supplies the new one last, having stored it first.
-    fn prepare_new_secret(&mut self, request: RequestId) -> Result<OwnerTag, ApiError> {
-        let secrets = &mut self.identity.keys.secrets;
-        match secrets.get_supplied_secrets(request) {
-            [_, .., newest] => Ok(newest.derive_owner_tag()),
-            [_] => Err(ApiError::invalid_request(
-                "replace_secret needs the new secret after the old one",
-            )),
-            [] => {
-                let secret = RotationSecret::from_bytes(self.context.io.generate_bytes());
-                secrets.append_secret(&secret)?;
-                Ok(secret.derive_owner_tag())
-            }
-        }
     }
 }

@@ -39,6 +39,7 @@ impl Services<'_, '_> {
             ready,
             is_disk_full: self.context.io.is_disk_full,
             has_rotation_secret: !self.identity.keys.secrets.is_empty(),
+            rotation_secret_error: self.identity.keys.diagnose_secrets(None),
             federation_version: self.context.federation.version().into(),
             agent_counts,
             rotating_agent_count,

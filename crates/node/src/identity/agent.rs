@@ -80,7 +80,11 @@ impl<'a> Agent<'a> {
     /// Says what keeps the agent from attaching, if the node knows.
     pub fn explain_wait(self, links: &Links) -> Option<String> {
         let (controller, home) = (self.controller, self.controller.witness_group());
-        if controller.departure().is_some() {
+        if controller.departure().is_some_and(|departure| departure.needs_verdict)
+            && controller.can_attach()
+        {
+            Some("the old hub has not released the agent; if it is gone for good, move with --without-old-hub".to_owned())
+        } else if controller.departure().is_some() {
             Some("the group that the agent leaves has not yet stored its event".to_owned())
         } else if self.is_attached() || !controller.can_attach() {
             None

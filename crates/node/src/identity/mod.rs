@@ -28,6 +28,7 @@ pub use self::agent::{Agent, Attached};
 use self::cosigners::Cosigners;
 use self::keys::{Keys, Phase, RecoveryCause, RotationRequest};
 use self::sessions::Sessions;
+use crate::keyring::writer::WriteOwner;
 use crate::links::Links;
 use crate::{Context, Event};
 
@@ -119,7 +120,10 @@ impl Identity {
     }
 
     pub(crate) fn start(context: &mut Context, links: &mut Links) -> Self {
-        let keys = Keys::load(context);
+        let mut keys = Keys::load(context);
+        if let Some(error) = keys.diagnose_secrets(None) {
+            tracing::error!(%error, "restore the secrets directory from its backup");
+        }
         for invitation in keys.secrets.invitations().iter().chain([&context.config.invitation]) {
             links.set_invitation(invitation.clone(), context.io.now.monotonic);
         }
@@ -179,6 +183,10 @@ impl Identity {
             Event::SlotClosed { slot, was_joined: true } => {
                 self.sessions.detach_slot(context, links, &self.keys, slot)
             }
+            Event::KeyringWritten { owner: WriteOwner::Agent(agent), ref result } => match result {
+                Ok(()) => self.sessions.schedule(agent),
+                Err(error) => self.cancel_rotation(context, agent, error.clone()),
+            },
             Event::PeerDuplicitous { agent } if self.keys.get(agent).is_some() => {
                 self.sessions.detach(context, agent);
                 self.keys[agent].block(context, Phase::Duplicitous);
@@ -199,7 +207,7 @@ impl Identity {
         self.run_scheduled_agents(context, links);
         self.sessions.request_login_grants(context, links);
         self.cosigners.flush(context, &self.keys, &self.sessions);
-        self.keys.secrets.unload();
+        self.keys.secrets.flush(context);
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zoweave_client::types::ApiError;
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::session::Intent;
@@ -15,7 +16,7 @@ use crate::Context;
 use crate::links::Links;
 
 const PLANNING: Job = Job("logins and rotations");
-/// Outlasts a restart of the old home hub. After it a move continues as a recovery.
+/// Outlasts a restart of the old home hub.
 const DEPARTURE_VERDICT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[allow(clippy::large_enum_variant, reason = "an action is moved into its batch at once")]
@@ -45,22 +46,33 @@ impl Identity {
             acting_agents.insert(id);
         }
         // The login leaves in the step that signs the event, and so precedes any later probe reply.
-        for rotation in self.keys.sign_rotations(context, rotations) {
-            match rotation {
-                Ok(id) => {
-                    self.sessions.handle_rotation(context, &self.keys[id]);
-                    if self.keys[id].has_unacknowledged_emergency(&context.io.store) {
-                        self.cosigners.submit_tip(context, &self.keys[id]);
-                    }
-                    logins.extend(self.sessions.draft_attach(links, &self.keys[id]));
-                }
-                Err(id) if self.keys[id].recovery().is_some() => {
-                    self.sessions.delay_login(context, id, LOGIN_RETRY_DELAY)
-                }
-                Err(id) => self.sessions.schedule(id),
+        for (id, result) in self.keys.sign_rotations(context, rotations) {
+            if let Err(error) = result {
+                self.cancel_rotation(context, id, error);
+                continue;
             }
+            self.sessions.handle_rotation(context, &self.keys[id]);
+            if self.keys[id].has_unacknowledged_emergency(&context.io.store) {
+                self.cosigners.submit_tip(context, &self.keys[id]);
+            }
+            logins.extend(self.sessions.draft_attach(links, &self.keys[id]));
         }
         self.sessions.send_logins(context, &self.keys, logins);
+    }
+
+    pub(super) fn cancel_rotation(&mut self, context: &mut Context, id: AgentId, error: ApiError) {
+        tracing::error!(agent = %id, %error, "cannot sign a rotation");
+        self.keys[id].cancel_rotation(context, error);
+        if self.keys[id].recovery().is_some() {
+            self.sessions.delay_login(context, id, LOGIN_RETRY_DELAY);
+        } else {
+            self.sessions.schedule(id);
+        }
+    }
+
+    /// Lets a departure continue as a recovery, which ends tasks, if the old hub gives no verdict.
+    pub(crate) fn limit_departure_wait(&mut self, id: AgentId, now: Instant) {
+        self.timers.set_if_earlier(Timer::DepartureVerdict(id), now + DEPARTURE_VERDICT_TIMEOUT);
     }
 
     fn plan_action(
@@ -88,6 +100,7 @@ impl Identity {
             self.cosigners.submit_tip(context, controller);
         }
         match controller.phase() {
+            _ if self.keys.secrets.is_recording(id) => None,
             Phase::Conflict | Phase::Duplicitous => None,
             _ if controller.departure().is_some() => self.plan_departure(context, links, id),
             Phase::Retired => None,
@@ -122,8 +135,7 @@ impl Identity {
     ) -> Option<Action> {
         let Some(mut draft) = self.keys.draft_rotation(id) else {
             let error = self.keys.secrets.build_missing_error();
-            self.keys[id].cancel_rotation(context, error);
-            self.sessions.schedule(id);
+            self.cancel_rotation(context, id, error);
             return None;
         };
         let is_bypassing_hub = self.is_bypassing_hub(links, id, context.io.now.monotonic);
@@ -146,7 +158,8 @@ impl Identity {
             controller.begin_recovery(RecoveryCause::DetachedRotation);
             draft = self.keys.draft_rotation(id)?;
         }
-        Some(Action::Rotate(draft, self.keys[id].take_permit()?))
+        let permit = self.keys.take_permit_or_record(&draft)?;
+        Some(Action::Rotate(draft, permit))
     }
 
     fn plan_recovery(
@@ -174,7 +187,8 @@ impl Identity {
         if self.keys[id].leave_needs_secret(context) {
             self.sessions.detach(context, id);
         }
-        if let Some(permit) = self.keys[id].take_permit() {
+        if self.keys[id].has_permit() {
+            let permit = self.keys.take_permit_or_record(&draft)?;
             if !self.keys[id].admit_forced_rotation(now) {
                 self.sessions.delay_login(context, id, LOGIN_RETRY_DELAY);
                 return None;
@@ -225,14 +239,15 @@ impl Identity {
     ) -> Option<Action> {
         let controller = &mut self.keys[id];
         let departure = controller.departure()?;
-        let is_stored =
-            controller.has_permit() || context.federation.get_group(departure.hub).is_none();
+        let is_removed = context.federation.get_group(departure.hub).is_none();
+        let is_stored = controller.has_permit() || is_removed;
         if !is_stored {
             self.cosigners.submit_tip(context, controller);
         }
         if departure.needs_verdict {
-            let deadline = context.io.now.monotonic + DEPARTURE_VERDICT_TIMEOUT;
-            self.timers.set_if_earlier(Timer::DepartureVerdict(id), deadline);
+            if is_removed || controller.bypass_time().is_some() || !controller.can_attach() {
+                self.limit_departure_wait(id, context.io.now.monotonic);
+            }
             return self.plan_attach(links, id);
         }
         self.timers.cancel(&Timer::DepartureVerdict(id));

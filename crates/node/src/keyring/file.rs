@@ -1,4 +1,4 @@
-//! The keyring as two append-only text files in the node's secrets directory.
+//! The keyring as two text files in the node's secrets directory.
 
 use std::fs::{File, OpenOptions};
 use std::io::{ErrorKind, Write};
@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use zeroize::Zeroizing;
 use zoweave_protocol::RotationSecret;
+use zoweave_runtime::files;
 
 use super::{JournalEntry, KeyringError, KeyringStorage};
 
@@ -59,18 +60,16 @@ impl FileKeyring {
         }
     }
 
-    /// Keeps the first `offset` bytes of the file, appends `text` and syncs.
+    /// Keeps the first `offset` bytes of the file, appends `text` and syncs. An error removes `text`.
     fn write_tail(&self, file_name: &str, offset: usize, text: &str) -> Result<(), KeyringError> {
         let path = self.directory.join(file_name);
         let write = || {
             let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
             file.set_len(offset as u64)?;
-            if let Err(error) = file.write_all(text.as_bytes()) {
-                file.set_len(offset as u64)?;
-                return Err(error);
-            }
-            file.sync_all()?;
-            File::open(&self.directory)?.sync_all()
+            (file.write_all(text.as_bytes()))
+                .and_then(|()| file.sync_all())
+                .and_then(|()| File::open(&self.directory)?.sync_all())
+                .or_else(|error| file.set_len(offset as u64).and(Err(error)))
         };
         write().map_err(|error| KeyringError::Io { path: path.clone(), error })
     }
@@ -89,14 +88,24 @@ fn select_separator(text: &str) -> &'static str {
 
 impl KeyringStorage for FileKeyring {
     fn load_secrets(&self) -> Result<Vec<RotationSecret>, KeyringError> {
-        parse_secrets(&self.read_file(SECRET_FILE_NAME)?)
+        let path = self.directory.join(SECRET_FILE_NAME);
+        let secrets = parse_secrets(&self.read_file(SECRET_FILE_NAME)?)?;
+        if secrets.is_empty() && path.exists() {
+            return Err(KeyringError::EmptySecretFile { path });
+        }
+        Ok(secrets)
     }
 
     fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError> {
         let existing = self.read_file(SECRET_FILE_NAME)?;
         let line = format_secrets(std::slice::from_ref(secret));
-        let text = Zeroizing::new([select_separator(&existing), &line].concat());
-        self.write_tail(SECRET_FILE_NAME, existing.len(), &text)
+        let text = Zeroizing::new([&existing, select_separator(&existing), &line].concat());
+        let path = self.directory.join(SECRET_FILE_NAME);
+        // An append that a crash cuts short would leave a malformed file.
+        let replace = |text: &str| files::replace_secret_file(&path, text.trim_end());
+        // No key may derive from a secret that is readable but perhaps not durable.
+        let result = replace(&text).inspect_err(|_| drop(replace(&existing)));
+        result.map_err(|error| KeyringError::Io { path, error })
     }
 
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {

@@ -2,6 +2,7 @@
 //! rotation secrets, and a journal of the inputs of events that the secrets alone cannot repeat.
 
 mod file;
+pub(crate) mod writer;
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -12,8 +13,8 @@ pub use self::file::{
     FileKeyring, JOURNAL_FILE_NAME, SECRET_FILE_NAME, format_secrets, parse_secrets,
 };
 
-/// The node's state machine calls this synchronously, only at start, for an operator's command and
-/// during a recovery. A write is durable when it returns.
+/// The node's state machine reads this only at start, for an operator's command and during a
+/// recovery. A write runs on a worker thread, and is durable when it returns.
 pub trait KeyringStorage: std::fmt::Debug + Send + Sync {
     /// Returns the secrets from oldest to newest, or none if they are kept elsewhere or encrypted.
     fn load_secrets(&self) -> Result<Vec<RotationSecret>, KeyringError>;
@@ -52,6 +53,8 @@ pub enum KeyringError {
     Io { path: std::path::PathBuf, error: std::io::Error },
     #[error("line {line_number} of the rotation secret is not 64 hexadecimal digits")]
     MalformedSecret { line_number: usize },
+    #[error("{} is empty", path.display())]
+    EmptySecretFile { path: std::path::PathBuf },
     #[error("line {line_number} of {} is not a journal entry", path.display())]
     MalformedJournal { path: std::path::PathBuf, line_number: usize },
 }

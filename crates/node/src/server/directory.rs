@@ -13,7 +13,7 @@ use zoweave_runtime::{files, http};
 
 use crate::NodeConfig;
 use crate::api::Tokens;
-use crate::keyring::{FileKeyring, SECRET_FILE_NAME};
+use crate::keyring::{FileKeyring, KeyringStorage, SECRET_FILE_NAME};
 
 const INVITATION_FILE: &str = "invitation";
 
@@ -89,6 +89,18 @@ impl NodeDirectory {
 
     pub fn rotation_secret_path(&self) -> PathBuf {
         self.common.secrets_directory.join(SECRET_FILE_NAME)
+    }
+
+    /// Fails if the secret file exists and is unreadable or malformed.
+    pub fn check_rotation_secret(&self) -> io::Result<()> {
+        let result = FileKeyring::new(&self.common.secrets_directory).load_secrets();
+        result.map(drop).map_err(|error| {
+            let path = self.rotation_secret_path();
+            io::Error::other(format!(
+                "{error}; restore {} from its backup, or move it away to run without it",
+                path.display()
+            ))
+        })
     }
 
     pub fn open_tokens(&self) -> Tokens {

@@ -25,6 +25,7 @@ pub async fn run_node(
     stop_signal: impl Future<Output = ()>,
 ) -> Result<(), ServerError> {
     let config = directory.load_node_config()?;
+    directory.check_rotation_secret()?;
     let tokens = directory.open_tokens();
     tokens.read_default_token().map_err(std::io::Error::other)?;
     let federation = config.federation.clone();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use zoweave_protocol::federation::{FederationFile, Maintainers};
 use zoweave_protocol::wire::FederationFrame;
-use zoweave_protocol::{Federation, Group, HubEntry, PublicKey, Signature, Timestamp};
+use zoweave_protocol::{Federation, Group, HubEntry, HubId, PublicKey, Signature, Timestamp};
 
 use crate::store::{Migration, table_ids};
 use crate::{Store, Table};

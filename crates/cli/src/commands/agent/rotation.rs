@@ -98,7 +98,11 @@ impl RotateArguments {
         };
         let results = signer.run_batches(&names, rotate).await?;
         print_results(output, &results, format_tip)?;
-        if replace_secret {
+        // After a timeout the node keeps trying with the new secret.
+        let is_refused = |result: &Result<_, ApiError>| {
+            result.as_ref().is_err_and(|error| error.code != ErrorCode::Timeout)
+        };
+        if replace_secret && (results.is_empty() || !results.iter().all(is_refused)) {
             let path = signer
                 .secret_file
                 .map_or("the node's secrets/rotation.secret".into(), |file| file.path);

@@ -33,6 +33,7 @@ pub async fn check_node(report: &mut Report, path: &Path) {
 
 fn load_node(path: &Path) -> Result<(NodeDirectory, NodeConfig, Client)> {
     let directory = NodeDirectory::load(path)?;
+    directory.check_rotation_secret()?;
     let (config, client) = (directory.load_node_config()?, directory.create_client()?);
     Ok((directory, config, client))
 }
@@ -47,6 +48,9 @@ fn check_status(report: &mut Report, status: NodeStatus) {
             format!("the node is not connected to {}{cause}", status.hub),
             "contact the hub's operator; the node keeps dialing",
         );
+    }
+    if let Some(error) = status.rotation_secret_error {
+        report.add_error("secret", error, "see docs/runbooks/protect-the-rotation-secret.md");
     }
     for (state, count) in status.agent_counts {
         let message = format!("agents in the state {state}: {count}");

@@ -32,9 +32,4 @@ impl Controller {
         assert!(!self.is_blocked(), "agent {} is blocked, and must not sign", self.id());
         self.permit = Some(permit);
     }
-
-    pub fn take_permit(&mut self) -> Option<SigningPermit> {
-        let is_valid = self.has_permit();
-        self.permit.take().filter(|_| is_valid)
-    }
 }

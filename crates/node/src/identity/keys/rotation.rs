@@ -18,7 +18,7 @@ use zoweave_runtime::Store;
 
 use super::departure::Departure;
 use super::{Controller, Keys, Phase, RecoveryCause, SigningPermit, tables};
-use crate::keyring::{Change, JournalEntry};
+use crate::keyring::Change;
 use crate::{Context, Event};
 
 /// How long an urgent rotation waits for a reachable hub to attach the agent. Rotating while
@@ -71,11 +71,6 @@ impl RotationDraft {
         };
         (self.secret.build_rotation(&self.name, &self.prior, kind, self.statement))
             .map_err(|error| ApiError::new(ErrorCode::InvalidState, error.to_string()))
-    }
-
-    fn to_journal_entry(&self) -> Option<JournalEntry> {
-        let (agent, sequence_number) = (self.prior.agent, self.prior.tip.sequence_number + 1);
-        Some(JournalEntry::Event { agent, sequence_number, change: self.change? })
     }
 }
 
@@ -134,6 +129,10 @@ impl Controller {
 
     pub fn cancel_rotation(&mut self, context: &mut Context, error: ApiError) {
         self.rotation = None;
+        // A recovery would otherwise repeat the failure at once.
+        if self.recovery().is_some() {
+            self.permit = None;
+        }
         context.emit(Event::RotationFailed { agent: self.id(), error });
     }
 
@@ -194,29 +193,28 @@ impl Keys {
         secrets.find(|secret| secret.can_rotate(controller.name(), &recovery.key_state)).cloned()
     }
 
-    /// Signs and stores the events. Returns each agent, as an error if its rotation was canceled.
+    /// Returns the permit for `draft`, unless its change must first be made durable in the journal.
+    /// [`Event::KeyringWritten`] then follows.
+    pub fn take_permit_or_record(&mut self, draft: &RotationDraft) -> Option<SigningPermit> {
+        let (id, sequence_number) = (draft.prior.agent, draft.prior.tip.sequence_number + 1);
+        let is_ready = self[id].has_permit()
+            && draft
+                .change
+                .is_none_or(|change| self.secrets.poll_recording(id, sequence_number, change));
+        self[id].permit.take_if(|_| is_ready)
+    }
+
+    /// Signs and stores the events. An agent keeps its permit if its event cannot be signed.
     pub fn sign_rotations(
         &mut self,
         context: &mut Context,
         drafts: Vec<(RotationDraft, SigningPermit)>,
-    ) -> Vec<Result<AgentId, AgentId>> {
-        let entries =
-            Vec::from_iter(drafts.iter().filter_map(|(draft, _)| draft.to_journal_entry()));
-        let journal_result = self.secrets.record_entries(&entries);
-        let events = parallel::map(&drafts, |(draft, permit)| match &journal_result {
-            Err(error) if draft.change.is_some() => Err(error.clone()),
-            _ => draft.sign_event(permit),
-        });
+    ) -> Vec<(AgentId, Result<(), ApiError>)> {
+        let events = parallel::map(&drafts, |(draft, permit)| draft.sign_event(permit));
         let store_event = |((draft, permit), event): ((RotationDraft, _), Result<_, ApiError>)| {
             let id = draft.prior.agent;
-            let event = event.map_err(|error| {
-                tracing::error!(agent = %id, %error, "cannot sign a rotation");
-                self[id].permit = self[id].recovery().is_none().then_some(permit);
-                self[id].cancel_rotation(context, error);
-                id
-            })?;
-            self.commit_rotation(context, &draft, &event);
-            Ok(id)
+            self[id].permit = event.is_err().then_some(permit);
+            (id, event.map(|event| self.commit_rotation(context, &draft, &event)))
         };
         drafts.into_iter().zip(events).map(store_event).collect()
     }

@@ -10,12 +10,16 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret};
 use zoweave_runtime::RequestId;
 
-use super::Controller;
-use crate::NodeConfig;
+use super::{Controller, Keys, Phase};
+use crate::keyring::writer::{KeyringWriter, WriteOwner};
 use crate::keyring::{Change, JournalEntry, KeyringError, KeyringStorage};
+use crate::{Context, Event, NodeConfig};
 
 pub struct Secrets {
     storage: Arc<dyn KeyringStorage>,
+    writer: KeyringWriter,
+    /// The agents for whose next event this process has started a journal write.
+    recordings: HashMap<AgentId, Recording>,
     /// The stored secrets, or why they are unusable, if this step has read them.
     loaded: Option<Result<Vec<RotationSecret>, String>>,
     /// Secrets that a request brought, kept until its reply.
@@ -29,13 +33,19 @@ pub struct Secrets {
     journal_error: Option<String>,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Recording {
+    Running,
+    Durable { sequence_number: u32 },
+}
+
 impl Secrets {
     pub fn load(config: &NodeConfig) -> Self {
-        let journal = config.keyring.load_journal().inspect_err(|error| {
-            tracing::error!(%error, "rotation is disabled until the node restarts with a readable journal");
-        });
+        let journal = config.keyring.load_journal();
         let mut secrets = Self {
             storage: config.keyring.clone(),
+            writer: KeyringWriter::default(),
+            recordings: HashMap::default(),
             loaded: None,
             supplied: HashMap::default(),
             recorded_changes: HashMap::default(),
@@ -63,13 +73,50 @@ impl Secrets {
         &self.default_hubs
     }
 
-    /// Makes `entries` durable outside the data directory.
-    pub fn record_entries(&mut self, entries: &[JournalEntry]) -> Result<(), ApiError> {
-        if !entries.is_empty() {
-            self.storage.append_journal(entries)?;
-            self.index_entries(entries);
+    /// Makes `entries` durable outside the data directory. [`Event::KeyringWritten`] follows.
+    pub fn record_entries(&mut self, request: RequestId, entries: Vec<JournalEntry>) {
+        self.writer.join_batch(WriteOwner::Request(request)).entries.extend(entries);
+    }
+
+    /// Returns true, once, if this process has synced the entry, and otherwise writes it. An entry
+    /// that an earlier process wrote may exist only in the page cache.
+    pub fn poll_recording(&mut self, agent: AgentId, sequence_number: u32, change: Change) -> bool {
+        if self.recordings.swap_remove(&agent) == Some(Recording::Durable { sequence_number }) {
+            return true;
         }
-        Ok(())
+        let entry = JournalEntry::Event { agent, sequence_number, change };
+        self.writer.join_batch(WriteOwner::Agent(agent)).entries.push(entry);
+        self.recordings.insert(agent, Recording::Running);
+        false
+    }
+
+    /// Whether the agent's next event depends on the result of a running write.
+    pub fn is_recording(&self, agent: AgentId) -> bool {
+        self.recordings.get(&agent) == Some(&Recording::Running)
+    }
+
+    /// Ends a step: advances the writes, and erases the stored secrets from memory.
+    pub fn flush(&mut self, context: &mut Context) {
+        self.loaded = None;
+        let Some((batch, result)) = self.writer.flush(&mut context.io.workers, &self.storage)
+        else {
+            return;
+        };
+        let result = result.map_err(|error| ApiError::new(ErrorCode::Internal, error.to_string()));
+        for entry in &batch.entries {
+            if let JournalEntry::Event { agent, sequence_number, .. } = *entry {
+                self.recordings.swap_remove(&agent);
+                self.recordings.extend(
+                    result.is_ok().then_some((agent, Recording::Durable { sequence_number })),
+                );
+            }
+        }
+        if result.is_ok() {
+            self.index_entries(&batch.entries);
+        }
+        for owner in batch.owners {
+            context.emit(Event::KeyringWritten { owner, result: result.clone() });
+        }
     }
 
     pub fn get_recorded_change(&self, agent: AgentId, sequence_number: u32) -> Option<Change> {
@@ -82,13 +129,24 @@ impl Secrets {
         (sequence_number > controller.latest_key_state().tip.sequence_number).then_some(hub)
     }
 
-    /// Adds `secret` after the stored ones. There must be at least one.
-    pub fn append_secret(&mut self, secret: &RotationSecret) -> Result<(), ApiError> {
-        if self.list_secrets().count() <= self.supplied.values().flatten().count() {
-            return Err(self.build_missing_error());
+    /// Adds `secret` after the stored ones. [`Event::KeyringWritten`] follows.
+    pub fn append_secret(&mut self, request: RequestId, secret: RotationSecret) {
+        self.writer.join_batch(WriteOwner::Request(request)).secrets.push(secret);
+    }
+
+    /// Returns the secrets that `request` supplied, or else the stored ones, from oldest to newest.
+    pub fn select_secrets(
+        &mut self,
+        request: Option<RequestId>,
+    ) -> Result<&[RotationSecret], &str> {
+        self.load_secrets();
+        match (&self.journal_error, request.and_then(|request| self.supplied.get(&request))) {
+            (Some(error), _) => Err(error),
+            (None, Some(supplied)) => Ok(supplied),
+            (None, None) => {
+                self.loaded.as_ref().expect("just loaded").as_deref().map_err(String::as_str)
+            }
         }
-        self.unload();
-        Ok(self.storage.append_secret(secret)?)
     }
 
     pub fn supply_secrets(&mut self, request: RequestId, secrets: Vec<RotationSecret>) {
@@ -105,10 +163,6 @@ impl Secrets {
         self.supplied.shift_remove(&request);
     }
 
-    pub fn unload(&mut self) {
-        self.loaded = None;
-    }
-
     /// Lists the stored secrets and then the supplied ones, each from oldest to newest.
     pub fn list_secrets(&mut self) -> impl Iterator<Item = &RotationSecret> {
         let is_usable = self.journal_error.is_none();
@@ -123,12 +177,15 @@ impl Secrets {
 
     /// Explains why a secret is unavailable.
     pub fn build_missing_error(&mut self) -> ApiError {
-        self.load_secrets();
-        let load_error = self.loaded.as_ref().and_then(|result| result.as_ref().err());
-        let message = self.journal_error.as_ref().or(load_error).map_or(
-            "the node does not have the rotation secret; put it in secrets/rotation.secret or pass --secret-file",
-            String::as_str,
-        );
+        let message = match self.select_secrets(None) {
+            Ok([]) => {
+                "the node does not have the rotation secret; put it in secrets/rotation.secret or pass --secret-file"
+            }
+            Ok(_) => {
+                "secrets/rotation.secret cannot rotate this agent, so it is damaged, outdated or another node's; restore it, or pass --secret-file"
+            }
+            Err(error) => error,
+        };
         ApiError::new(ErrorCode::NeedsSecret, message)
     }
 
@@ -161,8 +218,28 @@ impl Secrets {
     }
 }
 
-impl From<KeyringError> for ApiError {
-    fn from(error: KeyringError) -> Self {
-        Self::new(ErrorCode::Internal, error.to_string())
+impl Keys {
+    /// Says why the secrets that `request` supplied, or else the stored ones, are damaged, outdated
+    /// or another node's. A node without any has no such problem.
+    pub fn diagnose_secrets(&mut self, request: Option<RequestId>) -> Option<String> {
+        let tags: Vec<_> = match self.secrets.select_secrets(request) {
+            Ok([]) => return None,
+            Ok(secrets) => secrets.iter().map(RotationSecret::derive_owner_tag).collect(),
+            Err(error) => return Some(error.to_owned()),
+        };
+        let mut unmatched = self.iter().filter(|controller| {
+            matches!(controller.phase(), Phase::Active)
+                && !tags.contains(&controller.registration().owner_tag)
+        });
+        let (name, other_count) = (unmatched.next()?.name(), unmatched.count());
+        Some(format!(
+            "the rotation secret cannot rotate agent {name:?} and {other_count} others, so it is damaged, outdated or another node's"
+        ))
+    }
+
+    /// Returns the secret from which `request` may derive new agents.
+    pub fn select_newest_secret(&mut self, request: RequestId) -> Result<RotationSecret, ApiError> {
+        let newest = self.secrets.select_secrets(Some(request)).ok().and_then(<[_]>::last).cloned();
+        newest.ok_or_else(|| self.secrets.build_missing_error())
     }
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod clones;
+mod keyring;
 mod moves;
 mod pacing;
 mod restarts;

@@ -278,6 +278,10 @@ fn move_without_the_old_hubs_verdict_does_not_attach_without_the_secret() {
     });
     let command = build_move(&mut simulation, &[&alice], 3, false);
     call_for_agent(&mut simulation, 0, command).unwrap();
+    simulation.run_for(5 * WAIT);
+    assert_eq!(simulation.get_agent_info(&alice).fence, 0, "only the operator ends the wait");
+    let command = build_move(&mut simulation, &[&alice], 3, true);
+    call_for_agent(&mut simulation, 0, command).unwrap();
     let secrets = simulation.keyring(0).take_secrets();
 
     simulation.run_for(2 * WAIT);

@@ -1,0 +1,65 @@
+//! Writes to the keyring on a worker thread, one batch at a time, so that its sync delays no step.
+
+use std::sync::Arc;
+
+use zoweave_protocol::{AgentId, RotationSecret};
+use zoweave_runtime::RequestId;
+use zoweave_runtime::machine::{WorkerTask, Workers};
+
+use super::{JournalEntry, KeyringError, KeyringStorage};
+
+/// What continues once a write has finished.
+#[derive(Debug, Clone, Copy)]
+pub enum WriteOwner {
+    Agent(AgentId),
+    Request(RequestId),
+}
+
+#[derive(Default)]
+pub(crate) struct WriteBatch {
+    pub owners: Vec<WriteOwner>,
+    pub entries: Vec<JournalEntry>,
+    pub secrets: Vec<RotationSecret>,
+}
+
+#[derive(Default)]
+pub(crate) struct KeyringWriter {
+    queued: WriteBatch,
+    running: Option<WorkerTask<(WriteBatch, Result<(), KeyringError>)>>,
+}
+
+impl KeyringWriter {
+    /// Returns the next batch, for `owner` to add to.
+    pub fn join_batch(&mut self, owner: WriteOwner) -> &mut WriteBatch {
+        self.queued.owners.push(owner);
+        &mut self.queued
+    }
+
+    /// Starts the next batch if none is running. Returns the batch that has just finished.
+    pub fn flush(
+        &mut self,
+        workers: &mut Workers,
+        storage: &Arc<dyn KeyringStorage>,
+    ) -> Option<(WriteBatch, Result<(), KeyringError>)> {
+        let finished = match &mut self.running {
+            Some(task) => Some(task.take_result()?),
+            None => None,
+        };
+        self.running = (!self.queued.owners.is_empty()).then(|| {
+            let (batch, storage) = (std::mem::take(&mut self.queued), storage.clone());
+            workers.start_blocking_call(move || {
+                let result = batch.write_to(&*storage);
+                (batch, result)
+            })
+        });
+        finished
+    }
+}
+
+impl WriteBatch {
+    /// The journal comes last, so that after an error none of `entries` is recorded.
+    fn write_to(&self, storage: &dyn KeyringStorage) -> Result<(), KeyringError> {
+        self.secrets.iter().try_for_each(|secret| storage.append_secret(secret))?;
+        if self.entries.is_empty() { Ok(()) } else { storage.append_journal(&self.entries) }
+    }
+}
