@@ -31,6 +31,12 @@ impl Store {
         let source = self.check_read(self.backend.get_deferred(&table.encode_key(key)))??;
         Some(DeferredValue { table_id: table.id, source, value_type: PhantomData })
     }
+
+    /// Returns the highest key of `table`, without reading its value.
+    pub fn find_last_key<K: Key, V>(&self, table: &Table<K, V>) -> Option<K> {
+        let key = self.check_read(self.backend.find_last_key(table.encode_range(..)))??;
+        self.check_decoded(table, K::decode_key(&mut &key[1..]))
+    }
 }
 
 impl<V: DeserializeOwned> DeferredValue<V> {

@@ -102,6 +102,10 @@ pub(crate) trait Backend: Send {
         limit: usize,
     ) -> Result<Vec<Row>, StoreError>;
 
+    fn find_last_key(&self, range: KeyRange) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.scan(range, Direction::Descending, 1)?.pop().map(|(key, _)| key))
+    }
+
     /// Makes `write` visible to reads.
     fn apply(&mut self, write: Write);
 }

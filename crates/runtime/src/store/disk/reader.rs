@@ -54,6 +54,7 @@ impl Layers {
         range: &KeyRange,
         direction: Direction,
         limit: usize,
+        load_value: impl Fn(&TreeReader, Value) -> Result<Option<Bytes>, StoreError>,
     ) -> Result<(Vec<Row>, usize), StoreError> {
         let tables: Vec<_> = (self.iterate_memtables())
             .filter_map(|memtable| memtable.sort_table(range.start[0]))
@@ -65,7 +66,7 @@ impl Layers {
         while rows.len() < limit
             && let Some((key, value)) = cursor.read_row()?
         {
-            match self.runs.load_value(value)? {
+            match load_value(&self.runs, value)? {
                 Some(value) => rows.push((Bytes::copy_from_slice(key), value)),
                 None => leading_deletion_count += usize::from(rows.is_empty()),
             }
@@ -117,7 +118,7 @@ impl Backend for Reader {
         }
         let remainder = KeyRange { start, end: range.end };
         let (rows, leading_deletion_count) =
-            self.layers.lock().scan(&remainder, direction, limit)?;
+            self.layers.lock().scan(&remainder, direction, limit, TreeReader::load_value)?;
         if direction == Direction::Ascending
             && leading_deletion_count >= MIN_REMEMBERED_DELETION_COUNT
         {
@@ -125,6 +126,14 @@ impl Backend for Reader {
             empty_ranges.insert(KeyRange { start: range.start, end });
         }
         Ok(rows)
+    }
+
+    fn find_last_key(&self, range: KeyRange) -> Result<Option<Bytes>, StoreError> {
+        let (mut rows, _) =
+            self.layers.lock().scan(&range, Direction::Descending, 1, |_, value| {
+                Ok((!matches!(value, Value::Deleted)).then(Bytes::new))
+            })?;
+        Ok(rows.pop().map(|(key, _)| key))
     }
 
     fn apply(&mut self, write: Write) {

@@ -86,6 +86,7 @@ fn check_reads(Fixture { store, model, .. }: &Fixture, key: RowKey, limit: usize
     for (table, rows) in TABLES.iter().zip(model) {
         let clone_row = |(key, value): (&RowKey, &bytes::Bytes)| (*key, value.clone());
         assert_eq!(store.get(table, &key).as_ref(), rows.get(&key));
+        assert_eq!(store.find_last_key(table).as_ref(), rows.keys().next_back());
         let expected = rows.range(key..).take(limit).map(clone_row);
         assert!(expected.eq(store.scan(table, key.., limit)));
         let expected = rows.range(..=key).rev().take(limit).map(clone_row);
