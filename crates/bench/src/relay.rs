@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use zoweave_lab::plan::random::{Ranking, derive_rng};
 use zoweave_protocol::key_log::{AgentKeys, RotationSecret};
 use zoweave_protocol::sealing::{SealRequest, Sealer};
-use zoweave_protocol::wire::relay::{RelayFrame, Transfer, TransferAck};
+use zoweave_protocol::wire::relay::{RelayFrame, Transfer, TransferAck, TransferAnswer};
 use zoweave_protocol::wire::session::{MAX_BATCH_LENGTH, SessionFrame, Verdict};
 use zoweave_protocol::{
     Credentials, Envelope, EnvelopeHeader, EnvelopeKind, Frame, HubId, MessageId, Notice, Settings,
@@ -120,7 +120,7 @@ fn seal_envelopes(
 }
 
 async fn send_envelopes(mut link: ClientLink, envelopes: &[Envelope]) -> Result<()> {
-    let build_transfer = |(tag, envelope)| Transfer { tag, redelivered: true, envelope };
+    let build_transfer = |(tag, envelope)| Transfer::new(tag, envelope);
     let mut transfers = (0..).zip(envelopes.iter().cycle().cloned()).map(build_transfer);
     let (mut sent_count, mut answered_count) = (0, 0);
     while answered_count < TRANSFER_COUNT {
@@ -129,8 +129,13 @@ async fn send_envelopes(mut link: ClientLink, envelopes: &[Envelope]) -> Result<
             sent_count += BATCH_LENGTH;
         }
         if let Frame::Relay(RelayFrame::Acknowledge(acks)) = receive_frame(&mut link).await? {
-            acks.iter().try_for_each(|ack| ack.result)?;
-            answered_count += acks.len();
+            for TransferAck { tag_count, answer, .. } in acks {
+                ensure!(
+                    matches!(answer, TransferAnswer::Accepted(_)),
+                    "the hub answered {answer:?}"
+                );
+                answered_count += tag_count as usize;
+            }
         }
     }
     Ok(())
@@ -151,9 +156,9 @@ async fn receive_envelopes(mut link: ClientLink, envelopes: Arc<[Envelope]>) -> 
             transfers
                 .iter()
                 .map(|transfer| TransferAck {
-                    tag: transfer.tag,
-                    result: Ok(()),
-                    is_congested: false,
+                    first_tag: transfer.tag,
+                    tag_count: 1,
+                    answer: TransferAnswer::ACCEPTED,
                 })
                 .collect(),
         ));

@@ -145,6 +145,21 @@ impl Client {
         self.get(&format!("/v1/agents/{agent}/messages/{id}")).await
     }
 
+    /// Cancels a pending message, and returns its final outcome, which can also be `delivered`.
+    pub async fn cancel_message(&self, agent: &Name, id: MessageId) -> Result<Outcome> {
+        self.delete(&format!("/v1/agents/{agent}/messages/{id}")).await
+    }
+
+    /// Returns one page of the pending messages.
+    pub async fn list_messages(&self, query: &ListQuery) -> Result<Page<MessageInfo>> {
+        self.get_page("/v1/outbox/messages", query).await
+    }
+
+    /// Returns the streams whose pending messages have waited longest, up to the query's `limit`.
+    pub async fn list_streams(&self, query: &ListQuery) -> Result<Vec<StreamInfo>> {
+        Ok(self.get_page("/v1/outbox/streams", query).await?.items)
+    }
+
     pub async fn poll_inbox(&self, request: &PollRequest) -> Result<PollResponse> {
         self.post("/v1/inbox", request, request.wait_ms).await
     }

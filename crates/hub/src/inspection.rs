@@ -7,7 +7,7 @@ use zoweave_protocol::{
 };
 
 use crate::Context;
-use crate::relay::{Usage, read_mailbox_usage};
+use crate::relay::{Relay, Usage};
 use crate::sessions::Sessions;
 use crate::witness::{AgentStatus, Witness};
 
@@ -71,6 +71,7 @@ pub(crate) struct Inspector<'a> {
     pub context: &'a Context<'a>,
     pub witness: &'a Witness,
     pub sessions: &'a Sessions,
+    pub relay: &'a Relay,
 }
 
 impl Inspector<'_> {
@@ -123,7 +124,7 @@ impl Inspector<'_> {
             home_hub: self.context.federation.format_hub_name(key_state.home_hub),
             is_attached: self.sessions.get_attached_link(id).is_some(),
             tip: key_state.tip,
-            mailbox: read_mailbox_usage(&self.context.io.store, id),
+            mailbox: self.relay.read_mailbox_usage(&self.context.io.store, id),
         }
     }
 

@@ -10,7 +10,7 @@ use crate::federation::FederationUpdates;
 use crate::health::{Assessor, DuplicateDetector, Finding, HealthMonitor};
 use crate::inspection::Inspector;
 use crate::lookup::Lookup;
-use crate::relay::{Relay, Routes, list_mailbox_usage};
+use crate::relay::{Relay, Routes};
 use crate::sessions::Sessions;
 use crate::status::{HubStatus, describe_peers};
 use crate::witness::{Witness, WitnessStatus};
@@ -108,8 +108,8 @@ impl Components {
     }
 
     pub fn assess_health(&self, context: &Context) -> Vec<Finding> {
-        let Self { witness, broadcast, duplicates, .. } = self;
-        Assessor { context, witness, broadcast, duplicates }.assess_health()
+        let Self { witness, broadcast, duplicates, relay, .. } = self;
+        Assessor { context, witness, broadcast, duplicates, relay }.assess_health()
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
@@ -174,8 +174,8 @@ impl Components {
     }
 
     fn handle_command(&mut self, context: &mut Context, request: RequestId, command: Command) {
-        let Self { witness, sessions, .. } = &*self;
-        let inspector = Inspector { context, witness, sessions };
+        let Self { witness, sessions, relay, .. } = &*self;
+        let inspector = Inspector { context, witness, sessions, relay };
         let reply = match command {
             Command::GetStatus => Reply::Status(HubStatus::collect(context, self).into()),
             Command::RevokeInvitation(id) => {
@@ -192,7 +192,7 @@ impl Components {
                 context.federation.hubs().iter().map(|hub| hub.id),
             )),
             Command::ListMailboxes { after } => {
-                Reply::Mailboxes(list_mailbox_usage(&context.io.store, after))
+                Reply::Mailboxes(relay.list_mailbox_usage(&context.io.store, after))
             }
             Command::ListAgents { after } => Reply::Agents(inspector.list_agents(after)),
             Command::GetAgent { agent, before } => {

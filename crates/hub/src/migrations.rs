@@ -4,5 +4,10 @@ use zoweave_runtime::federation::ADD_HUB_LOCATIONS;
 use zoweave_runtime::store::Migration;
 
 /// In the order in which they run. Each is defined beside the table that it rewrites.
-pub const MIGRATIONS: &[Migration] =
-    &[ADD_HUB_LOCATIONS, crate::witness::ENTRY_MIGRATION, crate::witness::GROUP_MIGRATION];
+pub const MIGRATIONS: &[Migration] = &[
+    ADD_HUB_LOCATIONS,
+    crate::witness::ENTRY_MIGRATION,
+    crate::witness::GROUP_MIGRATION,
+    crate::relay::migrations::MOVE_ENVELOPES_TO_STREAMS,
+    crate::relay::migrations::DELETE_RELAY_USAGE,
+];

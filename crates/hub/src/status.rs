@@ -128,7 +128,7 @@ impl HubStatus {
             peers: describe_peers(context, components, known_hubs.into_iter()),
             broadcast: broadcast.get_status(),
             relay: relay.counters,
-            backlog: BacklogUsage::read(&context.io.store),
+            backlog: relay.read_backlog_usage(&context.io.store),
             refusal_counts: context.limits.refusal_counts.clone(),
             alert_count: context.alerts.next_number(),
             alerts: context.alerts.collect_statistics(&context.io.store),

@@ -2,10 +2,11 @@
 
 zoweave_runtime::define_table_ids! {
     RELAY_ENVELOPES = 3,
-    RELAY_QUEUES = 4,
+    OLD_RELAY_QUEUES = 4,
     RELAY_COPIES = 5,
     RELAY_EXPIRIES = 6,
-    RELAY_USAGE = 8,
+    RELAY_QUEUES = 7,
+    OLD_RELAY_USAGE = 8,
     GROUPS = 10,
     AGENT_ENTRIES = 11,
     KEY_EVENTS = 12,

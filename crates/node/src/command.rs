@@ -72,6 +72,8 @@ define_union! {
         Sent(BatchResults<Outcome>),
         Outcomes(Vec<Outcome>),
         Message(MessageInfo),
+        MessagePage(Page<MessageInfo>),
+        StreamPage(Page<StreamInfo>),
         Polled(PollResponse),
         Settled(Vec<SettleStatus>),
         DeadLetterPage(Page<DeadLetter>),
@@ -143,6 +145,13 @@ pub enum OutboxCommand {
     WaitForOutcomes(OutcomesRequest),
     /// [`Reply::Message`], or the error `not_found`.
     Get(MessageKey),
+    /// [`Reply::Outcomes`] with one outcome. That of a message that never left stays `pending` until
+    /// the hub has confirmed that no clone sent it.
+    Cancel(MessageKey),
+    /// [`Reply::MessagePage`].
+    ListMessages(ListQuery),
+    /// [`Reply::StreamPage`], oldest first and without further pages.
+    ListStreams(ListQuery),
 }
 
 /// [`PollRequest`] and [`SettleStatus`] state the contract with consumers.

@@ -186,6 +186,7 @@ impl Components {
                 let statistics = NodeStatistics {
                     counters: context.counters.clone(),
                     queues: self.messaging.measure_queues(),
+                    outbox_by_hub: self.messaging.measure_backlogs(context),
                     alerts: context.alerts.collect_statistics(&context.io.store),
                     driver: context.io.statistics,
                 };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use zoweave_client::types::{EventData, Outcome};
-use zoweave_protocol::FailureReason;
+use zoweave_protocol::{FailureReason, HubId, Timestamp};
 use zoweave_runtime::alerts::AlertStatistics;
 use zoweave_runtime::monitoring::DriverStatistics;
 
@@ -11,6 +11,8 @@ use zoweave_runtime::monitoring::DriverStatistics;
 pub struct NodeStatistics {
     pub counters: NodeCounters,
     pub queues: QueueSizes,
+    /// The pending messages, by their recipient's hub if that is known.
+    pub outbox_by_hub: BTreeMap<HubId, HubBacklog>,
     pub alerts: AlertStatistics,
     pub driver: DriverStatistics,
 }
@@ -24,6 +26,13 @@ pub struct NodeCounters {
     pub dead_letter_count: u64,
     pub rejected_envelope_count: u64,
     pub rotation_count: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct HubBacklog {
+    pub message_count: u64,
+    pub byte_count: u64,
+    pub oldest_created_at: Option<Timestamp>,
 }
 
 /// The unfinished messages of all agents.

@@ -20,6 +20,7 @@ zoweave_runtime::define_table_ids! {
     OUTBOX_EXPIRY = 73,
     OUTBOX_RECOVERIES = 74,
     OUTBOX_EXPIRY_CUTOFFS = 75,
+    OUTBOX_QUEUE_TAG_SECRET = 76,
     INBOX_UNFINISHED = 80,
     INBOX_BODIES = 81,
     INBOX_FINISHED = 82,

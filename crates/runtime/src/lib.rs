@@ -7,6 +7,7 @@ pub mod driver;
 pub mod expiry_clock;
 pub mod federation;
 pub mod files;
+pub mod flow_control;
 pub mod http;
 pub mod machine;
 pub mod monitoring;

@@ -50,6 +50,8 @@ pub enum FailureReason {
     TooLarge,
     /// Each of the recipient's consumers that got the message died, `max_attempts` times.
     TooManyAttempts,
+    /// The sender's application canceled the message.
+    Canceled,
 }
 
 impl FailureReason {

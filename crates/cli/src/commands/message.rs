@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde_json::json;
 use zoweave_client::Client;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{
-    BatchResults, DeadLetter, DeliveryKey, ListQuery, MessageId, MessageInfo, MessageKey, Name,
-    Outcome, OutcomesRequest, WaitCondition,
+    BatchResults, DeadLetter, DeliveryKey, Failure, FailureReason, ListQuery, MessageId,
+    MessageInfo, MessageKey, Name, Outcome, OutcomesRequest, WaitCondition,
 };
 
 use crate::output::{Output, format_fields, format_optional, format_rows};
@@ -17,6 +17,22 @@ use crate::output::{Output, format_fields, format_optional, format_rows};
 pub enum MessageCommand {
     /// Show where a sent message is and why it waits
     Show {
+        id: MessageId,
+        /// The sending agent [default: search all agents]
+        #[arg(long)]
+        agent: Option<Name>,
+    },
+    /// List the sent messages that are still pending
+    List {
+        /// Only the messages of this agent
+        #[arg(long)]
+        agent: Option<Name>,
+        /// The most messages to list
+        #[arg(long, default_value_t = 1000)]
+        limit: usize,
+    },
+    /// Cancel a pending message, and withdraw it from its recipient's mailbox or inbox
+    Cancel {
         id: MessageId,
         /// The sending agent [default: search all agents]
         #[arg(long)]
@@ -65,7 +81,14 @@ enum Payloads {
 impl MessageCommand {
     pub async fn run(self, client: Client, output: Output) -> Result<()> {
         match self {
-            Self::Show { id, agent } => show_message(&client, output, id, agent).await,
+            Self::Show { id, agent } => {
+                for sender in find_senders(&client, id, agent).await? {
+                    print_message_info(output, &client.get_message(&sender, id).await?)?;
+                }
+                Ok(())
+            }
+            Self::List { agent, limit } => list_messages(&client, output, agent, limit).await,
+            Self::Cancel { id, agent } => cancel_message(&client, output, id, agent).await,
             Self::DeadLetters(DeadLettersCommand::List(filter)) => {
                 list_dead_letters(&client, output, filter).await
             }
@@ -88,18 +111,13 @@ impl MessageCommand {
     }
 }
 
-async fn show_message(
-    client: &Client,
-    output: Output,
-    id: MessageId,
-    agent: Option<Name>,
-) -> Result<()> {
+/// Returns `agent`, or else each agent that has sent a message `id`. Ids are unique only per sender.
+async fn find_senders(client: &Client, id: MessageId, agent: Option<Name>) -> Result<Vec<Name>> {
     let senders = match agent {
-        Some(agent) => return print_message_info(output, &client.get_message(&agent, id).await?),
+        Some(agent) => return Ok(vec![agent]),
         None => client.list_agents().await?,
     };
-    // Ids are unique only per sender, so several agents can have this one.
-    let mut is_found = false;
+    let mut names = Vec::new();
     for batch in senders.chunks(MAX_BATCH_ITEMS) {
         let messages = batch.iter().map(|sender| MessageKey { agent: sender.name.clone(), id });
         let request = OutcomesRequest {
@@ -110,13 +128,72 @@ async fn show_message(
         for outcome in client.wait_for_outcomes(&request).await? {
             // That is the outcome of a message of which the node has no record.
             if outcome != Outcome::sender_restored(outcome.agent.clone(), id) {
-                print_message_info(output, &client.get_message(&outcome.agent, id).await?)?;
-                is_found = true;
+                names.push(outcome.agent);
             }
         }
     }
-    ensure!(is_found, "the node has no record of a sent message {id}");
-    Ok(())
+    ensure!(!names.is_empty(), "the node has no record of a sent message {id}");
+    Ok(names)
+}
+
+async fn cancel_message(
+    client: &Client,
+    output: Output,
+    id: MessageId,
+    agent: Option<Name>,
+) -> Result<()> {
+    let senders = find_senders(client, id, agent).await?;
+    ensure!(
+        senders.len() == 1,
+        "{} agents have sent a message {id}; select one with --agent",
+        senders.len()
+    );
+    let outcome = client.cancel_message(&senders[0], id).await?;
+    let text = match outcome.failure {
+        Some(Failure { reason: FailureReason::Canceled, may_have_been_processed: false }) => {
+            "Canceled. The message never left this node."
+        }
+        Some(Failure { reason: FailureReason::Canceled, .. }) => {
+            "Canceled. A copy may have left this node, so its recipient may still process it."
+        }
+        Some(failure) => bail!("message {id} has already failed: {failure}"),
+        None => bail!("message {id} is already {}", outcome.state),
+    };
+    output.print(&outcome, text)
+}
+
+async fn list_messages(
+    client: &Client,
+    output: Output,
+    agent: Option<Name>,
+    limit: usize,
+) -> Result<()> {
+    let (mut query, mut messages) = (ListQuery { agent, ..ListQuery::default() }, Vec::new());
+    while messages.len() <= limit {
+        let page = client.list_messages(&query).await?;
+        messages.extend(page.items);
+        let Some(next) = page.next else { break };
+        query.after = Some(next);
+    }
+    if messages.len() > limit {
+        eprintln!("More than {limit} messages are pending; raise --limit to list the others.");
+        messages.truncate(limit);
+    }
+    messages.sort_by_key(|info| std::cmp::Reverse(info.age_ms));
+    let format_row = |info: &MessageInfo| {
+        let age = info.age_ms.map(|age_ms| std::time::Duration::from_secs(age_ms / 1000));
+        [
+            info.outcome.id.to_string(),
+            info.outcome.agent.to_string(),
+            info.recipient.to_string(),
+            format_optional(age.map(humantime::format_duration)),
+            format_optional(info.waiting_for.as_ref()),
+        ]
+    };
+    output.print(
+        &messages,
+        format_rows(["ID", "FROM", "TO", "AGE", "WAITING FOR"], messages.iter().map(format_row)),
+    )
 }
 
 fn print_message_info(output: Output, info: &MessageInfo) -> Result<()> {

@@ -10,7 +10,7 @@ use zoweave_protocol::credentials::Credentials;
 use zoweave_protocol::key_log::{Evidence, KeyState, RotationKind, RotationReason, Statement};
 use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::lookup::{AnswerStatus, Query, QueryMode};
-use zoweave_protocol::wire::relay::Transfer;
+use zoweave_protocol::wire::relay::{Transfer, TransferAnswer};
 use zoweave_protocol::wire::{Hello, RelayFrame};
 use zoweave_protocol::{
     AgentId, Envelope, EnvelopeHeader, EnvelopeKind, Frame, HubEntry, HubId, Instant, MessageId,
@@ -98,12 +98,12 @@ pub async fn inject_envelope(
 ) -> Result<()> {
     let mut link = ClientLink::connect(&hub.address, hub.id.public_key(), Some(hub_key)).await?;
     link.send(Hello { process_id, federation_version: 1, sent_at: SystemTime::now().into() });
-    link.send(RelayFrame::Transfer(vec![Transfer { tag: 0, redelivered: false, envelope }]));
+    link.send(RelayFrame::Transfer(vec![Transfer::new(0, envelope)]));
     loop {
         match tokio::time::timeout(WAIT_TIMEOUT, link.receive()).await?? {
             Frame::Hello(_) => {}
             Frame::Relay(RelayFrame::Acknowledge(acks))
-                if acks.iter().all(|ack| ack.result.is_ok()) =>
+                if acks.iter().all(|ack| matches!(ack.answer, TransferAnswer::Accepted(_))) =>
             {
                 return Ok(());
             }

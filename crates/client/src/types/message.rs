@@ -5,7 +5,7 @@ use utoipa::ToSchema;
 
 use super::{
     Address, AgentId, Failure, FailureReason, Headers, MessageId, Name, Payload, TaskId, Timestamp,
-    is_default,
+    WaitInfo, is_default,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -146,4 +146,10 @@ pub struct MessageInfo {
     /// For a pending message, what must happen next, for people to read.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub waiting_for: Option<String>,
+    /// The same, for programs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wait: Option<WaitInfo>,
+    /// For a pending message, the time since the node accepted it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub age_ms: Option<u64>,
 }

@@ -6,6 +6,7 @@
 
 mod address;
 mod agent;
+mod backlog;
 mod batch;
 mod contact;
 mod directory;
@@ -20,6 +21,7 @@ mod task;
 
 pub use address::*;
 pub use agent::*;
+pub use backlog::*;
 pub use batch::*;
 pub use contact::*;
 pub use directory::*;

@@ -8,7 +8,7 @@ use zoweave_protocol::AlertKind;
 use super::{CheckResult, Condition, DuplicateDetector, Finding, assess_quorum};
 use crate::Context;
 use crate::broadcast::Broadcast;
-use crate::relay::BacklogUsage;
+use crate::relay::Relay;
 use crate::witness::{Witness, WitnessStatus};
 
 /// Keeps a message short in a federation of 1,000 hubs.
@@ -41,6 +41,7 @@ pub(crate) struct Assessor<'a> {
     pub witness: &'a Witness,
     pub broadcast: &'a Broadcast,
     pub duplicates: &'a DuplicateDetector,
+    pub relay: &'a Relay,
 }
 
 impl Assessor<'_> {
@@ -110,13 +111,17 @@ impl Assessor<'_> {
 
     fn check_peers(&self) -> CheckResult {
         let context = self.context;
-        let delays: Vec<_> = (BacklogUsage::read(&context.io.store).queued_for_peers.into_iter())
-            .filter(|(hub, _)| context.links.get_outbound_link(*hub).is_none())
-            .take(MAX_NAMED_PEER_COUNT)
-            .map(|(hub, usage)| {
-                format!("{} for {}", usage.envelope_count, context.federation.format_hub_name(hub))
-            })
-            .collect();
+        let delays: Vec<_> = (self
+            .relay
+            .read_backlog_usage(&context.io.store)
+            .queued_for_peers
+            .into_iter())
+        .filter(|(hub, _)| context.links.get_outbound_link(*hub).is_none())
+        .take(MAX_NAMED_PEER_COUNT)
+        .map(|(hub, usage)| {
+            format!("{} for {}", usage.envelope_count, context.federation.format_hub_name(hub))
+        })
+        .collect();
         if delays.is_empty() {
             return (None, "no envelope waits for an unreachable hub".to_owned());
         }

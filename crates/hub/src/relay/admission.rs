@@ -5,7 +5,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::relay::Refusal;
-use zoweave_protocol::{Envelope, HubId};
+use zoweave_protocol::{EnvelopeHeader, HubId};
 use zoweave_runtime::LinkId;
 
 use crate::Context;
@@ -16,9 +16,9 @@ pub(super) fn check_envelope(
     context: &Context,
     sessions: &Sessions,
     (link, role): (LinkId, LinkRole),
-    envelope: &Envelope,
+    header: &EnvelopeHeader,
+    size_bytes: usize,
 ) -> Result<(), Refusal> {
-    let header = &envelope.header;
     let (is_authorized, is_routable) = match role {
         LinkRole::InboundHub(peer) => {
             (header.sender_hub == peer, header.recipient_hub == context.hub_id)
@@ -34,7 +34,7 @@ pub(super) fn check_envelope(
         Err(Refusal::SenderNotAuthorized)
     } else if !is_routable {
         Err(Refusal::UnknownHub)
-    } else if envelope.size_bytes() > MAX_ENVELOPE_BYTES {
+    } else if size_bytes > MAX_ENVELOPE_BYTES {
         Err(Refusal::TooLarge)
     } else if !(now - skew..=now + MAX_MESSAGE_TTL + skew).contains(&header.expires_at) {
         Err(Refusal::InvalidExpiry { hub_time: now })

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::Envelope;
+use zoweave_protocol::EnvelopeHeader;
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
+use zoweave_protocol::wire::Lane;
+use zoweave_protocol::wire::relay::Transfer;
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Relay;
-use super::backlog::{Backlog, Position};
+use super::backlog::{self, Position};
 use super::queue::{Destination, QueueId};
 use crate::broadcast::Broadcast;
 use crate::sessions::Sessions;
@@ -16,10 +19,11 @@ use crate::{Context, Event};
 
 /// The most envelopes that a queue transmits in one turn.
 const MAX_TURN_ENVELOPE_COUNT: usize = 128;
-/// Keeps a step at a few milliseconds, so that draining a backlog does not delay other traffic.
-const MAX_STEP_BYTES: usize = 1 << 20;
-const MAX_EXPIRED_PER_STEP: usize = 512;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+const ROUTING: Job = Job("relay routing");
+const TRANSMISSION: Job = Job("relay transmission");
+const EXPIRY: Job = Job("relay expiry");
 
 /// The components that tell the relay where envelopes go.
 pub(crate) struct Routes<'a> {
@@ -30,7 +34,7 @@ pub(crate) struct Routes<'a> {
 
 impl Routes<'_> {
     /// Returns the link on which `destination` takes envelopes now, and dials a peer that has none.
-    pub(super) fn find_link(
+    pub(super) fn connect_to_destination(
         &self,
         context: &mut Context,
         destination: Destination,
@@ -45,6 +49,10 @@ impl Routes<'_> {
         }
     }
 
+    pub(super) fn is_recovering(&self) -> bool {
+        self.witness.status() != WitnessStatus::Current || !self.broadcast.is_synchronized()
+    }
+
     /// A hub that is still recovering may lack the recipient's log, and queues the envelope.
     pub(super) fn is_unknown(&self, context: &Context, destination: Destination) -> bool {
         let Destination::Mailbox(agent) = destination else { return false };
@@ -55,37 +63,52 @@ impl Routes<'_> {
 
 impl Relay {
     pub(super) fn transmit_backlog(&mut self, context: &mut Context, routes: &mut Routes) {
-        self.resume_at = None;
-        let now = context.io.now.monotonic;
-        self.scheduler.assign_links(now, |destination| {
-            let link = routes.find_link(context, destination);
-            if link.is_none() {
-                context.emit(match destination {
-                    Destination::Mailbox(agent) => Event::MailWaiting { agent },
-                    Destination::Peer(hub) => Event::PeerAwaited { hub },
-                });
-            }
-            link
-        });
-        let mut links = self.scheduler.list_ready_links();
-        // The step's budget may not reach every link, so no link is always first.
-        rand::seq::SliceRandom::shuffle(links.as_mut_slice(), &mut context.io.rng);
-        let mut links = std::collections::VecDeque::from(links);
-        let mut step_bytes = 0;
-        while let Some(link) = links.pop_front() {
-            if step_bytes >= MAX_STEP_BYTES {
-                self.resume_at = Some(now);
+        self.assign_links(context, routes);
+        loop {
+            let mut windows = self.scheduler.list_awaited_windows();
+            // The step's budget may not reach every link, so no link is always first.
+            rand::seq::SliceRandom::shuffle(windows.as_mut_slice(), &mut context.io.rng);
+            let turn_counts =
+                windows.into_iter().map(|window| self.transmit_batch(context, routes, window));
+            if turn_counts.sum::<usize>() == 0 {
                 return;
             }
-            if self.transmitter.has_capacity(context.links, link)
-                && self.transmitter.check_responsiveness(link, now)
-                && let Some((queue, start)) = self.scheduler.begin_turn(link)
-            {
-                // Otherwise the agent has detached, and its next attach wakes the queue.
-                if routes.find_link(context, queue.destination) == Some(link) {
-                    step_bytes += self.transmit_turn(context, routes, link, (queue, start));
-                }
-                links.push_back(link);
+        }
+    }
+
+    /// Gives the queues that wait for `window` turns until they fill a frame. Returns the turn count.
+    fn transmit_batch(
+        &mut self,
+        context: &mut Context,
+        routes: &mut Routes,
+        window @ (link, lane): (LinkId, Lane),
+    ) -> usize {
+        let (mut turn_count, mut batch_bytes) = (0, 0);
+        while batch_bytes < TARGET_BATCH_BYTES
+            && self.transmitter.has_backlog_capacity(context.links, link, lane)
+            && self.transmitter.check_responsiveness(link, context.io.now.monotonic)
+            && context.io.budget.try_charge(TRANSMISSION, Cost::of_rows(2))
+            && let Some((queue, start)) = self.scheduler.begin_turn(window)
+        {
+            turn_count += 1;
+            // Otherwise the route has changed, and the event of that change wakes the queue.
+            if routes.connect_to_destination(context, queue.destination) == Some(link) {
+                batch_bytes += self.transmit_turn(context, routes, window, (queue, start));
+            }
+        }
+        turn_count
+    }
+
+    fn assign_links(&mut self, context: &mut Context, routes: &Routes) {
+        self.scheduler.wake_due_retries(context.io.now.monotonic);
+        while self.scheduler.has_woken_queue()
+            && context.io.budget.try_charge(ROUTING, Cost::of_rows(1))
+        {
+            let Some(queue) = self.scheduler.pop_woken() else { continue };
+            match (routes.connect_to_destination(context, queue.destination), queue.destination) {
+                (Some(link), _) => self.scheduler.request_turn((link, Lane::Bulk), queue),
+                (None, Destination::Mailbox(agent)) => context.emit(Event::MailWaiting { agent }),
+                (None, Destination::Peer(hub)) => context.emit(Event::PeerAwaited { hub }),
             }
         }
     }
@@ -96,9 +119,8 @@ impl Relay {
         context: &mut Context,
         routes: &mut Routes,
         link: LinkId,
-        envelope: &Envelope,
+        header: &EnvelopeHeader,
     ) {
-        let header = &envelope.header;
         if header.recipient_hub == context.hub_id {
             self.delivery_links.insert(header.recipient, link);
             routes.broadcast.push_later_events(context, link, header.sender, header.sender_tip);
@@ -107,18 +129,25 @@ impl Relay {
 
     /// Envelopes are kept for `max_clock_skew` beyond their expiry, in case this clock is ahead.
     pub(super) fn delete_expired(&mut self, context: &mut Context) {
-        let now = context.io.now;
-        if self.scheduler.is_empty() || now.monotonic < self.next_expiry_check {
-            return;
-        }
+        let now = context.io.now.monotonic;
         let cutoff = context.io.clock.steady_time() - context.config.settings.max_clock_skew;
-        let expired = Backlog::list_expired(&context.io.store, cutoff, MAX_EXPIRED_PER_STEP);
-        if expired.len() < MAX_EXPIRED_PER_STEP {
-            self.next_expiry_check = now.monotonic + EXPIRY_CHECK_INTERVAL;
-        }
-        self.counters.expired_count += expired.len() as u64;
-        for (queue, position) in expired {
-            self.delete_envelope(context, queue, position);
+        while !self.scheduler.is_empty()
+            && self.next_expiry_check <= now
+            && context.io.budget.try_charge(EXPIRY, Cost::of_rows(1))
+        {
+            let expired = backlog::list_expired(&context.io.store, cutoff, MAX_TURN_ENVELOPE_COUNT);
+            context.io.budget.charge(EXPIRY, Cost::of_rows(8 * expired.len()));
+            self.counters.expired_count += expired.len() as u64;
+            self.unlogged_expiry_count += expired.len();
+            if expired.len() < MAX_TURN_ENVELOPE_COUNT {
+                self.next_expiry_check = now + EXPIRY_CHECK_INTERVAL;
+                if let envelope_count @ 1.. = std::mem::take(&mut self.unlogged_expiry_count) {
+                    tracing::info!(envelope_count, "deleted stored envelopes after their expiry");
+                }
+            }
+            for (queue, position) in expired {
+                self.delete_envelope(context, queue, position);
+            }
         }
     }
 
@@ -127,25 +156,51 @@ impl Relay {
         &mut self,
         context: &mut Context,
         routes: &mut Routes,
-        link: LinkId,
+        (link, mut lane): (LinkId, Lane),
         (queue, start): (QueueId, Position),
     ) -> usize {
-        let limit = if self.scheduler.is_probing(queue) { 1 } else { MAX_TURN_ENVELOPE_COUNT };
-        let rows = Backlog::read_queue(&context.io.store, queue, start, limit);
+        let was_refused = self.scheduler.was_refused(queue);
+        let limit = if was_refused { 1 } else { MAX_TURN_ENVELOPE_COUNT };
+        let rows = backlog::read_queue(&context.io.store, queue, start, limit);
         let (mut has_more, mut end, mut turn_bytes) = (rows.len() == limit, start, 0);
         for (position, summary) in rows {
-            if turn_bytes >= TARGET_BATCH_BYTES {
+            let size_bytes = summary.size_bytes as usize;
+            lane = self.transmitter.select_lane(link, summary.key, size_bytes);
+            if turn_bytes >= TARGET_BATCH_BYTES
+                || !self.transmitter.has_backlog_capacity(context.links, link, lane)
+            {
                 has_more = true;
                 break;
             }
-            let Some(envelope) = Backlog::read_envelope(&context.io.store, position) else { break };
-            let is_clear = summary.clear_for == Some(context.process_id)
-                && !self.scheduler.was_transmitted(queue, position);
-            (end, turn_bytes) = (position + 1, turn_bytes + envelope.size_bytes());
-            self.prepare_delivery(context, routes, link, &envelope);
-            self.transmitter.send_envelope(link, (queue, position), envelope, !is_clear, None);
+            let Some(envelope) = backlog::read_envelope(&context.io.store, position) else {
+                self.delete_envelope(context, queue, position);
+                continue;
+            };
+            let redelivered = summary.clear_for != Some(context.process_id)
+                || self.scheduler.was_transmitted(queue, position);
+            (end, turn_bytes) = (position + 1, turn_bytes + size_bytes);
+            context.io.budget.charge(TRANSMISSION, Cost::of_rows(2) + Cost::of_bytes(size_bytes));
+            self.prepare_delivery(context, routes, link, &envelope.header);
+            let transfer = Transfer {
+                redelivered,
+                queue_tag: summary.queue_tag,
+                ..Transfer::new(0, envelope)
+            };
+            self.transmitter.send_stored(
+                context.io.now.monotonic,
+                link,
+                (queue, position),
+                transfer,
+            );
         }
-        self.scheduler.end_turn(link, queue, end, has_more && end > start);
+        if end > start {
+            self.scheduler.mark_transmitted(queue, end - 1);
+        }
+        self.scheduler.end_turn(queue, has_more.then_some(end));
+        // The answer to a single envelope wakes its queue.
+        if has_more && !(was_refused && end > start) {
+            self.scheduler.request_turn((link, lane), queue);
+        }
         turn_bytes
     }
 }

@@ -1,14 +1,15 @@
 //! Mailboxes and forwarding.
 //!
-//! An envelope is acknowledged only once it is durable here or at the next hop. While the next hop
+//! A message is acknowledged only once it is durable here or at the next hop. While the next hop
 //! keeps up, the relay forwards the envelope from memory and passes the next hop's answer back
 //! (cut-through), with no write. If the next hop is absent, slow or refuses for now, the envelope
 //! goes to the [`backlog`] and is acknowledged after that commit.
 
-mod acknowledger;
 mod admission;
 mod backlog;
 mod delivery;
+pub(crate) mod migrations;
+mod probes;
 mod queue;
 mod quota;
 mod restarts;
@@ -18,20 +19,19 @@ mod transmitter;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::relay::RelayFrame;
-use zoweave_protocol::{AgentId, Instant};
+use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame};
+use zoweave_protocol::{AgentId, EnvelopeKind, HubId, Instant};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::flow_control::AckQueue;
 
-use self::acknowledger::Acknowledger;
 use self::admission::LinkOrder;
-use self::backlog::{Backlog, EnvelopeSummary, Position};
+use self::backlog::{EnvelopeSummary, Position};
 pub(crate) use self::delivery::Routes;
 use self::queue::{Destination, QueueId};
 pub use self::quota::{BacklogUsage, Quotas, Usage};
-pub(crate) use self::quota::{list_mailbox_usage, read_mailbox_usage};
 use self::restarts::RestartNotifier;
 use self::scheduler::Scheduler;
-use self::transmitter::{TransferId, Transmitter};
+use self::transmitter::{InFlight, Origin, Transmitter};
 use crate::links::LinkRole;
 use crate::{Context, Event};
 
@@ -49,10 +49,11 @@ pub struct RelayCounters {
 }
 
 pub(crate) struct Relay {
-    backlog: Backlog,
     scheduler: Scheduler,
     transmitter: Transmitter,
-    acknowledger: Acknowledger,
+    /// The answers that depend on no write of this hub.
+    early_acks: AckQueue,
+    durable_acks: AckQueue,
     link_order: LinkOrder,
     restarts: RestartNotifier,
     next_position: Position,
@@ -60,8 +61,9 @@ pub(crate) struct Relay {
     delivery_links: HashMap<AgentId, LinkId>,
     /// Queues that lost an envelope in this step, and may now be empty.
     shrunk_queues: HashSet<QueueId>,
-    /// Set if the last step ended with backlog work left.
-    resume_at: Option<Instant>,
+    /// By peer, the stored receipts whose answer it was probably only deferring when its link closed.
+    probably_forwarded: HashMap<HubId, Vec<(QueueId, Position)>>,
+    unlogged_expiry_count: usize,
     next_expiry_check: Instant,
     pub counters: RelayCounters,
 }
@@ -70,18 +72,22 @@ impl Relay {
     pub fn start(context: &mut Context) -> Self {
         let store = &context.io.store;
         let mut scheduler = Scheduler::default();
-        Backlog::list_queues(store).for_each(|queue| scheduler.schedule_from(queue, 0));
+        for (queue, first) in backlog::list_queues(store) {
+            scheduler.add_queue(queue, first.stored_at);
+            scheduler.schedule_from(queue, 0);
+        }
         Self {
-            backlog: Backlog::new(context.hub_id, context.config.quotas),
             scheduler,
             transmitter: Transmitter::default(),
-            acknowledger: Acknowledger::default(),
+            early_acks: AckQueue::default(),
+            durable_acks: AckQueue::default(),
             link_order: LinkOrder::default(),
             restarts: RestartNotifier::default(),
-            next_position: Backlog::read_next_position(store),
+            next_position: backlog::read_next_position(store),
             delivery_links: HashMap::default(),
             shrunk_queues: HashSet::default(),
-            resume_at: None,
+            probably_forwarded: HashMap::default(),
+            unlogged_expiry_count: 0,
             next_expiry_check: context.io.now.monotonic,
             counters: RelayCounters::default(),
         }
@@ -103,7 +109,7 @@ impl Relay {
                 let is_superseded = matches!(role, LinkRole::InboundHub(peer) if self.link_order.record_read(peer, link))
                     && !mutation::is_removed(Rule::ClearCopyNeverFollowsAnother);
                 if transfers.is_empty() {
-                    self.acknowledger.answer_probe(link);
+                    context.io.send_early(link, RelayFrame::Acknowledge(Vec::new()));
                 }
                 for mut transfer in transfers {
                     transfer.redelivered |= is_superseded;
@@ -111,25 +117,17 @@ impl Relay {
                 }
             }
             (RelayFrame::Acknowledge(acks), LinkRole::Node | LinkRole::OutboundHub(_)) => {
-                self.transmitter.record_answer(link);
-                let mut received_at = None;
-                for ack in acks {
-                    if let Some(in_flight) =
-                        self.transmitter.remove_transfer(TransferId { link, tag: ack.tag })
-                    {
-                        received_at = received_at
-                            .or(in_flight.cut_through.as_ref().map(|entry| entry.received_at));
-                        self.handle_ack(context, routes, link, in_flight, ack);
-                    }
-                }
-                if let (LinkRole::OutboundHub(peer), Some(received_at)) = (role, received_at) {
-                    context.record_peer_lag(peer, received_at);
+                self.handle_acks(context, routes, (link, role), acks);
+            }
+            (RelayFrame::Probe(probes), LinkRole::Node | LinkRole::InboundHub(_)) => {
+                for probe in probes {
+                    self.receive_probe(context, routes, (link, role), probe);
                 }
             }
-            (RelayFrame::ResumeDelivery { recipient }, LinkRole::Node) => {
-                if routes.sessions.get_attached_link(recipient) == Some(link) {
-                    self.scheduler.wake_destination(Destination::Mailbox(recipient));
-                }
+            (RelayFrame::GrantCredit(stream), LinkRole::Node) => {
+                let mailbox = Destination::Mailbox(stream.recipient);
+                let queue = QueueId::for_stream(mailbox, stream, EnvelopeKind::Message);
+                self.scheduler.grant_credit(link, queue);
             }
             (RelayFrame::WatchHub { hub, known_process }, LinkRole::InboundHub(watcher)) => {
                 self.restarts.add_watcher(context, hub, watcher, known_process);
@@ -155,71 +153,90 @@ impl Relay {
                 if let Some(former_link) =
                     self.delivery_links.get(&agent).copied().filter(|former| *former != link)
                 {
-                    for in_flight in self
+                    for entry in self
                         .transmitter
                         .remove_transfers(former_link, |queue| queue.destination == destination)
                     {
-                        self.return_to_backlog(context, in_flight);
+                        self.return_to_backlog(context, entry.state);
                     }
                 }
-                self.scheduler.wake_destination(destination);
+                self.scheduler.wake_queues(destination.queue_range());
             }
             Event::PeerIdentified { hub, process_id, link } => {
-                self.restarts.handle_hello(context, hub, process_id, link);
+                let receipts = self.probably_forwarded.swap_remove(&hub).unwrap_or_default();
+                // The nodes of a restarted hub resend their unfinished messages, and so ask for the
+                // receipts that they lack. Repeating all would add to the work of its recovery.
+                if self.restarts.handle_hello(context, hub, process_id, link) {
+                    for (queue, position) in receipts {
+                        self.delete_envelope(context, queue, position);
+                    }
+                }
             }
-            Event::PeerConnected { hub } => self.scheduler.wake_destination(Destination::Peer(hub)),
+            Event::PeerConnected { hub } => {
+                self.scheduler.wake_queues(Destination::Peer(hub).queue_range())
+            }
             Event::PeerDisconnected { hub } => {
                 self.restarts.handle_disconnect(context, hub);
                 // Looking for the link of a waiting queue requests the next dial.
-                self.scheduler.wake_destination(Destination::Peer(hub));
+                self.scheduler.wake_queues(Destination::Peer(hub).queue_range());
             }
             Event::PeerAwaited { hub } if context.links.is_in_backoff(hub) => {
                 self.restarts.watch_hub(context, hub);
             }
             // Only after its catch-up does the hub know whom to tell of each waiting mailbox.
             Event::BroadcastSynchronized | Event::WitnessCurrent | Event::WitnessResumed { .. } => {
-                self.scheduler.wake_all()
+                self.scheduler.wake_queues(..)
             }
-            Event::LinkClosed { link } => {
-                self.restarts.remove_link(link);
-                self.scheduler.remove_link(link);
-                for in_flight in self.transmitter.remove_link(link) {
-                    self.return_to_backlog(context, in_flight);
-                }
-            }
+            Event::LinkClosed { link } => self.handle_closed_link(context, link),
             _ => {}
         }
     }
 
     pub fn flush(&mut self, context: &mut Context, routes: &mut Routes) {
-        self.store_timed_out_transfers(context);
+        self.handle_timed_out_transfers(context);
         self.delete_expired(context);
         self.transmit_backlog(context, routes);
         for queue in self.shrunk_queues.drain(..) {
-            if Backlog::read_queue(&context.io.store, queue, 0, 1).is_empty() {
-                self.scheduler.remove_queue(queue);
+            match backlog::read_queue(&context.io.store, queue, 0, 1).first() {
+                Some((_, first)) => self.scheduler.set_first_stored_at(queue, first.stored_at),
+                None => self.scheduler.remove_queue(queue),
             }
         }
-        self.backlog.flush(&mut context.io.store);
-        self.transmitter
-            .list_active_links()
-            .for_each(|link| self.acknowledger.release_deferred(link));
+        self.transmitter.list_active_links().for_each(|link| self.early_acks.release_answers(link));
         self.transmitter.flush(context.io);
-        self.acknowledger.flush(context.io);
+        let now = context.io.now.monotonic;
+        while let Some((link, frame)) = self.early_acks.pop_due(now) {
+            context.io.send_early(link, frame);
+        }
+        while let Some((link, frame)) = self.durable_acks.pop_due(now) {
+            context.io.send(link, frame);
+        }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        let expiry_check = (!self.scheduler.is_empty()).then_some(self.next_expiry_check);
-        [
-            self.resume_at,
-            expiry_check,
-            self.scheduler.next_timeout(),
-            self.transmitter.next_timeout(),
-            self.acknowledger.next_timeout(),
-        ]
-        .into_iter()
-        .flatten()
-        .min()
+        let deadlines = [
+            (!self.scheduler.is_empty()).then_some(self.next_expiry_check),
+            self.scheduler.next_deadline(),
+            self.transmitter.next_deadline(),
+            self.early_acks.next_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn handle_closed_link(&mut self, context: &mut Context, link: LinkId) {
+        self.restarts.remove_link(link);
+        self.scheduler.remove_link(link);
+        for entry in self.transmitter.remove_link(link) {
+            let InFlight { queue, origin } = &entry.state;
+            if let (Destination::Peer(hub), Origin::CutThrough(arrival)) =
+                (queue.destination, origin)
+                && arrival.is_receipt()
+                && entry.sent_at + CUT_THROUGH_TIMEOUT < context.io.now.monotonic
+            {
+                self.probably_forwarded.entry(hub).or_default().push((*queue, arrival.position));
+            }
+            self.return_to_backlog(context, entry.state);
+        }
     }
 
     fn delete_envelope(
@@ -229,6 +246,6 @@ impl Relay {
         position: Position,
     ) -> Option<EnvelopeSummary> {
         self.shrunk_queues.insert(queue);
-        self.backlog.remove(&mut context.io.store, queue, position)
+        backlog::remove_envelope(&mut context.io.store, queue, position)
     }
 }

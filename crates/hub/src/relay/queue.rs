@@ -1,19 +1,18 @@
 //! Names the queue in which an envelope waits.
 //!
-//! Each destination has several queues that take turns (stochastic fair queuing), so that a flood
-//! from one sender or one hub does not stand in front of the others' envelopes.
+//! Each destination has several queues that take turns, so that a flood from one sender or one hub
+//! does not stand in front of the others' envelopes. A mailbox has a queue for each stream, because
+//! the recipient's node gives credit to each stream separately.
 
 use serde::{Deserialize, Serialize};
+use zoweave_protocol::wire::relay::{QueueTag, StreamId};
 use zoweave_protocol::{AgentId, EnvelopeHeader, EnvelopeKind, HubId};
 use zoweave_runtime::store::Key;
 
-/// A mailbox's message queues for each sending hub. That hub can invent senders, so this also
-/// bounds how many turns it gets.
-const BUCKETS_PER_SENDER_HUB: u16 = 16;
 /// A peer's message queues. Their senders are this hub's own, authenticated agents.
-const BUCKETS_PER_PEER: u16 = 1024;
-/// Receipts have a separate queue, since a full inbox must not stop them.
-const RECEIPT_BUCKET: u16 = u16::MAX;
+const BUCKETS_PER_PEER: u64 = 1024;
+/// Receipts have a separate queue, since they need no credit.
+const RECEIPT_BUCKET: u64 = u64::MAX;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Destination {
@@ -24,49 +23,74 @@ pub(super) enum Destination {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct QueueId {
     pub destination: Destination,
-    sender_hub_hash: u16,
-    bucket: u16,
+    pub sender_hub_hash: u16,
+    bucket: u64,
 }
 
+/// The queues that share one turn on a link. A hub can invent senders, but gains no turns by that.
+pub(super) type TurnGroup = (Destination, u16, bool);
+
 impl QueueId {
-    pub fn new(header: &EnvelopeHeader, own_hub: HubId) -> Self {
+    pub fn new(header: &EnvelopeHeader, queue_tag: QueueTag, own_hub: HubId) -> Self {
+        let destination = match header.recipient_hub == own_hub {
+            true => Destination::Mailbox(header.recipient),
+            false => Destination::Peer(header.recipient_hub),
+        };
+        Self::for_stream(destination, StreamId::new(header, queue_tag), header.kind)
+    }
+
+    pub fn for_stream(destination: Destination, stream: StreamId, kind: EnvelopeKind) -> Self {
         // Identifiers and keys are uniformly distributed, so their first bytes serve as a hash.
-        let [sender_hash, sender_hub_hash] =
-            [header.sender.0, header.sender_hub.0].map(|id| u16::from_le_bytes([id[0], id[1]]));
-        let (destination, bucket_count) = if header.recipient_hub == own_hub {
-            (Destination::Mailbox(header.recipient), BUCKETS_PER_SENDER_HUB)
-        } else {
-            (Destination::Peer(header.recipient_hub), BUCKETS_PER_PEER)
+        let [sender_hash, sender_hub_hash] = [stream.sender.0, stream.sender_hub.0]
+            .map(|id| u64::from_le_bytes(*id.first_chunk().expect("an identifier has 32 bytes")));
+        let bucket = match (kind, destination) {
+            (EnvelopeKind::Receipt, _) => RECEIPT_BUCKET,
+            (_, Destination::Mailbox(_)) => sender_hash ^ u64::from(stream.queue_tag),
+            (_, Destination::Peer(_)) => sender_hash % BUCKETS_PER_PEER,
         };
-        let bucket = match header.kind {
-            EnvelopeKind::Message => sender_hash % bucket_count,
-            EnvelopeKind::Receipt => RECEIPT_BUCKET,
-        };
-        Self { destination, sender_hub_hash, bucket }
+        Self { destination, sender_hub_hash: sender_hub_hash as u16, bucket }
+    }
+
+    pub fn turn_group(self) -> TurnGroup {
+        (self.destination, self.sender_hub_hash, self.bucket == RECEIPT_BUCKET)
     }
 }
 
 impl Destination {
     pub fn queue_range(self) -> std::ops::RangeInclusive<QueueId> {
-        let build_bound =
-            |value| QueueId { destination: self, sender_hub_hash: value, bucket: value };
-        build_bound(0)..=build_bound(u16::MAX)
+        let first = QueueId { destination: self, sender_hub_hash: 0, bucket: 0 };
+        first..=QueueId { sender_hub_hash: u16::MAX, bucket: u64::MAX, ..first }
+    }
+
+    pub fn count_remaining_hops(self) -> u32 {
+        match self {
+            Self::Mailbox(_) => 1,
+            Self::Peer(_) => 2,
+        }
+    }
+}
+
+impl Key for Destination {
+    fn encode_key(&self, buffer: &mut Vec<u8>) {
+        match self {
+            Self::Mailbox(agent) => (false, agent.0).encode_key(buffer),
+            Self::Peer(hub) => (true, hub.0).encode_key(buffer),
+        }
+    }
+
+    fn decode_key(bytes: &mut &[u8]) -> Option<Self> {
+        let (is_peer, id) = Key::decode_key(bytes)?;
+        Some(if is_peer { Self::Peer(HubId(id)) } else { Self::Mailbox(AgentId(id)) })
     }
 }
 
 impl Key for QueueId {
     fn encode_key(&self, buffer: &mut Vec<u8>) {
-        let hashes = (self.sender_hub_hash, self.bucket);
-        match self.destination {
-            Destination::Mailbox(agent) => (false, agent.0, hashes).encode_key(buffer),
-            Destination::Peer(hub) => (true, hub.0, hashes).encode_key(buffer),
-        }
+        (self.destination, self.sender_hub_hash, self.bucket).encode_key(buffer);
     }
 
     fn decode_key(bytes: &mut &[u8]) -> Option<Self> {
-        let (is_peer, id, (sender_hub_hash, bucket)) = Key::decode_key(bytes)?;
-        let destination =
-            if is_peer { Destination::Peer(HubId(id)) } else { Destination::Mailbox(AgentId(id)) };
+        let (destination, sender_hub_hash, bucket) = Key::decode_key(bytes)?;
         Some(Self { destination, sender_hub_hash, bucket })
     }
 }

@@ -1,36 +1,30 @@
-//! Counts stored envelopes per mailbox, sender, invitation and peer hub, and enforces the quotas.
+//! Charges stored envelopes to the disk's ledger, by their source and by their destination.
 //!
 //! A quota refuses new envelopes and never evicts one. The default for a sender is below that for
 //! a peer hub, which is below that for a mailbox. So one sender cannot use up its hub's share, and
-//! one hub cannot fill a mailbox. On a small disk the byte quotas shrink with the free space, in the
-//! same order, so that none of them lets one party fill the disk.
+//! one hub cannot fill a mailbox. The ledger's shares of a small disk have the same order.
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::relay::Refusal;
-use zoweave_protocol::{AgentId, HubId, InvitationId};
-use zoweave_runtime::{Store, Table};
+use zoweave_protocol::{AgentId, HubId, Timestamp};
+use zoweave_runtime::Store;
+use zoweave_runtime::store::{self, Account, AccountKind, AdmissionError};
 
+use super::Relay;
 use super::backlog::EnvelopeSummary;
-use crate::table_ids;
+use super::queue::Destination;
+use crate::Context;
 
-/// The kind of account, then the agent and the hub that it belongs to (`MIN` where it has none).
-type Account = (u8, AgentId, HubId);
+const RELAY: AccountKind = AccountKind("relay");
+const SOURCE_HUB: AccountKind = AccountKind("source hub");
+/// It has only a share of the disk, since one node may host all agents of the hub.
+const INVITATION: AccountKind = AccountKind("invitation");
+const SENDER: AccountKind = AccountKind("sender");
+const MAILBOX: AccountKind = AccountKind("mailbox");
+const PEER_QUEUE: AccountKind = AccountKind("peer queue");
 
-const TOTAL_ACCOUNT: Account = (0, AgentId::MIN, HubId::MIN);
-const MAILBOX: u8 = 1;
-const SENDER: u8 = 2;
-const FROM_PEER: u8 = 3;
-const TO_PEER: u8 = 4;
-/// The invitation's id takes the first bytes of the agent. It has only a share of the disk as its
-/// quota, since one node may host all agents of the hub.
-const INVITATION: u8 = 5;
-
-/// A peer hub or an invitation may hold this many times the space that is left.
-const SOURCE_DISK_FACTOR: u64 = 2;
-
-const USAGE: Table<Account, Usage> = Table::new(table_ids::RELAY_USAGE);
+const MAILBOXES_PER_PAGE: usize = 1024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -61,17 +55,87 @@ impl Default for Quotas {
     }
 }
 
-impl Quotas {
-    /// An account that may hold `n` times the space that is left stops at `n / (n + 1)` of the disk.
-    fn limit_to_disk(self, usable_disk_bytes: u64) -> Self {
-        let limit_quota =
-            |quota: ByteSize, factor| quota.min(ByteSize(usable_disk_bytes.saturating_mul(factor)));
-        Self {
-            sender_bytes: limit_quota(self.sender_bytes, 1),
-            peer_bytes: limit_quota(self.peer_bytes, SOURCE_DISK_FACTOR),
-            mailbox_bytes: limit_quota(self.mailbox_bytes, 3),
-            ..self
+pub(super) fn check_quotas(
+    context: &Context,
+    destination: Destination,
+    summary: &EnvelopeSummary,
+) -> Result<(), Refusal> {
+    check_admission(&context.io.store, &context.config.quotas, destination, summary)
+}
+
+pub(super) fn charge_envelope(
+    store: &mut Store,
+    destination: Destination,
+    summary: &EnvelopeSummary,
+) {
+    for account in list_accounts(&Quotas::default(), destination, summary) {
+        store.charge_account(&account, summary.size_bytes);
+    }
+}
+
+pub(super) fn release_envelope(
+    store: &mut Store,
+    destination: Destination,
+    summary: &EnvelopeSummary,
+) {
+    for account in list_accounts(&Quotas::default(), destination, summary) {
+        store.release_account(&account, summary.size_bytes);
+    }
+}
+
+fn check_admission(
+    store: &Store,
+    quotas: &Quotas,
+    destination: Destination,
+    summary: &EnvelopeSummary,
+) -> Result<(), Refusal> {
+    let accounts = list_accounts(quotas, destination, summary);
+    let result =
+        accounts.iter().try_for_each(|account| store.check_admission(account, summary.size_bytes));
+    result.map_err(|error| match error {
+        AdmissionError::DiskFull { .. } => Refusal::DiskFull,
+        AdmissionError::ShareExceeded { kind, .. } | AdmissionError::QuotaExceeded { kind, .. } => {
+            match kind {
+                SENDER | INVITATION => Refusal::SenderQuota,
+                SOURCE_HUB | PEER_QUEUE => Refusal::PeerQuota,
+                MAILBOX => Refusal::MailboxQuota,
+                _ => Refusal::DiskFull,
+            }
         }
+    })
+}
+
+/// A sender's account is below its source, which cannot therefore charge another source's agent.
+fn list_accounts(
+    quotas: &Quotas,
+    destination: Destination,
+    summary: &EnvelopeSummary,
+) -> [Account; 2] {
+    let build_quota = |item_count, ByteSize(byte_count)| store::Usage { item_count, byte_count };
+    let peer_quota = build_quota(quotas.peer_messages, quotas.peer_bytes);
+    let source = match summary.invitation {
+        Some(invitation) => build_relay_account().child(INVITATION, &invitation.0),
+        None => build_relay_account().child(SOURCE_HUB, &summary.sender_hub).with_quota(peer_quota),
+    };
+    let sender_quota = build_quota(quotas.sender_messages, quotas.sender_bytes);
+    let destination_quota = match destination {
+        Destination::Mailbox(_) => build_quota(quotas.mailbox_messages, quotas.mailbox_bytes),
+        Destination::Peer(_) => peer_quota,
+    };
+    [
+        source.child(SENDER, &summary.key.sender).with_quota(sender_quota),
+        build_destination_account(destination).with_quota(destination_quota),
+    ]
+}
+
+fn build_relay_account() -> Account {
+    Account::root().child(RELAY, &())
+}
+
+fn build_destination_account(destination: Destination) -> Account {
+    match destination {
+        Destination::Mailbox(agent) => Account::root().child(MAILBOX, &agent),
+        Destination::Peer(hub) => Account::root().child(PEER_QUEUE, &hub),
     }
 }
 
@@ -79,99 +143,7 @@ impl Quotas {
 pub struct Usage {
     pub envelope_count: u64,
     pub byte_count: u64,
-}
-
-pub(super) struct Accounts {
-    own_hub: HubId,
-    quotas: Quotas,
-    /// The accounts read in this step. [`Self::flush`] writes each of them once.
-    cached: HashMap<Account, Usage>,
-}
-
-impl Accounts {
-    pub fn new(own_hub: HubId, quotas: Quotas) -> Self {
-        Self { own_hub, quotas, cached: HashMap::default() }
-    }
-
-    pub fn check_quotas(
-        &mut self,
-        store: &Store,
-        summary: &EnvelopeSummary,
-        usable_disk_bytes: u64,
-    ) -> Result<(), Refusal> {
-        let quotas = self.quotas.limit_to_disk(usable_disk_bytes);
-        for account in self.list_accounts(summary) {
-            let (max_count, max_bytes, refusal) = match account.0 {
-                MAILBOX => (quotas.mailbox_messages, quotas.mailbox_bytes, Refusal::MailboxQuota),
-                SENDER => (quotas.sender_messages, quotas.sender_bytes, Refusal::SenderQuota),
-                FROM_PEER | TO_PEER => {
-                    (quotas.peer_messages, quotas.peer_bytes, Refusal::PeerQuota)
-                }
-                INVITATION => {
-                    let max_bytes = usable_disk_bytes.saturating_mul(SOURCE_DISK_FACTOR);
-                    (u64::MAX, ByteSize(max_bytes), Refusal::SenderQuota)
-                }
-                _ => continue,
-            };
-            let usage = self.load_usage(store, account);
-            if usage.envelope_count >= max_count
-                || usage.byte_count + summary.size_bytes > max_bytes.0
-            {
-                return Err(refusal);
-            }
-        }
-        Ok(())
-    }
-
-    pub fn charge_envelope(&mut self, store: &Store, summary: &EnvelopeSummary) {
-        for account in self.list_accounts(summary) {
-            let usage = self.load_usage(store, account);
-            usage.envelope_count += 1;
-            usage.byte_count += summary.size_bytes;
-        }
-    }
-
-    pub fn release_envelope(&mut self, store: &Store, summary: &EnvelopeSummary) {
-        for account in self.list_accounts(summary) {
-            let usage = self.load_usage(store, account);
-            usage.envelope_count = usage.envelope_count.saturating_sub(1);
-            usage.byte_count = usage.byte_count.saturating_sub(summary.size_bytes);
-        }
-    }
-
-    pub fn flush(&mut self, store: &mut Store) {
-        for (account, usage) in self.cached.drain(..) {
-            if usage.envelope_count == 0 {
-                store.delete(&USAGE, &account);
-            } else {
-                store.put(&USAGE, &account, &usage);
-            }
-        }
-    }
-
-    fn load_usage(&mut self, store: &Store, account: Account) -> &mut Usage {
-        self.cached
-            .entry(account)
-            .or_insert_with(|| store.get(&USAGE, &account).unwrap_or_default())
-    }
-
-    /// A sender's account includes its hub, which cannot therefore charge another hub's agent.
-    fn list_accounts(&self, summary: &EnvelopeSummary) -> [Account; 4] {
-        let destination = if summary.recipient_hub == self.own_hub {
-            (MAILBOX, summary.key.recipient, HubId::MIN)
-        } else {
-            (TO_PEER, AgentId::MIN, summary.recipient_hub)
-        };
-        let source = if summary.sender_hub == self.own_hub {
-            let (mut padded_id, id) =
-                (AgentId::MIN, summary.invitation.unwrap_or(InvitationId::MIN));
-            padded_id.0[..id.0.len()].copy_from_slice(&id.0);
-            (INVITATION, padded_id, HubId::MIN)
-        } else {
-            (FROM_PEER, AgentId::MIN, summary.sender_hub)
-        };
-        [(SENDER, summary.key.sender, summary.sender_hub), source, destination, TOTAL_ACCOUNT]
-    }
+    pub oldest_stored_at: Option<Timestamp>,
 }
 
 /// What is stored, for operators.
@@ -179,41 +151,63 @@ impl Accounts {
 pub struct BacklogUsage {
     pub total: Usage,
     pub queued_for_peers: Vec<(HubId, Usage)>,
+    pub oldest_in_mailbox_stored_at: Option<Timestamp>,
 }
 
-impl BacklogUsage {
-    pub fn read(store: &Store) -> Self {
-        let accounts = store.scan_prefix(&USAGE, &TO_PEER, usize::MAX).into_iter();
-        Self {
-            total: store.get(&USAGE, &TOTAL_ACCOUNT).unwrap_or_default(),
-            queued_for_peers: accounts.map(|(account, usage)| (account.2, usage)).collect(),
-        }
+impl Usage {
+    fn new(usage: store::Usage, oldest_stored_at: Option<Timestamp>) -> Self {
+        Self { envelope_count: usage.item_count, byte_count: usage.byte_count, oldest_stored_at }
     }
 }
 
-pub(crate) fn read_mailbox_usage(store: &Store, agent: AgentId) -> Usage {
-    store.get(&USAGE, &(MAILBOX, agent, HubId::MIN)).unwrap_or_default()
-}
+impl Relay {
+    pub fn read_backlog_usage(&self, store: &Store) -> BacklogUsage {
+        let peers = store.list_usage(&Account::root(), PEER_QUEUE, None, usize::MAX).into_iter();
+        let mailboxes = ..=*Destination::Mailbox(AgentId::MAX).queue_range().end();
+        BacklogUsage {
+            total: Usage::new(
+                store.get_usage(&build_relay_account()),
+                self.scheduler.find_oldest_stored_at(..),
+            ),
+            queued_for_peers: peers
+                .map(|(hub, usage)| (hub, self.add_age(Destination::Peer(hub), usage)))
+                .collect(),
+            oldest_in_mailbox_stored_at: self.scheduler.find_oldest_stored_at(mailboxes),
+        }
+    }
 
-/// Returns one page of the mailboxes that hold an envelope, for the agents above `after`.
-pub(crate) fn list_mailbox_usage(store: &Store, after: Option<AgentId>) -> Vec<(AgentId, Usage)> {
-    const MAILBOXES_PER_PAGE: usize = 1024;
-    let start =
-        after.map_or((MAILBOX, AgentId::MIN, HubId::MIN), |agent| (MAILBOX, agent, HubId::MAX));
-    let rows = store.scan(&USAGE, start..=(MAILBOX, AgentId::MAX, HubId::MAX), MAILBOXES_PER_PAGE);
-    rows.into_iter().map(|(account, usage)| (account.1, usage)).collect()
+    pub fn read_mailbox_usage(&self, store: &Store, agent: AgentId) -> Usage {
+        let destination = Destination::Mailbox(agent);
+        self.add_age(destination, store.get_usage(&build_destination_account(destination)))
+    }
+
+    /// Returns one page of the mailboxes that hold an envelope, for the agents above `after`.
+    pub fn list_mailbox_usage(
+        &self,
+        store: &Store,
+        after: Option<AgentId>,
+    ) -> Vec<(AgentId, Usage)> {
+        let rows = store.list_usage(&Account::root(), MAILBOX, after.as_ref(), MAILBOXES_PER_PAGE);
+        let add_age = |(agent, usage)| (agent, self.add_age(Destination::Mailbox(agent), usage));
+        rows.into_iter().map(add_age).collect()
+    }
+
+    fn add_age(&self, destination: Destination, usage: store::Usage) -> Usage {
+        Usage::new(usage, self.scheduler.find_oldest_stored_at(destination.queue_range()))
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use zoweave_protocol::{EnvelopeKey, EnvelopeKind, MessageId, Timestamp};
+    use zoweave_protocol::{EnvelopeKey, EnvelopeKind, InvitationId, MessageId};
 
     use super::*;
 
     #[test]
     fn agents_of_one_invitation_cannot_fill_the_disk() {
-        let (hub, store, mut usable_disk_bytes) = (HubId::MAX, Store::in_memory(), 90);
-        let mut accounts = Accounts::new(hub, Quotas::default());
+        const ENVELOPE_BYTES: u64 = 1 << 20;
+        let mut store = Store::in_memory();
+        store.set_available_bytes(90 * ENVELOPE_BYTES);
         let mut store_envelope = |invitation: u8, agent: u8| {
             let (agent, kind) = (AgentId([agent; 32]), EnvelopeKind::Message);
             let summary = EnvelopeSummary {
@@ -223,16 +217,18 @@ mod tests {
                     message_id: MessageId::MIN,
                     kind,
                 },
-                sender_hub: hub,
-                recipient_hub: hub,
+                sender_hub: HubId::MAX,
+                recipient_hub: HubId::MAX,
                 expires_at: Timestamp(0),
-                size_bytes: 1,
+                size_bytes: ENVELOPE_BYTES,
                 invitation: Some(InvitationId([invitation; 8])),
+                queue_tag: 0,
+                stored_at: None,
                 clear_for: None,
             };
-            accounts.check_quotas(&store, &summary, usable_disk_bytes)?;
-            accounts.charge_envelope(&store, &summary);
-            usable_disk_bytes -= 1;
+            check_admission(&store, &Quotas::default(), Destination::Mailbox(agent), &summary)?;
+            charge_envelope(&mut store, Destination::Mailbox(agent), &summary);
+            store.set_available_bytes(store.available_bytes() - ENVELOPE_BYTES);
             Ok::<_, Refusal>(())
         };
         assert_eq!((0..90).filter(|&agent| store_envelope(1, agent).is_ok()).count(), 60);

@@ -8,7 +8,7 @@
 //! new process. journal/hub-starts.md compares this with a broadcast.
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::relay::{MIN_RESEND_TIMEOUT, RelayFrame};
+use zoweave_protocol::wire::relay::{MIN_PROBE_TIMEOUT, RelayFrame};
 use zoweave_protocol::{HubId, Instant, ProcessId};
 use zoweave_runtime::LinkId;
 
@@ -75,34 +75,37 @@ impl RestartNotifier {
         }
     }
 
+    /// Returns whether `hub` has restarted.
     pub fn handle_hello(
         &mut self,
         context: &mut Context,
         hub: HubId,
         process_id: ProcessId,
         link: LinkId,
-    ) {
+    ) -> bool {
         let peer = self.peers.entry(hub).or_default();
         let previous_process = peer.hello.replace((process_id, link)).map(|(id, _)| id);
         if previous_process != Some(process_id) {
             peer.registrations.clear();
         }
         // The first process id seen is no restart: a hub acknowledges nothing before its hello.
-        if previous_process.is_some_and(|id| id != process_id) {
+        let has_restarted = previous_process.is_some_and(|id| id != process_id);
+        if has_restarted {
             for link in std::mem::take(&mut peer.sender_links) {
                 context.io.send_early(link, RelayFrame::HubRestarted { hub });
             }
         }
         self.report_watchers(context, hub);
+        has_restarted
     }
 
     pub fn handle_disconnect(&mut self, context: &mut Context, hub: HubId) {
         for peer in self.peers.values_mut() {
             peer.registrations.retain(|&cosigner| cosigner != hub);
         }
-        // An older message that is unfinished has been resent, which also starts the watch.
+        // An older message that is unfinished gets a probe, which also starts the watch.
         let last_sent_at = self.peers.get(&hub).and_then(|peer| peer.last_sent_at);
-        if last_sent_at.is_some_and(|time| context.io.now.monotonic <= time + MIN_RESEND_TIMEOUT) {
+        if last_sent_at.is_some_and(|time| context.io.now.monotonic <= time + MIN_PROBE_TIMEOUT) {
             self.watch_hub(context, hub);
         }
     }

@@ -1,23 +1,37 @@
-//! Tracks how far each non-empty queue has been transmitted, and whose turn it is on each link.
+//! Tracks how far each non-empty queue has been transmitted, whether it has credit, and whose turn
+//! it is on each link.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::{RangeBounds, RangeInclusive};
+use std::time::Duration;
 
-use zoweave_protocol::Instant;
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::Lane;
+use zoweave_protocol::wire::relay::{Credit, Refusal, TransferAnswer};
+use zoweave_protocol::{Instant, Timestamp};
+use zoweave_runtime::scheduling::{Backoff, FairQueue};
 use zoweave_runtime::{LinkId, Timers};
 
 use super::backlog::Position;
-use super::queue::{Destination, QueueId};
+use super::queue::{Destination, QueueId, TurnGroup};
+
+/// For a receiver that refused an envelope for now, and may not say when it takes one again.
+const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);
+/// Bounds the memory that one sending hub, or one node's link, can take to about 64 MiB.
+const MAX_QUEUE_COUNT: usize = 1 << 19;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
     cursors: BTreeMap<QueueId, Cursor>,
-    /// Queues that may have become able to transmit in this step.
-    woken: HashSet<QueueId>,
-    /// For each link, the queues with untransmitted envelopes, in round-robin order.
-    ready: HashMap<LinkId, VecDeque<QueueId>>,
-    /// Queues whose receiver refused an envelope for now, and when to try again.
-    paused: Timers<QueueId>,
+    /// By [`QueueId::sender_hub_hash`].
+    queue_counts: HashMap<u16, usize>,
+    /// Queues that may have become able to transmit.
+    woken: VecDeque<QueueId>,
+    /// For each window, the queues whose next envelope waits for it.
+    ready: HashMap<(LinkId, Lane), FairQueue<TurnGroup, QueueId>>,
+    /// For each node link, the streams that wait for `GrantCredit`.
+    exhausted: HashMap<LinkId, HashSet<QueueId>>,
+    retry_timers: Timers<QueueId>,
 }
 
 #[derive(Default)]
@@ -26,10 +40,12 @@ struct Cursor {
     next_position: Option<Position>,
     /// Envelopes below this position may have been transmitted by this process. It never decreases.
     transmitted_below: Position,
-    /// The link in whose `ready` list the queue is.
-    ready_on: Option<LinkId>,
-    /// A pause has timed out. The receiver probably still refuses, so one envelope asks it.
-    is_probing: bool,
+    is_woken: bool,
+    /// The window in whose `ready` queue this queue is.
+    ready_on: Option<(LinkId, Lane)>,
+    /// After a refusal, the queue transmits one envelope at a time until the receiver takes one.
+    refusals: Backoff,
+    first_stored_at: Option<Timestamp>,
 }
 
 impl Scheduler {
@@ -37,8 +53,35 @@ impl Scheduler {
         self.cursors.is_empty()
     }
 
-    pub fn contains_queue(&self, queue: QueueId) -> bool {
-        self.cursors.contains_key(&queue)
+    pub fn check_queue_limit(&self, queue: QueueId) -> Result<(), Refusal> {
+        let is_at_limit = self.queue_counts.get(&queue.sender_hub_hash) >= Some(&MAX_QUEUE_COUNT);
+        if is_at_limit && !self.cursors.contains_key(&queue) {
+            Err(Refusal::PeerQuota)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn add_queue(&mut self, queue: QueueId, first_stored_at: Option<Timestamp>) {
+        self.cursors.entry(queue).or_insert_with(|| {
+            *self.queue_counts.entry(queue.sender_hub_hash).or_default() += 1;
+            Cursor { first_stored_at, ..Cursor::default() }
+        });
+    }
+
+    pub fn remove_queue(&mut self, queue: QueueId) {
+        if self.cursors.remove(&queue).is_some() {
+            self.queue_counts[&queue.sender_hub_hash] -= 1;
+            self.retry_timers.cancel(&queue);
+        }
+    }
+
+    pub fn set_first_stored_at(&mut self, queue: QueueId, stored_at: Option<Timestamp>) {
+        self.cursors.entry(queue).and_modify(|cursor| cursor.first_stored_at = stored_at);
+    }
+
+    pub fn find_oldest_stored_at(&self, queues: impl RangeBounds<QueueId>) -> Option<Timestamp> {
+        self.cursors.range(queues).filter_map(|(_, cursor)| cursor.first_stored_at).min()
     }
 
     /// Returns whether a new envelope would overtake a stored one of the same queue.
@@ -52,113 +95,144 @@ impl Scheduler {
 
     /// Records that the envelope stored at `position` was transmitted before it was stored.
     pub fn mark_transmitted(&mut self, queue: QueueId, position: Position) {
-        let cursor = self.cursors.entry(queue).or_default();
-        cursor.transmitted_below = cursor.transmitted_below.max(position + 1);
+        if let Some(cursor) = self.cursors.get_mut(&queue) {
+            cursor.transmitted_below = cursor.transmitted_below.max(position + 1);
+        }
     }
 
     /// Has the queue transmit from `position` on, or from an earlier position that is still due.
     pub fn schedule_from(&mut self, queue: QueueId, position: Position) {
-        let next_position = &mut self.cursors.entry(queue).or_default().next_position;
-        *next_position = Some(next_position.map_or(position, |next| next.min(position)));
-        self.woken.insert(queue);
-    }
-
-    /// Has all queues of a destination that became reachable transmit their due envelopes.
-    pub fn wake_destination(&mut self, destination: Destination) {
-        for (queue, cursor) in self.cursors.range_mut(destination.queue_range()) {
-            cursor.is_probing = false;
-            self.paused.cancel(queue);
-            self.woken.insert(*queue);
+        if let Some(cursor) = self.cursors.get_mut(&queue) {
+            cursor.next_position =
+                Some(cursor.next_position.map_or(position, |next| next.min(position)));
+            cursor.wake(queue, &mut self.woken);
         }
     }
 
-    pub fn wake_all(&mut self) {
-        self.woken.extend(self.cursors.keys());
+    /// Has the `queues` transmit their due envelopes, because their destination may be reachable.
+    pub fn wake_queues(&mut self, queues: impl RangeBounds<QueueId>) {
+        for (queue, cursor) in self.cursors.range_mut(queues) {
+            self.retry_timers.cancel(queue);
+            cursor.wake(*queue, &mut self.woken);
+        }
     }
 
-    pub fn pause_queue(&mut self, queue: QueueId, until: Instant) {
-        self.paused.set(queue, until);
+    pub fn has_credit(&self, link: LinkId, queue: QueueId) -> bool {
+        self.exhausted.get(&link).is_none_or(|queues| !queues.contains(&queue))
     }
 
-    pub fn is_probing(&self, queue: QueueId) -> bool {
-        self.cursors.get(&queue).is_some_and(|cursor| cursor.is_probing)
+    pub fn grant_credit(&mut self, link: LinkId, queue: QueueId) {
+        if self.exhausted.get_mut(&link).is_some_and(|queues| queues.swap_remove(&queue)) {
+            self.wake_queues(queue..=queue);
+        }
     }
 
-    /// Records that the queue's receiver has taken an envelope.
-    pub fn end_probe(&mut self, queue: QueueId) {
-        if self.cursors.get_mut(&queue).is_some_and(|cursor| std::mem::take(&mut cursor.is_probing))
+    /// Applies the answer to an envelope of `queue`. Returns false if the hub must keep the envelope.
+    pub fn record_answer(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        queue: QueueId,
+        answer: TransferAnswer,
+    ) -> bool {
+        if matches!(
+            answer,
+            TransferAnswer::Accepted(Credit::Exhausted)
+                | TransferAnswer::Refused(Refusal::InboxFull)
+        ) && matches!(queue.destination, Destination::Mailbox(_))
         {
-            self.woken.insert(queue);
+            let queues = self.exhausted.entry(link).or_default();
+            queues.extend((queues.len() < MAX_QUEUE_COUNT).then_some(queue));
         }
+        let is_kept =
+            matches!(answer, TransferAnswer::Refused(refusal) if refusal.is_retried_by_hub());
+        if is_kept {
+            self.add_queue(queue, None);
+        }
+        let Some(cursor) = self.cursors.get_mut(&queue) else { return true };
+        if is_kept && !self.retry_timers.contains(&queue) {
+            self.retry_timers.set(queue, now + cursor.refusals.record_failure(RETRY_DELAYS));
+        } else if !is_kept && std::mem::take(&mut cursor.refusals).failure_count() > 0 {
+            cursor.wake(queue, &mut self.woken);
+        }
+        !is_kept
     }
 
-    pub fn remove_queue(&mut self, queue: QueueId) {
-        self.cursors.remove(&queue);
-        self.paused.cancel(&queue);
+    pub fn was_refused(&self, queue: QueueId) -> bool {
+        self.cursors.get(&queue).is_some_and(|cursor| cursor.refusals.failure_count() > 0)
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
-        self.woken.extend(self.ready.swap_remove(&link).into_iter().flatten());
+        let mut queues = Vec::from_iter(self.exhausted.swap_remove(&link).unwrap_or_default());
+        for lane in Lane::TRANSFER_LANES {
+            let mut ready = self.ready.swap_remove(&(link, lane)).unwrap_or_default();
+            queues.extend(std::iter::from_fn(|| Some(ready.pop()?.1)));
+        }
+        queues.into_iter().for_each(|queue| self.wake_queues(queue..=queue));
     }
 
-    /// Gives each woken queue a turn on the link that `find_link` returns for its destination.
-    pub fn assign_links(
-        &mut self,
-        now: Instant,
-        mut find_link: impl FnMut(Destination) -> Option<LinkId>,
-    ) {
-        while let Some(queue) = self.paused.pop_due(now) {
-            self.cursors.entry(queue).and_modify(|cursor| cursor.is_probing = true);
-            self.woken.insert(queue);
-        }
-        for queue in self.woken.drain(..) {
-            if let Some(cursor) = self.cursors.get_mut(&queue)
-                && cursor.next_position.is_some()
-                && !self.paused.contains(&queue)
-                && let Some(link) = find_link(queue.destination)
-                && cursor.ready_on.replace(link) != Some(link)
-            {
-                self.ready.entry(link).or_default().push_back(queue);
-            }
+    pub fn wake_due_retries(&mut self, now: Instant) {
+        while let Some(queue) = self.retry_timers.pop_due(now) {
+            self.wake_queues(queue..=queue);
         }
     }
 
-    /// Returns whether a stored envelope waits for capacity in the window of `link`.
-    pub fn has_ready_queue(&self, link: LinkId) -> bool {
-        self.ready.get(&link).is_some_and(|queues| !queues.is_empty())
+    pub fn has_woken_queue(&self) -> bool {
+        !self.woken.is_empty()
     }
 
-    pub fn list_ready_links(&self) -> Vec<LinkId> {
+    /// Takes the next woken queue. Returns it if it has a due envelope, and so needs a link.
+    pub fn pop_woken(&mut self) -> Option<QueueId> {
+        let queue = self.woken.pop_front()?;
+        let cursor = self.cursors.get_mut(&queue)?;
+        cursor.is_woken = false;
+        (cursor.next_position.is_some() && !self.retry_timers.contains(&queue)).then_some(queue)
+    }
+
+    /// Gives `queue` a turn on `window`, unless it already waits for that link.
+    pub fn request_turn(&mut self, window: (LinkId, Lane), queue: QueueId) {
+        if let Some(cursor) = self.cursors.get_mut(&queue)
+            && cursor.ready_on.is_none_or(|(link, _)| link != window.0)
+        {
+            cursor.ready_on = Some(window);
+            self.ready.entry(window).or_default().push(queue.turn_group(), queue);
+        }
+    }
+
+    pub fn list_awaited_windows(&self) -> Vec<(LinkId, Lane)> {
         self.ready.keys().copied().collect()
     }
 
     /// Returns the queue whose turn it is and where it continues. [`Self::end_turn`] must follow.
-    pub fn begin_turn(&mut self, link: LinkId) -> Option<(QueueId, Position)> {
-        while let Some(queue) = self.ready.get_mut(&link)?.pop_front() {
+    pub fn begin_turn(&mut self, window: (LinkId, Lane)) -> Option<(QueueId, Position)> {
+        while let Some((_, queue)) = self.ready.get_mut(&window)?.pop() {
             if let Some(cursor) = self.cursors.get_mut(&queue)
-                && cursor.ready_on.take_if(|ready_on| *ready_on == link).is_some()
+                && cursor.ready_on.take_if(|ready_on| *ready_on == window).is_some()
                 && let Some(position) = cursor.next_position
-                && !self.paused.contains(&queue)
+                && !self.retry_timers.contains(&queue)
+                && self.has_credit(window.0, queue)
             {
                 return Some((queue, position));
             }
         }
-        self.ready.swap_remove(&link);
+        self.ready.swap_remove(&window);
         None
     }
 
-    /// Records that the queue was transmitted up to but excluding `end`.
-    pub fn end_turn(&mut self, link: LinkId, queue: QueueId, end: Position, has_more: bool) {
-        let Some(cursor) = self.cursors.get_mut(&queue) else { return };
-        cursor.transmitted_below = cursor.transmitted_below.max(end);
-        cursor.next_position = has_more.then_some(end);
-        if has_more && !cursor.is_probing {
-            cursor.ready_on = Some(link);
-            self.ready.entry(link).or_default().push_back(queue);
-        }
+    /// Records where the queue continues, if it has further envelopes.
+    pub fn end_turn(&mut self, queue: QueueId, next_position: Option<Position>) {
+        self.cursors.entry(queue).and_modify(|cursor| cursor.next_position = next_position);
     }
 
-    pub fn next_timeout(&self) -> Option<Instant> {
-        self.paused.next()
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.retry_timers.next()
+    }
+}
+
+impl Cursor {
+    fn wake(&mut self, queue: QueueId, woken: &mut VecDeque<QueueId>) {
+        if !std::mem::replace(&mut self.is_woken, true) {
+            woken.push_back(queue);
+        }
     }
 }

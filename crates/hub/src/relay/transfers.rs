@@ -1,42 +1,29 @@
 //! One transfer, from its arrival to the next hop's answer: forwarded from memory, or stored.
 
-use std::time::Duration;
-
-use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer, TransferAck};
-use zoweave_protocol::{Envelope, EnvelopeKind};
+use zoweave_protocol::wire::Lane;
+use zoweave_protocol::wire::relay::{
+    Credit, Refusal, RelayFrame, Transfer, TransferAck, TransferAnswer,
+};
+use zoweave_protocol::{EnvelopeKey, EnvelopeKind};
 use zoweave_runtime::LinkId;
 
 use super::admission::check_envelope;
-use super::backlog::{Backlog, EnvelopeSummary, Position};
+use super::backlog::{self, EnvelopeSummary, Position};
 use super::queue::{Destination, QueueId};
-use super::transmitter::{CutThrough, InFlight, TransferId};
+use super::transmitter::{Arrival, InFlight, Origin};
 use super::{Relay, Routes};
 use crate::Context;
 use crate::links::LinkRole;
 
-/// A node that refused an envelope says when to resume. These delays cover a signal that crossed
-/// with the refusal.
-const INBOX_FULL_RETRY_DELAY: Duration = Duration::from_secs(2);
-const NOT_ATTACHED_RETRY_DELAY: Duration = Duration::from_millis(100);
-
 /// What this process has done with an envelope that it is about to store.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
-    Received {
-        redelivered: bool,
-        /// The next hop is connected and answers, but has not taken the earlier envelopes.
-        is_congested: bool,
-    },
+    /// `Scarce` if the next hop is connected and answers, but has not taken the earlier envelopes.
+    Received(Credit),
     /// Transmitted, and still awaiting the answer.
     InTransit,
     /// Transmitted, and to be transmitted again.
     Returned,
-}
-
-impl Progress {
-    fn is_congested(self) -> bool {
-        matches!(self, Self::Received { is_congested: true, .. } | Self::InTransit)
-    }
 }
 
 impl Relay {
@@ -47,208 +34,260 @@ impl Relay {
         (link, role): (LinkId, LinkRole),
         transfer: Transfer,
     ) {
-        let Transfer { tag, redelivered, envelope } = transfer;
-        let source = TransferId { link, tag };
+        let (header, size_bytes) = (transfer.envelope.header, transfer.envelope.size_bytes());
         let now = context.io.now.monotonic;
         self.counters.received_count += 1;
-        self.counters.received_bytes += envelope.size_bytes() as u64;
-        if let Err(refusal) = check_envelope(context, routes.sessions, (link, role), &envelope) {
-            return self.refuse_transfer(source, refusal);
+        self.counters.received_bytes += size_bytes as u64;
+        if let Err(refusal) =
+            check_envelope(context, routes.sessions, (link, role), &header, size_bytes)
+        {
+            self.counters.refused_count += 1;
+            return self.early_acks.push_answer(
+                link,
+                transfer.tag,
+                TransferAnswer::Refused(refusal),
+            );
         }
-        let (queue, position) =
-            (QueueId::new(&envelope.header, context.hub_id), self.next_position);
-        self.next_position += 1;
+        let queue = QueueId::new(&header, transfer.queue_tag, context.hub_id);
         if let Destination::Peer(hub) = queue.destination {
             self.restarts.record_sender(hub, link, now);
             // A node resends only what is unfinished. The peer may hold it, or may be silently down.
-            if redelivered && envelope.header.kind == EnvelopeKind::Message {
+            if transfer.redelivered && header.kind == EnvelopeKind::Message {
                 self.restarts.watch_hub(context, hub);
             }
         }
-        let next_link = routes.find_link(context, queue.destination);
-        let is_responsive =
-            next_link.is_some_and(|link| self.transmitter.check_responsiveness(link, now));
-        match next_link {
-            Some(next_link)
-                if is_responsive && self.can_cut_through(context, queue, next_link, &envelope) =>
-            {
-                self.prepare_delivery(context, routes, next_link, &envelope);
-                let cut_through =
-                    CutThrough { source, envelope: envelope.clone(), received_at: now };
-                self.transmitter.send_envelope(
-                    next_link,
-                    (queue, position),
-                    envelope,
-                    redelivered,
-                    Some(cut_through),
-                );
+        let arrival = Arrival { link, transfer, position: self.next_position, received_at: now };
+        self.next_position += 1;
+        // A receipt need not be durable: a resend or a probe of its message yields another.
+        if arrival.is_receipt() {
+            self.defer_answer(&arrival, TransferAnswer::ACCEPTED);
+        }
+        let next_link = routes.connect_to_destination(context, queue.destination);
+        if next_link.is_none() && routes.is_unknown(context, queue.destination) {
+            return self.refuse_arrival(&arrival, Refusal::UnknownRecipient);
+        }
+        match next_link.filter(|link| self.transmitter.check_responsiveness(*link, now)) {
+            Some(link) if self.can_cut_through(context, link, queue, header.key(), size_bytes) => {
+                self.prepare_delivery(context, routes, link, &header);
+                self.transmitter.forward_arrival(link, queue, arrival);
             }
-            None if routes.is_unknown(context, queue.destination) => {
-                self.refuse_transfer(source, Refusal::UnknownRecipient)
+            Some(_) => {
+                self.store_arrival(context, queue, &arrival, Progress::Received(Credit::Scarce))
             }
-            _ => self.store_and_acknowledge(
-                context,
-                source,
-                (queue, position),
-                &envelope,
-                Progress::Received { redelivered, is_congested: is_responsive },
-            ),
+            None => {
+                self.store_arrival(context, queue, &arrival, Progress::Received(Credit::Available))
+            }
         }
     }
 
-    fn can_cut_through(
-        &self,
+    pub(super) fn can_cut_through(
+        &mut self,
         context: &Context,
-        queue: QueueId,
         link: LinkId,
-        envelope: &Envelope,
+        queue: QueueId,
+        key: EnvelopeKey,
+        size_bytes: usize,
     ) -> bool {
-        let has_backlog = self.scheduler.has_ready_queue(link);
-        self.transmitter.can_cut_through(context.links, link, envelope, has_backlog)
+        self.transmitter.can_cut_through(context.links, link, key, size_bytes)
+            && self.scheduler.has_credit(link, queue)
             && !self.scheduler.has_untransmitted(queue)
     }
 
-    pub(super) fn handle_ack(
+    pub(super) fn handle_acks(
         &mut self,
         context: &mut Context,
         routes: &Routes,
-        link: LinkId,
-        in_flight: InFlight,
-        TransferAck { result, is_congested, .. }: TransferAck,
+        (link, role): (LinkId, LinkRole),
+        acks: Vec<TransferAck>,
     ) {
-        let retry_delay = match result {
-            Err(Refusal::InboxFull | Refusal::DiskFull) => Some(INBOX_FULL_RETRY_DELAY),
-            Err(Refusal::RecipientNotAttached) => Some(NOT_ATTACHED_RETRY_DELAY),
-            _ => None,
-        };
-        if let Some(delay) = retry_delay {
-            self.scheduler.pause_queue(in_flight.queue, context.io.now.monotonic + delay);
-            return self.return_to_backlog(context, in_flight);
+        let now = context.io.now.monotonic;
+        let answered = self.transmitter.remove_answered(now, link, acks);
+        let messages = answered
+            .iter()
+            .map(|(entry, _)| entry)
+            .filter(|entry| entry.kind == EnvelopeKind::Message);
+        if let (LinkRole::OutboundHub(peer), Some(entry)) = (role, messages.clone().next()) {
+            context.record_peer_lag(peer, entry.sent_at);
         }
-        self.scheduler.end_probe(in_flight.queue);
-        self.counters.forwarded_count += u64::from(result.is_ok());
-        if let Some(cut_through) = in_flight.cut_through {
-            let latency = context.io.now.monotonic.duration_since(cut_through.received_at);
-            context.measurements.timing.relay_latency.record_duration(latency);
-            let CutThrough { source, envelope, .. } = *cut_through;
-            let is_congested =
-                is_congested || self.transmitter.is_congested(context.links, link, latency);
-            let is_from_node = context.links.get_role(source.link) == Some(LinkRole::Node);
-            if result.is_ok() && !is_congested && is_from_node {
-                let now = context.io.now.monotonic;
-                return self.acknowledger.defer_acknowledgement(now, source, &envelope);
+        let bulk_messages = messages.filter(|entry| entry.lane == Lane::Bulk);
+        let mut later_bytes: usize = bulk_messages.map(|entry| entry.size_bytes).sum();
+        for (entry, mut answer) in answered {
+            let InFlight { queue, origin } = entry.state;
+            later_bytes = later_bytes.saturating_sub(entry.size_bytes);
+            let latency = now.duration_since(entry.sent_at);
+            match origin {
+                Origin::Probe(source) => self.answer_probe(source, answer),
+                _ if !self.scheduler.record_answer(now, link, queue, answer) => {
+                    self.return_to_backlog(context, InFlight { queue, origin });
+                    // The queue is empty if a quota refused the envelope.
+                    self.shrunk_queues.insert(queue);
+                }
+                Origin::Backlog(position) => {
+                    self.finish_stored(context, routes, (queue, position), answer)
+                }
+                Origin::CutThrough(arrival) => {
+                    self.counters.forwarded_count +=
+                        u64::from(matches!(answer, TransferAnswer::Accepted(_)));
+                    if arrival.is_receipt() {
+                        continue;
+                    }
+                    context.measurements.timing.relay_latency.record_duration(latency);
+                    // The previous hop keeps its credit, since this hub can store the stream.
+                    if let TransferAnswer::Accepted(credit) = &mut answer
+                        && (*credit == Credit::Exhausted
+                            || self.transmitter.is_congested(
+                                context.links,
+                                link,
+                                latency,
+                                later_bytes,
+                            ))
+                    {
+                        *credit = Credit::Scarce;
+                    }
+                    self.defer_answer(&arrival, answer);
+                }
             }
-            let ack = TransferAck { tag: source.tag, result, is_congested };
-            return self.acknowledger.acknowledge_early(source.link, ack);
         }
-        if let Some(EnvelopeSummary { key, .. }) =
-            self.delete_envelope(context, in_flight.queue, in_flight.position)
-            && let Err(refusal) = result
+    }
+
+    fn finish_stored(
+        &mut self,
+        context: &mut Context,
+        routes: &Routes,
+        (queue, position): (QueueId, Position),
+        answer: TransferAnswer,
+    ) {
+        self.counters.forwarded_count += u64::from(matches!(answer, TransferAnswer::Accepted(_)));
+        if let Some(EnvelopeSummary { key, .. }) = self.delete_envelope(context, queue, position)
+            && let TransferAnswer::Refused(refusal) = answer
             && let Some(sender_link) = routes.sessions.get_attached_link(key.sender)
         {
             context.io.send_early(sender_link, RelayFrame::Bounced { key, refusal });
         }
     }
 
-    /// Stores the envelopes that were forwarded from memory and have not been answered in time.
-    pub(super) fn store_timed_out_transfers(&mut self, context: &mut Context) {
-        while let Some((queue, position, cut_through)) =
-            self.transmitter.pop_timed_out(context.io.now.monotonic)
-        {
-            let CutThrough { source, envelope, .. } = cut_through;
-            self.store_and_acknowledge(
-                context,
-                source,
-                (queue, position),
-                &envelope,
-                Progress::InTransit,
+    /// Answers for the next hops that have not answered in time.
+    pub(super) fn handle_timed_out_transfers(&mut self, context: &mut Context) {
+        while let Some(in_flight) = self.transmitter.pop_timed_out(context.io.now.monotonic) {
+            match &in_flight.origin {
+                Origin::CutThrough(arrival) => {
+                    self.store_arrival(context, in_flight.queue, arrival, Progress::InTransit);
+                }
+                _ => self.return_to_backlog(context, in_flight),
+            }
+        }
+    }
+
+    /// Arranges for an unanswered or refused transfer to be transmitted again. A probe ends here.
+    pub(super) fn return_to_backlog(
+        &mut self,
+        context: &mut Context,
+        InFlight { queue, origin }: InFlight,
+    ) {
+        match origin {
+            Origin::Backlog(position) => self.scheduler.schedule_from(queue, position),
+            Origin::CutThrough(arrival) => {
+                self.store_arrival(context, queue, &arrival, Progress::Returned)
+            }
+            Origin::Probe(source) => self.report_silent_hop(source, queue.destination),
+        }
+    }
+
+    fn store_arrival(
+        &mut self,
+        context: &mut Context,
+        queue: QueueId,
+        arrival: &Arrival,
+        progress: Progress,
+    ) {
+        if let Err(refusal) = self.store_envelope(context, queue, arrival, progress) {
+            return self.refuse_arrival(arrival, refusal);
+        }
+        let credit = match progress {
+            Progress::Received(credit) => credit,
+            Progress::InTransit => Credit::Scarce,
+            Progress::Returned => Credit::Available,
+        };
+        if !arrival.is_receipt() {
+            self.durable_acks.push_answer(
+                arrival.link,
+                arrival.transfer.tag,
+                TransferAnswer::Accepted(credit),
             );
         }
     }
 
-    /// Arranges for an unanswered or refused transfer to be transmitted again.
-    pub(super) fn return_to_backlog(
+    /// Stores the envelope of `arrival` as its only copy.
+    fn store_envelope(
         &mut self,
         context: &mut Context,
-        InFlight { queue, position, cut_through, .. }: InFlight,
-    ) {
-        match cut_through.as_deref() {
-            Some(CutThrough { source, envelope, .. }) => {
-                self.store_and_acknowledge(
-                    context,
-                    *source,
-                    (queue, position),
-                    envelope,
-                    Progress::Returned,
-                );
-            }
-            None if self.scheduler.contains_queue(queue) => {
-                self.scheduler.schedule_from(queue, position)
-            }
-            None => {}
-        }
-    }
-
-    /// Stores `envelope` as the only copy in its queue.
-    fn store_and_acknowledge(
-        &mut self,
-        context: &mut Context,
-        source: TransferId,
-        (queue, mut position): (QueueId, Position),
-        envelope: &Envelope,
+        queue: QueueId,
+        arrival: &Arrival,
         progress: Progress,
-    ) {
-        if context.io.is_disk_full {
-            return self.refuse_transfer(source, Refusal::DiskFull);
-        }
-        let store = &mut context.io.store;
-        let is_clear = matches!(progress, Progress::Received { redelivered: false, .. });
-        let invitation = context.links.get_invitation(source.link);
-        let mut summary =
-            EnvelopeSummary::new(envelope, invitation, is_clear.then_some(context.process_id));
-        let copy = self
-            .scheduler
-            .contains_queue(queue)
-            .then(|| Backlog::find_copy(store, queue, &summary))
-            .flatten();
-        match copy {
-            Some((later_position, _)) if later_position > position => {
-                return self.acknowledger.acknowledge_after_sync(source, progress.is_congested());
+    ) -> Result<(), Refusal> {
+        let (store, mut position) = (&context.io.store, arrival.position);
+        let is_untransmitted = matches!(progress, Progress::Received(_));
+        let invitation = context.links.get_invitation(arrival.link);
+        let mut summary = EnvelopeSummary {
+            clear_for: (is_untransmitted && !arrival.transfer.redelivered)
+                .then_some(context.process_id),
+            ..EnvelopeSummary::new(
+                &arrival.envelope().header,
+                arrival.envelope().size_bytes(),
+                arrival.transfer.queue_tag,
+                invitation,
+                context.io.now.wall,
+            )
+        };
+        let copy = backlog::find_copy(store, &summary);
+        if let Some(copy) = &copy {
+            if copy.position > position {
+                return Ok(());
             }
+            (summary.stored_at, summary.clear_for) = (copy.summary.stored_at, None);
             // A copy that was transmitted may be acknowledged at any moment, so its position
             // cannot be reused.
-            Some((earlier_position, earlier))
-                if matches!(progress, Progress::Received { .. })
-                    && !self.scheduler.was_transmitted(queue, earlier_position) =>
+            if is_untransmitted
+                && copy.queue == queue
+                && !self.scheduler.was_transmitted(queue, copy.position)
             {
-                (position, summary.clear_for) = (earlier_position, earlier.clear_for);
+                (position, summary.clear_for) = (copy.position, copy.summary.clear_for);
             }
-            Some(_) => summary.clear_for = None,
-            None => {}
         }
-        if let Err(refusal) = self.backlog.insert(
-            store,
+        self.scheduler.check_queue_limit(queue)?;
+        backlog::insert_envelope(
+            context,
             (queue, position),
             &summary,
-            envelope,
-            copy,
-            context.io.usable_disk_bytes,
-        ) {
-            return self.refuse_transfer(source, refusal);
-        }
-        if !matches!(progress, Progress::Received { .. }) {
+            arrival.envelope(),
+            copy.as_ref(),
+        )?;
+        self.shrunk_queues.extend(copy.map(|copy| copy.queue).filter(|other| *other != queue));
+        self.scheduler.add_queue(queue, summary.stored_at);
+        if !is_untransmitted {
             self.scheduler.mark_transmitted(queue, position);
         }
         if progress != Progress::InTransit {
             self.scheduler.schedule_from(queue, position);
         }
         self.counters.stored_count += 1;
-        self.acknowledger.acknowledge_after_sync(source, progress.is_congested());
+        Ok(())
     }
 
-    fn refuse_transfer(&mut self, source: TransferId, refusal: Refusal) {
+    fn refuse_arrival(&mut self, arrival: &Arrival, refusal: Refusal) {
         self.counters.refused_count += 1;
-        let ack = TransferAck { tag: source.tag, result: Err(refusal), is_congested: false };
-        self.acknowledger.acknowledge_early(source.link, ack);
+        if !arrival.is_receipt() {
+            self.defer_answer(arrival, TransferAnswer::Refused(refusal));
+        }
+    }
+
+    fn defer_answer(
+        &mut self,
+        Arrival { link, transfer, received_at, .. }: &Arrival,
+        answer: TransferAnswer,
+    ) {
+        let (size_bytes, deadline) =
+            (transfer.envelope.size_bytes(), *received_at + transfer.ack_delay());
+        self.early_acks.defer_answer(*link, transfer.tag, answer, size_bytes, deadline);
     }
 }

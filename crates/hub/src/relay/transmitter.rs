@@ -1,12 +1,17 @@
-//! Batches outgoing transfers, and tracks what each link has not answered.
+//! The send windows of the hub's links, and the envelopes that it forwards from memory.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::lane::{Lane, LaneSelector, PerLane};
-use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame, Transfer, WINDOW_BYTES};
-use zoweave_protocol::{Envelope, Instant};
+use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::lane::{Lane, PerLane};
+use zoweave_protocol::wire::relay::{
+    CUT_THROUGH_TIMEOUT, MAX_QUEUEING_DELAY, Probe, RECEIPT_ACK_DELAY_MS, RelayFrame, Transfer,
+    TransferAck, TransferAnswer, WINDOW_BYTES,
+};
+use zoweave_protocol::{Envelope, EnvelopeKey, EnvelopeKind, Instant};
+use zoweave_runtime::flow_control::{SendWindow, Unanswered};
 use zoweave_runtime::{Io, LinkId};
 
 use super::backlog::Position;
@@ -14,173 +19,201 @@ use super::queue::QueueId;
 use crate::Reply;
 use crate::links::{LinkRole, Links};
 
-/// How long a link may answer nothing before it gets no further envelope. It is above the next
-/// hop's own cut-through timeout plus a round trip.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// An envelope that was answered sooner met no congestion, however busy its link is.
-const MIN_CONGESTED_LATENCY: Duration = Duration::from_millis(100);
-/// A node is near its hub, and what is in flight to it cannot be overtaken by other senders' mail.
-const NODE_LIMITS: LinkLimits = LinkLimits {
-    congestion_bytes: 2 << 20,
-    backlog_bytes: 4 << 20,
-    cut_through_bytes: WINDOW_BYTES / 4,
-};
-const HUB_LIMITS: LinkLimits = LinkLimits {
-    congestion_bytes: WINDOW_BYTES / 4,
-    backlog_bytes: WINDOW_BYTES,
-    cut_through_bytes: WINDOW_BYTES / 2,
-};
 /// Bounds the memory of each lane's envelopes that are in transit and not stored.
-const MAX_CUT_THROUGH_BYTES: usize = 64 << 20;
+const MAX_CUT_THROUGH_BYTES: usize = 2 * WINDOW_BYTES;
 
-/// Thresholds for the unanswered bytes of one link's bulk lane.
-struct LinkLimits {
-    /// From here on, senders are asked to slow down, so that the hub need not store envelopes.
-    congestion_bytes: usize,
-    /// From here on, counting both lanes, stored envelopes wait.
-    backlog_bytes: usize,
-    /// From here on, new envelopes are stored. It is half of the previous hop's limit, so that a
-    /// paused receiver does not stall that hop.
-    cut_through_bytes: usize,
-}
-
-/// Identifies one transfer on one link.
+/// Identifies one transfer or probe on one link.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct TransferId {
     pub link: LinkId,
     pub tag: u64,
 }
 
-/// A transfer that the next hop has not answered.
+/// A transfer or probe that the next hop has not answered.
 pub(super) struct InFlight {
     pub queue: QueueId,
-    pub position: Position,
-    lane: Lane,
-    size_bytes: usize,
-    /// Present while the envelope is not in the backlog.
-    pub cut_through: Option<Box<CutThrough>>,
+    pub origin: Origin,
 }
 
-/// An envelope that was forwarded without being stored. The previous hop still owns it.
-pub(super) struct CutThrough {
-    pub source: TransferId,
-    pub envelope: Envelope,
+pub(super) enum Origin {
+    Backlog(Position),
+    CutThrough(Box<Arrival>),
+    /// Names the previous hop's probe, until this hub has answered that.
+    Probe(Option<TransferId>),
+}
+
+/// A transfer from the previous hop that is not stored.
+pub(super) struct Arrival {
+    pub link: LinkId,
+    pub transfer: Transfer,
+    pub position: Position,
     pub received_at: Instant,
 }
 
 #[derive(Default)]
-struct Window {
-    in_flight: BTreeMap<u64, InFlight>,
-    in_flight_bytes: PerLane<usize>,
-    lanes: LaneSelector,
-    /// The time of the first transmission after the link's latest `Acknowledge` frame.
-    silent_since: Option<Instant>,
-    is_probed: bool,
+struct LinkState {
+    window: SendWindow<InFlight>,
+    cut_through_bytes: PerLane<usize>,
+    is_ack_requested: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Transmitter {
-    next_tag: u64,
-    windows: HashMap<LinkId, Window>,
+    links: HashMap<LinkId, LinkState>,
     cut_through_bytes: PerLane<usize>,
-    cut_through_deadlines: VecDeque<(Instant, TransferId)>,
-    transfers: HashMap<LinkId, PerLane<Vec<Transfer>>>,
-    probed_links: Vec<LinkId>,
+    /// When this hub must answer the previous hop itself.
+    deadlines: BinaryHeap<Reverse<(Instant, TransferId)>>,
+    /// The links that the next flush writes to.
+    active_links: HashSet<LinkId>,
+    ack_requests: Vec<LinkId>,
 }
 
 impl Transmitter {
-    fn get_in_flight_bytes(&self, link: LinkId) -> PerLane<usize> {
-        self.windows.get(&link).map(|window| window.in_flight_bytes).unwrap_or_default()
+    pub fn select_lane(&mut self, link: LinkId, key: EnvelopeKey, size_bytes: usize) -> Lane {
+        self.links.entry(link).or_default().window.select_lane(key, size_bytes)
     }
 
-    pub fn has_capacity(&self, links: &Links, link: LinkId) -> bool {
-        self.get_in_flight_bytes(link).0.iter().sum::<usize>()
-            < get_limits(links, link).backlog_bytes
+    /// Stored envelopes get half of a window, so a backlog and new envelopes never block each other.
+    pub fn has_backlog_capacity(&self, links: &Links, link: LinkId, lane: Lane) -> bool {
+        self.links.get(&link).is_none_or(|state| {
+            let unanswered_bytes = state.window.unanswered_bytes(lane);
+            let backlog_bytes = unanswered_bytes - state.cut_through_bytes[lane];
+            unanswered_bytes < WINDOW_BYTES
+                && backlog_bytes < get_window_bytes(links, link, lane) / 2
+        })
     }
 
-    /// While the link `has_backlog`, new envelopes must not keep the stored ones from their turns.
+    pub fn has_probe_capacity(&self, link: LinkId) -> bool {
+        self.links
+            .get(&link)
+            .is_none_or(|state| state.window.unanswered_bytes(Lane::Bulk) < WINDOW_BYTES)
+    }
+
+    /// One link holds at most half of the previous hop's bulk window, so that a paused receiver
+    /// does not stall that hop.
     pub fn can_cut_through(
-        &self,
+        &mut self,
         links: &Links,
         link: LinkId,
-        envelope: &Envelope,
-        has_backlog: bool,
+        key: EnvelopeKey,
+        size_bytes: usize,
     ) -> bool {
-        let unused_window = Window::default();
-        let window = self.windows.get(&link).unwrap_or(&unused_window);
-        let lane = window.lanes.select_lane(envelope.header.key(), envelope.size_bytes());
-        let max_bytes = match lane {
-            Lane::Background if has_backlog => 0,
-            Lane::Background => WINDOW_BYTES,
-            _ if has_backlog => get_limits(links, link).cut_through_bytes / 2,
-            _ => get_limits(links, link).cut_through_bytes,
-        };
-        window.in_flight_bytes[lane] < max_bytes
+        let state = self.links.entry(link).or_default();
+        let lane = state.window.select_lane(key, size_bytes);
+        state.window.unanswered_bytes(lane) < get_window_bytes(links, link, lane)
+            && (lane == Lane::Background || state.cut_through_bytes[lane] < WINDOW_BYTES / 2)
             && self.cut_through_bytes[lane] < MAX_CUT_THROUGH_BYTES
     }
 
     /// Returns whether an envelope that `link` has just answered, after `latency`, met congestion.
-    pub fn is_congested(&self, links: &Links, link: LinkId, latency: Duration) -> bool {
-        latency >= MIN_CONGESTED_LATENCY
-            && self.get_in_flight_bytes(link)[Lane::Bulk]
-                >= get_limits(links, link).congestion_bytes
+    /// The same frame has answered `later_bytes` behind it.
+    pub fn is_congested(
+        &self,
+        links: &Links,
+        link: LinkId,
+        latency: Duration,
+        later_bytes: usize,
+    ) -> bool {
+        latency >= MAX_QUEUEING_DELAY
+            && self.links.get(&link).is_some_and(|LinkState { window, .. }| {
+                window.unanswered_bytes(Lane::Bulk) + later_bytes
+                    >= get_window_bytes(links, link, Lane::Bulk) / 4
+            })
     }
 
-    /// Returns false, and sends one empty transfer as a probe, if the link is unresponsive.
+    /// Returns false, and sends one empty transfer, if the link is unresponsive.
     ///
     /// An envelope that is written to a dead link gets the `redelivered` flag, and a restored
     /// recipient must then fail it. One that waits in the backlog keeps its flag clear.
     pub fn check_responsiveness(&mut self, link: LinkId, now: Instant) -> bool {
-        let Some(window) = self.windows.get_mut(&link) else { return true };
-        let is_silent = window.silent_since.is_some_and(|since| since + SILENCE_TIMEOUT <= now);
-        if is_silent && !std::mem::replace(&mut window.is_probed, true) {
-            self.probed_links.push(link);
+        let Some(state) = self.links.get_mut(&link) else { return true };
+        let is_responsive = state.window.is_responsive(now);
+        if !is_responsive && !std::mem::replace(&mut state.is_ack_requested, true) {
+            self.ack_requests.push(link);
         }
-        !is_silent
+        is_responsive
     }
 
-    pub fn record_answer(&mut self, link: LinkId) {
-        if let Some(window) = self.windows.get_mut(&link) {
-            (window.silent_since, window.is_probed) = (None, false);
-        }
-    }
-
-    /// Sends `envelope` at the end of the step.
-    pub fn send_envelope(
+    /// Sends a stored envelope at the end of the step. The tag of `transfer` is replaced.
+    pub fn send_stored(
         &mut self,
+        now: Instant,
         link: LinkId,
         (queue, position): (QueueId, Position),
-        envelope: Envelope,
-        redelivered: bool,
-        cut_through: Option<CutThrough>,
+        transfer: Transfer,
     ) {
-        let (tag, size_bytes) = (self.next_tag, envelope.size_bytes());
-        self.next_tag += 1;
-        let (window, key) = (self.windows.entry(link).or_default(), envelope.header.key());
-        let lane = window.lanes.select_lane(key, size_bytes);
-        window.lanes.record_transfer(tag, key, lane);
-        if let Some(CutThrough { received_at, .. }) = cut_through {
-            self.cut_through_bytes[lane] += size_bytes;
-            self.cut_through_deadlines
-                .push_back((received_at + CUT_THROUGH_TIMEOUT, TransferId { link, tag }));
-        }
-        window.in_flight_bytes[lane] += size_bytes;
-        window.in_flight.insert(
-            tag,
-            InFlight { queue, position, lane, size_bytes, cut_through: cut_through.map(Box::new) },
+        self.send_transfer(
+            now,
+            link,
+            transfer,
+            InFlight { queue, origin: Origin::Backlog(position) },
         );
-        self.transfers.entry(link).or_default()[lane].push(Transfer { tag, redelivered, envelope });
     }
 
-    pub fn remove_transfer(&mut self, id: TransferId) -> Option<InFlight> {
-        let window = self.windows.get_mut(&id.link)?;
-        let in_flight = window.in_flight.remove(&id.tag)?;
-        window.lanes.record_answer(id.tag);
-        window.in_flight_bytes[in_flight.lane] -= in_flight.size_bytes;
-        if in_flight.cut_through.is_some() {
-            self.cut_through_bytes[in_flight.lane] -= in_flight.size_bytes;
+    /// Sends `arrival` on at the end of the step, and keeps it in memory.
+    pub fn forward_arrival(&mut self, link: LinkId, queue: QueueId, arrival: Arrival) {
+        let (now, size_bytes) = (arrival.received_at, arrival.envelope().size_bytes());
+        let is_receipt = arrival.is_receipt();
+        let ack_delay_ms = if is_receipt { RECEIPT_ACK_DELAY_MS } else { 0 };
+        let transfer = Transfer { ack_delay_ms, ..arrival.transfer.clone() };
+        let in_flight = InFlight { queue, origin: Origin::CutThrough(Box::new(arrival)) };
+        let (tag, lane) = self.send_transfer(now, link, transfer, in_flight);
+        self.links[&link].cut_through_bytes[lane] += size_bytes;
+        self.cut_through_bytes[lane] += size_bytes;
+        if !is_receipt {
+            self.deadlines.push(Reverse((now + CUT_THROUGH_TIMEOUT, TransferId { link, tag })));
         }
-        Some(in_flight)
+    }
+
+    pub fn forward_probe(
+        &mut self,
+        now: Instant,
+        source_link: LinkId,
+        link: LinkId,
+        queue: QueueId,
+        probe: Probe,
+    ) {
+        let window = &mut self.links.entry(link).or_default().window;
+        let origin = Origin::Probe(Some(TransferId { link: source_link, tag: probe.tag }));
+        let in_flight = InFlight { queue, origin };
+        let tag =
+            window.reserve_tag(now, probe.header.key(), Lane::Bulk, Probe::SIZE_BYTES, in_flight);
+        window.push_probe(Probe { tag, ..probe });
+        // A peer may first wait as long for its node.
+        let timeout = window.compute_ack_timeout() * queue.destination.count_remaining_hops();
+        self.deadlines.push(Reverse((now + timeout, TransferId { link, tag })));
+        self.active_links.insert(link);
+    }
+
+    fn send_transfer(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        transfer: Transfer,
+        in_flight: InFlight,
+    ) -> (u64, Lane) {
+        let window = &mut self.links.entry(link).or_default().window;
+        let (key, size_bytes) = (transfer.envelope.header.key(), transfer.envelope.size_bytes());
+        let lane = window.select_lane(key, size_bytes);
+        let tag = window.reserve_tag(now, key, lane, size_bytes, in_flight);
+        window.push_transfer(Transfer { tag, ..transfer });
+        self.active_links.insert(link);
+        (tag, lane)
+    }
+
+    pub fn remove_answered(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        acks: Vec<TransferAck>,
+    ) -> Vec<(Unanswered<InFlight>, TransferAnswer)> {
+        let Some(state) = self.links.get_mut(&link) else { return Vec::new() };
+        state.is_ack_requested = false;
+        let answered = state.window.remove_answered(now, acks);
+        for (entry, _) in &answered {
+            release_memory([&mut state.cut_through_bytes, &mut self.cut_through_bytes], entry);
+        }
+        answered
     }
 
     /// Removes the link's unanswered transfers from the selected queues, in transmission order.
@@ -189,64 +222,87 @@ impl Transmitter {
         &mut self,
         link: LinkId,
         is_selected: impl Fn(QueueId) -> bool,
-    ) -> Vec<InFlight> {
-        let transfers = self.windows.get(&link).into_iter().flat_map(|window| &window.in_flight);
-        let tags: Vec<u64> = transfers
-            .filter(|(_, transfer)| is_selected(transfer.queue))
-            .map(|(tag, _)| *tag)
-            .collect();
-        tags.into_iter().filter_map(|tag| self.remove_transfer(TransferId { link, tag })).collect()
+    ) -> Vec<Unanswered<InFlight>> {
+        let Some(state) = self.links.get_mut(&link) else { return Vec::new() };
+        let removed = state.window.remove_entries(.., |in_flight| is_selected(in_flight.queue));
+        for entry in &removed {
+            release_memory([&mut state.cut_through_bytes, &mut self.cut_through_bytes], entry);
+        }
+        removed
     }
 
-    pub fn remove_link(&mut self, link: LinkId) -> Vec<InFlight> {
+    pub fn remove_link(&mut self, link: LinkId) -> Vec<Unanswered<InFlight>> {
         let transfers = self.remove_transfers(link, |_| true);
-        self.windows.swap_remove(&link);
+        if let Some(state) = self.links.swap_remove(&link) {
+            assert_eq!(
+                state.cut_through_bytes.0, [0; 3],
+                "cut_through_bytes of closed link {link}"
+            );
+        }
         transfers
     }
 
-    /// Takes the next envelope that has waited too long in memory. Its transfer stays in flight.
-    pub fn pop_timed_out(&mut self, now: Instant) -> Option<(QueueId, Position, CutThrough)> {
-        while let Some(&(deadline, TransferId { link, tag })) = self.cut_through_deadlines.front() {
-            let in_flight =
-                self.windows.get_mut(&link).and_then(|window| window.in_flight.get_mut(&tag));
-            if in_flight.is_some() && now < deadline {
-                break;
-            }
-            self.cut_through_deadlines.pop_front();
-            if let Some(in_flight) = in_flight
-                && let Some(cut_through) = in_flight.cut_through.take()
+    /// Takes the next message or probe whose previous hop has waited too long. It stays in the
+    /// window, and the caller must store a message at its position.
+    pub fn pop_timed_out(&mut self, now: Instant) -> Option<InFlight> {
+        while let Some(&Reverse((deadline, TransferId { link, tag }))) = self.deadlines.peek() {
+            if let Some(state) = self.links.get_mut(&link)
+                && let Some(entry) = state.window.get_mut(tag)
             {
-                self.cut_through_bytes[in_flight.lane] -= in_flight.size_bytes;
-                return Some((in_flight.queue, in_flight.position, *cut_through));
+                if now < deadline {
+                    break;
+                }
+                self.deadlines.pop();
+                release_memory([&mut state.cut_through_bytes, &mut self.cut_through_bytes], entry);
+                let remainder = match &entry.state.origin {
+                    Origin::CutThrough(arrival) => Origin::Backlog(arrival.position),
+                    _ => Origin::Probe(None),
+                };
+                let origin = std::mem::replace(&mut entry.state.origin, remainder);
+                return Some(InFlight { queue: entry.state.queue, origin });
             }
+            self.deadlines.pop();
         }
         None
     }
 
-    /// Returns the links that the next flush writes to.
     pub fn list_active_links(&self) -> impl Iterator<Item = LinkId> {
-        self.transfers.keys().copied()
+        self.active_links.iter().copied()
     }
 
     pub fn flush(&mut self, io: &mut Io<Reply>) {
-        for link in self.probed_links.drain(..) {
+        for link in self.ack_requests.drain(..) {
             io.send_early(link, RelayFrame::Transfer(Vec::new()));
         }
-        for (link, transfers) in self.transfers.drain(..) {
-            if let Some(window) = self.windows.get_mut(&link) {
-                window.silent_since.get_or_insert(io.now.monotonic);
-            }
-            for frame in RelayFrame::batch_transfers(transfers) {
-                io.send_early(link, frame);
-            }
+        for link in self.active_links.drain(..) {
+            let frames = self.links.get_mut(&link).map(|state| state.window.take_frames());
+            frames.into_iter().flatten().for_each(|frame| io.send_early(link, frame));
         }
     }
 
-    pub fn next_timeout(&self) -> Option<Instant> {
-        self.cut_through_deadlines.front().map(|(deadline, _)| *deadline)
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.deadlines.peek().map(|Reverse((deadline, _))| *deadline)
     }
 }
 
-fn get_limits(links: &Links, link: LinkId) -> LinkLimits {
-    if links.get_role(link) == Some(LinkRole::Node) { NODE_LIMITS } else { HUB_LIMITS }
+impl Arrival {
+    pub fn envelope(&self) -> &Envelope {
+        &self.transfer.envelope
+    }
+
+    pub fn is_receipt(&self) -> bool {
+        self.envelope().header.kind == EnvelopeKind::Receipt
+    }
+}
+
+fn release_memory(counters: [&mut PerLane<usize>; 2], entry: &Unanswered<InFlight>) {
+    if matches!(entry.state.origin, Origin::CutThrough(_)) {
+        counters.into_iter().for_each(|counter| counter[entry.lane] -= entry.size_bytes);
+    }
+}
+
+/// A node is near its hub, and what is in flight to it cannot be overtaken by other senders' mail.
+fn get_window_bytes(links: &Links, link: LinkId, lane: Lane) -> usize {
+    let is_node = links.get_role(link) == Some(LinkRole::Node);
+    if is_node && lane == Lane::Bulk { WINDOW_BYTES / 4 } else { WINDOW_BYTES }
 }

@@ -18,9 +18,11 @@ mod tasks;
 mod transport;
 mod usage;
 
+use std::collections::BTreeMap;
+
 use zoweave_client::types::AgentState;
-use zoweave_protocol::wire::{Hello, Lane, RelayFrame};
-use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, Instant};
+use zoweave_protocol::wire::{Hello, RelayFrame};
+use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, HubId, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
 use self::inbox::Inbox;
@@ -29,12 +31,12 @@ use self::outbox::Outbox;
 pub(crate) use self::outbox::migrations as outbox_migrations;
 use self::services::Services;
 use self::tasks::{TaskCommands, Tasks};
-use self::transport::{ReceiptQueue, Receiver, Transmitter};
+use self::transport::{InFlight, ReceiptQueue, Receiver, Transmitter};
 use crate::command::{InboxCommand, OutboxCommand, TasksCommand};
 use crate::identity::Identity;
 use crate::links::Links;
 use crate::pins::Pins;
-use crate::statistics::QueueSizes;
+use crate::statistics::{HubBacklog, QueueSizes};
 use crate::{Context, Event};
 
 /// The node's outbox, inbox and tasks, and the transport that connects them to the home hub.
@@ -144,19 +146,24 @@ impl Messaging {
         }
     }
 
+    pub(crate) fn measure_backlogs(&self, context: &Context) -> BTreeMap<HubId, HubBacklog> {
+        self.pipeline.outbox.measure_backlogs(&context.io.store)
+    }
+
     /// Sends what [`Messaging::flush`] sealed. The machine calls it after the identity component
     /// has sent this step's version reports, so a hub never has an envelope without its version.
     pub(crate) fn send_transfers(&mut self, context: &mut Context) {
-        self.pipeline.transmitter.send_sealed(context);
+        let Pipeline { transmitter, receiver, .. } = &mut self.pipeline;
+        transmitter.iter_active_links().for_each(|link| receiver.answers.release_answers(link));
+        receiver.send_answers(context);
+        transmitter.send_sealed(context);
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let Pipeline { outbox, inbox, task_commands, transmitter, receiver } = &self.pipeline;
-        let has_work = receiver.has_remaining_work()
-            || outbox.can_transmit(transmitter)
-            || (self.receipts.has_scheduled_receipts() && transmitter.has_capacity(Lane::Bulk));
+        let Pipeline { outbox, inbox, task_commands, receiver, .. } = &self.pipeline;
         let timeouts = [
-            has_work.then(Instant::default),
+            receiver.has_remaining_work().then(Instant::default),
+            receiver.answers.next_deadline(),
             outbox.next_timeout(),
             inbox.next_timeout(),
             self.tasks.next_timeout(),
@@ -173,11 +180,20 @@ impl Pipeline {
                 self.receiver.queue_transfers(services.context, link, transfers);
             }
             RelayFrame::Acknowledge(acknowledgements) => {
-                for acknowledgement in acknowledgements {
-                    if let Some(key) = self.transmitter.finish_transfer(link, acknowledgement.tag) {
-                        self.outbox.handle_answer(services, key, acknowledgement);
+                let now = services.now().monotonic;
+                for (entry, answer) in self.transmitter.remove_answered(now, link, acknowledgements)
+                {
+                    match entry.state {
+                        InFlight::Message(key) => self.outbox.handle_answer(services, key, answer),
+                        InFlight::Probe(probe) => {
+                            self.outbox.handle_probe_answer(services, *probe, answer)
+                        }
+                        InFlight::Receipt(_) => {}
                     }
                 }
+            }
+            RelayFrame::Probe(probes) => {
+                self.receiver.answer_probes(services, &self.inbox, link, probes)
             }
             RelayFrame::HubRestarted { hub } => self.outbox.handle_hub_restart(hub),
             RelayFrame::Bounced { key, refusal } if key.kind == EnvelopeKind::Message => {
@@ -185,9 +201,7 @@ impl Pipeline {
             }
             // A bounced receipt is sent again when the message's sender resends.
             RelayFrame::Bounced { .. } => {}
-            RelayFrame::ResumeDelivery { .. }
-            | RelayFrame::WatchHub { .. }
-            | RelayFrame::Watchers(_) => {}
+            RelayFrame::GrantCredit(_) | RelayFrame::WatchHub { .. } | RelayFrame::Watchers(_) => {}
         }
     }
 
@@ -195,6 +209,7 @@ impl Pipeline {
         match *event {
             Event::LinkDown { link } => {
                 self.receiver.discard_link(link);
+                self.inbox.reset_credit(link);
                 self.transmitter.discard_link(services.receipts, link, services.now().monotonic);
             }
             Event::LinkUp { is_hub_restarted, .. } => {
@@ -205,6 +220,7 @@ impl Pipeline {
                 self.outbox.resend_from_agent(agent);
                 self.inbox.handle_attach(services, agent);
             }
+            Event::StopRequested => self.receiver.answers.release_all_answers(),
             Event::AgentKeysAdded { .. } => self.transmitter.discard_process_keys(),
             Event::AgentDetached { agent } => {
                 // A crash of this node before the next attach can end the agent's tasks.

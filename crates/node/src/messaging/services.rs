@@ -1,8 +1,11 @@
 //! What the outbox, the inbox and the transport call during one input or flush.
 
-use zoweave_client::types::{AgentState, ApiError};
+use std::ops::{Bound, RangeBounds, RangeInclusive};
+use std::str::FromStr;
+
+use zoweave_client::types::{AgentState, ApiError, ListQuery};
 use zoweave_protocol::{AgentId, FailureReason, Name, Now, Timestamp};
-use zoweave_runtime::Store;
+use zoweave_runtime::{LinkId, Store};
 
 use super::tasks::Tasks;
 use super::transport::ReceiptQueue;
@@ -42,6 +45,26 @@ impl Services<'_, '_> {
         self.identity.require_agent(name).map(Agent::id)
     }
 
+    /// Returns the keys that `query` selects in a table of agents and `ids`. Its cursor is `NAME/ID`.
+    pub fn parse_list_range<I: FromStr + Ord + Copy>(
+        &self,
+        query: &ListQuery,
+        ids: RangeInclusive<I>,
+    ) -> Result<impl RangeBounds<(AgentId, I)> + use<I>, ApiError> {
+        let agent = query.agent.as_ref().map(|name| self.find_agent(name)).transpose()?;
+        let first = (agent.unwrap_or(AgentId::MIN), *ids.start());
+        let last = (agent.unwrap_or(AgentId::MAX), *ids.end());
+        let parse_key = |text: &str| {
+            let (name, id) = text.split_once('/')?;
+            Some((self.identity.find_agent(name)?, id.parse().ok()?)).filter(|key| *key >= first)
+        };
+        let start = match query.after.as_deref().map(parse_key) {
+            None => Bound::Included(first),
+            Some(key) => Bound::Excluded(key.ok_or_else(ApiError::invalid_after)?),
+        };
+        Ok((start, Bound::Included(last)))
+    }
+
     pub fn get_agent_name(&self, agent: AgentId) -> Option<Name> {
         self.identity.get_agent(agent).map(|agent| agent.name().clone())
     }
@@ -62,6 +85,11 @@ impl Services<'_, '_> {
 
     pub fn is_attached(&self, agent: AgentId) -> bool {
         self.identity.get_agent(agent).is_some_and(Agent::is_attached)
+    }
+
+    /// Returns the link on which `agent` may transmit, whichever hub serves it.
+    pub fn get_active_link(&self, agent: AgentId) -> Option<LinkId> {
+        self.pins.is_synchronized().then_some(self.identity.get_attached(agent)?.link)
     }
 
     /// Returns whether `agent` may claim and transmit: it is attached, and the pins are up to date.

@@ -9,7 +9,7 @@ use crate::{AgentId, EnvelopeKey, EnvelopeKind};
 pub const MIN_BACKGROUND_BYTES: usize = 64 << 10;
 
 /// Each lane is FIFO. A frame may overtake those of later lanes, never those of earlier lanes.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {
     Control,
     Bulk,

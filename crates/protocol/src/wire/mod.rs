@@ -67,7 +67,9 @@ impl Frame {
 
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Relay(RelayFrame::Transfer(_)) | Self::Directory(_) => Lane::Bulk,
+            Self::Relay(RelayFrame::Transfer(_) | RelayFrame::Probe(_)) | Self::Directory(_) => {
+                Lane::Bulk
+            }
             Self::Relay(RelayFrame::BackgroundTransfer(_)) => Lane::Background,
             Self::Group(frame) if frame.is_background() => Lane::Background,
             _ => Lane::Control,

@@ -1,28 +1,33 @@
 //! Envelope transfer. The same frames serve each hop: node to hub, hub to hub, and hub to node.
 //!
-//! The receiver answers every [`Transfer`] with one [`TransferAck`], in any order. The sender keeps
+//! The receiver answers every [`Transfer`] and [`Probe`] once, in any order. The sender keeps
 //! at most [`WINDOW_BYTES`] unanswered per link and lane, plus one transfer.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::lane::PerLane;
 use super::split_by_size;
-use crate::{AgentId, Envelope, EnvelopeKey, HubId, ProcessId, Timestamp};
+use crate::{AgentId, Envelope, EnvelopeHeader, EnvelopeKey, HubId, ProcessId, Timestamp};
 
 /// Sustains 100 MB/s on a link with a round trip of 300 ms.
 pub const WINDOW_BYTES: usize = 32 << 20;
 /// How long a hub waits for the next hop before it stores an envelope and acknowledges it itself. It
 /// is above the round trip between continents.
 pub const CUT_THROUGH_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a node waits for a receipt before its first resend: several times the longest round trip
-/// through two hubs.
-pub const MIN_RESEND_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a node waits at least for a receipt before its first probe: several times the longest
+/// round trip through two hubs.
+pub const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A hop or a consumer that takes a message within this time keeps up, however busy it is.
+pub const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(100);
+/// Nothing waits for the answer to a receipt, so it can accompany a much later frame.
+pub const RECEIPT_ACK_DELAY_MS: u16 = 10_000;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum RelayFrame {
-    /// An empty list is a probe, which the receiver answers at once with an `Acknowledge` frame.
+    /// The receiver answers an empty list at once with an `Acknowledge` frame.
     Transfer(Vec<Transfer>),
     Acknowledge(Vec<TransferAck>),
     /// Hub to node: `hub` has restarted and may have lost its queues. The node resends its
@@ -35,10 +40,8 @@ pub enum RelayFrame {
         key: EnvelopeKey,
         refusal: Refusal,
     },
-    /// Node to hub: deliver again to this agent, after the node answered [`Refusal::InboxFull`].
-    ResumeDelivery {
-        recipient: AgentId,
-    },
+    /// Node to hub: deliver this stream again, after [`Credit::Exhausted`] or [`Refusal::InboxFull`].
+    GrantCredit(StreamId),
     /// The same as `Transfer`, on the background lane.
     BackgroundTransfer(Vec<Transfer>),
     /// Hub to a cosigner of `hub`: name the sender to the first process of `hub` that is not
@@ -49,6 +52,7 @@ pub enum RelayFrame {
     },
     /// Cosigner to home hub: these hubs have unfinished mail for it, and await its hello.
     Watchers(Vec<HubId>),
+    Probe(Vec<Probe>),
 }
 
 impl RelayFrame {
@@ -58,24 +62,144 @@ impl RelayFrame {
             .map(|transfers| split_by_size(transfers, |transfer| transfer.envelope.size_bytes()));
         bulk.map(Self::Transfer).chain(background.map(Self::BackgroundTransfer))
     }
+
+    pub fn batch_probes(probes: Vec<Probe>) -> impl Iterator<Item = Self> {
+        split_by_size(probes, |_| Probe::SIZE_BYTES).map(Self::Probe)
+    }
+}
+
+/// Tells apart the streams between two agents: 0 for the unnamed queue, and otherwise a hash of the
+/// queue's name with a secret of the sender's node.
+pub type QueueTag = u32;
+
+/// The messages from one agent to one queue of another.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StreamId {
+    pub sender: AgentId,
+    pub sender_hub: HubId,
+    pub recipient: AgentId,
+    pub queue_tag: QueueTag,
+}
+
+impl StreamId {
+    pub fn new(header: &EnvelopeHeader, queue_tag: QueueTag) -> Self {
+        let EnvelopeHeader { sender, sender_hub, recipient, .. } = *header;
+        Self { sender, sender_hub, recipient, queue_tag }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Transfer {
-    /// Chosen by the sender, and unique among its unanswered transfers on the link.
+    /// Counts the sender's transfers and probes on the link.
     pub tag: u64,
     /// Clear only if no other copy of the envelope can have reached the receiver before.
     pub redelivered: bool,
+    pub queue_tag: QueueTag,
+    /// How long the receiver may hold [`TransferAnswer::ACCEPTED`], so that it can accompany another frame.
+    pub ack_delay_ms: u16,
     pub envelope: Envelope,
 }
 
+impl Transfer {
+    /// Returns a transfer for the unnamed queue that asks for a prompt answer.
+    pub fn new(tag: u64, envelope: Envelope) -> Self {
+        Self { tag, redelivered: false, queue_tag: 0, ack_delay_ms: 0, envelope }
+    }
+
+    pub fn ack_delay(&self) -> Duration {
+        Duration::from_millis(self.ack_delay_ms.into())
+    }
+}
+
+/// Follows the path of a message without its content. The first hop that can tell answers it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    pub tag: u64,
+    pub queue_tag: QueueTag,
+    pub purpose: ProbePurpose,
+    /// The header that a copy of the message would have now.
+    pub header: EnvelopeHeader,
+}
+
+impl Probe {
+    /// What a probe takes of a window. It is at least the encoded size.
+    pub const SIZE_BYTES: usize = 256;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProbePurpose {
+    /// Finds the first unfinished message of a stream, which must not wait for a predecessor.
+    LocateFirst,
+    LocateLater,
+    /// After a refusal: asks whether the path would take an envelope of this size.
+    RequestCredit {
+        size_bytes: u32,
+    },
+}
+
+/// The answer to `tag_count` consecutive transfers or probes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransferAck {
-    pub tag: u64,
-    /// `Ok` once the receiver has stored the envelope durably, or has finished with it.
-    pub result: Result<(), Refusal>,
-    /// Envelopes for this recipient arrive faster than a connected hop or consumer takes them.
-    pub is_congested: bool,
+    pub first_tag: u64,
+    pub tag_count: u64,
+    pub answer: TransferAnswer,
+}
+
+impl TransferAck {
+    pub fn tags(&self) -> Range<u64> {
+        self.first_tag..self.first_tag.saturating_add(self.tag_count)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferAnswer {
+    /// The receiver or a later hop has stored the message durably, or has finished with it.
+    Accepted(Credit),
+    Refused(Refusal),
+    Located(Location),
+}
+
+impl TransferAnswer {
+    pub const ACCEPTED: Self = Self::Accepted(Credit::Available);
+}
+
+/// How much more of the message's stream the receiver takes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Credit {
+    /// As much as the link's window allows.
+    Available,
+    /// The same, but the stream arrives faster than a connected hop or consumer takes it.
+    Scarce,
+    /// From a node: only what is already in transit, until [`RelayFrame::GrantCredit`].
+    Exhausted,
+}
+
+/// Where a probe found its message, or where its path ends. It is not authenticated end to end, so
+/// it decides only whether the sender transmits again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Location {
+    /// No hop has a usable copy.
+    Missing,
+    /// The sender's hub has no link to the recipient's hub.
+    PeerUnreachable,
+    /// That link is open, and its answers are overdue.
+    PeerSilent,
+    /// The message waits for that link, or is crossing it.
+    PeerBusy,
+    /// The recipient's hub has not caught up since its start.
+    HubRecovering,
+    RecipientAbsent,
+    /// The recipient is attached, and the answers of its node are overdue.
+    RecipientSilent,
+    /// The message waits for the link to the recipient's node, or is crossing it.
+    RecipientBusy,
+    /// The message is in the mailbox, because its stream has no credit.
+    InboxFull,
+    /// The recipient's node has recorded the message.
+    Queued,
+    Claimed,
+    /// The recipient's node has the outcome, and sends its receipt again.
+    Finished,
 }
 
 /// Why a hop did not take an envelope. A refusal is not authenticated end to end, so it is never a
@@ -100,8 +224,7 @@ pub enum Refusal {
     SenderQuota,
     #[error("the envelopes queued from or for the peer hub are at their quota")]
     PeerQuota,
-    /// From a node. The hub keeps the envelope, and delivers no further messages to the agent until
-    /// [`RelayFrame::ResumeDelivery`] or the next attach. Receipts are still delivered.
+    /// From a node. The hub keeps the envelope, and the stream has no credit.
     #[error("the recipient's inbox is full")]
     InboxFull,
     /// From a node. The hub keeps the envelope and delivers it again after the agent's next attach.
@@ -110,4 +233,11 @@ pub enum Refusal {
     /// A hub that gets this answer keeps the envelope and tries again after a delay.
     #[error("the receiver's disk is full")]
     DiskFull,
+}
+
+impl Refusal {
+    /// Whether a hub that gets this answer keeps the envelope, instead of passing the answer back.
+    pub fn is_retried_by_hub(self) -> bool {
+        matches!(self, Self::InboxFull | Self::RecipientNotAttached | Self::DiskFull)
+    }
 }

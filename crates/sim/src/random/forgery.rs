@@ -86,11 +86,8 @@ impl Driver {
         };
         let sealed =
             Sealer::default().seal_batch(self.simulation.now(), &mut self.rng, vec![request]);
-        let transfers = (sealed.into_iter().flatten()).map(|envelope| Transfer {
-            tag: FORGED_TAG,
-            redelivered: false,
-            envelope,
-        });
+        let transfers =
+            (sealed.into_iter().flatten()).map(|envelope| Transfer::new(FORGED_TAG, envelope));
         self.simulation.world.record_observation(Observation::EnvelopeForged {
             node,
             id,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use zoweave_hub::relay::Quotas;
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
-use zoweave_protocol::wire::relay::{Refusal, RelayFrame, Transfer, TransferAck};
+use zoweave_protocol::wire::relay::{Credit, Refusal, RelayFrame, Transfer, TransferAnswer};
 use zoweave_protocol::{
     AgentId, Digest, Envelope, EnvelopeHeader, EnvelopeKind, Frame, HubId, MessageId, Timestamp,
     Tip,
@@ -80,14 +80,17 @@ impl Fixture {
     }
 
     fn send_envelope(&mut self, envelope: &Envelope, redelivered: bool) -> Result<(), Refusal> {
-        let transfer = Transfer { tag: 0, redelivered, envelope: envelope.clone() };
+        let transfer = Transfer { redelivered, ..Transfer::new(0, envelope.clone()) };
         self.simulation.send_frame(self.link, RelayFrame::Transfer(vec![transfer]));
-        self.wait_for_ack().result
+        match self.wait_for_answer() {
+            TransferAnswer::Refused(refusal) => Err(refusal),
+            _ => Ok(()),
+        }
     }
 
-    fn wait_for_ack(&mut self) -> TransferAck {
+    fn wait_for_answer(&mut self) -> TransferAnswer {
         self.simulation.wait_for_frame(self.link, |frame| match frame {
-            Frame::Relay(RelayFrame::Acknowledge(acks)) => Some(acks[0]),
+            Frame::Relay(RelayFrame::Acknowledge(acks)) => Some(acks[0].answer),
             _ => None,
         })
     }
@@ -133,7 +136,7 @@ fn invalid_envelopes_are_refused_and_not_stored() {
 #[test]
 fn stranger_that_sends_an_envelope_is_disconnected_with_an_error() {
     let mut fixture = Fixture::start(Quotas::default());
-    let transfer = Transfer { tag: 0, redelivered: false, envelope: fixture.build_envelope(1, 1) };
+    let transfer = Transfer::new(0, fixture.build_envelope(1, 1));
     let link = fixture.simulation.connect(1, None);
     fixture.simulation.send_frame(link, RelayFrame::Transfer(vec![transfer]));
     fixture.simulation.wait_for_frame(link, |frame| matches!(frame, Frame::Error(_)).then_some(()));
@@ -153,7 +156,7 @@ fn envelope_for_a_responsive_node_is_not_stored() {
 #[test]
 fn congestion_is_reported_for_a_slow_node_but_not_for_a_fast_or_absent_one() {
     for (is_attached, delay_ms, expected) in
-        [(true, 0, false), (true, 150, true), (false, 150, false)]
+        [(true, 0, Credit::Available), (true, 150, Credit::Scarce), (false, 150, Credit::Available)]
     {
         let start_fixture =
             if is_attached { Fixture::start } else { Fixture::start_with_offline_recipient };
@@ -161,14 +164,13 @@ fn congestion_is_reported_for_a_slow_node_but_not_for_a_fast_or_absent_one() {
         let build_transfer = |number: u16| {
             let envelope =
                 Envelope { sealed: vec![0; 32 << 10].into(), ..fixture.build_envelope(1, number) };
-            Transfer { tag: number.into(), redelivered: false, envelope }
+            Transfer::new(number.into(), envelope)
         };
         let frame = RelayFrame::Transfer((0..100).map(build_transfer).collect());
         let delay = Duration::from_millis(delay_ms);
         fixture.simulation.timing_mut().bulk_delay = delay..=delay;
         fixture.simulation.send_frame(fixture.link, frame);
-        let first_ack = fixture.wait_for_ack();
-        assert_eq!((first_ack.result, first_ack.is_congested), (Ok(()), expected));
+        assert_eq!(fixture.wait_for_answer(), TransferAnswer::Accepted(expected));
     }
 }
 

@@ -79,11 +79,7 @@ pub(super) async fn send_to_hub(
                 recipient,
                 tip,
             });
-            link.send(RelayFrame::Transfer(vec![Transfer {
-                tag: message.0,
-                redelivered: false,
-                envelope,
-            }]));
+            link.send(RelayFrame::Transfer(vec![Transfer::new(message.0, envelope)]));
             links.insert(home, link);
         }
     }

@@ -14,11 +14,16 @@ use crate::api::extract::{
 use crate::api::response::{Json, JsonResult, build_batch_response, take_only_item};
 use crate::command::OutboxCommand;
 
+/// How long a cancellation waits for the hub's confirmation.
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(send_message))
         .routes(routes!(send_messages))
-        .routes(routes!(get_message))
+        .routes(routes!(get_message, cancel_message))
+        .routes(routes!(list_messages))
+        .routes(routes!(list_streams))
         .routes(routes!(wait_for_outcome))
         .routes(routes!(wait_for_outcomes))
 }
@@ -80,6 +85,45 @@ async fn get_message(
 ) -> JsonResult<MessageInfo> {
     caller.require_agent(&agent)?;
     caller.forward_command(OutboxCommand::Get(MessageKey { agent, id })).await
+}
+
+/// Cancels a pending message, and returns its outcome. A final outcome does not change.
+#[utoipa::path(delete, path = "/v1/agents/{name}/messages/{id}",
+    params(("name" = Name, Path), ("id" = MessageId, Path)),
+    responses((status = OK, body = Outcome)))]
+async fn cancel_message(
+    caller: Caller,
+    Path((agent, id)): Path<(Name, MessageId)>,
+) -> JsonResult<Outcome> {
+    caller.require_agent(&agent)?;
+    let key = MessageKey { agent, id };
+    let _: Vec<Outcome> = caller.run_command(OutboxCommand::Cancel(key.clone())).await?;
+    let outcome = run_wait(&caller, key, CANCELLATION_TIMEOUT).await?;
+    if !outcome.is_final() {
+        let message = format!("the hub has not yet confirmed the cancellation of message {id}");
+        return Err(ApiError::new(ErrorCode::Unavailable, message).into());
+    }
+    Ok(Json(outcome))
+}
+
+/// Lists the pending messages, by agent and id.
+#[utoipa::path(get, path = "/v1/outbox/messages", params(ListQuery),
+    responses((status = OK, body = Page<MessageInfo>)))]
+async fn list_messages(
+    caller: Caller,
+    Query(query): Query<ListQuery>,
+) -> JsonResult<Page<MessageInfo>> {
+    caller.forward_command(OutboxCommand::ListMessages(caller.restrict_query(query)?)).await
+}
+
+/// Lists the `limit` streams whose pending messages have waited longest, and why each waits.
+#[utoipa::path(get, path = "/v1/outbox/streams", params(ListQuery),
+    responses((status = OK, body = Page<StreamInfo>)))]
+async fn list_streams(
+    caller: Caller,
+    Query(query): Query<ListQuery>,
+) -> JsonResult<Page<StreamInfo>> {
+    caller.forward_command(OutboxCommand::ListStreams(caller.restrict_query(query)?)).await
 }
 
 /// Waits for a message's outcome. An unknown message is `failed: sender_restored`.

@@ -3,7 +3,7 @@
 use std::hash::Hash;
 
 use zoweave_protocol::collections::{Entry, HashMap};
-use zoweave_protocol::{AgentId, HubId};
+use zoweave_protocol::{AgentId, HubId, Name};
 
 use super::tables::{AcceptedCopy, InboxKey};
 use crate::messaging::usage::Usage;
@@ -12,6 +12,7 @@ use crate::messaging::usage::Usage;
 pub(super) struct Accounts {
     pub total: Usage,
     pub recipients: UsageMap<AgentId>,
+    queues: UsageMap<(AgentId, Option<Name>)>,
     pub senders: UsageMap<AgentId>,
     /// A hub and its nodes can invent any number of senders.
     pub sender_hubs: UsageMap<HubId>,
@@ -21,9 +22,14 @@ pub(super) struct Accounts {
 pub(super) struct UsageMap<K>(HashMap<K, Usage>);
 
 impl Accounts {
+    pub fn get_queue_usage(&self, agent: AgentId, queue: &Option<Name>) -> Usage {
+        self.queues.get_usage((agent, queue.clone()))
+    }
+
     pub fn charge_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
         self.total.add_message(copy.size_bytes);
         self.recipients.add_message(key.agent, copy.size_bytes);
+        self.queues.add_message((key.agent, copy.queue.clone()), copy.size_bytes);
         self.senders.add_message(key.sender, copy.size_bytes);
         self.sender_hubs.add_message(copy.sender_hub, copy.size_bytes);
     }
@@ -31,12 +37,13 @@ impl Accounts {
     pub fn release_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
         self.total.remove_message(copy.size_bytes);
         self.recipients.remove_message(key.agent, copy.size_bytes);
+        self.queues.remove_message((key.agent, copy.queue.clone()), copy.size_bytes);
         self.senders.remove_message(key.sender, copy.size_bytes);
         self.sender_hubs.remove_message(copy.sender_hub, copy.size_bytes);
     }
 }
 
-impl<K: Copy + Eq + Hash> UsageMap<K> {
+impl<K: Clone + Eq + Hash> UsageMap<K> {
     pub fn get_usage(&self, key: K) -> Usage {
         self.0.get(&key).copied().unwrap_or_default()
     }
@@ -46,7 +53,7 @@ impl<K: Copy + Eq + Hash> UsageMap<K> {
     }
 
     pub fn keys(&self) -> impl Iterator<Item = K> {
-        self.0.keys().copied()
+        self.0.keys().cloned()
     }
 
     fn add_message(&mut self, key: K, size_bytes: u32) {

@@ -9,16 +9,18 @@ mod arrival;
 mod backpressure;
 mod claims;
 mod consumers;
+mod credit;
 mod dead_letters;
 mod order;
 mod poll;
+mod probes;
 mod settle;
 mod tables;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, TaskPart};
 use zoweave_protocol::{
     AgentId, Failure, FailureReason, Instant, MessageId, Name, StateVersion, Timestamp,
@@ -28,6 +30,7 @@ use zoweave_runtime::{RequestId, Store};
 use self::accounts::Accounts;
 pub use self::claims::read_claims;
 use self::consumers::Consumers;
+use self::credit::WithheldCredit;
 use self::settle::Settlements;
 use self::tables::{
     BODIES, DEAD_LETTER_EXPIRY, EXPIRY, FINISHED, FinishedMessage, InboxKey, InboxMessage,
@@ -49,8 +52,7 @@ pub(super) struct Inbox {
     ready: BTreeMap<(AgentId, Option<Name>, u64), (AgentId, MessageId)>,
     /// Each unknown predecessor's key, with a message that waits for it.
     unknown_predecessors: BTreeSet<(InboxKey, MessageId)>,
-    /// The agents whose hub holds their messages back until the inbox has capacity.
-    paused_agents: HashSet<AgentId>,
+    withheld_credit: WithheldCredit,
     /// The agents with claims from the store, and the version that must be confirmed before those
     /// are offered. A release does not advance the version, so the presented one can also belong to
     /// a backup without the claims.
@@ -72,7 +74,7 @@ impl Inbox {
             accounts: Accounts::default(),
             ready: BTreeMap::new(),
             unknown_predecessors: BTreeSet::new(),
-            paused_agents: HashSet::default(),
+            withheld_credit: WithheldCredit::default(),
             loaded_claim_versions: HashMap::default(),
             consumers: Consumers::default(),
             settlements: Settlements::default(),
@@ -123,7 +125,6 @@ impl Inbox {
     }
 
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
-        self.paused_agents.swap_remove(&agent);
         if let Some(version @ None) = self.loaded_claim_versions.get_mut(&agent) {
             *version = Some(services.identity.request_confirmation(services.context, agent));
         }
@@ -158,13 +159,14 @@ impl Inbox {
         self.prune_dead_letters(services);
         self.settlements.answer_timed_out(services.context);
         self.serve_consumers(services);
-        self.resume_paused_agents(services);
+        self.grant_credit(services);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.consumers.next_timeout(),
             self.settlements.next_timeout(),
+            self.next_space_check(),
             self.expiry.next_timeout(),
             self.dead_letter_expiry.next_timeout(),
         ];

@@ -1,14 +1,17 @@
 //! Handles the answers to a transmitted message: the recipient's receipt, and a hub's
-//! acknowledgement or refusal.
+//! answer to a transfer or a probe.
 
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION};
-use zoweave_protocol::wire::relay::{Refusal, TransferAck};
+use zoweave_protocol::wire::relay::{Credit, Location, ProbePurpose, Refusal, TransferAnswer};
 use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason};
 
 use super::Outbox;
-use super::stream::Diagnosis;
+use super::credit::StreamCredit;
+use super::inspection::Diagnosis;
+use super::stream::StreamKey;
 use super::tables::{OutboxKey, PENDING, PendingMessage};
 use crate::messaging::services::Services;
+use crate::messaging::transport::SentProbe;
 
 impl Outbox {
     pub fn handle_receipt(
@@ -21,7 +24,6 @@ impl Outbox {
         let (agent, id) = key;
         let stream_key = message.build_stream_key(agent);
         let Some(stream) = self.streams.get_mut(&stream_key) else { return };
-        let was_probe = stream.remove_probe(id);
         match disposition {
             // It answers a copy from before this node's restore. The retried copy lives longer.
             Disposition::Finished(Err(Failure { reason: FailureReason::Expired, .. }))
@@ -30,15 +32,10 @@ impl Outbox {
                 if let Err(failure) = &mut result {
                     failure.may_have_been_processed |= message.is_expiry_lowered;
                 }
-                stream.record_progress(services.now().monotonic, was_probe);
+                stream.record_progress(services.now().monotonic, &mut self.receipt_time);
                 self.finish_message(services, key, &message, result);
             }
-            Disposition::Queued => {
-                if !matches!(stream.diagnosis, Some(Diagnosis::Claimed(other)) if other != id) {
-                    stream.diagnosis = Some(Diagnosis::QueuedAtRecipient);
-                }
-            }
-            Disposition::Claimed => stream.diagnosis = Some(Diagnosis::Claimed(id)),
+            Disposition::Queued | Disposition::Claimed => {}
             // In both remaining cases, a copy that is still to be transmitted serves as the resend.
             _ if !stream.has_passed(&message) => {}
             Disposition::UnknownPredecessor(predecessor) => {
@@ -53,7 +50,7 @@ impl Outbox {
                 let tip = services.identity.get_agent(agent).map(|agent| agent.tip());
                 // The attach after a rotation has already replaced the copies of earlier tips.
                 if tip.is_some_and(|tip| tip.sequence_number == sender_sequence_number) {
-                    stream.diagnosis = Some(Diagnosis::Rejected(rejection));
+                    stream.set_diagnosis(services.now().monotonic, Diagnosis::Rejected(rejection));
                     stream.resend_message(id);
                     self.delay_stream(services, stream_key);
                 }
@@ -68,33 +65,84 @@ impl Outbox {
         if let Some(stream) = self.streams.get_mut(&stream_key)
             && stream.has_passed(&message)
         {
-            stream.diagnosis = Some(Diagnosis::ReceiptRejected);
+            stream.set_diagnosis(services.now().monotonic, Diagnosis::ReceiptRejected);
             stream.resend_message(id);
             self.delay_stream(services, stream_key);
         }
     }
 
-    /// Handles the home hub's answer to a copy of the message `key`.
-    pub fn handle_answer(&mut self, services: &Services, key: EnvelopeKey, answer: TransferAck) {
-        if let Err(refusal) = answer.result {
-            return self.handle_refusal(services, key, refusal);
+    /// Handles the hub's answer to a copy of the message `key`.
+    pub fn handle_answer(&mut self, services: &Services, key: EnvelopeKey, answer: TransferAnswer) {
+        match answer {
+            TransferAnswer::Accepted(credit) => {
+                let (now, recipient) = (services.now().monotonic, key.recipient);
+                let count_pending = || self.streams.count_messages_to_recipient(recipient);
+                self.congestion.handle_answer(
+                    now,
+                    recipient,
+                    credit != Credit::Available,
+                    count_pending,
+                );
+            }
+            TransferAnswer::Refused(refusal) => self.handle_refusal(services, key, refusal),
+            TransferAnswer::Located(_) => {}
         }
-        let (now, recipient) = (services.now().monotonic, key.recipient);
-        let count_pending = || self.streams.count_messages_to_recipient(recipient);
-        self.congestion.handle_answer(now, recipient, answer.is_congested, count_pending);
+    }
+
+    pub fn handle_probe_answer(
+        &mut self,
+        services: &Services,
+        probe: SentProbe,
+        answer: TransferAnswer,
+    ) {
+        let SentProbe { key, queue, purpose } = probe;
+        let stream_key = StreamKey { agent: key.sender, recipient: key.recipient, queue };
+        let Some(stream) = self.streams.get_mut(&stream_key) else { return };
+        match (purpose, answer) {
+            (ProbePurpose::RequestCredit { .. }, TransferAnswer::Refused(refusal)) => {
+                return self.revoke_credit(services, stream_key, refusal);
+            }
+            (ProbePurpose::RequestCredit { .. }, _) => stream.credit.apply_grant(),
+            (_, TransferAnswer::Refused(refusal)) => {
+                return self.handle_refusal(services, key, refusal);
+            }
+            (_, TransferAnswer::Located(location)) => {
+                let message = services.store().get(&PENDING, &(key.sender, key.message_id));
+                if !message.is_some_and(|message| stream.has_passed(&message)) {
+                    return;
+                }
+                if purpose == ProbePurpose::LocateFirst {
+                    stream.set_diagnosis(services.now().monotonic, Diagnosis::Located(location));
+                }
+                stream.is_loss_suspected |=
+                    matches!(location, Location::Missing | Location::Finished);
+                if location == Location::Missing {
+                    stream.resend_message(key.message_id);
+                }
+            }
+            (_, TransferAnswer::Accepted(_)) => {}
+        }
+        self.streams.schedule(&stream_key);
     }
 
     pub fn handle_refusal(&mut self, services: &Services, key: EnvelopeKey, refusal: Refusal) {
-        if let Refusal::InvalidExpiry { hub_time } = refusal {
-            self.record_hub_time(services.now(), hub_time);
-        }
         let (agent, id) = (key.sender, key.message_id);
         let Some(message) = services.store().get(&PENDING, &(agent, id)) else { return };
         let stream_key = message.build_stream_key(agent);
         if let Some(stream) = self.streams.get_mut(&stream_key) {
-            stream.diagnosis = Some(Diagnosis::Refused(refusal));
             stream.rewind_to(id, &message);
-            self.delay_stream(services, stream_key);
+        }
+        self.revoke_credit(services, stream_key, refusal);
+    }
+
+    fn revoke_credit(&mut self, services: &Services, key: StreamKey, refusal: Refusal) {
+        if let Refusal::InvalidExpiry { hub_time } = refusal {
+            self.record_hub_time(services.now(), hub_time);
+        }
+        if let Some(stream) = self.streams.get_mut(&key) {
+            stream.set_diagnosis(services.now().monotonic, Diagnosis::Refused(refusal));
+            stream.credit = StreamCredit::REVOKED;
+            self.delay_stream(services, key);
         }
     }
 }

@@ -5,10 +5,13 @@
 
 mod accounts;
 mod answers;
+mod cancellation;
 mod clock_correction;
 mod congestion;
+mod credit;
 mod expiration;
 mod failures;
+mod inspection;
 pub(crate) mod migrations;
 mod outcomes;
 mod resend;
@@ -19,12 +22,11 @@ mod transmit;
 
 use std::collections::VecDeque;
 
-use zoweave_client::types::{EventData, Outcome};
+use zoweave_client::types::{EventData, MessageKey, Outcome};
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::lane::{Lane, PerLane};
+use zoweave_protocol::wire::lane::PerLane;
 use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageId};
-use zoweave_runtime::scheduling::Waiters;
-use zoweave_runtime::token_bucket::TokenBucket;
+use zoweave_runtime::scheduling::{RoundTripEstimator, Waiters};
 use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::accounts::{build_outcome_account, build_stream_account};
@@ -38,6 +40,7 @@ pub(super) use self::submit::{Submission, create_message_id};
 pub(super) use self::tables::OutboxKey;
 use self::tables::{
     BODIES, EXPIRY, EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, PENDING, PendingMessage,
+    QUEUE_TAG_SECRET,
 };
 use super::expiry::ExpiryIndex;
 use super::paged_scan::PagedScan;
@@ -65,14 +68,14 @@ pub(super) struct Outbox {
     refusing_streams: HashMap<StreamKey, String>,
     failure_scans: VecDeque<FailureScan>,
     unconfirmed_failures: HashMap<AgentId, VecDeque<UnconfirmedFailure>>,
-    /// When each stream that awaits receipts checks its progress.
-    resend_timers: Timers<StreamKey>,
-    /// When each delayed stream transmits again.
-    delay_timers: Timers<StreamKey>,
-    /// Limits the rate at which those timers fire.
-    resend_bucket: TokenBucket,
-    /// Until then, the backlog of an outage explains a late receipt.
-    backlog_until: Instant,
+    cancel_requests: Vec<(RequestId, MessageKey)>,
+    /// The canceled messages whose failure awaits a confirmation.
+    canceled_messages: HashSet<OutboxKey>,
+    /// When a delayed stream transmits again, or any other checks its progress.
+    stream_timers: Timers<StreamKey>,
+    /// How long the node's streams wait for their next receipt.
+    receipt_time: RoundTripEstimator,
+    queue_tag_secret: Option<[u8; 32]>,
     /// The hubs whose restart was reported in this step.
     restarted_hubs: HashSet<HubId>,
     /// Since when every flush has left a stream waiting for the lane's window.
@@ -94,6 +97,7 @@ impl Outbox {
                 let (first, last) = position_ranges.entry(key).or_insert((u64::MAX, 0));
                 if message.position < *first {
                     (*first, stream.head) = (message.position, Some(id));
+                    stream.head_created_at = message.created_at;
                     stream.rewind();
                 }
                 if message.position > *last {
@@ -120,10 +124,11 @@ impl Outbox {
             refusing_streams: HashMap::default(),
             failure_scans: VecDeque::new(),
             unconfirmed_failures: HashMap::default(),
-            resend_timers: Timers::new(),
-            delay_timers: Timers::new(),
-            backlog_until: Instant::default(),
-            resend_bucket: TokenBucket::default(),
+            cancel_requests: Vec::new(),
+            canceled_messages: HashSet::default(),
+            stream_timers: Timers::new(),
+            receipt_time: RoundTripEstimator::default(),
+            queue_tag_secret: store.get(&QUEUE_TAG_SECRET, &()),
             restarted_hubs: HashSet::default(),
             saturated_since: PerLane::default(),
         };
@@ -141,6 +146,13 @@ impl Outbox {
         let reply = match command {
             OutboxCommand::Send(items) => self.send_messages(services, items).into(),
             OutboxCommand::Get(key) => self.describe_message(services, transmitter, key).into(),
+            OutboxCommand::ListMessages(query) => {
+                self.list_messages(services, transmitter, &query).into()
+            }
+            OutboxCommand::ListStreams(query) => {
+                self.list_streams(services, transmitter, &query).into()
+            }
+            OutboxCommand::Cancel(key) => return self.cancel_requests.push((request, key)),
             OutboxCommand::WaitForOutcomes(query) => {
                 return self.wait_for_outcomes(services, request, query);
             }
@@ -153,13 +165,13 @@ impl Outbox {
     }
 
     pub fn flush(&mut self, services: &mut Services, transmitter: &mut Transmitter) {
-        let now = services.now();
         self.refusing_streams.clear();
         self.correct_stored_times(services);
         self.continue_failure_scans(services);
         self.expire_messages(services);
         self.answer_due_waiters(services);
-        self.start_due_resends(now.monotonic, transmitter);
+        self.cancel_requested_messages(services, transmitter);
+        self.start_due_resends(services);
         self.transmit_scheduled(services, transmitter);
     }
 
@@ -167,18 +179,9 @@ impl Outbox {
         self.usage
     }
 
-    pub fn can_transmit(&self, transmitter: &Transmitter) -> bool {
-        (Lane::TRANSFER_LANES.into_iter())
-            .any(|lane| self.streams.count_scheduled(lane) > 0 && transmitter.has_capacity(lane))
-    }
-
     pub fn next_timeout(&self) -> Option<Instant> {
-        let timeouts = [
-            self.expiry.next_timeout(),
-            self.waiters.next_deadline(),
-            self.delay_timers.next(),
-            self.next_resend_time(),
-        ];
+        let timeouts =
+            [self.expiry.next_timeout(), self.waiters.next_deadline(), self.stream_timers.next()];
         timeouts.into_iter().flatten().min()
     }
 
@@ -195,9 +198,9 @@ impl Outbox {
         stream.remove(services.store_mut(), key, message);
         if stream.head.is_none() {
             self.streams.remove(&stream_key);
-            self.resend_timers.cancel(&stream_key);
-            self.delay_timers.cancel(&stream_key);
+            self.stream_timers.cancel(&stream_key);
         }
+        self.canceled_messages.swap_remove(&key);
         self.usage.remove_message(message.size_bytes);
         let now = services.now();
         self.congestion.finish_message(now.monotonic, message.recipient, message.size_bytes);

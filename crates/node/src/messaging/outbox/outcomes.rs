@@ -3,21 +3,16 @@
 
 use std::time::Duration;
 
-use zoweave_client::types::{
-    ApiError, ErrorCode, MessageInfo, MessageKey, Outcome, OutcomesRequest, WaitCondition,
-};
+use zoweave_client::types::{MessageKey, Outcome, OutcomesRequest, WaitCondition};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{Instant, Timestamp};
 use zoweave_runtime::RequestId;
 
 use super::Outbox;
 use super::expiration::{EXPIRED, EXPIRY_GRACE_PERIOD, MessageRecord};
-use super::stream::Diagnosis;
-use super::tables::{OutboxKey, PendingMessage};
+use super::tables::OutboxKey;
 use crate::Context;
 use crate::messaging::services::Services;
-use crate::messaging::transport::Transmitter;
-use crate::pins::Resolution;
 
 pub(super) struct OutcomeWaiter {
     outcomes: Vec<Outcome>,
@@ -118,79 +113,5 @@ impl Outbox {
         // The minimum limits how often a large request is searched.
         let check_at = waiter.timeout_at.min(now + delay.max(EXPIRY_GRACE_PERIOD));
         self.waiters.insert(request, waiter.awaited.keys().copied().collect(), check_at, waiter);
-    }
-
-    pub(super) fn describe_message(
-        &mut self,
-        services: &mut Services,
-        transmitter: &Transmitter,
-        MessageKey { agent: name, id }: MessageKey,
-    ) -> Result<MessageInfo, ApiError> {
-        let key = (services.find_agent(&name)?, id);
-        match self.resolve_message(services, key) {
-            Some(MessageRecord::Pending(message)) => Ok(MessageInfo {
-                outcome: Outcome::pending(name, id),
-                recipient: message.recipient,
-                expires_at: message.expires_at,
-                task: message.compute_task_key(key).map(|(_, task)| task),
-                waiting_for: self.describe_wait(services, transmitter, key, &message),
-            }),
-            Some(MessageRecord::Finished(message)) => Ok(MessageInfo {
-                outcome: Outcome::from_result(name, id, message.result),
-                recipient: message.recipient,
-                expires_at: message.expires_at,
-                task: message.task,
-                waiting_for: None,
-            }),
-            None => {
-                let message = format!("agent {name} has no record of message {id}");
-                Err(ApiError::new(ErrorCode::NotFound, message))
-            }
-        }
-    }
-
-    /// Completes the phrase "waiting for".
-    fn describe_wait(
-        &self,
-        services: &mut Services,
-        transmitter: &Transmitter,
-        (agent, id): OutboxKey,
-        message: &PendingMessage,
-    ) -> Option<String> {
-        let stream = self.streams.get(&message.build_stream_key(agent))?;
-        if !services.is_attached(agent) {
-            let state = services.get_agent_state(agent)?;
-            let cause = services.identity.get_agent(agent)?.explain_wait(services.links);
-            let cause = cause.unwrap_or_else(|| format!("its state is {state}"));
-            return Some(format!("the sender to attach to its home hub; {cause}"));
-        }
-        if !services.pins.is_synchronized() {
-            return Some("the node to update its pins from its home hub".into());
-        }
-        let is_transmitted = stream.has_passed(message);
-        if !is_transmitted
-            && let Resolution::Pending =
-                services.pins.resolve_peer(services.context, message.recipient, stream.hub)
-        {
-            return Some("the recipient's key log and notice from the recipient's hub".into());
-        }
-        let is_unanswered =
-            stream.first_transfer.is_some_and(|transfer| transmitter.is_unanswered(transfer));
-        Some(match stream.diagnosis {
-            Some(Diagnosis::Refused(refusal)) => format!("a resend, because {refusal}"),
-            Some(Diagnosis::Rejected(rejection)) => format!("a resend, because {rejection}"),
-            Some(Diagnosis::ReceiptRejected) => {
-                "a new receipt, because the last one failed a key or notice check".into()
-            }
-            _ if !is_transmitted => "its turn on the link to the home hub".into(),
-            Some(Diagnosis::Claimed(claimed)) if claimed == id => {
-                "the acknowledgement of the recipient's consumer, which has claimed it".into()
-            }
-            Some(Diagnosis::Claimed(_) | Diagnosis::QueuedAtRecipient) => {
-                "a consumer at the recipient's node, which has queued this sender's messages".into()
-            }
-            None if is_unanswered => "the home hub to acknowledge it".into(),
-            None => "the recipient's node, which has not answered; the hubs have it queued".into(),
-        })
     }
 }

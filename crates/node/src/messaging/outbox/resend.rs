@@ -1,38 +1,28 @@
 //! Decides when a stream transmits again.
 //!
-//! An event that can lose a whole queue rewinds the affected streams at once. A rejection of one
-//! copy resends after a delay that doubles, since the new copy may be rejected too.
-//! Silence only sends probes, at a limited rate for the whole node: its usual cause is an absent or
-//! overloaded recipient, and a full resend would add to the load that caused it.
+//! An event that can lose a whole queue rewinds the affected streams at once. A refusal or a
+//! rejection delays its stream for a time that doubles. A timeout only sends probes: its usual cause
+//! is an absent or overloaded recipient, and a payload would add to the load that caused it.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use zoweave_protocol::wire::relay::MIN_RESEND_TIMEOUT;
-use zoweave_protocol::{AgentId, HubId, Instant, MessageId};
-use zoweave_runtime::token_bucket::Rate;
+use zoweave_protocol::wire::relay::MIN_PROBE_TIMEOUT;
+use zoweave_protocol::{AgentId, HubId, Instant};
+use zoweave_runtime::scheduling::{Cost, Job, RoundTripEstimator};
 
 use super::Outbox;
 use super::stream::{Stream, StreamKey};
 use crate::messaging::services::Services;
-use crate::messaging::transport::Transmitter;
 
+const STREAM_TIMERS: Job = Job("outbox stream timers");
+
+/// A receipt also waits for its handler, so the measured time can be far above that of a loss.
+const MAX_FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A recipient that is absent for a day costs each of its streams a few hundred probes.
-const MAX_RESEND_TIMEOUT: Duration = Duration::from_mins(5);
-/// A stream that could not transmit for this long has met an outage.
-const MIN_OUTAGE: Duration = Duration::from_secs(1);
-/// For this long after an outage, streams start with a resend timeout of the same length.
-const BACKLOG_PERIOD: Duration = MIN_RESEND_TIMEOUT.saturating_mul(1 << BACKLOG_TIMEOUT_COUNT);
-const BACKLOG_TIMEOUT_COUNT: u32 = 2;
-/// Lets the rejections of one batch arrive before the resend.
-const MIN_RESEND_DELAY: Duration = Duration::from_millis(5);
-const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
-
-/// Timeouts resend at most 500 messages a second, a few percent of what a node can send.
-const TIMER_RESEND_RATE: Rate = Rate { tokens_per_second: 500, burst_tokens: 500 };
-/// This many payload bytes count as one more message towards that rate.
-const TIMER_RESEND_BYTES: u64 = 16 << 10;
-/// One large resend delays those of other streams by at most 5 s.
-const MAX_TIMER_RESEND_COST: u64 = 5 * TIMER_RESEND_RATE.tokens_per_second;
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_mins(5);
+/// The first delay lets the rejections of one batch arrive before the resend.
+const RESEND_DELAYS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_secs(5);
 
 impl Outbox {
     /// After an attach: the home hub may have restarted, a report of another hub's restart may
@@ -75,66 +65,45 @@ impl Outbox {
         }
     }
 
-    /// Starts the timer at a stream's first transmission. After an outage the path has a backlog, to
-    /// which early probes would add.
-    pub(super) fn start_resend_timer(&mut self, now: Instant, key: StreamKey) {
-        let Some(stream) = self.streams.get_mut(&key) else { return };
-        if stream.waiting_since.take().is_some_and(|since| since + MIN_OUTAGE <= now) {
-            self.backlog_until = now + BACKLOG_PERIOD;
-        }
-        if now < self.backlog_until {
-            stream.timeout_count = stream.timeout_count.max(BACKLOG_TIMEOUT_COUNT);
-        }
-        self.resend_timers.set(key, now + stream.compute_resend_timeout());
-    }
-
-    pub(super) fn start_due_resends(&mut self, now: Instant, transmitter: &Transmitter) {
+    pub(super) fn start_due_resends(&mut self, services: &mut Services) {
         if !self.restarted_hubs.is_empty() {
             let hubs = std::mem::take(&mut self.restarted_hubs);
-            self.backlog_until = now + BACKLOG_PERIOD;
             let is_affected = |stream: &Stream| stream.hub.is_some_and(|hub| hubs.contains(&hub));
             self.rewind_streams(self.streams.list_matching(is_affected));
         }
-        while let Some(key) = self.delay_timers.pop_due(now) {
-            if let Some(stream) = self.streams.get_mut(&key) {
-                stream.is_delayed = false;
-                self.streams.schedule(&key);
-            }
-        }
-        while self.resend_bucket.compute_debt_end(TIMER_RESEND_RATE) <= now
-            && let Some(key) = self.resend_timers.pop_due(now)
+        let now = services.now().monotonic;
+        while self.stream_timers.next().is_some_and(|deadline| deadline <= now)
+            && services.context.io.budget.try_charge(STREAM_TIMERS, Cost::of_rows(1))
+            && let Some(key) = self.stream_timers.pop_due(now)
         {
-            self.handle_resend_timer(now, transmitter, key);
+            self.handle_stream_timer(now, key);
         }
     }
 
-    pub(super) fn next_resend_time(&self) -> Option<Instant> {
-        Some(self.resend_timers.next()?.max(self.resend_bucket.compute_debt_end(TIMER_RESEND_RATE)))
-    }
-
-    fn handle_resend_timer(&mut self, now: Instant, transmitter: &Transmitter, key: StreamKey) {
+    /// Ends the stream's delay, or checks its progress.
+    fn handle_stream_timer(&mut self, now: Instant, key: StreamKey) {
         let Some(stream) = self.streams.get_mut(&key) else { return };
+        let was_delayed = std::mem::take(&mut stream.is_delayed);
         // After a rewind, the next transmission starts the timer again.
-        let Some(progressed_at) = stream.progressed_at else { return };
-        let deadline = progressed_at + stream.compute_resend_timeout();
-        if now < deadline {
-            return self.resend_timers.set(key, deadline);
+        if stream.compute_probe_time(&self.receipt_time).is_some_and(|time| time <= now) {
+            stream.start_probes();
+            stream.timeouts.record_failure(MIN_PROBE_TIMEOUT..=MAX_PROBE_TIMEOUT);
+            stream.awaited_since = Some(now);
         }
-        let is_in_transit =
-            stream.first_transfer.is_some_and(|transfer| transmitter.is_unanswered(transfer));
-        if !is_in_transit {
-            self.resend_bucket.take_tokens(TIMER_RESEND_RATE, now, stream.resend_after_timeout());
+        if let Some(time) = stream.compute_probe_time(&self.receipt_time) {
+            self.stream_timers.set(key.clone(), time);
         }
-        self.resend_timers.set(key.clone(), now + stream.compute_resend_timeout());
-        self.streams.schedule(&key);
+        if was_delayed || stream.has_due_probe() {
+            self.streams.schedule(&key);
+        }
     }
 
     fn rewind_streams(&mut self, keys: Vec<StreamKey>) {
         for key in keys {
             if let Some(stream) = self.streams.get_mut(&key) {
                 stream.rewind();
-                (stream.timeout_count, stream.delay_count, stream.is_delayed) = (0, 0, false);
-                self.delay_timers.cancel(&key);
+                (stream.timeouts, stream.delays, stream.is_delayed) = Default::default();
+                (stream.credit, stream.diagnosis) = Default::default();
                 self.streams.schedule(&key);
             }
         }
@@ -144,47 +113,29 @@ impl Outbox {
         if let Some(stream) = self.streams.get_mut(&key)
             && !std::mem::replace(&mut stream.is_delayed, true)
         {
-            let delay = compute_backoff(MIN_RESEND_DELAY, MAX_RESEND_DELAY, stream.delay_count);
-            stream.delay_count += 1;
-            self.delay_timers.set(key, services.now().monotonic + delay);
+            let delay = stream.delays.record_failure(RESEND_DELAYS);
+            self.stream_timers.set(key, services.now().monotonic + delay);
         }
     }
 }
 
 impl Stream {
-    pub(super) fn compute_resend_timeout(&self) -> Duration {
-        compute_backoff(MIN_RESEND_TIMEOUT, MAX_RESEND_TIMEOUT, self.timeout_count)
+    /// Returns when a receipt is overdue, if one is awaited.
+    pub(super) fn compute_probe_time(&self, receipt_time: &RoundTripEstimator) -> Option<Instant> {
+        let timeout =
+            receipt_time.compute_timeout().clamp(MIN_PROBE_TIMEOUT, MAX_FIRST_PROBE_TIMEOUT);
+        Some(self.awaited_since? + self.timeouts.compute_delay(timeout..=MAX_PROBE_TIMEOUT))
     }
 
-    pub(super) fn remove_probe(&mut self, id: MessageId) -> bool {
-        self.probes.extract_if(.., |probe| *probe == id).count() > 0
+    /// Handles the receipt of an outcome.
+    pub(super) fn record_progress(&mut self, now: Instant, receipt_time: &mut RoundTripEstimator) {
+        if let Some(awaited_since) = &mut self.awaited_since {
+            let earlier_wait = MIN_PROBE_TIMEOUT * self.timeouts.failure_count();
+            let sample = earlier_wait + now.duration_since(std::mem::replace(awaited_since, now));
+            if !self.is_loss_suspected {
+                receipt_time.add_sample(sample.min(MAX_FIRST_PROBE_TIMEOUT));
+            }
+        }
+        (self.timeouts, self.delays, self.diagnosis) = Default::default();
     }
-
-    pub(super) fn record_progress(&mut self, now: Instant, was_probe: bool) {
-        self.progressed_at = self.progressed_at.map(|_| now);
-        (self.timeout_count, self.delay_count, self.diagnosis) = (0, 0, None);
-        self.is_loss_suspected = was_probe;
-    }
-
-    /// Resends the head, whose loss blocks all others, and the tail, which makes the recipient
-    /// report a gap before it. Returns the cost in tokens of [`TIMER_RESEND_RATE`].
-    fn resend_after_timeout(&mut self) -> u64 {
-        self.timeout_count += 1;
-        let message_count = if self.is_loss_suspected {
-            self.rewind();
-            self.usage.message_count
-        } else {
-            let tail = self.tail.filter(|_| !self.has_work() && self.tail != self.head);
-            let head = self.head.filter(|_| self.has_passed_head());
-            head.into_iter().chain(tail).for_each(|id| self.resend_message(id));
-            self.probes = head.into_iter().chain(tail).collect();
-            self.probes.len() as u64
-        };
-        let mean_size_bytes = self.usage.byte_count / self.usage.message_count.max(1);
-        (message_count * (1 + mean_size_bytes / TIMER_RESEND_BYTES)).min(MAX_TIMER_RESEND_COST)
-    }
-}
-
-fn compute_backoff(minimum: Duration, maximum: Duration, attempt_count: u32) -> Duration {
-    minimum.saturating_mul(2u32.saturating_pow(attempt_count)).min(maximum)
 }

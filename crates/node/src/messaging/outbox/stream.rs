@@ -5,16 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use zoweave_protocol::content::Rejection;
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::lane::{Lane, PerLane};
-use zoweave_protocol::wire::relay::Refusal;
 use zoweave_protocol::{AgentId, HubId, Instant, MessageId, Name, Timestamp};
 use zoweave_runtime::Store;
+use zoweave_runtime::scheduling::Backoff;
 
+use super::credit::StreamCredit;
+use super::inspection::Diagnosis;
 use super::tables::{OutboxKey, PENDING, PendingMessage};
-use crate::messaging::transport::TransferId;
+use crate::messaging::transport::Window;
 use crate::messaging::usage::Usage;
 
+/// How many messages one timeout probes for, after a probe has found a loss.
+const MAX_PROBE_COUNT: u32 = 4096;
 /// Bounds the memory of a stream. Beyond it, the whole stream is resent.
 const MAX_SINGLE_RESEND_COUNT: u64 = 4096;
 
@@ -23,16 +27,6 @@ pub(super) struct StreamKey {
     pub agent: AgentId,
     pub recipient: AgentId,
     pub queue: Option<Name>,
-}
-
-/// The latest reason that this process has seen for a stream's lack of progress.
-#[derive(Debug, Clone, Copy)]
-pub(super) enum Diagnosis {
-    Refused(Refusal),
-    Rejected(Rejection),
-    ReceiptRejected,
-    QueuedAtRecipient,
-    Claimed(MessageId),
 }
 
 #[derive(Debug, Default)]
@@ -46,27 +40,30 @@ pub(super) struct Stream {
     passed_position: u64,
     /// Messages before the cursor to transmit again.
     single_resends: VecDeque<MessageId>,
+    /// The next message to probe for, and how many more follow it before the tail's probe.
+    probe_cursor: Option<(MessageId, u32)>,
+    /// The stream has a turn to come, and waits for this lane.
     pub scheduled_lane: Option<Lane>,
-    /// The stream transmits nothing until its delay timer fires.
+    /// The stream transmits nothing until its timer fires.
     pub is_delayed: bool,
+    pub credit: StreamCredit,
     /// The recipient's hub at the last transmission, or else the hint in its address.
     pub hub: Option<HubId>,
-    /// The first transmission since the last rewind.
-    pub first_transfer: Option<TransferId>,
     /// The oldest notice among the latest copies of the messages before the cursor, or older.
     pub notice_issued_at: Option<Timestamp>,
-    /// The last receipt of an outcome, or else the first transmission since the last rewind.
-    pub progressed_at: Option<Instant>,
-    /// Since when the stream has awaited an attach or a lookup for its first transmission.
-    pub waiting_since: Option<Instant>,
-    /// Timeouts and delayed resends since the last receipt of an outcome. Each doubles its interval.
-    pub timeout_count: u32,
-    pub delay_count: u32,
-    /// The messages that the last timeout resent, and that the recipient has not yet answered.
-    pub probes: Vec<MessageId>,
-    /// Only probes have finished since the last timeout, so the other copies are probably lost.
+    /// The last outcome or timeout, or else the first transmission since the last rewind.
+    pub awaited_since: Option<Instant>,
+    /// Timeouts and delayed resends since the last receipt of an outcome.
+    pub timeouts: Backoff,
+    pub delays: Backoff,
+    /// One of the last probes found a lost message or receipt, so others are probably lost too.
     pub is_loss_suspected: bool,
-    pub diagnosis: Option<Diagnosis>,
+    /// With the time at which it was first seen.
+    pub diagnosis: Option<(Diagnosis, Instant)>,
+    /// When an operator's query last caused probes.
+    pub inspected_at: Instant,
+    /// Saves operators' queries a read, until the head changes.
+    pub head_created_at: Option<Timestamp>,
 }
 
 impl Stream {
@@ -79,15 +76,39 @@ impl Stream {
     }
 
     pub fn has_work(&self) -> bool {
-        self.cursor.is_some() || !self.single_resends.is_empty()
+        self.cursor.is_some() || !self.single_resends.is_empty() || self.has_due_probe()
     }
 
     pub fn has_passed(&self, message: &PendingMessage) -> bool {
         message.position <= self.passed_position
     }
 
-    pub fn has_passed_head(&self) -> bool {
-        self.cursor != self.head
+    pub fn has_due_probe(&self) -> bool {
+        self.probe_cursor.is_some()
+    }
+
+    /// Probes for the head, whose loss blocks all others, and for the tail, whose loss no later
+    /// message reveals.
+    pub fn start_probes(&mut self) {
+        let further_count =
+            if std::mem::take(&mut self.is_loss_suspected) { MAX_PROBE_COUNT } else { 0 };
+        self.probe_cursor = self.head.map(|head| (head, further_count));
+    }
+
+    /// Returns the next transmitted message to probe for.
+    pub fn pop_probe(
+        &mut self,
+        store: &Store,
+        agent: AgentId,
+    ) -> Option<(MessageId, PendingMessage)> {
+        let (id, further_count) = self.probe_cursor.take()?;
+        let message =
+            store.get(&PENDING, &(agent, id)).filter(|message| self.has_passed(message))?;
+        self.probe_cursor = self.get_next(id, &message).and_then(|next| match further_count {
+            0 => Some((self.tail?, 0)),
+            _ => Some((next, further_count - 1)),
+        });
+        Some((id, message))
     }
 
     /// Counts a message of the stream that is new or was loaded from the store.
@@ -103,7 +124,9 @@ impl Stream {
         if let Some(previous) = message.previous {
             update_message(store, (agent, previous), |previous| previous.next = Some(id));
         }
-        self.head.get_or_insert(id);
+        if self.head.is_none() {
+            (self.head, self.head_created_at) = (Some(id), message.created_at);
+        }
         self.cursor.get_or_insert(id);
         self.register_message(&message);
         store.put(&PENDING, &key, &message);
@@ -118,7 +141,7 @@ impl Stream {
             update_message(store, (agent, next_id), |message| message.previous = previous);
         }
         if previous.is_none() {
-            self.head = next;
+            (self.head, self.head_created_at) = (next, None);
         }
         if next.is_none() {
             self.tail = previous;
@@ -158,10 +181,9 @@ impl Stream {
         self.cursor = self.head;
         self.passed_position = 0;
         self.single_resends.clear();
-        self.probes.clear();
-        self.is_loss_suspected = false;
+        self.probe_cursor = None;
         self.notice_issued_at = None;
-        self.progressed_at = None;
+        self.awaited_since = None;
     }
 
     /// Resends `message` and all later ones.
@@ -169,6 +191,20 @@ impl Stream {
         if self.has_passed(message) {
             self.cursor = Some(id);
             self.passed_position = message.position - 1;
+        }
+    }
+
+    /// Resends the message that names `message` as its predecessor.
+    pub fn resend_successor(
+        &mut self,
+        store: &Store,
+        (agent, id): OutboxKey,
+        message: &PendingMessage,
+    ) {
+        if let Some(next) = self.get_next(id, message)
+            && store.get(&PENDING, &(agent, next)).is_some_and(|next| self.has_passed(&next))
+        {
+            self.resend_message(next);
         }
     }
 
@@ -181,6 +217,10 @@ impl Stream {
             self.single_resends.push_back(id);
         }
     }
+}
+
+fn get_lane(window: Option<Window>) -> Lane {
+    window.map_or(Lane::Bulk, |(_, lane)| lane)
 }
 
 fn update_message(store: &mut Store, key: OutboxKey, update: impl FnOnce(&mut PendingMessage)) {
@@ -196,11 +236,16 @@ pub(super) struct Streams {
     by_key: BTreeMap<StreamKey, Box<Stream>>,
     /// Each key as its recipient, agent and queue.
     by_recipient: BTreeSet<(AgentId, AgentId, Option<Name>)>,
-    /// By the lane for whose window the stream waits.
-    scheduled: PerLane<VecDeque<StreamKey>>,
+    /// By the window for which the stream waits, or `None` if that is not yet known. No list is empty.
+    scheduled: HashMap<Option<Window>, VecDeque<StreamKey>>,
+    scheduled_counts: PerLane<usize>,
 }
 
 impl Streams {
+    pub fn iter(&self) -> impl Iterator<Item = (&StreamKey, &Stream)> {
+        self.by_key.iter().map(|(key, stream)| (key, stream.as_ref()))
+    }
+
     pub fn len(&self) -> usize {
         self.by_key.len()
     }
@@ -210,7 +255,7 @@ impl Streams {
     }
 
     pub fn count_scheduled(&self, lane: Lane) -> usize {
-        self.scheduled[lane].len()
+        self.scheduled_counts[lane]
     }
 
     pub fn get(&self, key: &StreamKey) -> Option<&Stream> {
@@ -235,22 +280,36 @@ impl Streams {
 
     /// Gives the stream a turn to transmit, if it has anything to transmit.
     pub fn schedule(&mut self, key: &StreamKey) {
-        self.schedule_on_lane(key, Lane::Bulk);
+        self.schedule_on_window(key, None);
     }
 
-    pub fn schedule_on_lane(&mut self, key: &StreamKey, lane: Lane) {
+    pub fn schedule_on_window(&mut self, key: &StreamKey, window: Option<Window>) {
         if let Some(stream) = self.by_key.get_mut(key)
             && stream.has_work()
             && !stream.is_delayed
             && stream.scheduled_lane.is_none()
         {
-            stream.scheduled_lane = Some(lane);
-            self.scheduled[lane].push_back(key.clone());
+            stream.scheduled_lane = Some(get_lane(window));
+            self.scheduled_counts[get_lane(window)] += 1;
+            self.scheduled.entry(window).or_default().push_back(key.clone());
         }
     }
 
-    pub fn pop_scheduled(&mut self, lane: Lane) -> Option<StreamKey> {
-        let key = self.scheduled[lane].pop_front()?;
+    pub fn iter_awaited_windows(&self) -> impl Iterator<Item = Option<Window>> {
+        self.scheduled.keys().copied()
+    }
+
+    pub fn is_awaited(&self, window: Option<Window>) -> bool {
+        self.scheduled.contains_key(&window)
+    }
+
+    pub fn pop_scheduled(&mut self, window: Option<Window>) -> Option<StreamKey> {
+        let keys = self.scheduled.get_mut(&window)?;
+        let key = keys.pop_front()?;
+        if keys.is_empty() {
+            self.scheduled.swap_remove(&window);
+        }
+        self.scheduled_counts[get_lane(window)] -= 1;
         if let Some(stream) = self.by_key.get_mut(&key) {
             stream.scheduled_lane = None;
         }

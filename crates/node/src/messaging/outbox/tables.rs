@@ -22,6 +22,8 @@ pub(super) const FINISHED: Table<OutboxKey, FinishedMessage> =
 pub(super) const EXPIRY: Table<(Timestamp, OutboxKey), ()> = Table::new(table_ids::OUTBOX_EXPIRY);
 pub(super) const EXPIRY_CUTOFFS: Table<(), Vec<ExpiryCutoff>> =
     Table::new(table_ids::OUTBOX_EXPIRY_CUTOFFS);
+pub(super) const QUEUE_TAG_SECRET: Table<(), [u8; 32]> =
+    Table::new(table_ids::OUTBOX_QUEUE_TAG_SECRET);
 /// When each agent last recovered.
 pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_RECOVERIES);
 

@@ -7,20 +7,23 @@
 use zoweave_protocol::content::{MessageContent, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::Lane;
-use zoweave_protocol::{AgentId, FailureReason, codec};
+use zoweave_protocol::wire::relay::{ProbePurpose, QueueTag};
+use zoweave_protocol::{AgentId, Digest, FailureReason, codec};
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::stream::StreamKey;
-use super::tables::{BODIES, OutboxKey, PENDING, PendingMessage, RECOVERIES};
+use super::tables::{BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET, RECOVERIES};
 use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
 use crate::messaging::services::Services;
-use crate::messaging::transport::{Transmission, Transmitter};
+use crate::messaging::transport::{SentProbe, Transmission, Transmitter, Window};
 use crate::pins::{Peer, Resolution, ResolveError};
 
 /// How many messages a stream transmits before the next stream's turn.
 const MAX_MESSAGES_PER_TURN: usize = 32;
-/// Keeps a step short when messages fail instead of filling the transmitter's batch.
-const MAX_MESSAGES_PER_FLUSH: usize = 4096;
+/// What an envelope adds to a payload, with a notice and a short key log.
+const TYPICAL_OVERHEAD_BYTES: u32 = 2048;
+const TRANSMISSION: Job = Job("outbox transmission");
 
 /// Which copies may have been transmitted before the present one.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,77 +68,193 @@ impl Outbox {
         services: &mut Services,
         transmitter: &mut Transmitter,
     ) {
-        for lane in Lane::TRANSFER_LANES {
-            let mut message_count = 0;
-            while message_count < MAX_MESSAGES_PER_FLUSH
-                && transmitter.has_capacity(lane)
-                && let Some(key) = self.streams.pop_scheduled(lane)
-            {
-                message_count += self.run_turn(services, transmitter, &key, lane);
+        'rounds: loop {
+            let has_capacity =
+                |window: &Option<_>| window.is_none_or(|window| transmitter.has_capacity(window));
+            let mut windows: Vec<_> =
+                self.streams.iter_awaited_windows().filter(has_capacity).collect();
+            if windows.is_empty() {
+                break;
             }
+            // The step's budget may not reach every link, so no link is always first.
+            rand::seq::SliceRandom::shuffle(windows.as_mut_slice(), &mut services.context.io.rng);
+            for window in windows {
+                if !services.context.io.budget.try_charge(TRANSMISSION, Cost::of_rows(1)) {
+                    break 'rounds;
+                }
+                if let Some(key) = self.streams.pop_scheduled(window) {
+                    self.run_turn(services, transmitter, &key, window);
+                }
+            }
+        }
+        for lane in Lane::TRANSFER_LANES {
             let since = self.saturated_since[lane].unwrap_or(services.now().monotonic);
             self.saturated_since[lane] = (self.streams.count_scheduled(lane) > 0).then_some(since);
         }
     }
 
-    /// Returns how many messages the stream transmitted or failed. A stream that must wait for an
-    /// attach or a lookup is scheduled again by that event.
+    /// A stream that must wait for an attach, a lookup or credit is scheduled again by that event.
     fn run_turn(
         &mut self,
         services: &mut Services,
         transmitter: &mut Transmitter,
         stream_key: &StreamKey,
-        lane: Lane,
-    ) -> usize {
+        turn_window: Option<Window>,
+    ) {
         let StreamKey { agent, recipient, .. } = *stream_key;
-        let stream = self.streams.get_mut(stream_key);
-        let Some(stream) = stream.filter(|stream| !stream.is_delayed) else { return 0 };
-        if stream.progressed_at.is_none() {
-            stream.waiting_since.get_or_insert(services.now().monotonic);
-        }
+        let Some(stream) = self.streams.get(stream_key).filter(|stream| !stream.is_delayed) else {
+            return;
+        };
         // The lookup does not wait for the attach.
         let resolution = services.pins.resolve_peer(services.context, recipient, stream.hub);
-        if !services.is_active(agent) {
-            services.identity.prioritize_attach(agent);
-            return 0;
-        }
+        let Some(link) = services.get_active_link(agent) else {
+            return services.identity.prioritize_attach(agent);
+        };
         let peer = match resolution {
-            Resolution::Pending => return 0,
+            Resolution::Pending => return,
             Resolution::Ready(peer) => Ok(peer),
             Resolution::Failed(ResolveError::Duplicitous) => Err(FailureReason::Duplicitous),
             Resolution::Failed(ResolveError::Retired) => Err(FailureReason::Retired),
             Resolution::Failed(ResolveError::Unknown) => Err(FailureReason::UnknownRecipient),
         };
-        let mut message_count = 0;
-        while message_count < MAX_MESSAGES_PER_TURN && transmitter.has_capacity(lane) {
-            let Some(stream) = self.streams.get_mut(stream_key) else { return message_count };
-            let Some((id, message)) = stream.peek_next(services.store(), agent) else {
-                return message_count;
+        let mut window = (link, Lane::Bulk);
+        for _ in 0..MAX_MESSAGES_PER_TURN {
+            let Some(stream) = self.streams.get_mut(stream_key) else { return };
+            let next = if stream.has_due_probe() {
+                None
+            } else {
+                stream.peek_next(services.store(), agent)
             };
-            let key = (agent, id);
-            let next_lane = transmitter
-                .select_lane(message.build_envelope_key(key), message.size_bytes as usize);
-            if next_lane != lane {
-                self.streams.schedule_on_lane(stream_key, next_lane);
-                return message_count;
+            window.1 = match &next {
+                Some((id, message)) => transmitter.select_lane(
+                    link,
+                    message.build_envelope_key((agent, *id)),
+                    message.size_bytes,
+                ),
+                None if stream.has_due_probe() => Lane::Bulk,
+                None => return,
+            };
+            let has_turn = turn_window == Some(window) || !self.streams.is_awaited(Some(window));
+            if !has_turn || !transmitter.has_capacity(window) {
+                break;
             }
-            stream.pass_message(id, &message);
-            message_count += 1;
-            match get_task_failure(services, key, &message).map_or(peer, Err) {
-                Err(reason) => self.schedule_failure(services, key, &message, reason),
-                Ok(_)
-                    if message.deadline() <= services.steady_time()
-                        || self.is_cut_off(&message) =>
+            services.context.io.budget.charge(TRANSMISSION, Cost::of_rows(2));
+            if let Some((id, message)) = next {
+                if !self.advance_stream(services, transmitter, (agent, id), message, peer, window.1)
                 {
-                    self.fail_message(services, key, &message, FailureReason::Expired);
+                    return;
                 }
-                // Hubs would refuse it. A receipt can still arrive within the grace period.
-                Ok(_) if message.expires_at <= services.steady_time() => {}
-                Ok(peer) => self.transmit_message(services, transmitter, key, message, peer, lane),
+            } else {
+                self.send_due_probe(services, transmitter, stream_key, peer);
+            }
+            if services.context.io.budget.is_exhausted(TRANSMISSION) {
+                break;
             }
         }
-        self.streams.schedule_on_lane(stream_key, lane);
-        message_count
+        self.streams.schedule_on_window(stream_key, Some(window));
+    }
+
+    /// Transmits or fails the next message of its stream. Returns false if it must wait for credit.
+    fn advance_stream(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+        key @ (agent, id): OutboxKey,
+        message: PendingMessage,
+        peer: Result<Peer, FailureReason>,
+        lane: Lane,
+    ) -> bool {
+        let now = services.steady_time();
+        let is_overdue = message.deadline() <= now || self.is_cut_off(&message);
+        // Within the grace period a receipt can still arrive, but the recipient would fail a copy.
+        let is_live =
+            now < message.expires_at && !is_overdue && !self.canceled_messages.contains(&key);
+        let peer = get_task_failure(services, key, &message).map_or(peer, Err);
+        let Some(stream) = self.streams.get_mut(&message.build_stream_key(agent)) else {
+            return false;
+        };
+        if let Ok(peer) = peer
+            && is_live
+            && !stream.credit.try_take()
+        {
+            if stream.credit.begin_request() {
+                let size_bytes = message.size_bytes + TYPICAL_OVERHEAD_BYTES;
+                self.send_probe(
+                    services,
+                    transmitter,
+                    key,
+                    message,
+                    peer,
+                    ProbePurpose::RequestCredit { size_bytes },
+                );
+            }
+            return false;
+        }
+        stream.pass_message(id, &message);
+        match peer {
+            Err(reason) => self.schedule_failure(services, key, &message, reason),
+            Ok(peer) if is_live => {
+                self.transmit_message(services, transmitter, key, message, peer, lane)
+            }
+            Ok(_) if is_overdue => {
+                self.fail_message(services, key, &message, FailureReason::Expired)
+            }
+            Ok(_) => {}
+        }
+        true
+    }
+
+    fn send_due_probe(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+        stream_key: &StreamKey,
+        peer: Result<Peer, FailureReason>,
+    ) {
+        let Some(stream) = self.streams.get_mut(stream_key) else { return };
+        // The stream's messages fail in their turns.
+        let Ok(peer) = peer else { return stream.rewind() };
+        let Some((id, message)) = stream.pop_probe(services.store(), stream_key.agent) else {
+            return;
+        };
+        let key = (stream_key.agent, id);
+        let purpose = if stream.head == Some(id) {
+            ProbePurpose::LocateFirst
+        } else {
+            ProbePurpose::LocateLater
+        };
+        // The probe could overtake a copy that the hub has not answered.
+        if !transmitter.is_unanswered(message.build_envelope_key(key)) {
+            self.send_probe(services, transmitter, key, message, peer, purpose);
+        }
+    }
+
+    fn send_probe(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+        key: OutboxKey,
+        message: PendingMessage,
+        peer: Peer,
+        purpose: ProbePurpose,
+    ) {
+        let queue_tag = self.compute_queue_tag(services, &message);
+        let probe =
+            SentProbe { key: message.build_envelope_key(key), queue: message.queue, purpose };
+        transmitter.queue_probe(services, probe, &peer, message.expires_at, queue_tag);
+    }
+
+    /// The secret keeps hubs from guessing a queue's name, or matching it between recipients.
+    fn compute_queue_tag(&mut self, services: &mut Services, message: &PendingMessage) -> QueueTag {
+        let Some(queue) = &message.queue else { return 0 };
+        let secret = self.queue_tag_secret.get_or_insert_with(|| {
+            let secret = services.context.io.generate_bytes();
+            services.store_mut().put(&QUEUE_TAG_SECRET, &(), &secret);
+            secret
+        });
+        let Digest(digest) =
+            Digest::hash_bytes(&codec::encode(&(secret, message.recipient, queue)));
+        QueueTag::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"))
     }
 
     fn classify_earlier_copies(
@@ -155,7 +274,7 @@ impl Outbox {
         }
     }
 
-    fn transmit_message(
+    pub(super) fn transmit_message(
         &mut self,
         services: &mut Services,
         transmitter: &mut Transmitter,
@@ -165,6 +284,7 @@ impl Outbox {
         lane: Lane,
     ) {
         let (agent, id) = key;
+        let queue_tag = self.compute_queue_tag(services, &message);
         let earlier_copies = self.classify_earlier_copies(services, agent, &message);
         let stream_key = message.build_stream_key(agent);
         let (Some(stream), Some(attached), Some(body)) = (
@@ -204,6 +324,7 @@ impl Outbox {
             link,
             lane,
             key: envelope_key,
+            queue_tag,
             peer,
             expires_at: message.expires_at,
             redelivered: earlier_copies != EarlierCopies::None,
@@ -211,11 +332,17 @@ impl Outbox {
             receipt: None,
         };
         stream.hub = Some(peer.home);
-        let transfer = transmitter.queue_transmission(services, transmission);
-        if stream.progressed_at.is_none() {
-            let now = services.now().monotonic;
-            (stream.progressed_at, stream.first_transfer) = (Some(now), Some(transfer));
-            self.start_resend_timer(now, stream_key);
+        services
+            .context
+            .io
+            .budget
+            .charge(TRANSMISSION, Cost::of_bytes(message.size_bytes as usize));
+        transmitter.queue_transmission(services, transmission);
+        if stream.awaited_since.is_none() {
+            stream.awaited_since = Some(services.now().monotonic);
+            if let Some(time) = stream.compute_probe_time(&self.receipt_time) {
+                self.stream_timers.set_if_earlier(stream_key, time);
+            }
         }
     }
 }

@@ -10,4 +10,4 @@ mod transmitter;
 
 pub(super) use self::receipts::{Receipt, ReceiptQueue, transmit_receipts};
 pub(super) use self::receiver::{AcceptedMessage, Receiver};
-pub(super) use self::transmitter::{TransferId, Transmission, Transmitter};
+pub(super) use self::transmitter::{InFlight, SentProbe, Transmission, Transmitter, Window};

@@ -8,16 +8,16 @@ use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptCo
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::CUT_THROUGH_TIMEOUT;
 use zoweave_protocol::{AgentId, EnvelopeKey, EnvelopeKind, MessageId, Timestamp, codec};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::{Transmission, Transmitter};
 use crate::messaging::services::Services;
 
-/// About 16 MiB, for the scheduled and for the deferred receipts. Beyond it receipts are dropped,
-/// and the senders' resends ask for them again.
+/// About 16 MiB, for each of the scheduled, deferred and blocked receipts. Beyond it receipts are
+/// dropped, and the senders' probes ask for them again.
 const MAX_RECEIPT_COUNT: usize = 131_072;
-/// Within this time a running hub has forwarded a receipt, or has stored and acknowledged it.
-const MAX_FORWARDING_TIME: Duration =
-    CUT_THROUGH_TIMEOUT.saturating_add(Duration::from_millis(200));
+const RECEIPTS: Job = Job("receipts");
 
 #[derive(Debug, Clone, Copy)]
 pub struct Receipt {
@@ -50,6 +50,9 @@ pub struct ReceiptQueue {
     /// The receipts of agents that could not transmit.
     deferred: HashMap<AgentId, Vec<Receipt>>,
     deferred_count: usize,
+    /// The receipts that wait for each link's window. No list is empty.
+    blocked: HashMap<LinkId, VecDeque<Receipt>>,
+    blocked_count: usize,
     /// Receipts of closed links whose acknowledgement the hub was probably only deferring.
     probably_forwarded: Vec<Receipt>,
 }
@@ -63,7 +66,7 @@ impl ReceiptQueue {
 
     /// Queues a receipt again whose link closed `age` after its transmission.
     pub fn push_unanswered(&mut self, receipt: Receipt, age: Duration) {
-        if age <= MAX_FORWARDING_TIME {
+        if age <= CUT_THROUGH_TIMEOUT {
             self.push(receipt);
         } else {
             self.probably_forwarded.push(receipt);
@@ -97,14 +100,38 @@ impl ReceiptQueue {
         self.scheduled.extend(std::mem::take(&mut self.deferred).into_values().flatten());
     }
 
-    pub fn has_scheduled_receipts(&self) -> bool {
-        !self.scheduled.is_empty()
+    fn await_window(&mut self, link: LinkId, receipt: Receipt) {
+        if self.blocked_count < MAX_RECEIPT_COUNT {
+            self.blocked_count += 1;
+            self.blocked.entry(link).or_default().push_back(receipt);
+        }
+    }
+
+    fn find_unblocked_link(&self, transmitter: &Transmitter) -> Option<LinkId> {
+        self.blocked.keys().copied().find(|link| transmitter.has_capacity((*link, Lane::Bulk)))
+    }
+
+    fn has_due_receipt(&self, transmitter: &Transmitter) -> bool {
+        !self.scheduled.is_empty() || self.find_unblocked_link(transmitter).is_some()
+    }
+
+    fn pop_due(&mut self, transmitter: &Transmitter) -> Option<Receipt> {
+        let Some(link) = self.find_unblocked_link(transmitter) else {
+            return self.scheduled.pop_front();
+        };
+        let receipt = self.blocked[&link].pop_front();
+        self.blocked_count -= 1;
+        if self.blocked[&link].is_empty() {
+            self.blocked.swap_remove(&link);
+        }
+        receipt
     }
 }
 
 pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter) {
-    while transmitter.has_capacity(Lane::Bulk)
-        && let Some(receipt) = services.receipts.scheduled.pop_front()
+    while services.receipts.has_due_receipt(transmitter)
+        && services.context.io.budget.try_charge(RECEIPTS, Cost::of_rows(1))
+        && let Some(receipt) = services.receipts.pop_due(transmitter)
     {
         let Receipt { agent, peer: recipient, message_id, .. } = receipt;
         let attached = services.identity.get_attached(agent);
@@ -115,6 +142,10 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             }
             continue;
         };
+        if !transmitter.has_capacity((attached.link, Lane::Bulk)) {
+            services.receipts.await_window(attached.link, receipt);
+            continue;
+        }
         let expires_at = receipt.message_expires_at + RECEIPT_EXPIRY_EXTENSION;
         if expires_at + services.context.config.settings.max_clock_skew < services.now().wall {
             continue;
@@ -125,6 +156,7 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             link: attached.link,
             lane: Lane::Bulk,
             key: EnvelopeKey { sender: agent, recipient, message_id, kind: EnvelopeKind::Receipt },
+            queue_tag: 0,
             peer,
             expires_at,
             // Receipts are idempotent, so no rule depends on their flag.

@@ -4,17 +4,24 @@
 //! accepted only on the link where its recipient is attached now, and the envelopes of one sender
 //! stay in order while its log is looked up.
 
+use std::collections::VecDeque;
+use std::time::Duration;
+
 use bytes::Bytes;
 use zoweave_client::types::EventData;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rejection};
 use zoweave_protocol::sealing::{OpenRequest, Opener};
 use zoweave_protocol::wire::RelayFrame;
-use zoweave_protocol::wire::relay::{Refusal, Transfer, TransferAck, WINDOW_BYTES};
+use zoweave_protocol::wire::relay::{
+    Location, Probe, Refusal, StreamId, Transfer, TransferAnswer, WINDOW_BYTES,
+};
 use zoweave_protocol::{
-    AgentId, DecryptionKey, Envelope, EnvelopeHeader, EnvelopeKind, Tip, codec,
+    AgentId, DecryptionKey, Envelope, EnvelopeHeader, EnvelopeKind, Instant, Tip, codec,
 };
 use zoweave_runtime::LinkId;
+use zoweave_runtime::flow_control::AckQueue;
+use zoweave_runtime::scheduling::{Coalescer, Cost, Job, Spacing, StepBudget};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
 use super::{Receipt, Transmitter};
@@ -31,6 +38,9 @@ const MAX_UNANSWERED_BYTES: usize = 8 * WINDOW_BYTES;
 const MAX_MESSAGES_PER_STEP: usize = 256;
 /// The key events and deduplication records that blocked senders may make the node store.
 const BLOCKED_ROW_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 4096 };
+/// A flood of bad envelopes must not flood the log. Each rejection is an event too.
+const REJECTION_LOG_SPACING: Spacing = Spacing::fixed(Duration::from_secs(10));
+const ARRIVALS: Job = Job("arrivals");
 
 /// A copy of a message that passed every key, notice and signature check.
 pub struct AcceptedMessage {
@@ -45,6 +55,13 @@ struct Arrival {
     transfer: Transfer,
     /// As of the arrival. Opening takes the sealed content out of `transfer`.
     size_bytes: usize,
+    received_at: Instant,
+}
+
+impl Arrival {
+    fn stream(&self) -> (LinkId, StreamId) {
+        (self.link, StreamId::new(&self.transfer.envelope.header, self.transfer.queue_tag))
+    }
 }
 
 struct CheckedArrival {
@@ -56,13 +73,14 @@ struct CheckedArrival {
 #[derive(Default)]
 pub struct Receiver {
     opener: Opener,
-    arrivals: Vec<Arrival>,
+    arrivals: VecDeque<Arrival>,
     /// By sender, the arrivals that wait for a lookup of its log.
-    deferred: HashMap<AgentId, Vec<Arrival>>,
+    deferred: HashMap<AgentId, VecDeque<Arrival>>,
     /// The last flush stopped at [`MAX_MESSAGES_PER_STEP`].
     has_remaining_work: bool,
     unanswered_bytes: usize,
-    answers: HashMap<LinkId, Vec<TransferAck>>,
+    pub answers: AckQueue,
+    rejection_log: Coalescer,
     blocked_row_budget: TokenBucket,
 }
 
@@ -83,23 +101,28 @@ impl Receiver {
         for transfer in transfers {
             let size_bytes = transfer.envelope.size_bytes();
             self.unanswered_bytes += size_bytes;
-            self.arrivals.push(Arrival { link, transfer, size_bytes });
+            self.arrivals.push_back(Arrival {
+                link,
+                transfer,
+                size_bytes,
+                received_at: context.io.now.monotonic,
+            });
         }
     }
 
     /// Checks the sender's deferred arrivals again, before any later ones.
     pub fn resume_sender(&mut self, sender: AgentId) {
         if let Some(deferred) = self.deferred.swap_remove(&sender) {
-            self.arrivals.splice(..0, deferred);
+            deferred.into_iter().rev().for_each(|arrival| self.arrivals.push_front(arrival));
         }
     }
 
     /// Drops a closed link's arrivals. The hub still has them.
     pub fn discard_link(&mut self, link: LinkId) {
         for arrivals in self.deferred.values_mut().chain([&mut self.arrivals]) {
-            for arrival in arrivals.extract_if(.., |arrival| arrival.link == link) {
-                self.unanswered_bytes -= arrival.size_bytes;
-            }
+            let discarded = arrivals.iter().filter(|arrival| arrival.link == link);
+            self.unanswered_bytes -= discarded.map(|arrival| arrival.size_bytes).sum::<usize>();
+            arrivals.retain(|arrival| arrival.link != link);
         }
         self.deferred.retain(|_, arrivals| !arrivals.is_empty());
     }
@@ -119,7 +142,7 @@ impl Receiver {
         if self.arrivals.is_empty() || !services.pins.is_synchronized() {
             return;
         }
-        let batch = self.take_batch();
+        let batch = self.take_batch(&mut services.context.io.budget);
         self.has_remaining_work = !self.arrivals.is_empty();
         let envelopes = batch.iter().map(|arrival| &arrival.transfer.envelope);
         services.pins.prepare_senders(services.context, envelopes);
@@ -144,28 +167,52 @@ impl Receiver {
             let header = &arrival.transfer.envelope.header;
             let result = result.map_err(|error| error.to_string()).and_then(|content| {
                 transmitter.record_peer_pin(header);
-                dispatch_content(services, inbox, outbox, &arrival.transfer, sender, &content)
+                dispatch_content(services, inbox, outbox, &arrival, sender, &content)
                     .map_err(|error| format!("invalid content: {error}"))
             });
-            if let Err(reason) = result {
-                reject_envelope(services, outbox, header, Rejection::Unreadable, reason);
-            }
-            let is_congested = header.kind == EnvelopeKind::Message
-                && inbox.is_congested(services, header.recipient);
-            self.answer_arrival(&arrival, Ok(())).is_congested = is_congested;
+            let answer = result.unwrap_or_else(|reason| {
+                self.reject_envelope(services, outbox, header, Rejection::Unreadable, reason);
+                TransferAnswer::ACCEPTED
+            });
+            self.answer_arrival(&arrival, answer);
         }
-        for (link, answers) in self.answers.drain(..) {
-            services.context.io.send(link, RelayFrame::Acknowledge(answers));
+        // An answer that withholds credit must precede the frame that grants it again.
+        self.send_answers(services.context);
+    }
+
+    pub fn answer_probes(
+        &mut self,
+        services: &mut Services,
+        inbox: &Inbox,
+        link: LinkId,
+        probes: Vec<Probe>,
+    ) {
+        for probe in probes {
+            let location = match is_attached_on(services, probe.header.recipient, link) {
+                true => inbox.answer_probe(services, &probe),
+                false => Location::RecipientAbsent,
+            };
+            self.answers.push_answer(link, probe.tag, TransferAnswer::Located(location));
         }
     }
 
-    fn take_batch(&mut self) -> Vec<Arrival> {
-        let mut messages = (self.arrivals.iter().enumerate())
-            .filter(|(_, arrival)| arrival.transfer.envelope.header.kind == EnvelopeKind::Message);
-        match messages.nth(MAX_MESSAGES_PER_STEP) {
-            Some((end, _)) => self.arrivals.drain(..end).collect(),
-            None => std::mem::take(&mut self.arrivals),
+    pub fn send_answers(&mut self, context: &mut Context) {
+        while let Some((link, frame)) = self.answers.pop_due(context.io.now.monotonic) {
+            context.io.send(link, frame);
         }
+    }
+
+    fn take_batch(&mut self, budget: &mut StepBudget) -> Vec<Arrival> {
+        let mut message_count = 0;
+        let fits_in_step = |arrival: &&Arrival| {
+            message_count +=
+                usize::from(arrival.transfer.envelope.header.kind == EnvelopeKind::Message);
+            message_count <= MAX_MESSAGES_PER_STEP
+                && budget
+                    .try_charge(ARRIVALS, Cost::of_rows(1) + Cost::of_bytes(arrival.size_bytes))
+        };
+        let count = self.arrivals.iter().take_while(fits_in_step).count();
+        self.arrivals.drain(..count).collect()
     }
 
     /// Returns the arrival if it is ready to be opened, and otherwise answers or defers it.
@@ -178,8 +225,8 @@ impl Receiver {
     ) -> Option<CheckedArrival> {
         let envelope = &arrival.transfer.envelope;
         let header = &envelope.header;
-        if let Err(refusal) = check_recipient(services, inbox, arrival.link, header) {
-            self.answer_arrival(&arrival, Err(refusal));
+        if let Err(refusal) = check_recipient(services, inbox, &arrival) {
+            self.answer_arrival(&arrival, TransferAnswer::Refused(refusal));
             return None;
         }
         let check = if self.deferred.contains_key(&header.sender) {
@@ -187,12 +234,12 @@ impl Receiver {
         } else if self.admit_sender(services, header) {
             services.pins.check_sender(services.context, envelope)
         } else {
-            self.answer_arrival(&arrival, Ok(()));
+            self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
             return None;
         };
         let (rejection, reason) = match check {
             SenderCheck::Pending => {
-                self.deferred.entry(header.sender).or_default().push(arrival);
+                self.deferred.entry(header.sender).or_default().push_back(arrival);
                 return None;
             }
             SenderCheck::Reject(error) => (Rejection::SenderNotVerified, error.to_string()),
@@ -205,8 +252,8 @@ impl Receiver {
                 (Rejection::Unreadable, format!("no key for encryption_sequence_number {number}"))
             }
         };
-        reject_envelope(services, outbox, header, rejection, reason);
-        self.answer_arrival(&arrival, Ok(()));
+        self.reject_envelope(services, outbox, header, rejection, reason);
+        self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
         None
     }
 
@@ -230,29 +277,52 @@ impl Receiver {
                 && self.blocked_row_budget.try_take(BLOCKED_ROW_RATE, now, row_count))
     }
 
-    fn answer_arrival(
-        &mut self,
-        arrival: &Arrival,
-        result: Result<(), Refusal>,
-    ) -> &mut TransferAck {
-        self.unanswered_bytes -= arrival.size_bytes;
-        let answer = TransferAck { tag: arrival.transfer.tag, result, is_congested: false };
-        self.answers.entry(arrival.link).or_default().push_mut(answer)
+    fn answer_arrival(&mut self, arrival: &Arrival, answer: TransferAnswer) {
+        let Arrival { link, ref transfer, size_bytes, received_at } = *arrival;
+        self.unanswered_bytes -= size_bytes;
+        self.answers.defer_answer(
+            link,
+            transfer.tag,
+            answer,
+            size_bytes,
+            received_at + transfer.ack_delay(),
+        );
     }
+
+    fn reject_envelope(
+        &mut self,
+        services: &mut Services,
+        outbox: &mut Outbox,
+        header: &EnvelopeHeader,
+        rejection: Rejection,
+        reason: String,
+    ) {
+        let (now, EnvelopeHeader { kind, sender, recipient, message_id, .. }) =
+            (services.now().monotonic, header);
+        if self.rejection_log.is_due(now) {
+            self.rejection_log.record_batch(REJECTION_LOG_SPACING, now, 1);
+            let total_count = services.context.counters.rejected_envelope_count + 1;
+            tracing::info!(?kind, %sender, %recipient, %message_id, reason, total_count, "rejected an envelope; its sender must seal it again");
+        }
+        request_new_copy(services, outbox, header, rejection, reason);
+    }
+}
+
+fn is_attached_on(services: &Services, agent: AgentId, link: LinkId) -> bool {
+    services.identity.get_attached(agent).is_some_and(|attached| attached.link == link)
 }
 
 fn check_recipient(
     services: &Services,
     inbox: &mut Inbox,
-    link: LinkId,
-    header: &EnvelopeHeader,
+    arrival: &Arrival,
 ) -> Result<(), Refusal> {
-    let attached = services.identity.get_attached(header.recipient);
-    if attached.is_none_or(|attached| attached.link != link) {
-        return Err(Refusal::RecipientNotAttached);
-    }
+    let header = &arrival.transfer.envelope.header;
     match header.kind {
-        EnvelopeKind::Message => inbox.check_capacity(services, header),
+        _ if !is_attached_on(services, header.recipient, arrival.link) => {
+            Err(Refusal::RecipientNotAttached)
+        }
+        EnvelopeKind::Message => inbox.admit_stream(services, arrival.stream()),
         EnvelopeKind::Receipt => Ok(()),
     }
 }
@@ -261,30 +331,30 @@ fn dispatch_content(
     services: &mut Services,
     inbox: &mut Inbox,
     outbox: &mut Outbox,
-    transfer: &Transfer,
+    arrival: &Arrival,
     sender: VerifiedSender,
     content: &Bytes,
-) -> Result<(), Box<dyn std::error::Error>> {
-    let (header, redelivered) = (transfer.envelope.header, transfer.redelivered);
+) -> Result<TransferAnswer, Box<dyn std::error::Error>> {
+    let (header, redelivered) = (arrival.transfer.envelope.header, arrival.transfer.redelivered);
     match header.kind {
         EnvelopeKind::Message => {
             let content: MessageContent = codec::decode_shared(content)?;
             content.check_limits(header.expires_at, services.now().wall)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
-            inbox
-                .record_message(services, AcceptedMessage { header, redelivered, sender, content });
+            let accepted = AcceptedMessage { header, redelivered, sender, content };
+            Ok(inbox.receive_message(services, arrival.stream(), accepted))
         }
         EnvelopeKind::Receipt => {
             let content: ReceiptContent = codec::decode(content)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
             outbox.handle_receipt(services, &header, content.disposition);
+            Ok(TransferAnswer::ACCEPTED)
         }
     }
-    Ok(())
 }
 
 /// A rejection is not a message's outcome. It makes the message's sender seal the message again.
-fn reject_envelope(
+fn request_new_copy(
     services: &mut Services,
     outbox: &mut Outbox,
     header: &EnvelopeHeader,

@@ -1,31 +1,36 @@
-//! Seals each step's messages and receipts as one batch, and keeps them within the link's window.
-
-use std::collections::BTreeMap;
+//! Seals each step's messages and receipts as one batch, and keeps them within each link's window.
 
 use zoweave_protocol::codec::SplitEncoding;
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::sealing::{SealRequest, Sealer};
-use zoweave_protocol::wire::RelayFrame;
-use zoweave_protocol::wire::lane::{Lane, LaneSelector, PerLane};
-use zoweave_protocol::wire::relay::{Transfer, WINDOW_BYTES};
-use zoweave_protocol::{Credentials, EnvelopeHeader, EnvelopeKey, Instant, Timestamp};
+use zoweave_protocol::wire::lane::{Lane, PerLane};
+use zoweave_protocol::wire::relay::{
+    Probe, ProbePurpose, QueueTag, RECEIPT_ACK_DELAY_MS, Transfer, TransferAck, TransferAnswer,
+    WINDOW_BYTES,
+};
+use zoweave_protocol::{
+    AgentId, Credentials, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, MessageId, Name,
+    Timestamp,
+};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::flow_control::{SendWindow, Unanswered};
 
 use super::credentials::CredentialCache;
 use super::{Receipt, ReceiptQueue};
 use crate::Context;
+use crate::identity::Attached;
 use crate::messaging::services::Services;
 use crate::pins::Peer;
 
-/// Keeps a step short, so that a large resend does not delay polls and key traffic.
-const MAX_BATCH_SIZE: usize = 1024;
-/// Sealing this much takes about as long as a full batch of small envelopes.
-const MAX_BACKGROUND_BATCH_BYTES: usize = 4 << 20;
+/// Bounds each lane's memory however many links the node has, and leaves room beside stalled ones.
+const MAX_TOTAL_WINDOW_BYTES: usize = 4 * WINDOW_BYTES;
+/// Lets the answer to a message accompany its receipt.
+const MESSAGE_ACK_DELAY_MS: u16 = 250;
 /// An upper bound of what sealing adds to the content. The window counts it until then.
 const MAX_OVERHEAD_BYTES: usize = Credentials::MAX_BYTES + 1024;
 
-/// A transfer's link and tag.
-pub type TransferId = (LinkId, u64);
+/// Names a send window.
+pub type Window = (LinkId, Lane);
 
 /// One copy of a message or receipt, before sealing.
 pub struct Transmission {
@@ -33,6 +38,7 @@ pub struct Transmission {
     pub link: LinkId,
     pub lane: Lane,
     pub key: EnvelopeKey,
+    pub queue_tag: QueueTag,
     pub peer: Peer,
     pub expires_at: Timestamp,
     pub redelivered: bool,
@@ -41,43 +47,52 @@ pub struct Transmission {
     pub receipt: Option<Receipt>,
 }
 
-struct UnansweredTransfer {
-    key: EnvelopeKey,
-    receipt: Option<Box<Receipt>>,
-    lane: Lane,
-    size_bytes: usize,
-    sent_at: Instant,
+pub struct SentProbe {
+    pub key: EnvelopeKey,
+    pub queue: Option<Name>,
+    pub purpose: ProbePurpose,
 }
 
-/// All links share one window per lane, so memory does not grow with the link count.
+/// What the hub has not answered.
+pub enum InFlight {
+    Message(EnvelopeKey),
+    Receipt(Box<Receipt>),
+    Probe(Box<SentProbe>),
+}
+
 #[derive(Default)]
 pub struct Transmitter {
     sealer: Sealer,
     credentials: CredentialCache,
-    last_tag: u64,
-    lanes: LaneSelector,
+    windows: HashMap<LinkId, SendWindow<InFlight>>,
+    total_bytes: PerLane<usize>,
+    /// How many copies of each message are in the windows.
+    unanswered_messages: HashMap<(AgentId, MessageId), u32>,
+    /// The transmissions that have a tag, and are not yet sealed.
     queued: Vec<(u64, Transmission)>,
-    queued_bytes: PerLane<usize>,
-    sealed: HashMap<LinkId, PerLane<Vec<Transfer>>>,
-    unanswered: BTreeMap<TransferId, UnansweredTransfer>,
-    unanswered_bytes: PerLane<usize>,
+    /// The links whose windows have frames to send.
+    active_links: HashSet<LinkId>,
 }
 
 impl Transmitter {
-    pub fn has_capacity(&self, lane: Lane) -> bool {
-        let has_batch_capacity = match lane {
-            Lane::Background => self.queued_bytes[lane] < MAX_BACKGROUND_BATCH_BYTES,
-            _ => self.queued.len() < MAX_BATCH_SIZE,
-        };
-        has_batch_capacity && self.unanswered_bytes[lane] + self.queued_bytes[lane] < WINDOW_BYTES
+    pub fn has_capacity(&self, (link, lane): Window) -> bool {
+        self.total_bytes[lane] < MAX_TOTAL_WINDOW_BYTES
+            && self
+                .windows
+                .get(&link)
+                .is_none_or(|window| window.unanswered_bytes(lane) < WINDOW_BYTES)
     }
 
-    pub fn select_lane(&self, key: EnvelopeKey, payload_bytes: usize) -> Lane {
-        self.lanes.select_lane(key, payload_bytes)
+    pub fn select_lane(&mut self, link: LinkId, key: EnvelopeKey, payload_bytes: u32) -> Lane {
+        self.windows.entry(link).or_default().select_lane(key, payload_bytes as usize)
     }
 
-    pub fn is_unanswered(&self, transfer: TransferId) -> bool {
-        self.unanswered.contains_key(&transfer)
+    pub fn is_unanswered(&self, message: EnvelopeKey) -> bool {
+        self.unanswered_messages.contains_key(&(message.sender, message.message_id))
+    }
+
+    pub fn is_responsive(&self, link: LinkId, now: Instant) -> bool {
+        self.windows.get(&link).is_none_or(|window| window.is_responsive(now))
     }
 
     /// See [`Sealer::discard_keys`].
@@ -92,18 +107,61 @@ impl Transmitter {
     }
 
     /// Adds a copy to this flush's batch. It has an outside effect, so the state version advances.
-    pub fn queue_transmission(
-        &mut self,
-        services: &mut Services,
-        transmission: Transmission,
-    ) -> TransferId {
-        let Transmission { link, lane, key, .. } = transmission;
+    pub fn queue_transmission(&mut self, services: &mut Services, transmission: Transmission) {
+        let Transmission { link, lane, key, receipt, .. } = transmission;
         services.identity.advance_version(services.context, key.sender);
-        self.last_tag += 1;
-        self.lanes.record_transfer(self.last_tag, key, lane);
-        self.queued_bytes[lane] += transmission.content.size_bytes() + MAX_OVERHEAD_BYTES;
-        self.queued.push((self.last_tag, transmission));
-        (link, self.last_tag)
+        let in_flight =
+            receipt.map_or(InFlight::Message(key), |receipt| InFlight::Receipt(Box::new(receipt)));
+        let size_bytes = transmission.content.size_bytes() + MAX_OVERHEAD_BYTES;
+        let tag =
+            self.reserve_tag(services.now().monotonic, (link, lane), key, size_bytes, in_flight);
+        self.queued.push((tag, transmission));
+    }
+
+    /// The probe's sender must be attached.
+    pub fn queue_probe(
+        &mut self,
+        services: &Services,
+        probe: SentProbe,
+        peer: &Peer,
+        expires_at: Timestamp,
+        queue_tag: QueueTag,
+    ) {
+        let SentProbe { key, purpose, .. } = probe;
+        let attached = services.identity.get_attached(key.sender).expect("the sender is attached");
+        let (header, link) = (build_header(key, &attached, peer, expires_at), attached.link);
+        let (now, in_flight) = (services.now().monotonic, InFlight::Probe(Box::new(probe)));
+        let tag = self.reserve_tag(now, (link, Lane::Bulk), key, Probe::SIZE_BYTES, in_flight);
+        self.windows[&link].push_probe(Probe { tag, queue_tag, purpose, header });
+    }
+
+    fn reserve_tag(
+        &mut self,
+        now: Instant,
+        (link, lane): Window,
+        key: EnvelopeKey,
+        size_bytes: usize,
+        in_flight: InFlight,
+    ) -> u64 {
+        if let InFlight::Message(_) = in_flight {
+            *self.unanswered_messages.entry((key.sender, key.message_id)).or_default() += 1;
+        }
+        self.total_bytes[lane] += size_bytes;
+        self.active_links.insert(link);
+        self.windows.entry(link).or_default().reserve_tag(now, key, lane, size_bytes, in_flight)
+    }
+
+    fn release_entry(&mut self, entry: &Unanswered<InFlight>) {
+        self.total_bytes[entry.lane] -= entry.size_bytes;
+        if let InFlight::Message(key) = entry.state
+            && let Entry::Occupied(mut count) =
+                self.unanswered_messages.entry((key.sender, key.message_id))
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.swap_remove();
+            }
+        }
     }
 
     pub fn seal_queued(&mut self, services: &mut Services) {
@@ -113,20 +171,10 @@ impl Transmitter {
         let (io, identity) = (&mut *services.context.io, &*services.identity);
         self.credentials.evict_unused_entries(io.now.monotonic, &services.context.config.settings);
         let requests = self.queued.iter_mut().map(|(_, transmission)| {
-            let EnvelopeKey { sender: agent, recipient, message_id, kind } = transmission.key;
+            let EnvelopeKey { sender: agent, recipient, .. } = transmission.key;
             let peer = &transmission.peer;
             let attached = identity.get_attached(agent).expect("no agent detaches within a flush");
-            let header = EnvelopeHeader {
-                kind,
-                sender: agent,
-                sender_hub: attached.hub,
-                sender_tip: attached.tip,
-                recipient,
-                recipient_hub: peer.home,
-                encryption_sequence_number: peer.tip.sequence_number,
-                message_id,
-                expires_at: transmission.expires_at,
-            };
+            let header = build_header(transmission.key, &attached, peer, transmission.expires_at);
             let credentials =
                 self.credentials.get_credentials(&io.store, identity, &attached, recipient);
             SealRequest {
@@ -138,57 +186,92 @@ impl Transmitter {
             }
         });
         let results = self.sealer.seal_batch(io.now.monotonic, &mut io.rng, requests.collect());
-        self.queued_bytes = PerLane::default();
         for ((tag, transmission), result) in
             std::mem::take(&mut self.queued).into_iter().zip(results)
         {
-            let Transmission { link, lane, key, redelivered, .. } = transmission;
-            // A recipient that published an unusable key gets nothing, and its messages expire.
-            let Ok(envelope) =
-                result.inspect_err(|error| tracing::debug!(%key.recipient, %error, "cannot seal"))
-            else {
-                self.lanes.record_answer(tag);
-                continue;
+            let Transmission { link, lane, key, redelivered, queue_tag, .. } = transmission;
+            let window = &mut self.windows[&link];
+            let envelope = match result {
+                Ok(envelope) => envelope,
+                // A recipient that published an unusable key gets nothing, and its messages expire.
+                Err(error) => {
+                    tracing::debug!(%key.recipient, %error, "cannot seal");
+                    window
+                        .remove_entries(tag..=tag, |_| true)
+                        .iter()
+                        .for_each(|entry| self.release_entry(entry));
+                    continue;
+                }
             };
-            let (size_bytes, receipt) = (envelope.size_bytes(), transmission.receipt.map(Box::new));
-            let unanswered =
-                UnansweredTransfer { key, receipt, lane, size_bytes, sent_at: io.now.monotonic };
-            self.unanswered_bytes[lane] += size_bytes;
-            self.unanswered.insert((link, tag), unanswered);
-            self.sealed.entry(link).or_default()[lane].push(Transfer {
-                tag,
-                redelivered,
-                envelope,
-            });
+            let ack_delay_ms = match key.kind {
+                EnvelopeKind::Message => MESSAGE_ACK_DELAY_MS,
+                EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
+            };
+            self.total_bytes[lane] -= window.unanswered_bytes(lane);
+            window.push_transfer(Transfer { tag, redelivered, queue_tag, ack_delay_ms, envelope });
+            self.total_bytes[lane] += window.unanswered_bytes(lane);
         }
+    }
+
+    pub fn iter_active_links(&self) -> impl Iterator<Item = LinkId> {
+        self.active_links.iter().copied()
     }
 
     pub fn send_sealed(&mut self, context: &mut Context) {
-        for (link, transfers) in self.sealed.drain(..) {
-            for frame in RelayFrame::batch_transfers(transfers) {
-                context.io.send(link, frame);
-            }
+        for link in self.active_links.drain(..) {
+            self.windows[&link].take_frames().for_each(|frame| context.io.send(link, frame));
         }
     }
 
-    /// Frees an answered transfer's share of the window. Returns its key if it was a message.
-    pub fn finish_transfer(&mut self, link: LinkId, tag: u64) -> Option<EnvelopeKey> {
-        let transfer = self.unanswered.remove(&(link, tag))?;
-        self.lanes.record_answer(tag);
-        self.unanswered_bytes[transfer.lane] -= transfer.size_bytes;
-        transfer.receipt.is_none().then_some(transfer.key)
+    /// Frees the answered transfers' and probes' shares of the window.
+    pub fn remove_answered(
+        &mut self,
+        now: Instant,
+        link: LinkId,
+        acks: Vec<TransferAck>,
+    ) -> Vec<(Unanswered<InFlight>, TransferAnswer)> {
+        let answered = self
+            .windows
+            .get_mut(&link)
+            .map(|window| window.remove_answered(now, acks))
+            .unwrap_or_default();
+        answered.iter().for_each(|(entry, _)| self.release_entry(entry));
+        answered
     }
 
     /// Queues a closed link's unanswered receipts again. The next attach resends its messages.
     pub fn discard_link(&mut self, receipts: &mut ReceiptQueue, link: LinkId, now: Instant) {
-        for ((_, tag), transfer) in
-            self.unanswered.extract_if((link, 0)..=(link, u64::MAX), |_, _| true)
+        for entry in
+            self.windows.swap_remove(&link).unwrap_or_default().remove_entries(.., |_| true)
         {
-            self.lanes.record_answer(tag);
-            self.unanswered_bytes[transfer.lane] -= transfer.size_bytes;
-            if let Some(receipt) = transfer.receipt {
-                receipts.push_unanswered(*receipt, now.duration_since(transfer.sent_at));
+            self.release_entry(&entry);
+            if let InFlight::Receipt(receipt) = entry.state {
+                receipts.push_unanswered(*receipt, now.duration_since(entry.sent_at));
             }
         }
+        assert!(
+            !self.windows.is_empty() || self.total_bytes.0 == [0; 3],
+            "total_bytes is {:?} without a window",
+            self.total_bytes
+        );
+    }
+}
+
+fn build_header(
+    key: EnvelopeKey,
+    attached: &Attached,
+    peer: &Peer,
+    expires_at: Timestamp,
+) -> EnvelopeHeader {
+    EnvelopeHeader {
+        kind: key.kind,
+        sender: key.sender,
+        sender_hub: attached.hub,
+        sender_tip: attached.tip,
+        recipient: key.recipient,
+        recipient_hub: peer.home,
+        encryption_sequence_number: peer.tip.sequence_number,
+        message_id: key.message_id,
+        expires_at,
     }
 }

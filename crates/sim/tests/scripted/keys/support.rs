@@ -187,7 +187,7 @@ pub fn seal_content(
 /// Acts as Alice's home hub, and sends `envelope` to Bob's.
 pub fn transfer_envelope(simulation: &mut Simulation, envelope: Envelope) {
     let link = connect_as_hub(simulation, ALICE_HUB, BOB_HUB);
-    let transfer = Transfer { tag: 0, redelivered: false, envelope };
+    let transfer = Transfer::new(0, envelope);
     simulation.send_frame(link, RelayFrame::Transfer(vec![transfer]));
 }
 

@@ -210,7 +210,7 @@ fn later_copies_cannot_exceed_the_inbox_share_of_their_sender() {
     let mut send_copies = |copies: &[(u8, &MessageContent)]| {
         let transfers = (0..).zip(copies).map(|(tag, &(number, content))| {
             let envelope = seal_content(&mut simulation, &keys, &bob, number, content);
-            Transfer { tag, redelivered: false, envelope }
+            Transfer::new(tag, envelope)
         });
         let frame = RelayFrame::Transfer(transfers.collect());
         simulation.send_frame(link, frame);
@@ -223,8 +223,11 @@ fn later_copies_cannot_exceed_the_inbox_share_of_their_sender() {
     let blocked = MessageContent { predecessor: Some(MessageId::MAX), ..awaited.clone() };
     let mut enlarged = unread.clone();
     enlarged.body.payload = vec![0; 4096].into();
-    let expected = send_copies(&Vec::from_iter((0..SHARE_COUNT).map(|number| (number, &unread))));
-    assert_eq!(expected.0, u64::from(SHARE_COUNT));
+    send_copies(&Vec::from_iter((0..SHARE_COUNT).map(|number| (number, &unread))));
+    // A queue with a consumer may hold half as many again.
+    let numbers = SHARE_COUNT..SHARE_COUNT + SHARE_COUNT / 2;
+    let expected = send_copies(&Vec::from_iter(numbers.clone().map(|number| (number, &blocked))));
+    assert_eq!(expected.0, u64::from(numbers.end));
 
     let usages = [
         send_copies(&[(0, &enlarged)]),

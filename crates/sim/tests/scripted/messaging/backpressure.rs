@@ -1,7 +1,7 @@
 //! A node that cannot take more leaves the work with its hub or its application.
 
 use zoweave_client::types::{PollRequest, PollResponse};
-use zoweave_protocol::wire::relay::Refusal;
+use zoweave_protocol::wire::relay::{Credit, TransferAnswer};
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
@@ -58,15 +58,15 @@ fn full_disk_leaves_messages_in_the_mailbox_until_space_is_freed() {
     assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(2));
 }
 
-/// Returns a simulation in which bob's inbox has refused some of the numbered messages.
+/// Returns a simulation in which bob's inbox has no credit for some of the numbered messages.
 fn start_with_full_inbox() -> (Simulation, Agent, Agent, Vec<MessageIndex>) {
     let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(8);
     simulation.set_consumer_mode(1, ConsumerMode::Idle);
-    let has_refused = Rc::new(Cell::new(false));
-    let filter_flag = has_refused.clone();
+    let is_exhausted = Rc::new(Cell::new(false));
+    let filter_flag = is_exhausted.clone();
     simulation.set_frame_filter(move |_, _, frame| {
         if let Frame::Relay(RelayFrame::Acknowledge(answers)) = frame
-            && answers.iter().any(|answer| answer.result == Err(Refusal::InboxFull))
+            && answers.iter().any(|ack| ack.answer == TransferAnswer::Accepted(Credit::Exhausted))
         {
             filter_flag.set(true);
         }
@@ -77,7 +77,7 @@ fn start_with_full_inbox() -> (Simulation, Agent, Agent, Vec<MessageIndex>) {
         simulation.send_message(&alice, &bob, number.to_string())
     });
     let messages = messages.collect();
-    assert!(has_refused.get());
+    assert!(is_exhausted.get());
     (simulation, alice, bob, messages)
 }
 
@@ -89,12 +89,12 @@ fn full_inbox_resumes_in_order() {
 }
 
 #[test]
-fn hub_probes_a_full_inbox_with_one_envelope_every_two_seconds() {
+fn hub_transmits_nothing_to_a_full_inbox() {
     let (mut simulation, ..) = start_with_full_inbox();
     let transfer_count =
         intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_, _| {});
     simulation.run_for(Duration::from_secs(21));
-    assert!((9..=11).contains(&transfer_count.get()), "transfer_count is {transfer_count:?}");
+    assert_eq!(transfer_count.get(), 0);
 }
 
 #[test]

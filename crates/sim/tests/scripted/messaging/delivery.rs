@@ -148,29 +148,6 @@ fn block_list_fails_a_message_on_arrival() {
 }
 
 #[test]
-fn message_info_follows_a_message_to_its_consumer() {
-    let (mut simulation, alice, bob) = start_pair();
-    simulation.set_consumer_mode(1, ConsumerMode::Idle);
-    simulation.stop_host(BOB_NODE, StopKind::Graceful);
-    simulation.stop_host(Host::Hub(0), StopKind::Graceful);
-    let outcome =
-        call_send(&mut simulation, &alice, SendRequest::new(bob.address, "where")).unwrap();
-    let assert_waiting_for = |simulation: &mut Simulation, expected: &str| {
-        simulation.run_for(Duration::from_mins(6));
-        let actual = get_message_info(simulation, &alice, &outcome).waiting_for.unwrap();
-        assert!(actual.starts_with(expected), "{actual}");
-    };
-
-    assert_waiting_for(&mut simulation, "the sender to attach");
-    simulation.start_host(Host::Hub(0));
-    assert_waiting_for(&mut simulation, "the recipient's node");
-    simulation.start_host(BOB_NODE);
-    assert_waiting_for(&mut simulation, "a consumer");
-    simulation.set_consumer_mode(1, ConsumerMode::Hold);
-    assert_waiting_for(&mut simulation, "the acknowledgement");
-}
-
-#[test]
 fn rotation_replaces_the_process_keys_that_seal_envelopes() {
     let (mut simulation, alice, bob) = start_pair();
     let encapsulations = Rc::new(std::cell::RefCell::new(Vec::new()));

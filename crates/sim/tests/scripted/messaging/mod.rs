@@ -4,7 +4,9 @@ mod backpressure;
 mod consumers;
 mod delivery;
 mod expiry;
+mod flow_control;
 mod inbox_limits;
+mod inspection;
 mod limited_disks;
 mod order;
 mod resend;
@@ -29,7 +31,7 @@ const ALICE_NODE: Host = Host::Node(0);
 const BOB_NODE: Host = Host::Node(1);
 const BOB_HUB: Host = Host::Hub(1);
 
-/// Enough for any exchange between running processes, and shorter than the resend timeout.
+/// Enough for any exchange between running processes, and shorter than the probe timeout.
 const SETTLE_TIME: Duration = Duration::from_millis(500);
 
 fn start_pair() -> (Simulation, Agent, Agent) {

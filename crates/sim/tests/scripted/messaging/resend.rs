@@ -123,21 +123,6 @@ fn timeout_recovers_a_whole_stream_of_lost_messages_or_receipts() {
 }
 
 #[test]
-fn slow_consumer_causes_only_probes() {
-    let (mut simulation, alice, bob) = start_pair();
-    let transfer_count =
-        intercept_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_, _| {});
-    simulation.set_consumer_mode(1, ConsumerMode::Hold);
-    let messages = send_numbered(&mut simulation, &alice, &bob, 200);
-    simulation.run_for(BACKOFF_TIME);
-    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
-
-    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(2));
-    let timeout_count = 5;
-    assert_eq!(transfer_count.get(), messages.len() + 2 * timeout_count);
-}
-
-#[test]
 fn sender_renews_the_notices_of_queued_messages() {
     let notice_ttl = Duration::from_mins(1);
     let overrides = SettingOverrides { notice_ttl: Some(notice_ttl), ..Default::default() };

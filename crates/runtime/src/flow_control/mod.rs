@@ -1,0 +1,7 @@
+//! Both ends of a link that carries envelopes. Hubs and nodes use them for every hop.
+
+mod ack_queue;
+mod send_window;
+
+pub use self::ack_queue::AckQueue;
+pub use self::send_window::{SendWindow, Unanswered};

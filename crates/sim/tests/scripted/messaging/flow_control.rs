@@ -1,0 +1,149 @@
+//! Without a fault a payload crosses each link once, and a stuck stream delays no other.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use zoweave_hub::relay::Quotas;
+use zoweave_protocol::MessageId;
+use zoweave_sim::{ConsumerMode, StopKind};
+
+use super::*;
+
+const PATH: [(Host, Host); 3] =
+    [(ALICE_NODE, Host::Hub(0)), (Host::Hub(0), BOB_HUB), (BOB_HUB, BOB_NODE)];
+
+/// How often each message has reached each host.
+#[derive(Clone, Default)]
+struct CopyCounts(Rc<RefCell<BTreeMap<(Host, MessageId), usize>>>);
+
+impl CopyCounts {
+    fn start(simulation: &mut Simulation) -> Self {
+        let counts = Self::default();
+        let Self(filter_counts) = counts.clone();
+        simulation.set_frame_filter(move |_, receiver, frame| {
+            if let Frame::Relay(
+                RelayFrame::Transfer(transfers) | RelayFrame::BackgroundTransfer(transfers),
+            ) = frame
+            {
+                let headers = transfers.iter().map(|transfer| transfer.envelope.header);
+                for header in headers.filter(|header| header.kind == EnvelopeKind::Message) {
+                    *filter_counts
+                        .borrow_mut()
+                        .entry((receiver, header.message_id))
+                        .or_default() += 1;
+                }
+            }
+            FrameAction::Deliver
+        });
+        counts
+    }
+
+    fn count_duplicates(&self) -> usize {
+        self.0.borrow().values().map(|count| count - 1).sum()
+    }
+}
+
+#[test]
+fn payload_crosses_a_slow_link_once_at_nearly_its_rate() {
+    const BYTES_PER_SECOND: u64 = 100_000;
+    const TRANSFER_SECONDS: u64 = 20;
+    for (sender, receiver) in PATH {
+        let (mut simulation, alice, bob) = start_pair();
+        let copies = CopyCounts::start(&mut simulation);
+        simulation.set_bandwidth(sender, receiver, BYTES_PER_SECOND);
+        let sent_at = simulation.now();
+        let messages = [(BYTES_PER_SECOND * TRANSFER_SECONDS) as usize, 1]
+            .map(|length| simulation.send_message(&alice, &bob, vec![0; length]));
+        messages.into_iter().for_each(|message| simulation.assert_delivered(message));
+
+        let elapsed = simulation.now().duration_since(sent_at);
+        assert!(elapsed < Duration::from_secs(TRANSFER_SECONDS + 1), "{sender:?}: {elapsed:?}");
+        simulation.run_for(Duration::from_secs(2 * TRANSFER_SECONDS));
+        assert_eq!(copies.count_duplicates(), 0, "{sender:?}");
+    }
+}
+
+#[test]
+fn backlog_of_an_absent_recipient_drains_without_a_resend_or_its_sender() {
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(8);
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    let copies = CopyCounts::start(&mut simulation);
+    send_numbered(&mut simulation, &alice, &bob, 300);
+    simulation.run_for(Duration::from_mins(4));
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!((list_handled_payloads(&simulation, 1).len(), copies.count_duplicates()), (300, 0));
+}
+
+#[test]
+fn slow_consumer_causes_no_resend() {
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(8);
+    let copies = CopyCounts::start(&mut simulation);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let send_after_pause = |number: usize| {
+        simulation.run_for(Duration::from_millis(300));
+        simulation.send_message(&alice, &bob, number.to_string())
+    };
+    let messages: Vec<_> = (0..200).map(send_after_pause).collect();
+    assert!(simulation.get_hub_status(1).backlog.total.envelope_count > 0);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(2));
+    assert_eq!(copies.count_duplicates(), 0);
+}
+
+#[test]
+fn stream_at_the_inbox_limit_takes_no_bandwidth_from_another_queue() {
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(1);
+    PATH.into_iter()
+        .for_each(|(sender, receiver)| simulation.set_bandwidth(sender, receiver, 1 << 20));
+    let queue = Some("unconsumed".parse().unwrap());
+    let request = SendRequest { queue, ..SendRequest::new(bob.address.clone(), vec![0; 8192]) };
+    assert_eq!(send_burst(&mut simulation, &alice, &request, 1000), 1000);
+    simulation.run_for(Duration::from_secs(20));
+
+    let copies = CopyCounts::start(&mut simulation);
+    simulation.run_for(Duration::from_secs(20));
+    assert_eq!(copies.0.borrow().len(), 0);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 20);
+    assert_delivered_in_order(&mut simulation, &messages, 2 * SETTLE_TIME);
+}
+
+#[test]
+fn stream_at_a_mailbox_quota_sends_no_payload_until_the_mailbox_has_room() {
+    let mut simulation = Simulation::new(Options::default());
+    simulation.hub_config_mut(1).quotas = Quotas { mailbox_messages: 10, ..Quotas::default() };
+    simulation.start_stopped_hosts();
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 200);
+    simulation.run_for(Duration::from_secs(1));
+
+    let copies = CopyCounts::start(&mut simulation);
+    simulation.run_for(Duration::from_mins(1));
+    assert_eq!(copies.0.borrow().len(), 0);
+    simulation.start_host(BOB_NODE);
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(7));
+}
+
+#[test]
+fn answers_to_receipts_accompany_later_frames() {
+    const MESSAGE_COUNT: usize = 10;
+    let (mut simulation, alice, bob) = start_pair();
+    let frame_count = Rc::new(Cell::new(0));
+    let count = frame_count.clone();
+    simulation.set_frame_filter(move |_, _, frame| {
+        count.set(count.get() + usize::from(matches!(frame, Frame::Relay(_))));
+        FrameAction::Deliver
+    });
+    for _ in 0..MESSAGE_COUNT {
+        simulation.send_message(&alice, &bob, "lone");
+        simulation.run_for(SETTLE_TIME);
+    }
+    assert_eq!(list_handled_payloads(&simulation, 1).len(), MESSAGE_COUNT);
+    // Each hop carries the message, its answer and the receipt. On the two node links, each later
+    // message is accompanied by the answer to the previous receipt.
+    assert_eq!(frame_count.get(), MESSAGE_COUNT * 3 * PATH.len() + (MESSAGE_COUNT - 1) * 2);
+}
