@@ -105,7 +105,9 @@ pub async fn migrate_store(
     let stored_version = writer.format_version();
     if stored_version < FORMAT_VERSION {
         tracing::info!(from = stored_version, to = FORMAT_VERSION, "migrating the store's format");
-        for migration in migrations {
+        for (index, migration) in migrations.iter().enumerate() {
+            let is_unique = migrations[..index].iter().all(|other| other.name != migration.name);
+            assert!(is_unique, "two migrations have the name {}", migration.name);
             assert!(migration.format_version <= FORMAT_VERSION, "raise FORMAT_VERSION");
             if migration.format_version > stored_version {
                 migration.schedule(store);

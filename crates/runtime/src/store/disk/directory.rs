@@ -46,7 +46,7 @@ impl DataDirectory {
     }
 
     pub(super) fn from_path(path: &Path, max_open_segment_count: usize) -> Self {
-        Self::new(LocalDirectory(path.to_owned()), max_open_segment_count)
+        Self::new(LocalDirectory { path: path.into(), _lock: None }, max_open_segment_count)
     }
 
     /// A file system that reports no size counts as unlimited.

@@ -46,15 +46,19 @@ pub enum OpenMode {
 }
 
 #[derive(Debug)]
-pub(super) struct LocalDirectory(pub PathBuf);
+pub(super) struct LocalDirectory {
+    pub path: PathBuf,
+    /// Held for as long as a task or a segment can change the directory.
+    pub _lock: Option<File>,
+}
 
 impl FileSystem for LocalDirectory {
     fn path(&self) -> &Path {
-        &self.0
+        &self.path
     }
 
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn StoreFile>> {
-        let (path, mut options) = (self.0.join(name), File::options());
+        let (path, mut options) = (self.path.join(name), File::options());
         match mode {
             OpenMode::Read => options.read(true),
             OpenMode::Write => options.write(true),
@@ -64,23 +68,23 @@ impl FileSystem for LocalDirectory {
     }
 
     fn rename_file(&self, source: &str, target: &str) -> io::Result<()> {
-        std::fs::rename(self.0.join(source), self.0.join(target))
+        std::fs::rename(self.path.join(source), self.path.join(target))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
-        std::fs::remove_file(self.0.join(name))
+        std::fs::remove_file(self.path.join(name))
     }
 
     fn list_names(&self) -> io::Result<Vec<String>> {
-        self.0.read_dir()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
+        self.path.read_dir()?.map(|entry| Ok(entry?.file_name().to_string_lossy().into())).collect()
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        File::open(&self.0)?.sync_all()
+        File::open(&self.path)?.sync_all()
     }
 
     fn measure_space(&self) -> io::Result<DiskSpace> {
-        DiskSpace::measure(&self.0)
+        DiskSpace::measure(&self.path)
     }
 
     fn generate_marker(&self) -> [u8; 8] {

@@ -37,6 +37,7 @@ use std::path::Path;
 
 pub use self::backup::{CopySource, copy_store, verify_store};
 pub use self::directory::{DataDirectory, FORMAT_VERSION};
+use self::file_system::LocalDirectory;
 pub use self::file_system::{FileSystem, OpenMode, StoreFile};
 pub use self::tasks::{Executor, StoreTask, WriterStatus};
 pub use self::threads::DISK_FULL_RETRY_INTERVAL;
@@ -54,11 +55,12 @@ pub fn create_store(path: &Path) -> Result<(), StoreError> {
     DataDirectory::from_path(path, 0).create_store()
 }
 
-/// Opens the store in `path`, and locks it until the writer is dropped. It never creates one: an
+/// Opens the store in `path`, and locks it until both parts are dropped. It never creates one: an
 /// empty store in place of an unmounted volume would make every agent recover.
 pub fn open_store(path: &Path) -> Result<(Store, Writer), StoreError> {
-    let threads = StoreThreads::start(lock_store(path)?)?;
-    Writer::open_store(DataDirectory::from_path(path, DescriptorBudget::count_segments()), threads)
+    let files = LocalDirectory { path: path.into(), _lock: Some(lock_store(path)?) };
+    let directory = DataDirectory::new(files, DescriptorBudget::count_segments());
+    Writer::open_store(directory, StoreThreads::start()?)
 }
 
 /// Fails unless `path` holds a store that this program can open.

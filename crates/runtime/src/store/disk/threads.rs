@@ -1,7 +1,6 @@
 //! Runs the log's tasks on one thread, and each other task on a thread of its own, so that a long
 //! compaction delays neither checkpoints nor the merges of newer runs.
 
-use std::fs::File;
 use std::io;
 use std::sync::mpsc::{self, Sender};
 use std::thread::{Builder, JoinHandle};
@@ -11,22 +10,20 @@ use super::tasks::{Executor, StoreTask};
 
 pub const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Dropping it waits for the submitted tasks, and then releases the directory lock.
+/// Dropping it waits for the submitted tasks.
 pub struct StoreThreads {
     log_tasks: Option<Sender<StoreTask>>,
     threads: Vec<JoinHandle<()>>,
     started_at: Instant,
-    _directory_lock: File,
 }
 
 impl StoreThreads {
-    pub fn start(directory_lock: File) -> io::Result<Self> {
+    pub fn start() -> io::Result<Self> {
         let (log_tasks, receiver) = mpsc::channel();
         Ok(Self {
             log_tasks: Some(log_tasks),
             threads: vec![spawn_thread("store-log", receiver)?],
             started_at: Instant::now(),
-            _directory_lock: directory_lock,
         })
     }
 }

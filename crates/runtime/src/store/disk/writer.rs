@@ -53,7 +53,6 @@ pub struct Writer {
     handled_release_count: Option<u64>,
     /// Whether the store could grow by at most a quarter, at the last measurement.
     is_space_scarce: bool,
-    /// Dropped last, because it holds the directory lock.
     executor: Box<dyn Executor>,
 }
 
