@@ -59,6 +59,7 @@ pub struct LogFile {
     position: u64,
     /// The durable length of the file.
     file_length: u64,
+    other_file_length: u64,
 }
 
 impl LogFile {
@@ -69,9 +70,9 @@ impl LogFile {
         directory.replace_file(&format_log_name(generation), &contents)
     }
 
-    pub fn measure_longer_file(directory: &DataDirectory) -> std::io::Result<u64> {
-        let open_file = |index| directory.files.open_file(&format_log_name(index), OpenMode::Read);
-        Ok(open_file(0)?.read_length()?.max(open_file(1)?.read_length()?))
+    /// Returns whether two short generations would free space.
+    pub fn can_shrink(&self) -> bool {
+        is_oversized(self.file_length.max(self.other_file_length), 0)
     }
 
     /// Reuses the other file, whose generation must be in a run, and shrinks it to about the size
@@ -82,12 +83,13 @@ impl LogFile {
         let header = FileHeader::new(directory, generation, previous_length);
         file.write_bytes(0, &header.encode())?;
         let mut file_length = file.read_length()?;
-        if file_length > 4 * previous_length.max(MIN_FILE_BYTES) {
+        if is_oversized(file_length, previous_length) {
             file_length = MIN_FILE_BYTES.max(2 * previous_length);
             file.truncate(file_length)?;
         }
         file.sync()?;
-        Ok(Self { file, header, record_count: 0, position: FILE_HEADER_BYTES as u64, file_length })
+        let (position, other_file_length) = (FILE_HEADER_BYTES as u64, self.file_length);
+        Ok(Self { file, header, record_count: 0, position, file_length, other_file_length })
     }
 
     /// Continues after the last valid record of `contents`.
@@ -102,7 +104,10 @@ impl LogFile {
         file.sync()?;
         let (header, position) = (contents.header, contents.end_position);
         file.write_bytes(position, &header.marker)?;
-        Ok(Self { file_length: file.read_length()?, file, header, record_count: 0, position })
+        let other_file =
+            directory.files.open_file(&format_log_name(header.generation + 1), OpenMode::Read)?;
+        let (file_length, other_file_length) = (file.read_length()?, other_file.read_length()?);
+        Ok(Self { file, header, record_count: 0, position, file_length, other_file_length })
     }
 
     pub fn generation(&self) -> Generation {
@@ -190,6 +195,10 @@ impl LogContents {
         }
         Ok(memtable)
     }
+}
+
+fn is_oversized(file_length: u64, record_bytes: u64) -> bool {
+    file_length > 4 * record_bytes.max(MIN_FILE_BYTES)
 }
 
 pub fn format_log_name(generation: Generation) -> String {

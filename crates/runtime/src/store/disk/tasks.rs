@@ -55,6 +55,7 @@ pub struct WriterStatus {
     pub(super) durable_bytes: usize,
     /// The latest generation whose header is durable.
     pub(super) log_generation: Generation,
+    pub(super) can_shrink_log: bool,
     /// The tree that the manifest describes.
     pub(super) tree: Arc<Tree>,
     /// The newest input of each running compaction.
@@ -134,7 +135,12 @@ impl SharedState {
         file: LogFile,
         requests: Receiver<LogRequest>,
     ) -> Self {
-        let status = WriterStatus { log_generation: file.generation(), tree, ..Default::default() };
+        let status = WriterStatus {
+            log_generation: file.generation(),
+            can_shrink_log: file.can_shrink(),
+            tree,
+            ..Default::default()
+        };
         Self {
             directory,
             status: watch::Sender::new(status),
@@ -193,7 +199,10 @@ impl SharedState {
         } else if log.must_rotate {
             log.file = log.file.start_next_generation(&self.directory)?;
             log.must_rotate = false;
-            self.status.send_modify(|status| status.log_generation = log.file.generation());
+            self.status.send_modify(|status| {
+                status.log_generation = log.file.generation();
+                status.can_shrink_log = log.file.can_shrink();
+            });
         }
         Ok(())
     }

@@ -47,8 +47,6 @@ pub struct Writer {
     generation_started_at: Duration,
     /// The latest generation whose checkpoint was started.
     checkpoint_generation: Generation,
-    /// How many of the two log files a large generation may have grown. Reuse shrinks them.
-    large_file_count: u8,
     /// The `release_count` at the last selection of a compaction.
     handled_release_count: Option<u64>,
     /// Whether the store could grow by at most a quarter, at the last measurement.
@@ -74,7 +72,6 @@ impl Writer {
         layers.lock().active = current.replay()?;
 
         tree.remove_unlisted_segments(&directory)?;
-        let has_large_log = LogFile::measure_longer_file(&directory)? > MIN_GENERATION_BYTES as u64;
         let log = LogFile::resume(&directory, &current)?;
         let (log_requests, receiver) = mpsc::channel();
         let shared = Arc::new(SharedState::new(directory, tree.clone(), log, receiver));
@@ -90,7 +87,6 @@ impl Writer {
             generation_bytes: current.end_position as usize,
             generation_started_at: executor.read_clock(),
             checkpoint_generation: tree.generation,
-            large_file_count: if has_large_log { 2 } else { 0 },
             handled_release_count: None,
             is_space_scarce: false,
             executor: Box::new(executor),
@@ -183,7 +179,7 @@ impl Writer {
         self.start_due_tasks();
         let age = self.executor.read_clock() - self.generation_started_at;
         let exceeds_min_size =
-            self.generation_bytes >= MIN_GENERATION_BYTES || self.large_file_count > 0;
+            self.generation_bytes >= MIN_GENERATION_BYTES || self.status.borrow().can_shrink_log;
         let max_age = if self.is_space_scarce { CHECKPOINT_DELAY } else { MAX_GENERATION_AGE };
         if self.exceeds_limits(1)
             || (age >= CHECKPOINT_DELAY && exceeds_min_size)
@@ -204,8 +200,6 @@ impl Writer {
         self.layers.lock().frozen = Some(Arc::new(memtable));
         self.send_log_request(LogRequest::Rotate);
 
-        let is_large = self.generation_bytes > MIN_GENERATION_BYTES;
-        self.large_file_count = if is_large { 2 } else { self.large_file_count.saturating_sub(1) };
         self.generation += 1;
         self.generation_bytes = 0;
         self.generation_started_at = self.executor.read_clock();
