@@ -1,6 +1,6 @@
 //! A process whose own work fills its disk still drains it, and then returns to service.
 
-use zoweave_sim::StopKind;
+use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
 
@@ -53,4 +53,19 @@ fn outbox_drains_after_an_outage_of_the_hub() {
     let stall =
         |simulation: &mut Simulation| simulation.stop_host(Host::Hub(0), StopKind::Graceful);
     fill_and_drain(ALICE_NODE, stall, Simulation::start_stopped_hosts);
+}
+
+#[test]
+fn mailboxes_drain_after_an_outage_of_the_recipients() {
+    let stall = |simulation: &mut Simulation| simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    fill_and_drain(BOB_HUB, stall, Simulation::start_stopped_hosts);
+}
+
+#[test]
+fn inbox_drains_after_an_outage_of_the_consumer() {
+    fill_and_drain(
+        BOB_NODE,
+        |simulation| simulation.set_consumer_mode(1, ConsumerMode::Idle),
+        |simulation| simulation.set_consumer_mode(1, ConsumerMode::Acknowledge),
+    );
 }
