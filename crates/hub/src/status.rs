@@ -132,7 +132,7 @@ impl HubStatus {
             refusal_counts: context.limits.refusal_counts.clone(),
             alert_count: context.alerts.next_number(),
             alerts: context.alerts.collect_statistics(&context.io.store),
-            is_disk_full: context.io.is_disk_full,
+            is_disk_full: context.io.store.is_disk_full(),
             timing: context.measurements.timing,
             driver: context.io.statistics,
         }

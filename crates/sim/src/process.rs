@@ -339,8 +339,6 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
         } else if run.next_step.is_some_and(|time| time <= world.now) {
             self.hardware.disk.advance_tasks(world.now);
             let available_bytes = self.hardware.disk.measure_available_bytes();
-            run.runner.io_mut().is_disk_full = available_bytes == 0;
-            run.runner.io_mut().usable_disk_bytes = available_bytes;
             run.runner.io_mut().store.set_available_bytes(available_bytes);
             let now = self.hardware.read_clocks(world, run.started_at);
             let step = run.runner.step(now, run.inputs.drain(..));

@@ -136,7 +136,7 @@ fn update_card(
         if card.agent != agent || !card.verify_signature(entry.key_state.signing_key) {
             return context.reject_link(link, format!("agent {agent} did not sign the card"));
         }
-        if context.io.is_disk_full {
+        if context.io.store.is_disk_full() {
             return;
         }
     }

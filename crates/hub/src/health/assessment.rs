@@ -103,7 +103,7 @@ impl Assessor<'_> {
     }
 
     fn check_storage(&self) -> CheckResult {
-        match self.context.io.is_disk_full {
+        match self.context.io.store.is_disk_full() {
             true => (Some(DISK_FULL), "the disk is full, so envelopes are refused".to_owned()),
             false => (None, "the hub stores envelopes".to_owned()),
         }

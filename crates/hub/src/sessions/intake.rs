@@ -136,7 +136,7 @@ impl Sessions {
     ) -> Result<(), LoginRefusal> {
         let (login, now) = (&pending.login, context.io.now.monotonic);
         let Some(entry) = witness.get_hosted_agent(context, context.hub_id, login.agent) else {
-            if context.io.is_disk_full {
+            if context.io.store.is_disk_full() {
                 return Err(LoginRefusal::DiskFull);
             }
             return self.limiter.admit_creation(context, pending.invitation);

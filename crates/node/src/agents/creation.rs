@@ -88,7 +88,7 @@ impl Creation {
         request: RequestId,
     ) -> Result<(), ApiError> {
         let Services { context, identity, .. } = services;
-        if context.io.is_disk_full {
+        if context.io.store.is_disk_full() {
             return Err(ApiError::new(ErrorCode::Backpressure, "the node's disk is full"));
         }
         if self.created_count == 0

@@ -37,7 +37,7 @@ impl Services<'_, '_> {
             hub: self.context.federation.format_hub_name(default_hub),
             hub_connected: self.links.get_first_link(default_hub).is_some(),
             ready,
-            is_disk_full: self.context.io.is_disk_full,
+            is_disk_full: self.context.io.store.is_disk_full(),
             has_rotation_secret: !self.identity.keys.secrets.is_empty(),
             rotation_secret_error: self.identity.keys.diagnose_secrets(None),
             federation_version: self.context.federation.version().into(),

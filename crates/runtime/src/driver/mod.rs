@@ -89,6 +89,8 @@ pub struct Driver<M: Machine> {
     is_writer_blocked: bool,
     /// The ledger overestimates each write, so the disk is measured again below this many bytes.
     measurement_threshold: u64,
+    /// The result of the previous measurement.
+    was_disk_full: bool,
     /// The machine's timeout, which only a step changes.
     machine_deadline: Option<Instant>,
     maintenance_deadline: Instant,
@@ -122,6 +124,7 @@ impl<M: Machine> Driver<M> {
             inputs: Vec::new(),
             is_writer_blocked: false,
             measurement_threshold: 0,
+            was_disk_full: false,
             machine_deadline: None,
             maintenance_deadline: Instant(0),
             sync_deadline: None,
@@ -253,11 +256,11 @@ impl<M: Machine> Driver<M> {
         if now.monotonic >= self.maintenance_deadline {
             self.maintenance_deadline = now.monotonic + MAINTENANCE_INTERVAL;
             self.clock.reload_offset();
-            self.check_disk_space();
+            self.update_available_bytes();
             self.network.limit_invitation_buffers(MAX_INVITATION_BUFFER_BYTES);
         }
         if self.runner.io().store.available_bytes() < self.measurement_threshold {
-            self.check_disk_space();
+            self.update_available_bytes();
         }
         let started_at = std::time::Instant::now();
         let step = self.runner.step(now, std::mem::take(&mut self.inputs));
@@ -309,7 +312,7 @@ impl<M: Machine> Driver<M> {
         let was_blocked = std::mem::replace(&mut self.is_writer_blocked, status.error().is_some());
         match status.error().cloned() {
             Some(StoreError::DiskFull) if !was_blocked => {
-                self.check_disk_space();
+                self.update_available_bytes();
                 let requests = self.requests.interrupt_all().into_iter();
                 self.inputs.extend(requests.map(|request| Input::CommandCancelled { request }));
             }
@@ -344,14 +347,14 @@ impl<M: Machine> Driver<M> {
         }
     }
 
-    fn check_disk_space(&mut self) {
-        let usable_bytes = self.writer.measure_available_bytes();
-        self.measurement_threshold = usable_bytes - usable_bytes / 16;
-        self.runner.io_mut().usable_disk_bytes = usable_bytes;
-        let is_full = self.is_writer_blocked || usable_bytes == 0;
-        self.runner.io_mut().store.set_available_bytes(if is_full { 0 } else { usable_bytes });
+    fn update_available_bytes(&mut self) {
+        let measured_bytes = self.writer.measure_available_bytes();
+        let available_bytes = if self.is_writer_blocked { 0 } else { measured_bytes };
+        self.runner.io_mut().store.set_available_bytes(available_bytes);
+        self.measurement_threshold = available_bytes - available_bytes / 16;
+        let is_full = available_bytes == 0;
         let directory = self.data_directory.display();
-        match (std::mem::replace(&mut self.runner.io_mut().is_disk_full, is_full), is_full) {
+        match (std::mem::replace(&mut self.was_disk_full, is_full), is_full) {
             (false, true) => {
                 tracing::error!(%directory, "the disk is full; writes resume when space is freed")
             }

@@ -118,10 +118,6 @@ pub struct Io<R> {
     pub rng: Generator,
     pub budget: StepBudget,
     pub workers: Workers,
-    /// Set while the disk is almost out of space. The machine then refuses work that adds data.
-    pub is_disk_full: bool,
-    /// How much more the disk takes before it counts as full, as of at most a second ago.
-    pub usable_disk_bytes: u64,
     /// For reports only: a decision that depended on it would not be deterministic.
     pub statistics: DriverStatistics,
     last_link: LinkId,
@@ -138,8 +134,6 @@ impl<R> Io<R> {
             rng: rng.into(),
             budget: StepBudget::default(),
             workers: Workers::default(),
-            is_disk_full: false,
-            usable_disk_bytes: u64::MAX,
             statistics: DriverStatistics::default(),
             last_link: LinkId(0),
             early_outputs: Vec::new(),
