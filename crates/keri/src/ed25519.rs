@@ -49,18 +49,23 @@ mod tests {
         let [identity, zero] = [[0, 1], [0, 0]].map(encode_point);
         let (mut base_point, one) = ([0x66; 32], identity);
         base_point[0] = 0x58;
-        let noncanonical = [FIELD_PRIME, [FIELD_PRIME[0], FIELD_PRIME[1] + 1]];
-        for [high, low] in SMALL_ORDER_COORDINATES.into_iter().chain(noncanonical) {
-            for key in [[high, low], [high | 1 << 127, low]].map(encode_point) {
-                for signature in [[identity, zero], [base_point, one]] {
-                    // R = S * B verifies whenever the hash is a multiple of the key's order.
-                    let signature = signature.as_flattened().as_array().unwrap();
-                    let lenient_key = UnparsedPublicKey::new(&ED25519, key);
-                    let byte =
-                        (0..=u8::MAX).find(|&byte| lenient_key.verify(&[byte], signature).is_ok());
-                    assert!(!verify_signature(&key, &[byte.unwrap()], signature), "{key:?}");
-                }
+        for key in SMALL_ORDER_COORDINATES.map(encode_point) {
+            for signature in [[identity, zero], [base_point, one]] {
+                // R = S * B verifies whenever the hash is a multiple of the key's order.
+                let signature = signature.as_flattened().as_array().unwrap();
+                let lenient_key = UnparsedPublicKey::new(&ED25519, key);
+                let byte =
+                    (0..=u8::MAX).find(|&byte| lenient_key.verify(&[byte], signature).is_ok());
+                assert!(!verify_signature(&key, &[byte.unwrap()], signature), "{key:?}");
             }
+        }
+    }
+
+    #[test]
+    fn other_encodings_of_those_points_are_rejected() {
+        let negated = SMALL_ORDER_COORDINATES.map(|[high, low]| [high | 1 << 127, low]);
+        for y in negated.into_iter().chain([FIELD_PRIME, [FIELD_PRIME[0], FIELD_PRIME[1] + 1]]) {
+            assert!(!is_acceptable_point(&encode_point(y)), "{y:x?}");
         }
     }
 }

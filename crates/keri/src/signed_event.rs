@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::fmt;
 
+use crate::event::{SIZE_RANGE, VERSION_PREFIX};
 use crate::state::count_distinct;
 use crate::{Event, Key, KeyState, Signature, Signer, ValidationError, primitive};
 
@@ -129,7 +130,15 @@ impl fmt::Display for SignedEvent {
                 signatures.iter().try_for_each(|signature| signature.fmt(formatter))?;
             }
         }
-        Ok(())
+        if !self.receipt_couples.is_empty() {
+            let Event { said, prefix, sequence_number, .. } = &self.event;
+            let fields =
+                format!(r#"_","t":"rct","d":"{said}","i":"{prefix}","s":"{sequence_number:x}"}}"#);
+            write!(formatter, "{VERSION_PREFIX}{:06x}{fields}", SIZE_RANGE.end + fields.len())?;
+        }
+        self.receipt_couples.iter().try_for_each(|(key, signature)| {
+            write!(formatter, "-CAB{key}{}", primitive::encode("0B", signature).as_str())
+        })
     }
 }
 
