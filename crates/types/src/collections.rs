@@ -53,6 +53,11 @@ impl<K: std::hash::Hash + Eq, V> Cache<K, V> {
         }
     }
 
+    /// When [`Self::evict_unused`] next has an effect, unless the cache is empty.
+    pub fn next_eviction_time(&self) -> Option<Instant> {
+        (!self.newer.is_empty() || !self.older.is_empty()).then_some(self.next_eviction_at)
+    }
+
     pub fn remove(&mut self, key: &K) {
         self.newer.swap_remove(key);
         self.older.swap_remove(key);

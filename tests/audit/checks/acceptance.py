@@ -53,7 +53,7 @@ def check_notice_ages(observations: Observations) -> Iterator[Case]:
 
 
 def check_revocation_on_arrival(observations: Observations) -> Iterator[Case]:
-    """A node accepts no key older than one that it has reported with `pin_advanced`."""
+    """A node accepts no key older than one from its `pin_advanced` or `rotation` events."""
     for message, pins in _list_messages_with_pins(observations):
         accepted_at = message["accepted_at"] - get_clock_error(observations, message["accepted_at"])
         earlier_pins = [pin for pin in pins if pin["time"] < accepted_at]
@@ -88,8 +88,10 @@ def check_pins(observations: Observations) -> Iterator[Case]:
 
 def _list_messages_with_pins(observations: Observations) -> Iterator[tuple[Record, list[Record]]]:
     pins = group_records(observations["pin_advanced"], lambda pin: (pin.store, pin["peer"]))
+    rotations = group_records(observations["rotation"], lambda event: (event.store, event["id"]))
     for message in observations["handled"]:
-        yield message, pins[message.store, message["sender"]]
+        key = message.store, message["sender"]
+        yield message, pins[key] + rotations[key]
 
 
 def _compare_with_pins(message: Record, pins: list[Record]) -> Iterator[Case]:

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use zoweave_client::types::{ApiError, CardInfo, CardRequest, ErrorCode, Listing};
 use zoweave_protocol::card::{Card, CardContent};
-use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::json::parse_untrusted_json;
 use zoweave_protocol::wire::DirectoryFrame;
 use zoweave_protocol::{AgentId, Instant, Name};
-use zoweave_runtime::{RequestId, Table, Timers};
+use zoweave_runtime::scheduling::Waiters;
+use zoweave_runtime::{RequestId, Table};
 
 use self::search::Searches;
 use crate::command::DirectoryCommand;
@@ -32,8 +32,7 @@ const OWN_CARDS: Table<AgentId, Option<CardContent>> = Table::new(table_ids::OWN
 pub(crate) struct Directory {
     searches: Searches,
     /// The commands that wait for the hub, by the tag of their update.
-    unconfirmed: HashMap<u64, (RequestId, Listing)>,
-    timers: Timers<u64>,
+    unconfirmed: Waiters<u64, Listing>,
     next_tag: u64,
 }
 
@@ -61,7 +60,13 @@ impl Directory {
 
     pub fn handle_frame(&mut self, context: &mut Context, frame: DirectoryFrame) {
         match frame {
-            DirectoryFrame::Updated { tag } => self.finish_update(context, tag, true),
+            DirectoryFrame::Updated { tag } => {
+                for request in self.unconfirmed.list_requests(&tag) {
+                    let listing =
+                        self.unconfirmed.remove(request).expect("the request was just listed");
+                    context.io.reply(request, Listing { confirmed: true, ..listing }.into());
+                }
+            }
             DirectoryFrame::Found { tag, page } => self.searches.handle_page(tag, page),
             DirectoryFrame::Update { .. } | DirectoryFrame::Search { .. } => {}
         }
@@ -80,14 +85,14 @@ impl Directory {
     }
 
     pub fn flush(&mut self, context: &mut Context, pins: &mut Pins) {
-        while let Some(tag) = self.timers.pop_due(context.io.now.monotonic) {
-            self.finish_update(context, tag, false);
+        while let Some((request, listing)) = self.unconfirmed.pop_due(context.io.now.monotonic) {
+            context.io.reply(request, listing.into());
         }
         self.searches.flush(context, pins);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.timers.next().into_iter().chain(self.searches.next_timeout()).min()
+        self.unconfirmed.next_deadline().into_iter().chain(self.searches.next_timeout()).min()
     }
 
     fn set_card(
@@ -113,8 +118,8 @@ impl Directory {
         let listing =
             Listing { agent: name, card: content.clone().map(describe_card), confirmed: false };
         let tag = self.send_update(context, identity, agent, content);
-        self.unconfirmed.insert(tag, (request, listing));
-        self.timers.set(tag, context.io.now.monotonic + CONFIRMATION_TIMEOUT);
+        let deadline = context.io.now.monotonic + CONFIRMATION_TIMEOUT;
+        self.unconfirmed.insert(request, vec![tag], deadline, listing);
         Ok(())
     }
 
@@ -136,13 +141,6 @@ impl Directory {
                 .send(attached.link, DirectoryFrame::Update { tag: self.next_tag, agent, card });
         }
         self.next_tag
-    }
-
-    fn finish_update(&mut self, context: &mut Context, tag: u64, confirmed: bool) {
-        self.timers.cancel(&tag);
-        if let Some((request, listing)) = self.unconfirmed.swap_remove(&tag) {
-            context.io.reply(request, Listing { confirmed, ..listing }.into());
-        }
     }
 }
 

@@ -160,10 +160,12 @@ impl Messaging {
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let Pipeline { outbox, inbox, task_commands, receiver, .. } = &self.pipeline;
+        let Pipeline { outbox, inbox, task_commands, transmitter, receiver } = &self.pipeline;
         let timeouts = [
             receiver.has_remaining_work().then(Instant::default),
             receiver.answers.next_deadline(),
+            receiver.opener.next_eviction_time(),
+            transmitter.sealer.next_erasure_time(),
             outbox.next_timeout(),
             inbox.next_timeout(),
             self.tasks.next_timeout(),
@@ -221,7 +223,7 @@ impl Pipeline {
                 self.inbox.handle_attach(services, agent);
             }
             Event::StopRequested => self.receiver.answers.release_all_answers(),
-            Event::AgentKeysAdded { .. } => self.transmitter.discard_process_keys(),
+            Event::AgentKeysAdded { .. } => self.transmitter.sealer.discard_keys(),
             Event::AgentDetached { agent } => {
                 // A crash of this node before the next attach can end the agent's tasks.
                 if services.tasks.list_open_tasks(agent).next().is_some() {

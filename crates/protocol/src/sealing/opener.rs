@@ -60,10 +60,15 @@ impl Default for Opener {
 }
 
 impl Opener {
-    /// Forgets the keys that were unused for five to ten minutes.
+    /// Erases the keys that were unused for five to ten minutes.
     pub fn evict_unused_keys(&mut self, now: Instant) {
         self.transport_keys.evict_unused(now, EVICTION_INTERVAL);
         self.valid_delegations.evict_unused(now, EVICTION_INTERVAL);
+    }
+
+    /// When [`Self::evict_unused_keys`] is due, if the opener has a transport key.
+    pub fn next_eviction_time(&self) -> Option<Instant> {
+        self.transport_keys.next_eviction_time()
     }
 
     /// Returns each envelope's authenticated content, in order.

@@ -69,6 +69,15 @@ impl Sealer {
         self.keys = None;
     }
 
+    pub fn erase_expired_keys(&mut self, now: Instant) {
+        self.keys.take_if(|keys| keys.expires_at <= now);
+    }
+
+    /// When [`Self::erase_expired_keys`] is due, if the sealer has keys.
+    pub fn next_erasure_time(&self) -> Option<Instant> {
+        self.keys.as_ref().map(|keys| keys.expires_at)
+    }
+
     /// Returns one result per request, in order.
     pub fn seal_batch(
         &mut self,
@@ -76,7 +85,7 @@ impl Sealer {
         rng: &mut impl CryptoRng,
         requests: Vec<SealRequest<'_>>,
     ) -> Vec<Result<Envelope, SealError>> {
-        self.keys.take_if(|keys| keys.expires_at <= now);
+        self.erase_expired_keys(now);
         let keys = self.keys.get_or_insert_with(|| ProcessKeys::generate(now, rng));
         let transport_keys = keys.load_transport_keys(&requests);
         let is_shared = requests.len() >= MIN_SHARED_SIGNATURE_COUNT;

@@ -159,6 +159,26 @@ fn process_keys_change_when_discarded_and_when_expired() {
 }
 
 #[test]
+fn idle_process_erases_its_keys_within_their_lifetime() {
+    let (alice, bob) = (create_agent(1), create_agent(2));
+    let (mut sealer, mut opener) = (Sealer::default(), Opener::default());
+    let (rng, requests) =
+        (&mut ChaCha20Rng::seed_from_u64(1), vec![build_request(&alice, &bob, b"")]);
+    let envelope = sealer.seal_batch(Instant(0), rng, requests).remove(0).unwrap();
+    open_envelope(&mut opener, &envelope, &alice, &bob).unwrap();
+    let deadline = Instant(0) + std::time::Duration::from_mins(15);
+
+    assert_eq!(sealer.next_erasure_time(), Some(deadline));
+    sealer.erase_expired_keys(deadline);
+    assert_eq!(sealer.next_erasure_time(), None);
+    assert!(opener.next_eviction_time().is_some());
+    while let Some(time) = opener.next_eviction_time() {
+        assert!(time <= deadline);
+        opener.evict_unused_keys(time);
+    }
+}
+
+#[test]
 fn encryption_key_of_small_order_fails_only_its_own_request() {
     let (alice, bob) = (create_agent(1), create_agent(2));
     let invalid =

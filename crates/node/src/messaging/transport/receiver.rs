@@ -72,7 +72,7 @@ struct CheckedArrival {
 
 #[derive(Default)]
 pub struct Receiver {
-    opener: Opener,
+    pub opener: Opener,
     arrivals: VecDeque<Arrival>,
     /// By sender, the arrivals that wait for a lookup of its log.
     deferred: HashMap<AgentId, VecDeque<Arrival>>,
@@ -138,6 +138,7 @@ impl Receiver {
         outbox: &mut Outbox,
         transmitter: &mut Transmitter,
     ) {
+        self.opener.evict_unused_keys(services.now().monotonic);
         self.has_remaining_work = false;
         if self.arrivals.is_empty() || !services.pins.is_synchronized() {
             return;
@@ -161,7 +162,6 @@ impl Receiver {
                 sender_key: checked.sender.signing_key,
             }
         });
-        self.opener.evict_unused_keys(services.context.io.now.monotonic);
         let results = self.opener.open_batch(requests.collect());
         for (CheckedArrival { arrival, sender, .. }, result) in checked.into_iter().zip(results) {
             let header = &arrival.transfer.envelope.header;

@@ -62,7 +62,7 @@ pub enum InFlight {
 
 #[derive(Default)]
 pub struct Transmitter {
-    sealer: Sealer,
+    pub sealer: Sealer,
     credentials: CredentialCache,
     windows: HashMap<LinkId, SendWindow<InFlight>>,
     total_bytes: PerLane<usize>,
@@ -93,11 +93,6 @@ impl Transmitter {
 
     pub fn is_responsive(&self, link: LinkId, now: Instant) -> bool {
         self.windows.get(&link).is_none_or(|window| window.is_responsive(now))
-    }
-
-    /// See [`Sealer::discard_keys`].
-    pub fn discard_process_keys(&mut self) {
-        self.sealer.discard_keys();
     }
 
     /// Notes which of the recipient's keys an authenticated envelope was sealed to.
@@ -165,6 +160,7 @@ impl Transmitter {
     }
 
     pub fn seal_queued(&mut self, services: &mut Services) {
+        self.sealer.erase_expired_keys(services.now().monotonic);
         if self.queued.is_empty() {
             return;
         }
