@@ -68,8 +68,12 @@ pub fn build_first_login(
     let encrypted_name = secret.encrypt_name(agent, name);
     let registration =
         Registration { sequence_number: 0, owner_tag: secret.derive_owner_tag(), encrypted_name };
-    let intent =
-        Intent::Attach { fence: 0, version: Default::default(), registration, first_receipt: 0 };
+    let intent = Intent::Attach {
+        state: Default::default(),
+        entry: Some(Box::default()),
+        registration,
+        first_receipt: 0,
+    };
     let proof = KeyProof::new(&secret.derive_keys(name, 0).signing_key, link_binding, agent, tip);
     Login { number, agent, tip, intent, events: vec![inception], proof }
 }

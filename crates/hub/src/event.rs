@@ -4,7 +4,9 @@
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
 use zoweave_protocol::{AgentId, Attachment, HubId, InvitationId, Notice, ProcessId, Tip};
 use zoweave_runtime::machine::LinkId;
+use zoweave_runtime::store::CommitNumber;
 
+use crate::views::BatchIndex;
 use crate::witness::LogSource;
 
 #[derive(Debug, Clone)]
@@ -76,6 +78,14 @@ pub enum Event {
     // From the broadcast.
     /// The hub has merged its neighbors' rotations, so it may deliver envelopes.
     BroadcastSynchronized,
+
+    // From views.
+    /// The group of `home` has a new view, or this hub's view change or handover has advanced.
+    ViewChanged { home: HubId },
+    /// Another member has, or may have, served the group of `home` since this process did.
+    PrimaryEnded { home: HubId },
+    /// The backup stores `batch`, and this hub does once `commit` is durable.
+    ReportsStored { home: HubId, batch: BatchIndex, commit: CommitNumber },
 
     // From sessions.
     /// The attach reply for `agent` has been sent on `link`.

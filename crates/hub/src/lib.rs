@@ -23,6 +23,7 @@ pub mod server;
 mod sessions;
 pub mod status;
 mod table_ids;
+mod views;
 mod witness;
 
 pub use command::{Command, Reply};
@@ -30,6 +31,7 @@ pub use context::HubConfig;
 pub use machine::Hub;
 pub use migrations::MIGRATIONS;
 pub use sessions::SessionLimits;
+pub use views::ViewStatus;
 pub use witness::{GroupStatus, WitnessStatus};
 
 use context::Context;

@@ -13,6 +13,7 @@ use crate::lookup::Lookup;
 use crate::relay::{Relay, Routes};
 use crate::sessions::Sessions;
 use crate::status::{HubStatus, describe_peers};
+use crate::views::Views;
 use crate::witness::{Witness, WitnessStatus};
 use crate::{Command, Context, Event, HubConfig, Reply};
 
@@ -27,6 +28,7 @@ pub(crate) struct Components {
     pub witness: Witness,
     pub broadcast: Broadcast,
     lookup: Lookup,
+    pub views: Views,
     pub sessions: Sessions,
     pub relay: Relay,
     federation: FederationUpdates,
@@ -77,6 +79,7 @@ impl Machine for Hub {
             self.components.witness.next_timeout(),
             self.components.broadcast.next_timeout(),
             self.components.lookup.next_timeout(),
+            self.components.views.next_timeout(),
             self.components.sessions.next_timeout(&self.components.witness),
             self.components.relay.next_timeout(),
             self.components.federation.updater.next_timeout(),
@@ -86,7 +89,7 @@ impl Machine for Hub {
     }
 
     fn is_stopped(&self) -> bool {
-        self.components.witness.is_stopped()
+        self.components.sessions.is_stopped() && self.components.witness.is_stopped()
     }
 }
 
@@ -98,6 +101,7 @@ impl Components {
             witness,
             broadcast,
             lookup: Lookup::default(),
+            views: Views::start(context),
             sessions: Sessions::default(),
             relay: Relay::start(context),
             federation: FederationUpdates::default(),
@@ -155,8 +159,9 @@ impl Components {
                 let Self { witness, broadcast, lookup, .. } = self;
                 lookup.handle_frame(context, witness, broadcast, link, frame);
             }
+            Frame::View(frame) => self.views.handle_frame(context, link, frame),
             Frame::Session(frame) => {
-                self.sessions.handle_frame(context, &mut self.witness, link, frame)
+                self.sessions.handle_frame(context, &mut self.witness, &mut self.views, link, frame)
             }
             Frame::Relay(frame) => {
                 let Self { witness, broadcast, sessions, relay, .. } = self;
@@ -219,7 +224,8 @@ impl Components {
             self.witness.handle_event(context, &event);
             self.broadcast.handle_event(context, &self.witness, &event);
             self.lookup.handle_event(context, &self.witness, &event);
-            self.sessions.handle_event(context, &mut self.witness, &event);
+            self.views.handle_event(context, &event);
+            self.sessions.handle_event(context, &mut self.witness, &mut self.views, &event);
             if let Event::InvitationRevoked { home, id } = event
                 && home == context.hub_id
             {
@@ -234,7 +240,8 @@ impl Components {
 
     fn flush(&mut self, context: &mut Context) {
         self.federation.updater.flush(context.io, context.federation);
-        self.sessions.flush(context, &mut self.witness);
+        self.sessions.flush(context, &mut self.witness, &mut self.views);
+        self.views.flush(context, &mut self.witness);
         self.lookup.flush(context, &mut self.witness, &mut self.broadcast);
         self.witness.flush(context);
         self.broadcast.flush(context, &mut self.witness);

@@ -16,6 +16,7 @@ use crate::health::Finding;
 use crate::limits::Limit;
 use crate::machine::Components;
 use crate::relay::{BacklogUsage, RelayCounters};
+use crate::views::ViewStatus;
 use crate::witness::{GroupStatus, WitnessStatus};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub struct HubStatus {
     pub findings: Vec<Finding>,
     /// The hub's own group, then those that it cosigns for.
     pub groups: Vec<GroupStatus>,
+    /// The views of the same groups.
+    pub views: Vec<ViewStatus>,
     /// How many cosignatures a round of the hub's own group needs.
     pub cosigner_threshold: usize,
     /// How many more cosigners may fail before rounds stop. It is negative once they have stopped.
@@ -121,6 +124,7 @@ impl HubStatus {
             state: witness.status(),
             findings: components.assess_health(context),
             groups: witness.list_groups(context),
+            views: components.views.list_statuses(),
             cosigner_threshold: rounds.threshold.into(),
             spare_cosigner_count: rounds.count_spare_cosigners(),
             attached_agent_count: sessions.count_attached_agents(),

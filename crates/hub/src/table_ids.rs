@@ -24,4 +24,9 @@ zoweave_runtime::define_table_ids! {
     BROADCAST_CHARGES = 53,
     CARDS = 60,
     CARD_WORDS = 61,
+    VOTES = 70,
+    ROLLBACK_COUNTER = 71,
+    SESSION_LOG_TAGS = 72,
+    SESSION_LOG_HEADS = 73,
+    SESSION_LOG_CLAIMS = 74,
 }

@@ -31,8 +31,18 @@ pub enum Event {
     },
 
     // From identity.
-    /// The agent's current state version is confirmed by now.
     AgentAttached {
+        agent: AgentId,
+    },
+    /// Precedes an attach that replaces another process's.
+    #[expect(dead_code)]
+    AttachmentReplaced {
+        agent: AgentId,
+        /// Whether a restore may have lost sends without causing a recovery.
+        may_have_lost_sends: bool,
+    },
+    /// The session log needs all of the agent's claims.
+    ClaimsRequired {
         agent: AgentId,
     },
     AgentDetached {
@@ -47,7 +57,7 @@ pub enum Event {
         agent: AgentId,
     },
     /// This step is the agent's recovery commit: its open tasks end, their unfinished messages
-    /// fail, and its unfinished inbox messages become dead letters.
+    /// fail, and its claimed inbox messages become dead letters.
     AgentRecovered {
         agent: AgentId,
     },

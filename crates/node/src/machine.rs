@@ -148,7 +148,7 @@ impl Components {
             Frame::Relay(frame) => {
                 self.pass_to_messaging(context, MessagingInput::Frame(link, frame))
             }
-            Frame::Group(_) | Frame::DuplicateHub(_) => context.io.close(link),
+            Frame::Group(_) | Frame::View(_) | Frame::DuplicateHub(_) => context.io.close(link),
         }
     }
 

@@ -11,4 +11,5 @@ pub const MIGRATIONS: &[Migration] = &[
     outbox_migrations::EXTEND_PENDING_MESSAGES,
     outbox_migrations::CHARGE_OUTCOMES,
     crate::pins::CHARGE_PINS,
+    crate::identity::sessions::MAIL_FENCES,
 ];

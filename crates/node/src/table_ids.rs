@@ -33,4 +33,6 @@ zoweave_runtime::define_table_ids! {
     TASK_EXPIRY = 92,
     ALIASES = 100,
     ACCESS_RULES = 101,
+    IMPORTS = 108,
+    IMPORTED_CLAIMS = 109,
 }

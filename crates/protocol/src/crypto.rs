@@ -26,6 +26,7 @@ pub enum Domain {
     Login,
     Notice,
     Records,
+    RollbackCounter,
     Statement,
 }
 
@@ -43,6 +44,7 @@ impl Domain {
             Self::Login => "login",
             Self::Notice => "notice",
             Self::Records => "records",
+            Self::RollbackCounter => "rollback-counter",
             Self::Statement => "statement",
         }
     }

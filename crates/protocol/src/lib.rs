@@ -17,6 +17,7 @@ pub mod parallel;
 pub mod record;
 pub mod record_proof;
 pub mod sealing;
+pub mod session_log;
 pub mod settings;
 pub mod wire;
 
@@ -33,4 +34,5 @@ pub use notice::{ExpectedNotice, Notice, NoticeError, NoticeVerifier, VerifiedNo
 pub use record::{AgentRecord, Attachment, Registration};
 pub use settings::Settings;
 pub use wire::Frame;
+pub use wire::view::View;
 pub use zoweave_types::*;

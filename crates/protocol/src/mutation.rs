@@ -43,6 +43,7 @@ define_rules! {
     ClaimRechecksKey,
     HubConfirmsClaim,
     FenceRejectsRedelivery,
+    MailFenceRejectsMessages,
     ClearCopyNeverFollowsAnother,
     RecipientSequenceNumberIsFixed,
     RoundWritesRecordAtAttach,
@@ -56,6 +57,19 @@ define_rules! {
     ConsumerKeepsIdUntilConfirmed,
     SameProcessAttaches,
     FirstVersionIsPresentedVersion,
+    VoterCatchesUp,
+    VotersAnswerAgain,
+    BackupRefusesLowerView,
+    BackupStoresBeforeConfirmation,
+    SourceHasLastViewTag,
+    CopyingLogIsIncomplete,
+    RestartNeedsBothLogs,
+    CounterDetectsRestore,
+    OverdueCounterMarksDisk,
+    HorizonCoversDroppedClaims,
+    RecoveryImportsEntry,
+    CompleteReportHasImports,
+    EntryPrecedesAttachRound,
 }
 
 thread_local! {

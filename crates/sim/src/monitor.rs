@@ -55,8 +55,8 @@ impl FrameMonitor {
                         agent,
                         sequence_number: tip.sequence_number,
                     });
-                    if let Intent::Attach { fence, .. } = *intent {
-                        self.presented_fences.insert((path.connection, number), fence);
+                    if let Intent::Attach { state, .. } = *intent {
+                        self.presented_fences.insert((path.connection, number), state.fence);
                     }
                 }
             }
@@ -124,7 +124,7 @@ fn classify_frame(frame: &Frame) -> Option<Activity> {
     Some(match frame {
         Frame::Session(SessionFrame::Login(_)) => Activity::Login,
         Frame::Session(SessionFrame::LoginReplies(_)) => Activity::Verdict,
-        Frame::Session(SessionFrame::ReportVersions { .. }) => Activity::VersionReport,
+        Frame::Session(SessionFrame::Report { .. }) => Activity::VersionReport,
         Frame::Relay(RelayFrame::Transfer(_) | RelayFrame::BackgroundTransfer(_)) => {
             Activity::Transfer
         }

@@ -36,7 +36,7 @@ pub enum AlertKind {
     Rollback,
     /// A node came back with an older state than its hub had seen.
     Restored,
-    /// A node and its hub stopped together, so a restore of the node cannot be ruled out.
+    /// The session log lost an agent's entry and its node restarted, so a restore of the node cannot be ruled out.
     Unconfirmed,
     /// A hub could not confirm key state within `recovery_timeout`.
     Unverifiable,
@@ -50,10 +50,12 @@ pub enum AlertKind {
     HubClone,
     /// A hub started together with its group, so a restore of the whole group cannot be ruled out.
     ColdStart,
+    /// A hub started on an older or empty disk.
+    HubRestored,
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Duplicity,
         Self::Clone,
         Self::Rollback,
@@ -65,6 +67,7 @@ impl AlertKind {
         Self::RoundsFailing,
         Self::HubClone,
         Self::ColdStart,
+        Self::HubRestored,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -80,6 +83,7 @@ impl AlertKind {
             Self::RoundsFailing => "rounds_failing",
             Self::HubClone => "hub_clone",
             Self::ColdStart => "cold_start",
+            Self::HubRestored => "hub_restored",
         }
     }
 
@@ -96,6 +100,9 @@ impl AlertKind {
             Self::Rollback => "report it to that hub's operator and to the maintainers",
             Self::Restored => {
                 "check that the node's restore was planned; see docs/runbooks/restore.md"
+            }
+            Self::HubRestored => {
+                "check that the hub's restore was planned; see docs/runbooks/restore.md"
             }
             Self::Unconfirmed => "none: the agents rotate by themselves",
             Self::Unverifiable | Self::NoSpareCosigner | Self::RoundsFailing => {

@@ -3,23 +3,26 @@
 use std::time::Duration;
 
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::session::{LoginReply, Verdict};
+use zoweave_protocol::wire::session::{LoginReply, NodeState, Predecessor, Verdict};
 use zoweave_protocol::{
-    AgentId, AgentRecord, Attachment, Epoch, InvitationId, Notice, Registration, StateVersion, Tip,
+    AgentId, AgentRecord, Attachment, Epoch, HubId, InvitationId, Notice, Registration,
+    StateVersion, Tip,
 };
 use zoweave_runtime::LinkId;
 
 use super::intake::PendingLogin;
 use super::verdict::PresentedState;
 use super::{Sessions, Timer};
+use crate::views::Views;
 use crate::witness::{AgentEntry, Witness};
 use crate::{Context, Event};
 
 /// How long the same process can resume its epoch without a round. It covers a redial on a nearby
-/// network. A hub crash within it makes a crashed node `unconfirmed`, so it is kept short.
+/// network.
 const RESUME_WINDOW: Duration = Duration::from_millis(250);
 
 pub(super) struct Session {
+    pub home: HubId,
     /// The epoch's record, without a final version.
     pub attachment: Attachment,
     pub tip: Tip,
@@ -28,6 +31,7 @@ pub(super) struct Session {
     /// The login that started or last resumed the epoch.
     pub login_number: u64,
     last_version: StateVersion,
+    predecessor: Predecessor,
     /// Whether `t` cosigners store the record.
     is_recorded: bool,
     pub is_notice_requested: bool,
@@ -67,12 +71,12 @@ impl Sessions {
         let Some(session) = self.sessions.get(&agent) else { return false };
         let Attachment { epoch, process_id, fence, .. } = session.attachment;
         if (process_id, fence, session.tip)
-            != (presented.process_id, presented.fence, pending.login.tip)
+            != (presented.process_id, presented.node.fence, pending.login.tip)
         {
             return false;
         }
         if session.is_recorded {
-            let Some(notice) = witness.get_notice(context, context.hub_id, agent) else {
+            let Some(notice) = witness.get_notice(context, pending.home, agent) else {
                 return false;
             };
             self.witnessed_attaches.push((epoch, notice));
@@ -80,14 +84,13 @@ impl Sessions {
             return false;
         }
         if let Some(session) = self.remove_session(agent) {
-            let last_version = session.last_version.max(presented.version);
+            let last_version = session.last_version.max(presented.node.version);
             let state = SessionState::Attaching;
             self.insert_session(
                 agent,
                 Session { link, state, login_number, last_version, ..session },
             );
         }
-        self.complete_attaches(context);
         true
     }
 
@@ -96,17 +99,18 @@ impl Sessions {
         &mut self,
         context: &mut Context,
         witness: &mut Witness,
+        view_number: u64,
         (pending, entry): (&PendingLogin, &AgentEntry),
         presented: PresentedState,
         registration: &Registration,
     ) {
         let (agent, tip) = (pending.login.agent, pending.login.tip);
         let last = self.get_last_attachment(entry);
-        let epoch = compute_next_epoch(witness, entry, last.map(|last| last.epoch));
+        let epoch = compute_next_epoch(view_number, entry, last.map(|last| last.epoch));
         let attachment = build_attachment(epoch, presented, pending.invitation, last);
         let last_version = match mutation::is_removed(Rule::FirstVersionIsPresentedVersion) {
             true => StateVersion { epoch, counter: 0 },
-            false => presented.version,
+            false => presented.node.version,
         };
 
         // One registration per key, so that the thief of a signing key cannot hide the agent from
@@ -119,19 +123,28 @@ impl Sessions {
                 .then_some(attachment),
             registration: is_new_registration.then(|| registration.clone()),
         };
-        witness.record_login(context, context.hub_id, agent, record);
+        witness.record_login(context, pending.home, agent, record);
 
         if self.sessions.get(&agent).is_some_and(|previous| previous.link != pending.link) {
             self.notify_node(agent);
         }
         self.remove_session(agent);
+        let predecessor = match last.filter(|last| last.process_id != pending.process_id) {
+            None => Predecessor::Same,
+            Some(Attachment { final_version: Some(version), .. }) if version <= last_version => {
+                Predecessor::Compared
+            }
+            Some(_) => Predecessor::Uncompared,
+        };
         let session = Session {
+            home: pending.home,
             attachment,
             tip,
             link: pending.link,
             state: SessionState::Attaching,
             login_number: pending.login.number,
             last_version,
+            predecessor,
             is_recorded: false,
             is_notice_requested: false,
         };
@@ -162,7 +175,7 @@ impl Sessions {
         }
     }
 
-    pub(super) fn complete_attaches(&mut self, context: &mut Context) {
+    pub(super) fn complete_attaches(&mut self, context: &mut Context, views: &Views) {
         for (epoch, notice) in std::mem::take(&mut self.witnessed_attaches) {
             let agent = notice.agent;
             if let Some(session) = self.sessions.get_mut(&agent)
@@ -170,7 +183,9 @@ impl Sessions {
                 && session.attachment.epoch == epoch
             {
                 session.state = SessionState::Attached;
-                let (number, verdict) = (session.login_number, Verdict::Attached { epoch, notice });
+                let Session { home, login_number: number, predecessor, .. } = *session;
+                let needs_entry = views.get_entry_summary(home, agent).is_none();
+                let verdict = Verdict::Attached { epoch, notice, predecessor, needs_entry };
                 self.outgoing.replies.push(session.link, LoginReply { number, agent, verdict });
                 context.emit(Event::AgentAttached { agent, link: session.link });
                 self.wake_logins(agent);
@@ -178,7 +193,7 @@ impl Sessions {
         }
     }
 
-    /// Returns whether `agent` is attached on `link`. It signs and writes nothing.
+    /// Returns whether `agent` is attached on `link`.
     pub(super) fn record_version(
         &mut self,
         link: LinkId,
@@ -200,7 +215,7 @@ impl Sessions {
         for agent in agents {
             if let Some(session) = self.get_attached_session(agent, link) {
                 session.is_notice_requested = true;
-                witness.request_notice(context, context.hub_id, agent);
+                witness.request_notice(context, session.home, agent);
             }
         }
     }
@@ -224,7 +239,7 @@ impl Sessions {
         if let Some(session) = self.remove_session(agent) {
             witness.propose_record(
                 context,
-                context.hub_id,
+                session.home,
                 agent,
                 session.to_final_attachment().into(),
             );
@@ -239,7 +254,7 @@ impl Sessions {
     }
 
     /// Tells the agent's node that its session ends.
-    fn notify_node(&mut self, agent: AgentId) {
+    pub(super) fn notify_node(&mut self, agent: AgentId) {
         let Some(&Session { link, state, login_number: number, attachment, .. }) =
             self.sessions.get(&agent)
         else {
@@ -262,7 +277,7 @@ impl Sessions {
         self.sessions.insert(agent, session);
     }
 
-    fn remove_session(&mut self, agent: AgentId) -> Option<Session> {
+    pub(super) fn remove_session(&mut self, agent: AgentId) -> Option<Session> {
         let session = self.sessions.swap_remove(&agent)?;
         self.timers.cancel(&Timer::Detach(agent));
         if let Some(node) = self.nodes.get_mut(&session.link) {
@@ -272,14 +287,11 @@ impl Sessions {
     }
 }
 
-fn compute_next_epoch(witness: &Witness, entry: &AgentEntry, last_epoch: Option<Epoch>) -> Epoch {
-    let start_number = witness.start_number().expect("only a current hub attaches");
+fn compute_next_epoch(view_number: u64, entry: &AgentEntry, last_epoch: Option<Epoch>) -> Epoch {
+    let start_number = if mutation::is_removed(Rule::EpochsNeverRepeat) { 0 } else { view_number };
     let first_epoch = Epoch { move_count: entry.key_state.move_count, start_number, counter: 0 };
-    let next_epoch = last_epoch
-        .filter(|last| {
-            last.start_number == start_number || !mutation::is_removed(Rule::EpochsNeverRepeat)
-        })
-        .map(|last| Epoch { counter: last.counter.saturating_add(1), ..last });
+    let next_epoch =
+        last_epoch.map(|last| Epoch { counter: last.counter.saturating_add(1), ..last });
     first_epoch.max(next_epoch.unwrap_or_default())
 }
 
@@ -289,7 +301,7 @@ fn build_attachment(
     login_invitation: InvitationId,
     last: Option<Attachment>,
 ) -> Attachment {
-    let PresentedState { process_id, sequence_number, fence, .. } = presented;
+    let PresentedState { process_id, sequence_number, node: NodeState { fence, .. } } = presented;
     // The thief of a signing key must not move the agent to an invitation that has used its share of
     // the broadcast.
     let invitation = (last.filter(|last| last.sequence_number == sequence_number))

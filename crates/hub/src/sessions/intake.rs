@@ -5,13 +5,15 @@
 
 use zoweave_protocol::key_log::MergeOutcome;
 use zoweave_protocol::wire::session::{Login, LoginRefusal, LoginReply, MAX_EVENT_COUNT, Verdict};
-use zoweave_protocol::{Digest, InvitationId, ProcessId, RotationReason, parallel};
+use zoweave_protocol::{Digest, HubId, InvitationId, ProcessId, RotationReason, parallel};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::Cost;
 
 use super::limits::Charge;
 use super::probes::Probe;
-use super::{MAX_BATCH_LOGIN_COUNT, Sessions};
+use super::{LOGIN_VERIFICATION, Sessions};
 use crate::Context;
+use crate::views::BatchIndex;
 use crate::witness::{LogSubmission, Witness};
 
 /// A routine event that the rate limit held back, the emergency rotation, and a change of secret.
@@ -20,6 +22,8 @@ const MAX_EMERGENCY_EVENT_COUNT: usize = 3;
 pub(super) struct PendingLogin {
     pub login: Login,
     pub link: LinkId,
+    /// The group that the link has joined.
+    pub home: HubId,
     pub process_id: ProcessId,
     /// Where the node's events must continue if the hub lacks its tip.
     pub next_event: Option<u32>,
@@ -30,6 +34,8 @@ pub(super) struct PendingLogin {
     pub liveness_probe_number: Option<u64>,
     /// Whether a round has stored the tip since the login arrived.
     pub is_tip_witnessed: bool,
+    /// The batch that adds the login's entry to the session log.
+    pub entry_batch: Option<BatchIndex>,
     pub invitation: InvitationId,
     binding: Digest,
     _charge: Charge,
@@ -54,6 +60,8 @@ impl Sessions {
             let pending = PendingLogin {
                 login,
                 link,
+                home: node.home,
+                entry_batch: None,
                 process_id: node.process_id,
                 next_event: None,
                 is_paging: false,
@@ -73,10 +81,12 @@ impl Sessions {
     }
 
     pub(super) fn verify_logins(&mut self, context: &mut Context, witness: &mut Witness) {
-        let count = self.unverified_logins.len().min(MAX_BATCH_LOGIN_COUNT);
-        let mut batch: Vec<_> = self.unverified_logins.drain(..count).collect();
+        let mut has_budget =
+            |_: &mut _| context.io.budget.try_charge(LOGIN_VERIFICATION, Cost::of_signatures(1));
+        let mut batch: Vec<_> =
+            std::iter::from_fn(|| self.unverified_logins.pop_front_if(&mut has_budget)).collect();
         if self.unverified_logins.is_empty() {
-            self.unverified_logins.shrink_to(MAX_BATCH_LOGIN_COUNT);
+            self.unverified_logins.shrink_to_fit();
         }
         batch.retain(|pending| self.accepts_logins(pending.link));
         let validities = parallel::map(&batch, |PendingLogin { login, binding, .. }| {
@@ -95,7 +105,8 @@ impl Sessions {
                     (pending.login.agent, std::mem::take(&mut pending.login.events));
                 pending.next_event =
                     events.last().map(|event| event.sequence_number().saturating_add(1));
-                submissions.push(LogSubmission { agent, events, may_create: true });
+                let may_create = pending.home == context.hub_id;
+                submissions.push(LogSubmission { agent, events, may_create });
                 submitting_logins.push(pending);
             }
         }
@@ -135,7 +146,7 @@ impl Sessions {
         pending: &PendingLogin,
     ) -> Result<(), LoginRefusal> {
         let (login, now) = (&pending.login, context.io.now.monotonic);
-        let Some(entry) = witness.get_hosted_agent(context, context.hub_id, login.agent) else {
+        let Some(entry) = witness.get_hosted_agent(context, pending.home, login.agent) else {
             if context.io.store.is_disk_full() {
                 return Err(LoginRefusal::DiskFull);
             }

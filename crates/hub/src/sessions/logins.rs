@@ -5,30 +5,41 @@
 
 use std::time::Duration;
 
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::session_log::SessionEntry;
 use zoweave_protocol::wire::session::{
     CloneKey, Intent, Login, LoginRefusal, MAX_EVENT_COUNT, Verdict,
 };
-use zoweave_protocol::{AgentId, Tip};
+use zoweave_protocol::{AgentId, Epoch, HubId, Tip};
+use zoweave_runtime::scheduling::Cost;
 
 use super::intake::PendingLogin;
 use super::verdict::{Freshness, PresentedState, check_freshness};
-use super::{MAX_BATCH_LOGIN_COUNT, Sessions, Timer};
+use super::{LOGIN_VERDICTS, Sessions, Timer};
 use crate::Context;
+use crate::views::Views;
 use crate::witness::{AgentEntry, Witness};
 
 /// How long other logins wait for the rotation of a process that was told that it may recover.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Sessions {
-    pub(super) fn decide_logins(&mut self, context: &mut Context, witness: &mut Witness) {
-        for _ in 0..MAX_BATCH_LOGIN_COUNT {
-            let Some(agent) = self.due_agents.pop_front() else { break };
+    pub(super) fn decide_logins(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        views: &mut Views,
+    ) {
+        while let Some(agent) = self
+            .due_agents
+            .pop_front_if(|_| context.io.budget.try_charge(LOGIN_VERDICTS, Cost::of_rows(4)))
+        {
             let Some(mut logins) = self.waiting_logins.get_mut(&agent).map(std::mem::take) else {
                 continue;
             };
             logins.retain_mut(|pending| {
                 self.accepts_logins(pending.link)
-                    && self.try_answer_login(context, witness, pending).is_none()
+                    && self.try_answer_login(context, witness, views, pending).is_none()
             });
             if logins.is_empty() {
                 self.waiting_logins.swap_remove(&agent);
@@ -36,8 +47,7 @@ impl Sessions {
                 self.waiting_logins[&agent] = logins;
             }
         }
-        if self.waiting_logins.is_empty() && self.waiting_logins.capacity() > MAX_BATCH_LOGIN_COUNT
-        {
+        if self.waiting_logins.is_empty() {
             (self.waiting_logins, self.due_agents) = Default::default();
         }
     }
@@ -67,11 +77,12 @@ impl Sessions {
         &mut self,
         context: &mut Context,
         witness: &mut Witness,
+        views: &mut Views,
         pending: &mut PendingLogin,
     ) -> Option<()> {
         let Login { agent, tip, .. } = pending.login;
-        let is_current = witness.poll_agent_current(context.hub_id, agent);
-        let entry = witness.get_hosted_agent(context, context.hub_id, agent);
+        let is_current = witness.poll_agent_current(pending.home, agent);
+        let entry = witness.get_hosted_agent(context, pending.home, agent);
         let may_be_duplicitous = entry.as_ref().is_none_or(|entry| entry.is_duplicitous);
         let evidence = may_be_duplicitous.then(|| witness.get_evidence(context, agent)).flatten();
         let verdict = match (evidence, entry) {
@@ -83,7 +94,7 @@ impl Sessions {
                 Verdict::NeedEvents { first_sequence_number }
             }
             (_, Some(entry)) if entry.key_state.tip == tip => {
-                return self.try_answer_current_login(context, witness, pending, &entry);
+                return self.try_answer_current_login(context, witness, views, pending, &entry);
             }
             (_, Some(entry)) if witness.contains_tip(context, agent, tip) => {
                 self.decide_stale_login(context, witness, pending, &entry)?
@@ -132,6 +143,7 @@ impl Sessions {
         &mut self,
         context: &mut Context,
         witness: &mut Witness,
+        views: &mut Views,
         pending: &mut PendingLogin,
         entry: &AgentEntry,
     ) -> Option<()> {
@@ -140,7 +152,8 @@ impl Sessions {
             self.send_verdict(pending, Verdict::Refused(LoginRefusal::InvalidProof));
             return Some(());
         }
-        witness.poll_agent_current(context.hub_id, agent).then_some(())?;
+        witness.poll_agent_current(pending.home, agent).then_some(())?;
+        views.get_serving_view(pending.home)?;
         if self.is_outdated_login(pending) {
             self.send_verdict(pending, Verdict::Retry);
             return Some(());
@@ -148,7 +161,7 @@ impl Sessions {
         if self.is_reserved_for_other_link(pending) {
             return None;
         }
-        let has_left = has_left_hub(context, entry);
+        let has_left = has_left_group(pending.home, entry);
         let is_in_use = pending.login.intent != Intent::TakeOver
             && self.detect_clone(context, pending, entry, CloneKey::Current)?;
         self.require_running_process(pending, self.get_last_attachment(entry))?;
@@ -158,55 +171,78 @@ impl Sessions {
                 Verdict::Refused(LoginRefusal::WrongHub)
             }
             Intent::Inquire | Intent::TakeOver => self.decide_inquiry(context, witness, pending)?,
-            Intent::Attach { fence, version, ref registration, first_receipt } => {
-                let (process_id, sequence_number) =
-                    (pending.process_id, pending.login.tip.sequence_number);
-                let presented = PresentedState { process_id, sequence_number, fence, version };
-                match self.check_presented_state(context, entry, presented) {
-                    Freshness::Stale => Verdict::StaleState,
-                    Freshness::Unconfirmed => Verdict::Unconfirmed,
-                    Freshness::Current if has_left => {
-                        require_witnessed_tip(context, witness, pending)?;
-                        let events =
-                            witness.read_log(context, agent, first_receipt, MAX_EVENT_COUNT);
-                        Verdict::Released { events }
-                    }
-                    Freshness::Current => {
-                        if !self.try_resume_session(context, witness, pending, presented) {
-                            self.start_session(
-                                context,
-                                witness,
-                                (pending, entry),
-                                presented,
-                                registration,
-                            );
-                        }
-                        return Some(());
-                    }
-                }
+            Intent::Attach { .. } => {
+                return self.try_attach(context, witness, views, pending, entry);
             }
         };
         self.send_verdict(pending, verdict);
         Some(())
     }
 
-    fn check_presented_state(
-        &self,
-        context: &Context,
+    /// No other process contests the agent. Returns `None` if the login must wait.
+    fn try_attach(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        views: &mut Views,
+        pending: &mut PendingLogin,
         entry: &AgentEntry,
-        presented: PresentedState,
-    ) -> Freshness {
-        let last = self.get_last_attachment(entry);
-        let is_after_move =
-            last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
-        // The hub that an agent leaves checks the epochs before the move.
-        let last = last.filter(|_| is_after_move || has_left_hub(context, entry));
-        let has_attached_elsewhere = is_after_move && entry.key_state.home_hub != context.hub_id;
-        match check_freshness(presented, last) {
-            // The node has attached at its new hub, and no longer remembers that.
-            Freshness::Unconfirmed if has_attached_elsewhere => Freshness::Stale,
-            freshness => freshness,
-        }
+    ) -> Option<()> {
+        let PendingLogin { home, process_id, login: Login { agent, tip, .. }, .. } = *pending;
+        let Intent::Attach { state: node, entry: node_entry, registration, first_receipt } =
+            pending.login.intent.clone()
+        else {
+            unreachable!("the caller has matched the intent")
+        };
+        let presented = PresentedState { process_id, sequence_number: tip.sequence_number, node };
+        // Only the group that an agent leaves checks the epochs before the move.
+        let has_left = has_left_group(home, entry);
+        let is_relevant = |epoch: Epoch| has_left || epoch.move_count >= entry.key_state.move_count;
+        let last = self.get_last_attachment(entry).filter(|last| is_relevant(last.epoch));
+        let logged_version = (views.get_entry_summary(home, agent).map(|logged| logged.version))
+            .filter(|version| last.is_some() || is_relevant(version.epoch));
+        let has_attached_elsewhere = entry.key_state.home_hub != home
+            && last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
+        // The round removes the final version, so a crash after it must find an entry.
+        let needs_entry = last
+            .is_none_or(|last| logged_version.is_none() && last.final_version.is_some())
+            && !mutation::is_removed(Rule::EntryPrecedesAttachRound);
+        let verdict = match (check_freshness(presented, last, logged_version), node_entry) {
+            _ if has_attached_elsewhere => Verdict::StaleState,
+            (Freshness::Stale, _) => Verdict::StaleState,
+            (Freshness::Unconfirmed, _) => Verdict::Unconfirmed,
+            (Freshness::NeedsImport, _) => {
+                let logged = views.read_entry(context, home, agent);
+                let claim_count = logged.as_ref().map_or(0, |logged| logged.claims.len());
+                context.io.budget.charge(LOGIN_VERDICTS, Cost::of_rows(claim_count));
+                Verdict::ImportEntry(logged.map(Box::new))
+            }
+            (Freshness::Current, _) if has_left => {
+                require_witnessed_tip(context, witness, pending)?;
+                let events = witness.read_log(context, agent, first_receipt, MAX_EVENT_COUNT);
+                Verdict::Released { events }
+            }
+            _ if home != context.hub_id && witness.get_notice(context, home, agent).is_none() => {
+                require_witnessed_tip(context, witness, pending)?;
+                Verdict::AwaitingNotice
+            }
+            (Freshness::Current, None) if needs_entry => Verdict::NeedEntry,
+            (Freshness::Current, node_entry) => {
+                if let Some(node_entry) = node_entry.filter(|_| needs_entry) {
+                    let node_entry = SessionEntry { version: node.version, ..*node_entry };
+                    self.require_stored_entry(context, views, pending, node_entry)?;
+                }
+                if !self.try_resume_session(context, witness, pending, presented) {
+                    let (number, login) =
+                        (views.get_serving_view(home)?.number, (&*pending, entry));
+                    self.start_session(context, witness, number, login, presented, &registration);
+                }
+                self.complete_attaches(context, views);
+                return Some(());
+            }
+        };
+        self.send_verdict(pending, verdict);
+        Some(())
     }
 
     fn is_reserved_for_other_link(&self, pending: &PendingLogin) -> bool {
@@ -237,8 +273,8 @@ impl Sessions {
     }
 }
 
-fn has_left_hub(context: &Context, entry: &AgentEntry) -> bool {
-    entry.key_state.is_retired() || entry.key_state.home_hub != context.hub_id
+fn has_left_group(home: HubId, entry: &AgentEntry) -> bool {
+    entry.key_state.is_retired() || entry.key_state.home_hub != home
 }
 
 /// Starts a round and returns `None`, unless one has stored the login's tip since it arrived.
@@ -248,7 +284,7 @@ fn require_witnessed_tip(
     pending: &PendingLogin,
 ) -> Option<()> {
     if !pending.is_tip_witnessed {
-        witness.request_notice(context, context.hub_id, pending.login.agent);
+        witness.request_notice(context, pending.home, pending.login.agent);
     }
     pending.is_tip_witnessed.then_some(())
 }

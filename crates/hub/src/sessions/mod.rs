@@ -2,13 +2,14 @@
 //!
 //! A login passes through three stages, each in batches: [`intake`] verifies its signature and
 //! merges its events, [`logins`] decides its verdict, and [`epochs`] has a round write the record
-//! before the node may act. While the agent is attached, its state versions are confirmed from
-//! memory alone. That is safe because a record without a final version never admits another
-//! process: if this hub loses its memory, only the process that it names can continue.
+//! before the node may act. While the agent is attached, [`reports`] writes its state versions to the
+//! session log, with which [`verdict`] compares the next login. A hub serves each group whose
+//! primary it is ([`groups`]).
 //! docs/protocol/sessions.md gives the rules.
 
 mod epochs;
 mod grant_requests;
+mod groups;
 mod intake;
 mod limits;
 mod login_grants;
@@ -16,18 +17,21 @@ mod logins;
 mod nodes;
 mod probes;
 mod registrations;
+mod reports;
 mod verdict;
 mod waiting_mail;
 
 use std::collections::VecDeque;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginReply};
-use zoweave_protocol::{AgentId, Digest, Epoch, Instant, Notice};
-use zoweave_runtime::{LinkId, StepTracker, Timers};
+use zoweave_protocol::wire::{SessionFrame, split_into_batches};
+use zoweave_protocol::{AgentId, Digest, Epoch, HubId, Instant, Notice};
+use zoweave_runtime::scheduling::Job;
+use zoweave_runtime::{LinkId, Timers};
 
 use self::epochs::{Session, SessionState};
+use self::groups::GroupSessions;
 use self::intake::PendingLogin;
 use self::limits::Limiter;
 pub use self::limits::SessionLimits;
@@ -35,17 +39,20 @@ use self::login_grants::LoginGrants;
 use self::nodes::{Admission, NodeLink};
 use self::registrations::ListRequest;
 use self::waiting_mail::WaitingMail;
+use crate::views::Views;
 use crate::witness::Witness;
 use crate::{Context, Event};
 
-/// The most logins that one step verifies, and the most that it decides: 20 ms of one core.
-const MAX_BATCH_LOGIN_COUNT: usize = 512;
+const LOGIN_VERIFICATION: Job = Job("login verification");
+const LOGIN_VERDICTS: Job = Job("login verdicts");
 
 #[derive(Default)]
 pub struct Sessions {
     admission: Admission,
     nodes: HashMap<LinkId, NodeLink>,
     sessions: HashMap<AgentId, Session>,
+    /// By home hub.
+    groups: HashMap<HubId, GroupSessions>,
     limiter: Limiter,
     login_grants: LoginGrants,
     unverified_logins: VecDeque<PendingLogin>,
@@ -53,7 +60,6 @@ pub struct Sessions {
     waiting_logins: HashMap<AgentId, Vec<PendingLogin>>,
     /// The agents whose waiting logins may have become decidable.
     due_agents: VecDeque<AgentId>,
-    batch_steps: StepTracker,
     /// Completed attach rounds whose replies are not yet sent.
     witnessed_attaches: Vec<(Epoch, Notice)>,
     /// For each agent that is about to recover, the link that was told that it may.
@@ -85,6 +91,8 @@ enum Timer {
     Detach(AgentId),
     /// Drops the waiting logins of closed links.
     DiscardLogins,
+    /// Ends a graceful stop's wait for other members to take over.
+    Handover,
     Probe(LinkId),
     Reservation(AgentId),
 }
@@ -112,12 +120,13 @@ impl Sessions {
         &mut self,
         context: &mut Context,
         witness: &mut Witness,
+        views: &mut Views,
         link: LinkId,
         frame: SessionFrame,
     ) {
         match frame {
             SessionFrame::Join { invitation, process_id } => {
-                self.handle_join(context, link, invitation, process_id)
+                self.handle_join(context, views, link, invitation, process_id)
             }
             _ if !self.nodes.contains_key(&link) => {
                 context.reject_link(link, "a node must present an invitation first")
@@ -130,11 +139,8 @@ impl Sessions {
                 let invitation = self.nodes[&link].invitation;
                 self.login_grants.requests.add_request(invitation, link, login_count as usize)
             }
-            SessionFrame::ReportVersions { mut versions, needs_confirmation } => {
-                versions.retain(|&(agent, version)| self.record_version(link, agent, version));
-                if needs_confirmation {
-                    context.io.send_early(link, SessionFrame::ConfirmVersions(versions));
-                }
+            SessionFrame::Report { reports, needs_confirmation } => {
+                self.handle_reports(context, views, link, reports, needs_confirmation)
             }
             SessionFrame::RefreshNotices(agents) => {
                 self.refresh_notices(context, witness, link, agents)
@@ -162,6 +168,7 @@ impl Sessions {
             | SessionFrame::MailWaiting(_)
             | SessionFrame::GrantLogins { .. }
             | SessionFrame::Left
+            | SessionFrame::View(_)
             | SessionFrame::Registrations { .. } => {
                 context.reject_link(link, "only a hub may send this session frame")
             }
@@ -172,15 +179,22 @@ impl Sessions {
         &mut self,
         context: &mut Context,
         witness: &mut Witness,
+        views: &mut Views,
         event: &Event,
     ) {
         match event {
             Event::LinkClosed { link } => self.handle_link_closed(context, *link),
-            Event::AgentCurrent { agent, .. } => {
+            Event::ViewChanged { home } => self.handle_view_change(context, views, *home),
+            Event::PrimaryEnded { home } => self.drop_group_sessions(*home),
+            &Event::ReportsStored { home, batch, commit } => {
+                self.handle_stored_batch(context, home, batch, commit)
+            }
+            Event::AgentCurrent { home, agent } => {
                 self.wake_logins(*agent);
-                self.repeat_announcement(context, witness, *agent);
+                self.repeat_announcement(context, witness, *home, *agent);
             }
             Event::WitnessCurrent | Event::WitnessResumed { .. } => {
+                self.groups.values_mut().for_each(|group| group.is_scan_due = true);
                 self.waiting_mail.provisional_processes = HashMap::default();
                 self.due_agents.extend(self.waiting_logins.keys())
             }
@@ -215,62 +229,46 @@ impl Sessions {
                 self.handle_witnessed_detach(context, evidence.agent());
                 self.wake_logins(evidence.agent());
             }
-            Event::MailWaiting { agent } => self.announce_mail(context, witness, *agent),
-            Event::StopRequested => self.begin_stop(context, witness),
+            Event::MailWaiting { agent } => {
+                self.announce_mail(context, witness, context.hub_id, *agent)
+            }
+            Event::StopRequested => self.begin_stop(context),
             _ => {}
         }
     }
 
-    pub(crate) fn flush(&mut self, context: &mut Context, witness: &mut Witness) {
+    pub(crate) fn flush(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        views: &mut Views,
+    ) {
         let now = context.io.now.monotonic;
         while let Some(timer) = self.timers.pop_due(now) {
             match timer {
                 Timer::Detach(agent) => self.end_session(context, witness, agent),
                 Timer::DiscardLogins => self.due_agents.extend(self.waiting_logins.keys()),
+                Timer::Handover => {}
                 Timer::Probe(link) => context.close_link(link),
                 Timer::Reservation(agent) => self.end_reservation(agent),
             }
         }
-        self.complete_attaches(context);
-        if self.has_batch_work(witness) && self.batch_steps.enter_step(now) {
-            self.verify_logins(context, witness);
-            self.decide_logins(context, witness);
-            self.answer_list_request(context, witness);
-        }
+        self.complete_attaches(context, views);
+        self.verify_logins(context, witness);
+        self.decide_logins(context, witness, views);
+        self.answer_list_requests(context, witness);
+        self.flush_groups(context, witness, views);
         self.send_probes(context);
         self.outgoing.send_frames(context);
         self.grant_logins(context, witness);
     }
 
     pub(crate) fn next_timeout(&self, witness: &Witness) -> Option<Instant> {
-        self.has_batch_work(witness)
-            .then_some(self.batch_steps.next_step_time())
-            .into_iter()
-            .chain(self.compute_next_grant_time(witness))
-            .chain(self.timers.next())
-            .min()
+        self.compute_next_grant_time(witness).into_iter().chain(self.timers.next()).min()
     }
 
     fn count_unanswered_logins(&self, witness: &Witness) -> usize {
         self.unverified_logins.len() + self.due_agents.len() + witness.count_proposals()
-    }
-
-    fn has_batch_work(&self, witness: &Witness) -> bool {
-        !self.unverified_logins.is_empty()
-            || !self.due_agents.is_empty()
-            || (!self.list_requests.is_empty() && witness.is_current_for_all())
-    }
-
-    /// Stores every final version at once. Even if the cosigners stop before the rounds complete,
-    /// this hub's own disk then clears its nodes at the next start.
-    fn begin_stop(&mut self, context: &mut Context, witness: &mut Witness) {
-        self.is_stopping = true;
-        for link in self.nodes.keys() {
-            context.close_link(*link);
-        }
-        while let Some((&agent, _)) = self.sessions.last() {
-            self.end_session(context, witness, agent);
-        }
     }
 }
 
@@ -278,14 +276,15 @@ impl Outgoing {
     /// No frame depends on this step's writes: an attach's round is durable already. The reply to
     /// an attach thus precedes the envelopes that the relay sends without waiting for a commit.
     fn send_frames(&mut self, context: &mut Context) {
-        fn send_batches<T>(
+        fn send_batches<T: serde::Serialize>(
             context: &mut Context,
             batches: &mut LinkBatches<LinkId, T>,
             build_frame: fn(Vec<T>) -> SessionFrame,
         ) {
-            batches
-                .drain()
-                .for_each(|(link, batch)| context.io.send_early(link, build_frame(batch)));
+            for (link, entries) in batches.drain() {
+                split_into_batches(entries)
+                    .for_each(|batch| context.io.send_early(link, build_frame(batch)));
+            }
         }
         send_batches(context, &mut self.detached, SessionFrame::Detached);
         send_batches(context, &mut self.replies, SessionFrame::LoginReplies);

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{AgentId, Digest, Invitation, InvitationId, ProcessId};
+use zoweave_protocol::{AgentId, Digest, HubId, Invitation, InvitationId, ProcessId};
 use zoweave_runtime::{LinkId, Table};
 
 use super::limits::{Charge, MAX_PENDING_ENTRY_COUNT};
 use super::{Sessions, Timer};
 use crate::limits::Limit;
 use crate::links::LinkRole;
+use crate::views::Views;
 use crate::witness::Witness;
 use crate::{Context, table_ids};
 
@@ -34,6 +35,8 @@ pub(super) struct Admission {
 }
 
 pub(super) struct NodeLink {
+    /// The group whose agents log in on this link.
+    pub home: HubId,
     pub binding: Digest,
     pub invitation: InvitationId,
     pub process_id: ProcessId,
@@ -95,6 +98,7 @@ impl Sessions {
     pub(super) fn handle_join(
         &mut self,
         context: &mut Context,
+        views: &Views,
         link: LinkId,
         invitation: Invitation,
         process_id: ProcessId,
@@ -107,7 +111,7 @@ impl Sessions {
         if self.is_stopping {
             return context.close_link(link);
         }
-        let (id, limits) = (invitation.id, context.config.session_limits);
+        let (home, id, limits) = (invitation.hub, invitation.id, context.config.session_limits);
         if let Err(message) = self.admission.check_invitation(context, invitation) {
             return context.reject_link(link, message);
         }
@@ -119,6 +123,7 @@ impl Sessions {
             return;
         }
         let node = NodeLink {
+            home,
             binding,
             invitation: id,
             process_id,
@@ -133,7 +138,13 @@ impl Sessions {
         self.nodes.insert(link, node);
         self.admission.latest_links.insert(process_id, link);
         context.io.send_early(link, SessionFrame::Joined);
-        for agent in self.waiting_mail.add_link(process_id, link) {
+        if let Some(view) = views.get_view(home) {
+            context.io.send_early(link, SessionFrame::View(view));
+        }
+        let group = self.groups.entry(home).or_default();
+        group.links.insert(link);
+        group.is_scan_due = true;
+        for agent in self.waiting_mail.add_link(home, process_id, link) {
             self.outgoing.waiting_mail.push(link, agent);
         }
     }
@@ -162,7 +173,8 @@ impl Sessions {
     pub(super) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {
         self.admission.bindings.swap_remove(&link);
         let Some(node) = self.nodes.swap_remove(&link) else { return };
-        self.waiting_mail.remove_link(node.process_id, link);
+        self.groups[&node.home].links.swap_remove(&link);
+        self.waiting_mail.remove_link(node.home, node.process_id, link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
         self.login_grants.requests.remove_link(node.invitation, link);

@@ -4,12 +4,14 @@ use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{AgentSetDigest, MAX_BATCH_LENGTH, RegisteredAgent};
 use zoweave_protocol::{AgentId, OwnerTag};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Sessions;
 use super::limits::Charge;
 use crate::Context;
 use crate::witness::Witness;
 
+const LISTING: Job = Job("registration lists");
 /// The index row, the entry, the inception, and their encoding.
 const READS_PER_LISTED_AGENT: usize = 4;
 
@@ -22,12 +24,16 @@ pub(super) struct ListRequest {
 }
 
 impl Sessions {
-    /// Answers the oldest request. A recovering hub's list could be incomplete, so it answers none.
-    pub(super) fn answer_list_request(&mut self, context: &mut Context, witness: &Witness) {
-        let Some(request) = self.list_requests.pop_front_if(|_| witness.is_current_for_all())
-        else {
-            return;
-        };
+    /// A recovering hub's list could be incomplete, so it answers none.
+    pub(super) fn answer_list_requests(&mut self, context: &mut Context, witness: &Witness) {
+        while let Some(request) = self.list_requests.pop_front_if(|_| {
+            witness.is_current_for_all() && context.io.budget.try_charge(LISTING, Cost::of_rows(1))
+        }) {
+            self.answer_list_request(context, witness, request);
+        }
+    }
+
+    fn answer_list_request(&self, context: &mut Context, witness: &Witness, request: ListRequest) {
         let ListRequest { link, owner_tag, after, known_agents, .. } = request;
         if !self.accepts_logins(link) {
             return;
@@ -48,6 +54,7 @@ impl Sessions {
         };
         let agents = page.into_iter().filter_map(describe_agent).collect();
         context.io.send_early(link, SessionFrame::Registrations { owner_tag, agents, next });
+        context.io.budget.charge(LISTING, Cost::of_rows(read_count));
         context.charge_reads(link, read_count);
     }
 }

@@ -1,6 +1,7 @@
-//! Compares the state that a node presents with the agent's last epoch.
+//! Compares the state that a node presents with the agent's last epoch and its session log entry.
 
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::session::NodeState;
 use zoweave_protocol::{Attachment, ProcessId, StateVersion};
 
 /// What a node presents in a login whose tip is the hub's.
@@ -8,33 +9,51 @@ use zoweave_protocol::{Attachment, ProcessId, StateVersion};
 pub(super) struct PresentedState {
     pub process_id: ProcessId,
     pub sequence_number: u32,
-    pub fence: u32,
-    pub version: StateVersion,
+    pub node: NodeState,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Freshness {
     Current,
+    /// The node has recovered past the last epoch, but does not know which messages that claimed.
+    NeedsImport,
     Stale,
     Unconfirmed,
 }
 
-/// `last.final_version` is the last reported version if it is known, from the record or because
-/// this hub process served the epoch.
-pub(super) fn check_freshness(presented: PresentedState, last: Option<Attachment>) -> Freshness {
-    let Some(last) = last else { return Freshness::Current };
-    let has_reached_fence = presented.sequence_number >= presented.fence
+/// `logged_version` is that of the agent's entry, if the session log has one.
+pub(super) fn check_freshness(
+    presented: PresentedState,
+    last: Option<Attachment>,
+    logged_version: Option<StateVersion>,
+) -> Freshness {
+    let NodeState { fence, mail_fence, version, is_recovering } = presented.node;
+    let has_reached_fence = presented.sequence_number >= fence
         || mutation::is_removed(Rule::TipReachesFenceBeforeAttach);
-    let is_same_process =
-        presented.process_id == last.process_id && !mutation::is_removed(Rule::SameProcessAttaches);
-    match last.final_version {
-        // The node has recovered past everything that the last epoch can have done.
-        _ if presented.fence > last.sequence_number && has_reached_fence => Freshness::Current,
-        _ if presented.fence < last.fence => Freshness::Stale,
-        Some(version) if presented.version >= version => Freshness::Current,
-        Some(_) => Freshness::Stale,
-        None if is_same_process => Freshness::Current,
-        None => Freshness::Unconfirmed,
+    let has_recovered =
+        last.map_or(is_recovering, |last| fence > last.sequence_number) && has_reached_fence;
+    let is_same_process = |last: Attachment| {
+        presented.process_id == last.process_id && !mutation::is_removed(Rule::SameProcessAttaches)
+    };
+    let freshness = match (logged_version, last) {
+        (_, Some(last)) if fence < last.fence => Freshness::Stale,
+        (Some(logged_version), _) if version < logged_version => Freshness::Stale,
+        (Some(_), _) => Freshness::Current,
+        (None, None) if is_recovering => Freshness::NeedsImport,
+        (None, None) => Freshness::Current,
+        (None, Some(last)) => match last.final_version {
+            _ if mail_fence > last.sequence_number => Freshness::Current,
+            Some(final_version) if version < final_version => Freshness::Stale,
+            None if !is_same_process(last) => Freshness::Unconfirmed,
+            _ => Freshness::Current,
+        },
+    };
+    match freshness {
+        _ if has_recovered && mutation::is_removed(Rule::RecoveryImportsEntry) => {
+            Freshness::Current
+        }
+        Freshness::Stale | Freshness::Unconfirmed if has_recovered => Freshness::NeedsImport,
+        _ => freshness,
     }
 }
 
@@ -42,50 +61,64 @@ pub(super) fn check_freshness(presented: PresentedState, last: Option<Attachment
 mod tests {
     use zoweave_protocol::Epoch;
 
-    use super::Freshness::{Current, Stale, Unconfirmed};
+    use super::Freshness::{Current, NeedsImport, Stale, Unconfirmed};
     use super::*;
 
     const SAME: ProcessId = ProcessId::MIN;
     const OTHER: ProcessId = ProcessId::MAX;
 
-    fn build_version((epoch_counter, counter): (u64, u64)) -> StateVersion {
-        StateVersion { epoch: Epoch { counter: epoch_counter, ..Epoch::default() }, counter }
+    fn build_version(number: u64) -> StateVersion {
+        let epoch = Epoch { counter: number / 10, ..Epoch::default() };
+        StateVersion { epoch, counter: number % 10 }
     }
 
-    /// The last epoch has the sequence number 5 and the fence 3.
+    fn build_state(process_id: ProcessId, numbers: [u32; 3], version: u64) -> PresentedState {
+        let ([sequence_number, fence, mail_fence], version) = (numbers, build_version(version));
+        let node = NodeState { fence, mail_fence, version, is_recovering: false };
+        PresentedState { process_id, sequence_number, node }
+    }
+
+    /// The last epoch has the sequence number 5 and the fence 3. The columns are the process, its
+    /// sequence number, fence and mail fence, its version, the final version and the logged version.
     #[test]
     fn first_applicable_row_decides() {
         let cases = [
-            ("recovered past the record", OTHER, 6, 6, (1, 0), Some((2, 7)), Current),
-            ("recovered, final version unknown", OTHER, 6, 6, (1, 0), None, Current),
-            ("tip below the new fence", OTHER, 5, 6, (1, 0), Some((2, 7)), Stale),
-            ("fence equal to the record's key", OTHER, 5, 5, (1, 0), Some((2, 7)), Stale),
-            ("fence below the record's", SAME, 5, 2, (2, 7), Some((2, 7)), Stale),
-            ("equal version", OTHER, 5, 3, (2, 7), Some((2, 7)), Current),
-            ("unreported version", OTHER, 5, 3, (2, 8), Some((2, 7)), Current),
-            ("lower version", SAME, 5, 3, (2, 6), Some((2, 7)), Stale),
-            ("higher counter of an earlier epoch", OTHER, 5, 3, (1, 9), Some((2, 7)), Stale),
-            ("rotation without a recovery", OTHER, 6, 3, (2, 6), Some((2, 7)), Stale),
-            ("hub crashed alone", SAME, 5, 3, (2, 7), None, Current),
-            ("hub and node crashed", OTHER, 5, 3, (2, 7), None, Unconfirmed),
+            ("fence below the record's", SAME, [5, 2, 0], 27, Some(27), Some(27), Stale),
+            ("hub and node crashed", OTHER, [5, 3, 0], 27, None, Some(27), Current),
+            ("unreported version", OTHER, [5, 3, 0], 28, None, Some(27), Current),
+            ("lower version", SAME, [5, 3, 0], 26, None, Some(27), Stale),
+            ("higher counter of an earlier epoch", OTHER, [5, 3, 0], 19, None, Some(27), Stale),
+            ("rotation without a recovery", OTHER, [6, 3, 0], 26, None, Some(27), Stale),
+            ("fence equal to the record's key", OTHER, [5, 5, 5], 10, None, Some(27), Stale),
+            ("recovered past the record", OTHER, [6, 6, 6], 10, None, Some(27), NeedsImport),
+            ("imported the entry", OTHER, [6, 6, 0], 27, None, Some(27), Current),
+            ("no entry, same process", SAME, [5, 3, 0], 27, None, None, Current),
+            ("no entry, final version", OTHER, [5, 3, 0], 27, Some(27), None, Current),
+            ("no entry, higher final version", OTHER, [5, 3, 0], 26, Some(27), None, Stale),
+            ("no entry, no final version", OTHER, [5, 3, 3], 27, None, None, Unconfirmed),
+            ("no entry, recovered", OTHER, [6, 6, 3], 27, None, None, NeedsImport),
+            ("no entry, mail fenced", OTHER, [6, 6, 6], 10, Some(27), None, Current),
         ];
-        for (name, process_id, sequence_number, fence, version, final_version, expected) in cases {
-            let presented = PresentedState {
-                process_id,
-                sequence_number,
-                fence,
-                version: build_version(version),
-            };
+        for (name, process_id, numbers, version, final_version, logged, expected) in cases {
             let last = Attachment {
-                epoch: build_version((2, 0)).epoch,
+                epoch: build_version(20).epoch,
                 process_id: SAME,
                 sequence_number: 5,
                 fence: 3,
                 final_version: final_version.map(build_version),
                 invitation: zoweave_protocol::InvitationId::MIN,
             };
-            assert_eq!(check_freshness(presented, Some(last)), expected, "{name}");
-            assert_eq!(check_freshness(presented, None), Current, "{name}, without a record");
+            let presented = build_state(process_id, numbers, version);
+            let freshness = check_freshness(presented, Some(last), logged.map(build_version));
+            assert_eq!(freshness, expected, "{name}");
         }
+    }
+
+    #[test]
+    fn group_without_a_record_attaches_a_recovered_node_only_after_an_import() {
+        let mut presented = build_state(OTHER, [6, 6, 0], 27);
+        assert_eq!(check_freshness(presented, None, None), Current);
+        presented.node.is_recovering = true;
+        assert_eq!(check_freshness(presented, None, None), NeedsImport);
     }
 }

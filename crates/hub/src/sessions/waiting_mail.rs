@@ -1,8 +1,8 @@
-//! Tells the nodes that outlived this hub's previous process which of their agents have mail, so
+//! Tells the nodes that outlived the group's previous primary which of their agents have mail, so
 //! that those log in first. It is only a hint: every agent logs in soon without one.
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::{AgentId, Attachment, ProcessId};
+use zoweave_protocol::{AgentId, Attachment, HubId, ProcessId};
 use zoweave_runtime::LinkId;
 
 use super::Sessions;
@@ -14,24 +14,33 @@ const MAX_PROVISIONAL_AGENT_COUNT: usize = 65_536;
 
 #[derive(Default)]
 pub(super) struct WaitingMail {
-    /// The latest link of each node process.
-    links: HashMap<ProcessId, LinkId>,
+    /// The latest link of each node process, by group.
+    links: HashMap<(HubId, ProcessId), LinkId>,
     /// The agents with mail, by the process that has yet to join.
-    agents: HashMap<ProcessId, HashSet<AgentId>>,
+    agents: HashMap<(HubId, ProcessId), HashSet<AgentId>>,
     /// For each agent with mail on which the hub has not caught up, the process that was told.
     pub provisional_processes: HashMap<AgentId, Option<ProcessId>>,
 }
 
 impl WaitingMail {
     /// Returns the agents to announce on `link`.
-    pub fn add_link(&mut self, process_id: ProcessId, link: LinkId) -> HashSet<AgentId> {
-        self.links.insert(process_id, link);
-        self.agents.swap_remove(&process_id).unwrap_or_default()
+    pub fn add_link(
+        &mut self,
+        home: HubId,
+        process_id: ProcessId,
+        link: LinkId,
+    ) -> HashSet<AgentId> {
+        self.links.insert((home, process_id), link);
+        self.agents.swap_remove(&(home, process_id)).unwrap_or_default()
     }
 
-    pub fn remove_link(&mut self, process_id: ProcessId, link: LinkId) {
-        if self.links.get(&process_id) == Some(&link) {
-            self.links.swap_remove(&process_id);
+    pub fn has_link(&self, home: HubId, process_id: ProcessId) -> bool {
+        self.links.contains_key(&(home, process_id))
+    }
+
+    pub fn remove_link(&mut self, home: HubId, process_id: ProcessId, link: LinkId) {
+        if self.links.get(&(home, process_id)) == Some(&link) {
+            self.links.swap_remove(&(home, process_id));
         }
     }
 }
@@ -42,12 +51,14 @@ impl Sessions {
         &mut self,
         context: &Context,
         witness: &mut Witness,
+        home: HubId,
         agent: AgentId,
     ) {
         if let Some(process_id) = self.waiting_mail.provisional_processes.swap_remove(&agent)
-            && process_id != get_attachment(context, witness, agent).map(|last| last.process_id)
+            && process_id
+                != get_attachment(context, witness, home, agent).map(|last| last.process_id)
         {
-            self.announce_mail(context, witness, agent);
+            self.announce_mail(context, witness, home, agent);
         }
     }
 
@@ -55,27 +66,32 @@ impl Sessions {
         &mut self,
         context: &Context,
         witness: &mut Witness,
+        home: HubId,
         agent: AgentId,
     ) {
-        let attachment = get_attachment(context, witness, agent);
+        let attachment = get_attachment(context, witness, home, agent);
         let processes = &mut self.waiting_mail.provisional_processes;
-        if !witness.poll_agent_current(context.hub_id, agent)
-            && processes.len() < MAX_PROVISIONAL_AGENT_COUNT
+        if !witness.poll_agent_current(home, agent) && processes.len() < MAX_PROVISIONAL_AGENT_COUNT
         {
             processes.insert(agent, attachment.map(|attachment| attachment.process_id));
         }
-        let Some(attachment) = attachment else { return };
-        if witness.start_number() == Some(attachment.epoch.start_number) {
+        let Some(attachment) = attachment.filter(|_| !self.sessions.contains_key(&agent)) else {
             return;
-        }
-        if let Some(&link) = self.waiting_mail.links.get(&attachment.process_id) {
+        };
+        let process = (home, attachment.process_id);
+        if let Some(&link) = self.waiting_mail.links.get(&process) {
             self.outgoing.waiting_mail.push(link, agent);
-        } else {
-            self.waiting_mail.agents.entry(attachment.process_id).or_default().insert(agent);
+        } else if self.admission.latest_links.get(&attachment.process_id).is_none() {
+            self.waiting_mail.agents.entry(process).or_default().insert(agent);
         }
     }
 }
 
-fn get_attachment(context: &Context, witness: &Witness, agent: AgentId) -> Option<Attachment> {
-    witness.get_hosted_agent(context, context.hub_id, agent)?.attachment()
+fn get_attachment(
+    context: &Context,
+    witness: &Witness,
+    home: HubId,
+    agent: AgentId,
+) -> Option<Attachment> {
+    witness.get_hosted_agent(context, home, agent)?.attachment()
 }

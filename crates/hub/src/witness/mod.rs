@@ -95,7 +95,6 @@ impl Witness {
     }
 
     /// Has this hub refuse the rounds of the views below `number` in the group of `home`.
-    #[allow(dead_code, reason = "the components for failover call it")]
     pub fn record_promise(&mut self, context: &mut Context, home: HubId, number: u64) {
         if let Some(member) = self.get_member_mut(home) {
             member.record_promise(context, number);
@@ -105,7 +104,6 @@ impl Witness {
     /// Records an installed view of the group of `home`. If it names this hub as the primary, this
     /// process must have installed it, and `follows_other_primary` says whether the preceding view
     /// named another hub.
-    #[allow(dead_code, reason = "the components for failover call it")]
     pub fn record_view(
         &mut self,
         context: &mut Context,

@@ -68,6 +68,7 @@ impl Witness {
     }
 
     /// The number for this process's epochs. It is absent until a round has replicated it.
+    #[cfg(test)]
     pub fn start_number(&self) -> Option<u64> {
         self.own_proposer().start_number()
     }
@@ -88,7 +89,6 @@ impl Witness {
     }
 
     /// As [`Self::is_current_in`], and also since the last change of the cosigners or of its role.
-    #[allow(dead_code, reason = "the components for failover call it")]
     pub fn has_caught_up(&self, home: HubId) -> bool {
         self.get_member(home).is_some_and(Member::has_caught_up)
     }

@@ -91,8 +91,8 @@ fn sharded_and_central_checks_agree_after_a_host_resumes() {
     });
     assert_eq!(central, sharded);
     assert_eq!(central["checked"]["P4"], central["traffic"]["messages"]["scheduled"]);
-    // Each node of the crashed host went down together with its hub.
-    assert!(central["alerts"]["unconfirmed"].as_u64().unwrap() > 0);
+    // Each node of the crashed host went down together with its hub, which is no restore.
+    assert_eq!(central["alerts"]["unconfirmed"], 0);
 
     assert_eq!(run_lab("merge 0.json 1.json"), Some(2));
     assert_eq!(run_lab("check 0.jsonl 1.jsonl"), Some(1));

@@ -21,6 +21,7 @@ mod verdicts;
 use std::time::Duration;
 
 use zoweave_client::types::ApiError;
+use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::{AgentId, DecryptionKey, Instant, KeyEvent, StateVersion};
 use zoweave_runtime::{LinkId, Store, Timers};
 
@@ -116,7 +117,35 @@ impl Identity {
 
     /// See [`Sessions::request_confirmation`].
     pub fn request_confirmation(&mut self, context: &mut Context, id: AgentId) -> StateVersion {
-        self.sessions.request_confirmation(context, id)
+        self.sessions.request_confirmation(context, id, None)
+    }
+
+    /// Adds a message to the attached agent's entry, and returns the version that confirms it.
+    #[expect(dead_code)]
+    pub fn report_claim(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+        claim: LoggedClaim,
+    ) -> StateVersion {
+        self.sessions.request_confirmation(context, id, Some(claim))
+    }
+
+    /// Answers [`Event::ClaimsRequired`].
+    pub fn supply_claims(&mut self, context: &mut Context, id: AgentId, entry: SessionEntry) {
+        self.sessions.supply_claims(context, id, entry);
+    }
+
+    /// See [`Sessions::may_have_lost_claim`].
+    #[expect(dead_code)]
+    pub fn may_have_lost_claim(
+        &self,
+        context: &Context,
+        id: AgentId,
+        number: u32,
+        build_claim: impl FnOnce() -> LoggedClaim,
+    ) -> bool {
+        self.sessions.may_have_lost_claim(context.io, id, number, build_claim)
     }
 
     pub(crate) fn start(context: &mut Context, links: &mut Links) -> Self {
@@ -176,6 +205,9 @@ impl Identity {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, links: &mut Links, event: &Event) {
         match *event {
+            Event::ClaimsRequired { agent } => {
+                self.supply_claims(context, agent, SessionEntry::default())
+            }
             Event::StopRequested => self.sessions.begin_stop(context, links),
             Event::LinkUp { slot, is_hub_restarted } => {
                 self.sessions.handle_link_up(links, slot, is_hub_restarted)
@@ -229,7 +261,8 @@ impl Identity {
                 self.sessions.schedule(id);
             }
             Timer::DeleteOldKeys => {
-                let is_finished = keys::delete_expired_keys(context.io);
+                let is_finished = keys::delete_expired_keys(context.io)
+                    && self.sessions.delete_expired_imports(context.io);
                 let delay =
                     if is_finished { KEY_DELETION_INTERVAL } else { Duration::from_secs(1) };
                 self.timers.set(timer, context.io.now.monotonic + delay);

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::{CloneKey, LoginReply, Verdict};
+use zoweave_protocol::wire::session::{CloneKey, LoginReply, Predecessor, Verdict};
 use zoweave_protocol::{AgentId, NoticeError, key_log};
 use zoweave_runtime::LinkId;
 
 use super::Identity;
 use super::keys::{RecoveryCause, SigningPermit};
 use super::sessions::{Attachment, LOGIN_RETRY_DELAY, SentLogin};
-use crate::Context;
 use crate::links::Links;
+use crate::{Context, Event};
 
 /// Follows a notice for a federation version that the node is still fetching.
 const FEDERATION_FETCH_DELAY: Duration = Duration::from_millis(100);
@@ -60,6 +60,7 @@ impl Identity {
             SessionFrame::GrantLogins { max_count } => {
                 sessions.handle_login_grant(context, links, link, max_count)
             }
+            SessionFrame::View(_) => {}
             // Only a node sends the others.
             _ => context.io.close(link),
         }
@@ -96,11 +97,19 @@ impl Identity {
         let is_departing = controller.departure().is_some();
         let mut has_progress = !controller.needs_secret();
         match verdict {
-            Verdict::Attached { epoch, notice } if controller.can_attach_with(&notice) => {
+            Verdict::Attached { epoch, notice, predecessor, needs_entry }
+                if controller.can_attach_with(&notice) =>
+            {
                 match Attachment::verify(context, login.link, epoch, notice) {
                     Ok(attachment) => {
                         controller.handle_attach(context, &attachment.notice);
-                        self.sessions.attach(context, id, attachment);
+                        self.sessions.attach(context, controller, attachment, needs_entry);
+                        if predecessor != Predecessor::Same {
+                            let may_have_lost_sends = predecessor == Predecessor::Uncompared;
+                            context
+                                .emit(Event::AttachmentReplaced { agent: id, may_have_lost_sends });
+                        }
+                        context.emit(Event::AgentAttached { agent: id });
                         has_progress = true;
                     }
                     Err(NoticeError::UnknownFederationVersion { .. }) => {
@@ -115,6 +124,13 @@ impl Identity {
             Verdict::NeedEvents { first_sequence_number } => {
                 self.sessions.set_first_login_event(id, first_sequence_number);
                 has_progress = true;
+            }
+            Verdict::NeedEntry => {
+                self.sessions.request_claims(context, id);
+                has_progress = false;
+            }
+            Verdict::ImportEntry(entry) => {
+                self.sessions.import_entry(context.io, controller, entry.map(|entry| *entry));
             }
             Verdict::Retry => {}
             Verdict::Duplicitous(evidence) => {
@@ -150,6 +166,7 @@ impl Identity {
             Verdict::Refused(_)
             | Verdict::Attached { .. }
             | Verdict::Released { .. }
+            | Verdict::AwaitingNotice
             | Verdict::Available => has_progress = false,
         }
         (!has_progress).then_some(LOGIN_RETRY_DELAY)

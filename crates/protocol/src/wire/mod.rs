@@ -11,6 +11,7 @@ pub mod lane;
 pub mod lookup;
 pub mod relay;
 pub mod session;
+pub mod view;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,7 @@ pub use self::lane::Lane;
 pub use self::lookup::LookupFrame;
 pub use self::relay::RelayFrame;
 pub use self::session::SessionFrame;
+pub use self::view::ViewFrame;
 use crate::limits::{MAX_ENVELOPE_BYTES, TARGET_BATCH_BYTES};
 use crate::{ProcessId, Timestamp, codec};
 
@@ -52,6 +54,7 @@ define_frame! {
     Federation(FederationFrame),
     Directory(DirectoryFrame),
     DuplicateHub(DuplicateHub),
+    View(ViewFrame),
 }
 
 impl Frame {

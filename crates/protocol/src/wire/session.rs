@@ -1,4 +1,4 @@
-//! Logins, attach verdicts and state versions between a node and its home hub.
+//! Logins, attach verdicts and state versions between a node and a member of its group.
 //!
 //! docs/protocol/sessions.md gives the rules.
 
@@ -6,9 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::collections::HashMap;
 use crate::crypto::Verify;
+use crate::session_log::{SessionEntry, SessionReport};
 use crate::{
     AgentId, Digest, Domain, Epoch, Evidence, Invitation, KeyEvent, Notice, OwnerTag, ProcessId,
-    PublicKey, Registration, Signature, SigningKey, StateVersion, Tip,
+    PublicKey, Registration, Signature, SigningKey, StateVersion, Tip, View,
 };
 
 /// The most entries in one frame. At about 1 KiB per notice or event, a frame then stays near the
@@ -30,12 +31,12 @@ pub enum SessionFrame {
     /// Node to hub. A login replaces the agent's unanswered login on the same link.
     Login(Vec<Login>),
     LoginReplies(Vec<LoginReply>),
-    /// Node to hub: these versions are durable. Only claims and settlements need a confirmation.
-    ReportVersions {
-        versions: Vec<(AgentId, StateVersion)>,
+    /// Node to hub: these versions are durable.
+    Report {
+        reports: Vec<SessionReport>,
         needs_confirmation: bool,
     },
-    /// Hub to node: a copy of the node with a lower version can no longer attach.
+    /// Hub to node: the primary and the backup store the reports up to these versions.
     ConfirmVersions(Vec<(AgentId, StateVersion)>),
     /// Node to hub, for attached agents.
     RefreshNotices(Vec<AgentId>),
@@ -79,6 +80,8 @@ pub enum SessionFrame {
     GrantLogins {
         max_count: u32,
     },
+    /// Hub to node, after the join and after each change: the latest installed view.
+    View(View),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -96,8 +99,9 @@ pub struct Login {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Intent {
     Attach {
-        fence: u32,
-        version: StateVersion,
+        state: NodeState,
+        /// The agent's whole entry, if it is new or the hub has asked for it.
+        entry: Option<Box<SessionEntry>>,
         registration: Registration,
         /// Where the events of a [`Verdict::Released`] start.
         first_receipt: u32,
@@ -106,6 +110,27 @@ pub enum Intent {
     Inquire,
     /// As `Inquire`, but for an operator's command, which does not yield to an attached process.
     TakeOver,
+}
+
+/// What a node's store says of an agent's progress.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeState {
+    pub fence: u32,
+    pub mail_fence: u32,
+    pub version: StateVersion,
+    /// The agent has neither imported an entry nor attached since its latest recovery.
+    pub is_recovering: bool,
+}
+
+/// The process that had the agent before an attach.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Predecessor {
+    /// None, or the attaching process itself.
+    Same,
+    /// Another process, all of whose reports the hub has compared.
+    Compared,
+    /// Another process, whose last unconfirmed reports a view change may have lost.
+    Uncompared,
 }
 
 /// Shows that the sender holds `signing_key`. It is valid on one link only.
@@ -137,10 +162,13 @@ pub struct LoginReply {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// The group stores the log and the epoch's record, and the presented version is confirmed.
+    /// The group stores the log and the epoch's record.
     Attached {
         epoch: Epoch,
         notice: Notice,
+        predecessor: Predecessor,
+        /// The session log has no entry for the agent, so its next report must be complete.
+        needs_entry: bool,
     },
     /// Replaces `Attached` if the tip moves the agent to another hub or retires it.
     Released {
@@ -161,7 +189,7 @@ pub enum Verdict {
     },
     /// The node's fence or state version is lower than one that the hub has seen.
     StaleState,
-    /// The last epoch has no final version, so a restore of the node cannot be ruled out.
+    /// The agent has neither an entry nor a final version, so a restore cannot be ruled out.
     Unconfirmed,
     Duplicitous(Box<Evidence>),
     /// The node repeats the login with its events from this sequence number on.
@@ -171,6 +199,12 @@ pub enum Verdict {
     /// The agent's state at the hub changed during the attach. The node logs in again.
     Retry,
     Refused(LoginRefusal),
+    /// The recovered node stores its entry, or that there is none, and logs in again.
+    ImportEntry(Option<Box<SessionEntry>>),
+    /// The node repeats the login with its entry.
+    NeedEntry,
+    /// The group stores the tip, but only the absent home hub can sign a notice for it.
+    AwaitingNotice,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -5,6 +5,8 @@ mod runner;
 mod step_tracker;
 mod workers;
 
+use std::collections::VecDeque;
+
 use zoweave_protocol::{Digest, Frame, Instant, InvitationId, Now, PublicKey};
 
 pub use self::runner::{Runner, Step};
@@ -14,7 +16,7 @@ use crate::expiry_clock::ExpiryClock;
 use crate::monitoring::DriverStatistics;
 use crate::random::Generator;
 use crate::scheduling::StepBudget;
-use crate::store::Store;
+use crate::store::{CommitNumber, Store};
 
 /// A deterministic state machine: it takes time from `io.now` and randomness from `io.rng`.
 ///
@@ -123,12 +125,17 @@ pub struct Io<R> {
     last_link: LinkId,
     early_outputs: Vec<Output<R>>,
     durable_outputs: Vec<Output<R>>,
+    /// Outputs in release order, each with the commit that it waits for.
+    held_outputs: VecDeque<(CommitNumber, Vec<Output<R>>)>,
+    durable_commit: CommitNumber,
 }
 
 impl<R> Io<R> {
     pub fn new(now: Now, store: Store, rng: impl Into<Generator>) -> Self {
         Self {
             now,
+            held_outputs: VecDeque::new(),
+            durable_commit: store.last_commit(),
             clock: ExpiryClock::load(&store, now),
             store,
             rng: rng.into(),
@@ -170,6 +177,22 @@ impl<R> Io<R> {
         self.durable_outputs.push(Output::Send { link, frame: frame.into() });
     }
 
+    /// Has this step's writes synced without delay, and returns their commit.
+    pub fn request_sync(&mut self) -> CommitNumber {
+        let commit = self.store.last_commit() + u64::from(self.store.has_writes());
+        self.hold_outputs(commit, Vec::new());
+        commit
+    }
+
+    /// Sends `frame` once `commit` is durable, without waiting for later writes.
+    pub fn send_after(&mut self, commit: CommitNumber, link: LinkId, frame: impl Into<Frame>) {
+        self.hold_outputs(commit, vec![Output::Send { link, frame: frame.into() }]);
+    }
+
+    pub fn is_durable(&self, commit: CommitNumber) -> bool {
+        commit <= self.durable_commit
+    }
+
     /// Replies once the writes of this step and all earlier steps are durable.
     pub fn reply(&mut self, request: RequestId, reply: R) {
         self.durable_outputs.push(Output::Reply { request, reply });
@@ -200,6 +223,19 @@ impl<R> Io<R> {
 
     /// Returns all outputs as if every write were durable, for tests that run without a [`Runner`].
     pub fn take_outputs(&mut self) -> Vec<Output<R>> {
-        self.early_outputs.drain(..).chain(self.durable_outputs.drain(..)).collect()
+        let held_outputs = self.held_outputs.drain(..).flat_map(|(_, outputs)| outputs);
+        self.early_outputs
+            .drain(..)
+            .chain(held_outputs)
+            .chain(self.durable_outputs.drain(..))
+            .collect()
+    }
+
+    fn hold_outputs(&mut self, commit: CommitNumber, mut outputs: Vec<Output<R>>) {
+        if self.is_durable(commit) {
+            return self.early_outputs.append(&mut outputs);
+        }
+        let index = self.held_outputs.partition_point(|(awaited, _)| *awaited <= commit);
+        self.held_outputs.insert(index, (commit, outputs));
     }
 }

@@ -1,6 +1,6 @@
 //! The step loop, and the rule that an effect becomes visible only after its cause is durable.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zoweave_protocol::{Instant, Now};
@@ -21,9 +21,6 @@ use crate::store::{Batch, CommitNumber, Store};
 pub struct Runner<M: Machine> {
     machine: M,
     io: Io<M::Reply>,
-    /// Outputs in release order, each with the commit that it waits for.
-    held_outputs: VecDeque<(CommitNumber, Vec<Output<M::Reply>>)>,
-    durable_commit: CommitNumber,
     /// Links whose `LinkClosed` input has not arrived.
     live_links: BTreeSet<LinkId>,
     /// The live links that the machine closed.
@@ -50,18 +47,9 @@ impl<M: Machine> Runner<M> {
         rng: impl Into<Generator>,
     ) -> (Self, Step<M::Reply>) {
         let mut io = Io::new(now, store, rng);
-        let durable_commit = io.store.last_commit();
         let machine = M::start(config, &mut io);
-        let (held_outputs, live_links, closing_links) = Default::default();
-        let mut runner = Self {
-            machine,
-            io,
-            held_outputs,
-            durable_commit,
-            live_links,
-            closing_links,
-            is_stop_requested: false,
-        };
+        let (live_links, closing_links) = Default::default();
+        let mut runner = Self { machine, io, live_links, closing_links, is_stop_requested: false };
         let step = runner.finish_step();
         (runner, step)
     }
@@ -74,7 +62,7 @@ impl<M: Machine> Runner<M> {
         now: Now,
         rng: impl Into<Generator>,
     ) -> Step<M::Reply> {
-        self.held_outputs.clear();
+        self.io.held_outputs.clear();
         self.live_links.clear();
         self.closing_links.clear();
         self.io.now = now;
@@ -122,9 +110,9 @@ impl<M: Machine> Runner<M> {
     /// Records that all batches up to `commit` are durable, and returns the outputs this releases.
     #[must_use]
     pub fn mark_durable(&mut self, commit: CommitNumber) -> Vec<Output<M::Reply>> {
-        self.durable_commit = self.durable_commit.max(commit);
-        let count = self.held_outputs.partition_point(|(awaited, _)| *awaited <= commit);
-        self.held_outputs.drain(..count).flat_map(|(_, outputs)| outputs).collect()
+        self.io.durable_commit = self.io.durable_commit.max(commit);
+        let count = self.io.held_outputs.partition_point(|(awaited, _)| *awaited <= commit);
+        self.io.held_outputs.drain(..count).flat_map(|(_, outputs)| outputs).collect()
     }
 
     /// Returns whether an output is held. Otherwise unsynced batches can wait for a later sync.
@@ -134,7 +122,7 @@ impl<M: Machine> Runner<M> {
 
     /// Returns the commit whose sync releases every held output.
     pub fn awaited_commit(&self) -> Option<CommitNumber> {
-        self.held_outputs.back().map(|(commit, _)| *commit)
+        self.io.held_outputs.back().map(|(commit, _)| *commit)
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
@@ -147,7 +135,7 @@ impl<M: Machine> Runner<M> {
 
     /// Returns whether the machine has stopped and all its outputs are released.
     pub fn is_stopped(&self) -> bool {
-        self.is_stop_requested && self.machine.is_stopped() && self.held_outputs.is_empty()
+        self.is_stop_requested && self.machine.is_stopped() && self.io.held_outputs.is_empty()
     }
 
     pub fn machine(&self) -> &M {
@@ -185,10 +173,10 @@ impl<M: Machine> Runner<M> {
         self.io.clock.save_run_time(&mut self.io.store);
         let batch = self.io.store.take_batch();
         let last_commit = self.io.store.last_commit();
-        if last_commit <= self.durable_commit {
+        if self.io.is_durable(last_commit) {
             outputs.append(&mut durable_outputs);
         } else if !durable_outputs.is_empty() {
-            self.held_outputs.push_back((last_commit, durable_outputs));
+            self.io.hold_outputs(last_commit, durable_outputs);
         }
         Step { batch, outputs }
     }

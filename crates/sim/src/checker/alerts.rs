@@ -16,6 +16,7 @@ impl Check<'_> for AlertCheck {
         let has_cause = match (alert.kind, alert.agent) {
             (AlertKind::Unverifiable, _) => uptime >= model.settings.recovery_timeout,
             (AlertKind::ColdStart, _) => model.get_host(host).start_count > 1,
+            (AlertKind::HubRestored, _) => model.get_host(host).restore_index > 0,
             (kind, Some(agent)) => {
                 model.is_unprotected(agent) || has_cause(model, host, kind, agent)
             }

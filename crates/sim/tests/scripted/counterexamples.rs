@@ -98,7 +98,7 @@ fn assert_counterexample(rule: Rule, run_script: fn(&mut Script)) {
 }
 
 fn is_recovery_attach(intent: &Intent) -> bool {
-    matches!(intent, Intent::Attach { fence: 1.., .. })
+    matches!(intent, Intent::Attach { state, .. } if state.fence > 0)
 }
 
 fn restore_during_a_handler(script: &mut Script) {
@@ -154,7 +154,8 @@ fn final_version_of_an_earlier_epoch_admits_no_restored_node() {
     assert_counterexample(Rule::RoundWritesRecordAtAttach, |script| {
         script.restart_host(NODE, StopKind::Graceful);
         let backup = script.take_stale_backup();
-        script.simulation.restart_host(HUB, StopKind::Kill);
+        script.simulation.stop_host(NODE, StopKind::Kill);
+        lose_session_log(script);
         script.restore_node(&backup);
     });
 }
@@ -250,17 +251,26 @@ fn restore_to_before_an_acknowledgement_runs_no_handler() {
     });
 }
 
+/// Wipes the home hub and restarts the others, so that only the attachments remain.
+fn lose_session_log(script: &mut Script) {
+    let hubs = (0..script.simulation.hub_count()).map(Host::Hub);
+    hubs.for_each(|hub| script.simulation.stop_host(hub, StopKind::Kill));
+    script.simulation.restore_disk(HUB, &Default::default());
+    script.simulation.start_stopped_hosts();
+    script.run_until_idle();
+}
+
 #[test]
-fn hub_crash_alone_causes_no_recovery() {
-    assert_counterexample(Rule::SameProcessAttaches, |script| {
-        script.restart_host(HUB, StopKind::Kill)
-    });
+fn loss_of_the_session_log_alone_causes_no_recovery() {
+    assert_counterexample(Rule::SameProcessAttaches, lose_session_log);
 }
 
 #[test]
 fn node_crash_just_after_an_attach_causes_no_recovery() {
     assert_counterexample(Rule::FirstVersionIsPresentedVersion, |script| {
         script.restart_host(NODE, StopKind::Kill);
-        script.restart_host(NODE, StopKind::Kill);
+        script.simulation.stop_host(NODE, StopKind::Kill);
+        script.run_until_idle();
+        lose_session_log(script);
     });
 }

@@ -133,7 +133,7 @@ fn run_random_changes(seed: u64) {
         [request, reply].into_iter().for_each(|message| simulation.assert_delivered(message));
     }
     let alerts = simulation.history().list_alerts();
-    let expected_kinds = [AlertKind::NoSpareCosigner, AlertKind::ColdStart];
+    let expected_kinds = [AlertKind::NoSpareCosigner, AlertKind::ColdStart, AlertKind::HubRestored];
     assert!(alerts.iter().all(|(_, alert)| expected_kinds.contains(&alert.kind)), "{alerts:?}");
 }
 

@@ -11,5 +11,6 @@ mod limits;
 mod links;
 mod messaging;
 mod relay;
+mod session_log;
 mod steady_state;
 mod store;

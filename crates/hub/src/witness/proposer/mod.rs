@@ -106,6 +106,7 @@ impl Proposer {
         self.is_current_for_all() || self.current_agents.contains(&agent)
     }
 
+    #[cfg(test)]
     pub fn start_number(&self) -> Option<u64> {
         let Role::Home(home) = &self.role else { return None };
         home.counters.filter(|_| self.is_established).map(|counters| counters.start_number)

@@ -389,7 +389,7 @@ impl AgentEntry {
     }
 
     /// Whether `home` can issue notices for the agent.
-    pub(super) fn is_resident_at(&self, home: HubId) -> bool {
+    pub fn is_resident_at(&self, home: HubId) -> bool {
         self.key_state.home_hub == home && !self.key_state.is_retired() && !self.is_duplicitous
     }
 

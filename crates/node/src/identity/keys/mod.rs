@@ -21,6 +21,7 @@ pub use self::permit::SigningPermit;
 use self::rotation::build_registration;
 pub use self::rotation::{RotationDraft, RotationRequest};
 use self::secrets::Secrets;
+pub(super) use self::tables::AGENTS;
 use self::tables::{StoredAgent, StoredPhase};
 pub use self::tables::{StoredKeys, delete_expired_keys, read_log, read_stored_keys};
 use crate::{Context, Event};

@@ -11,7 +11,8 @@ use super::RecoveryCause;
 use super::departure::Departure;
 use crate::{Reply, table_ids};
 
-pub(super) const AGENTS: Table<AgentId, (StoredAgent, StoredPhase)> = Table::new(table_ids::AGENTS);
+pub(in crate::identity) const AGENTS: Table<AgentId, (StoredAgent, StoredPhase)> =
+    Table::new(table_ids::AGENTS);
 const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::OWN_LOGS);
 const OLD_DECRYPTION_KEYS: Table<(AgentId, u32), DecryptionKey> =
     Table::new(table_ids::OLD_DECRYPTION_KEYS);
@@ -19,7 +20,7 @@ const OLD_DECRYPTION_KEYS: Table<(AgentId, u32), DecryptionKey> =
 const KEY_EXPIRIES: Table<(Timestamp, AgentId, u32), ()> = Table::new(table_ids::KEY_EXPIRIES);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct StoredAgent {
+pub(in crate::identity) struct StoredAgent {
     pub name: Name,
     pub key_state: KeyState,
     pub keys: AgentKeys,
@@ -32,7 +33,7 @@ pub(super) struct StoredAgent {
 
 /// What a restart keeps of a [`Phase`](super::Phase). The key state shows a retirement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum StoredPhase {
+pub(in crate::identity) enum StoredPhase {
     Active,
     MustRecover(RecoveryCause),
     Conflict,

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::session_log::SessionEntry;
 use zoweave_protocol::wire::session::{
     Intent, KeyProof, LinkBatches, Login, MAX_EVENT_COUNT, Verdict,
 };
+use zoweave_protocol::wire::{SessionFrame, split_into_batches};
 use zoweave_protocol::{AgentId, SigningKey, Tip, parallel};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Spacing;
@@ -32,9 +33,11 @@ pub struct LoginDraft {
 impl Sessions {
     pub fn draft_attach(&self, links: &Links, controller: &Controller) -> Option<LoginDraft> {
         let id = controller.id();
+        let collected_entry = self.collected_entries.get(&id).cloned().flatten();
+        let is_new = controller.tip().sequence_number == 0 && !controller.is_tip_acknowledged();
         let intent = Intent::Attach {
-            fence: controller.fence(),
-            version: self[id].version,
+            state: self.describe_state(controller),
+            entry: collected_entry.or(is_new.then(SessionEntry::default)).map(Box::new),
             registration: controller.registration().clone(),
             first_receipt: controller.departure().map_or(0, |departure| departure.receipt_count),
         };
@@ -80,7 +83,8 @@ impl Sessions {
             logins.push(link, Login { number, agent: id, tip, intent, events, proof });
         }
         for (link, batch) in logins.drain() {
-            context.io.send(link, SessionFrame::Login(batch));
+            split_into_batches(batch)
+                .for_each(|batch| context.io.send(link, SessionFrame::Login(batch)));
         }
     }
 
@@ -98,7 +102,7 @@ impl Sessions {
         if (login.link, login.number) != (link, number) {
             return None;
         }
-        if !matches!(verdict, Verdict::NeedEvents { .. }) {
+        if !matches!(verdict, Verdict::NeedEvents { .. } | Verdict::NeedEntry) {
             session.interrupt_rotation();
         }
         session.last_refusal = None;

@@ -2,6 +2,7 @@
 //! version. Every change that can allow an action schedules the agent for the planner.
 
 mod grants;
+mod imports;
 mod login;
 mod notices;
 mod reattachment;
@@ -13,12 +14,15 @@ use std::ops::Index;
 use std::time::Duration;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::session_log::{SessionEntry, SessionReport};
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::{AgentId, Epoch, HubId, Instant, StateVersion};
 use zoweave_runtime::scheduling::Coalescer;
 use zoweave_runtime::{LinkId, Timers};
 
 use self::grants::{GrantState, LoginQueue};
+use self::imports::Import;
+pub use self::imports::MAIL_FENCES;
 pub use self::login::{LOGIN_RETRY_DELAY, LoginDraft};
 pub use self::session::{Attachment, SentLogin, Session};
 use self::session::{LastEpoch, State};
@@ -43,7 +47,11 @@ pub struct Sessions {
     /// A hub usually refuses all agents for one reason, so one line stands for each round of retries.
     refusal_log: Coalescer,
     /// The agents whose version has advanced since their last report.
-    unreported_agents: HashSet<AgentId>,
+    unsent_reports: HashMap<AgentId, SessionReport>,
+    /// The whole entries that the session log lacks, or `None` while the inbox collects the claims.
+    collected_entries: HashMap<AgentId, Option<SessionEntry>>,
+    /// The agents that have recovered.
+    imports: HashMap<AgentId, Import>,
     /// Whether a caller waits for the confirmation of an unreported version.
     needs_confirmation: bool,
     notice_checks: notices::NoticeChecks,
@@ -63,7 +71,7 @@ enum Timer {
 
 impl Sessions {
     pub fn load(context: &mut Context, keys: &Keys) -> Self {
-        let mut sessions = Self::default();
+        let mut sessions = Self { imports: imports::load_imports(context.io), ..Self::default() };
         let versions = versions::read_versions(&context.io.store);
         sessions.sessions.reserve_exact(keys.iter().len());
         for controller in keys.iter() {
@@ -131,19 +139,33 @@ impl Sessions {
         }
     }
 
-    pub fn attach(&mut self, context: &mut Context, id: AgentId, attachment: Attachment) {
+    pub fn attach(
+        &mut self,
+        context: &mut Context,
+        controller: &Controller,
+        attachment: Attachment,
+        needs_entry: bool,
+    ) {
         if !attachment.has_valid_time(context) {
             self.schedule_notice_retry(context);
         }
+        let id = controller.id();
         let session = &mut self.sessions[&id];
         (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
-        context.emit(Event::AgentAttached { agent: id });
-        session.confirm_version(context, id, session.version);
+        if session.confirmed_version < session.awaited_version {
+            self.request_confirmation(context, id, None);
+        }
+        self.complete_import(&mut context.io.store, controller);
+        self.collected_entries.swap_remove(&id);
+        if needs_entry {
+            self.request_claims(context, id);
+        }
     }
 
     /// Ends the agent's epoch, login or delay, and schedules it.
     pub fn detach(&mut self, context: &mut Context, id: AgentId) {
         if let State::Attached(_) = std::mem::take(&mut self.sessions[&id].state) {
+            self.unsent_reports.swap_remove(&id);
             context.emit(Event::AgentDetached { agent: id });
         }
         self.timers.cancel(&Timer::Login(id));

@@ -14,6 +14,8 @@ pub struct Session {
     /// Absent while the node has no invitation for the agent's group.
     pub(super) slot: Option<SlotId>,
     pub(super) version: StateVersion,
+    /// The latest version whose confirmation was requested.
+    pub(super) awaited_version: StateVersion,
     pub(super) confirmed_version: StateVersion,
     /// Where the next login's events start, if the hub lacks more than the tip.
     pub(super) first_login_event: Option<u32>,

@@ -1,14 +1,15 @@
-//! Advances each agent's state version and reports it to the hub, which can then distinguish a
-//! restored node from a current one.
+//! Advances each agent's state version, and reports it with its claims to the session log. The group
+//! can then distinguish a restored node from a current one, and tell it what it has processed.
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::session_log::{LoggedClaim, SessionEntry, SessionReport};
 use zoweave_protocol::wire::session::LinkBatches;
+use zoweave_protocol::wire::{SessionFrame, split_into_batches};
 use zoweave_protocol::{AgentId, StateVersion};
 use zoweave_runtime::{LinkId, Store, Table};
 
-use super::{Attachment, Session, Sessions};
+use super::{Attachment, Sessions};
 use crate::{Context, Event, table_ids};
 
 const VERSIONS: Table<AgentId, StateVersion> = Table::new(table_ids::STATE_VERSIONS);
@@ -17,23 +18,35 @@ impl Sessions {
     /// Stores the next state version of an attached agent in this step's commit. The report leaves
     /// once that is durable.
     pub fn advance_version(&mut self, context: &mut Context, id: AgentId) -> StateVersion {
-        let session = &mut self.sessions[&id];
-        if let Some(&Attachment { epoch, .. }) = session.attachment()
-            && epoch > session.version.epoch
-            && !mutation::is_removed(Rule::StateVersionIncludesEpoch)
-        {
-            session.version = StateVersion { epoch, counter: 0 };
+        let mut version = self[id].version;
+        let &Attachment { epoch, .. } =
+            self[id].attachment().expect("only its own epoch makes a process's version unique");
+        if epoch > version.epoch && !mutation::is_removed(Rule::StateVersionIncludesEpoch) {
+            version = StateVersion { epoch, counter: 0 };
         }
-        session.version.counter += 1;
-        context.io.store.put(&VERSIONS, &id, &session.version);
-        self.unreported_agents.insert(id);
-        session.version
+        version.counter += 1;
+        self.write_version(&mut context.io.store, id, version);
+        let report = self.unsent_reports.entry(id).or_insert_with(|| {
+            let mail_fence = self.imports.get(&id).map_or(0, |import| import.mail_fence);
+            let entry = SessionEntry { mail_fence, ..SessionEntry::default() };
+            SessionReport { agent: id, entry, is_complete: false }
+        });
+        report.entry.version = version;
+        version
     }
 
-    /// Advances the agent's state version and returns it. [`Event::VersionConfirmed`] follows.
-    pub fn request_confirmation(&mut self, context: &mut Context, id: AgentId) -> StateVersion {
-        self.needs_confirmation = true;
-        self.advance_version(context, id)
+    /// As [`Self::advance_version`], with `claim` in the report. [`Event::VersionConfirmed`] follows.
+    /// If the agent detaches first, a later epoch confirms the version, but not the claim.
+    pub fn request_confirmation(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+        claim: Option<LoggedClaim>,
+    ) -> StateVersion {
+        let version = self.advance_version(context, id);
+        self.unsent_reports[&id].entry.claims.extend(claim);
+        (self.sessions[&id].awaited_version, self.needs_confirmation) = (version, true);
+        version
     }
 
     pub fn confirm_versions(
@@ -43,38 +56,59 @@ impl Sessions {
         versions: Vec<(AgentId, StateVersion)>,
     ) {
         for (id, version) in versions {
-            if self.get_epoch(id, link).is_some() {
-                self.sessions[&id].confirm_version(context, id, version);
+            if self.get_epoch(id, link).is_some()
+                && self[id].confirmed_version < version
+                && version <= self[id].version
+            {
+                self.sessions[&id].confirmed_version = version;
+                context.emit(Event::VersionConfirmed { agent: id });
             }
         }
     }
 
-    /// An agent that has detached meanwhile presents its version in its next login instead.
-    pub(super) fn report_versions(&mut self, context: &mut Context) {
-        let mut reports = LinkBatches::default();
-        for id in self.unreported_agents.drain(..) {
-            let session = &self.sessions[&id];
-            if let Some(attachment) = session.attachment() {
-                reports.push(attachment.link, (id, session.version));
+    /// The session log has no entry for the agent. Its reports wait for [`Self::supply_claims`].
+    pub fn request_claims(&mut self, context: &mut Context, id: AgentId) {
+        self.collected_entries.insert(id, None);
+        context.emit(Event::ClaimsRequired { agent: id });
+    }
+
+    /// Completes the agent's entry with the claims and the horizon of its inbox.
+    pub fn supply_claims(&mut self, context: &mut Context, id: AgentId, mut entry: SessionEntry) {
+        if self.collected_entries.swap_remove(&id).is_none() {
+            return;
+        }
+        if !mutation::is_removed(Rule::CompleteReportHasImports) {
+            entry.merge(self.read_imported_entry(&context.io.store, id));
+        }
+        entry.normalize_claims();
+        if self[id].attachment().is_some() {
+            self.request_confirmation(context, id, None);
+            self.unsent_reports[&id].entry.merge(entry);
+            self.unsent_reports[&id].is_complete = true;
+        } else {
+            self.collected_entries.insert(id, Some(entry));
+            self.detach(context, id);
+        }
+    }
+
+    pub(super) fn write_version(&mut self, store: &mut Store, id: AgentId, version: StateVersion) {
+        self.sessions[&id].version = version;
+        store.put(&VERSIONS, &id, &version);
+    }
+
+    pub fn report_versions(&mut self, context: &mut Context) {
+        let mut batches = LinkBatches::default();
+        let is_ready = |id: &AgentId, _: &mut _| !self.collected_entries.contains_key(id);
+        for (id, report) in self.unsent_reports.extract_if(.., is_ready) {
+            if let Some(attachment) = self.sessions[&id].attachment() {
+                batches.push(attachment.link, report);
             }
         }
         let needs_confirmation = std::mem::take(&mut self.needs_confirmation);
-        for (link, versions) in reports.drain() {
-            context.io.send(link, SessionFrame::ReportVersions { versions, needs_confirmation });
-        }
-    }
-}
-
-impl Session {
-    pub(super) fn confirm_version(
-        &mut self,
-        context: &mut Context,
-        id: AgentId,
-        version: StateVersion,
-    ) {
-        if self.confirmed_version < version && version <= self.version {
-            self.confirmed_version = version;
-            context.emit(Event::VersionConfirmed { agent: id });
+        for (link, batch) in batches.drain() {
+            for reports in split_into_batches(batch) {
+                context.io.send(link, SessionFrame::Report { reports, needs_confirmation });
+            }
         }
     }
 }

@@ -91,9 +91,15 @@ fn list_alert_kinds(simulation: &Simulation, host: Host) -> Vec<AlertKind> {
         .collect()
 }
 
+/// Allows only a restored hub's report of its restore.
 #[track_caller]
 fn assert_no_alerts(simulation: &Simulation) {
     for host in simulation.hosts() {
-        assert_eq!(list_alert_kinds(simulation, host), [], "{host:?}");
+        let was_restored = simulation.history().observations().any(|observation| {
+matches!(observation, zoweave_sim::Observation::Restored { host: restored, .. } if *restored == host)
+});
+        let mut kinds = list_alert_kinds(simulation, host);
+        kinds.retain(|kind| !(was_restored && *kind == AlertKind::HubRestored));
+        assert_eq!(kinds, [], "{host:?}");
     }
 }

@@ -211,7 +211,7 @@ fn node_that_loses_its_disk_during_a_move_finds_its_agents_at_the_old_hub() {
 
 #[test]
 fn restore_to_the_middle_of_a_move_is_reported_as_a_restore() {
-    let (mut simulation, alice, _) = start_with_agents();
+    let (mut simulation, alice, bob) = start_with_agents();
     simulation.set_frame_filter(|_, _, frame| match frame {
         Frame::Session(SessionFrame::Login(logins)) if logins[0].tip.sequence_number == 2 => {
             FrameAction::Hold
@@ -224,6 +224,7 @@ fn restore_to_the_middle_of_a_move_is_reported_as_a_restore() {
     let backup = simulation.take_backup(NODE);
     simulation.clear_frame_filter();
     simulation.wait_for_reply(request);
+    assert_messages_flow(&mut simulation, &alice, &bob);
 
     simulation.restore_host(NODE, &backup);
 

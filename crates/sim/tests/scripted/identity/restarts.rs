@@ -112,11 +112,19 @@ fn same_process_resumes_its_epoch_without_a_quorum() {
 }
 
 #[test]
-fn crash_of_node_and_hub_together_is_unconfirmed() {
+fn crash_of_node_and_hub_together_is_not_a_restore() {
+    assert_harmless(|simulation| {
+        simulation.stop_host(HUB, StopKind::Kill);
+        simulation.stop_host(NODE, StopKind::Kill);
+    });
+}
+
+#[test]
+fn crash_of_a_node_whose_entry_is_lost_is_unconfirmed() {
     let (mut simulation, alice, bob) = start_with_agents();
     let task = open_task(&mut simulation, &bob, &alice);
-    simulation.stop_host(HUB, StopKind::Kill);
-    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.hosts().for_each(|host| simulation.stop_host(host, StopKind::Kill));
+    simulation.restore_disk(HUB, &Backup::default());
     simulation.start_stopped_hosts();
 
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 1);

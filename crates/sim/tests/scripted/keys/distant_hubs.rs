@@ -154,7 +154,8 @@ fn first_message_between_two_hubs_waits_for_one_dial_only() {
     simulation.timing_mut().link_latency = LATENCY..=LATENCY;
     let sent_at = simulation.now();
     exchange_message(&mut simulation, &alice, &carol);
-    // A simulated dial takes 2 hops. The lookup and the message each take 3 hops and 3 back.
+    // A simulated dial takes 2 hops. The lookup and the message each take 3 hops and 3 back,
+    // and the claim's replication to the backup takes 2.
     let hop_count = simulation.now().duration_since(sent_at).as_millis() / LATENCY.as_millis();
-    assert_eq!(hop_count, 14);
+    assert_eq!(hop_count, 16);
 }

@@ -218,6 +218,10 @@ fn rotation_key_does_not_sign_envelopes() {
 fn sender_is_checked_through_its_cosigners_while_its_hub_is_away() {
     for is_paused in [false, true] {
         let (mut simulation, alice, bob) = start_federation();
+        // After this outage the hub is no group's backup, so its pause delays only the lookup.
+        simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
+        simulation.run_for(SECOND);
+        simulation.start_host(Host::Hub(ALICE_HUB));
         simulation.rotate_agent(&alice, RotateRequest::default());
         let keys = SenderKeys { log: Vec::new(), ..copy_keys(&mut simulation, &alice, ALICE_HUB) };
         if is_paused {

@@ -49,9 +49,7 @@ fn settle_message(
 
 fn hold_version_reports(simulation: &mut Simulation) {
     simulation.set_frame_filter(|sender, _, frame| match frame {
-        Frame::Session(SessionFrame::ReportVersions { .. }) if sender == BOB_NODE => {
-            FrameAction::Hold
-        }
+        Frame::Session(SessionFrame::Report { .. }) if sender == BOB_NODE => FrameAction::Hold,
         _ => FrameAction::Deliver,
     });
 }

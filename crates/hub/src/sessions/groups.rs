@@ -1,0 +1,137 @@
+//! What a change of a group's view means to its sessions.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zoweave_protocol::collections::HashSet;
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::MAX_BATCH_LENGTH;
+use zoweave_protocol::{AgentId, HubId};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, Job};
+
+use super::reports::BatchWaiter;
+use super::{Sessions, Timer};
+use crate::Context;
+use crate::views::{BatchIndex, Views};
+use crate::witness::{AgentEntry, Witness};
+
+/// Leaves a graceful stop a second for the detach rounds if no member takes over.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+const ATTACHMENT_SCAN: Job = Job("attachment scan");
+
+#[derive(Default)]
+pub(super) struct GroupSessions {
+    pub links: HashSet<LinkId>,
+    /// In the order of their batches.
+    pub batch_waiters: VecDeque<(BatchIndex, BatchWaiter)>,
+    pub stored_batch: Option<BatchIndex>,
+    announced_view_number: u64,
+    /// While a view change waits for the log: the agents up to this one do not need their entries.
+    scan_cursor: Option<AgentId>,
+    pub is_scan_due: bool,
+}
+
+impl Sessions {
+    pub(super) fn handle_view_change(&mut self, context: &mut Context, views: &Views, home: HubId) {
+        let group = self.groups.entry(home).or_default();
+        (group.scan_cursor, group.is_scan_due) = (None, true);
+        if let Some(view) = views.get_view(home)
+            && std::mem::replace(&mut group.announced_view_number, view.number) != view.number
+        {
+            for &link in &group.links {
+                context.io.send_early(link, SessionFrame::View(view));
+            }
+        }
+        self.due_agents.extend(self.waiting_logins.keys());
+    }
+
+    /// The next primary has the agents' versions in its log, so no detach round is needed.
+    pub(super) fn drop_group_sessions(&mut self, home: HubId) {
+        let group = self.groups.entry(home).or_default();
+        (group.batch_waiters, group.stored_batch) = Default::default();
+        for agent in self.list_group_agents(home) {
+            self.notify_node(agent);
+            self.remove_session(agent);
+        }
+        let logins = self.waiting_logins.values_mut().flatten();
+        logins
+            .filter(|pending| pending.home == home)
+            .for_each(|pending| pending.entry_batch = None);
+    }
+
+    pub(super) fn begin_stop(&mut self, context: &Context) {
+        self.is_stopping = true;
+        self.timers.set(Timer::Handover, context.io.now.monotonic + HANDOVER_TIMEOUT);
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.is_stopping && self.nodes.is_empty() && self.sessions.is_empty()
+    }
+
+    pub(super) fn flush_groups(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        views: &mut Views,
+    ) {
+        for index in 0..self.groups.len() {
+            let (&home, group) = self.groups.get_index_mut(index).expect("no group is removed");
+            views.set_has_nodes(home, !group.links.is_empty());
+            if std::mem::take(&mut group.is_scan_due)
+                && views.is_awaiting_log(home)
+                && witness.is_current_in(home)
+            {
+                self.scan_attachments(context, witness, views, home);
+            }
+            if self.is_stopping
+                && !(views.is_handing_over(home) && self.timers.contains(&Timer::Handover))
+            {
+                self.stop_group(context, witness, home);
+            }
+        }
+    }
+
+    /// Lets the view change start without the log once every agent can attach without its entry.
+    fn scan_attachments(
+        &mut self,
+        context: &mut Context,
+        witness: &Witness,
+        views: &mut Views,
+        home: HubId,
+    ) {
+        let needs_entry = |entry: &AgentEntry| {
+            entry.attachment().filter(|_| entry.is_resident_at(home)).is_some_and(|last| {
+                last.final_version.is_none() && !self.waiting_mail.has_link(home, last.process_id)
+            })
+        };
+        let group = &mut self.groups[&home];
+        while context.io.budget.try_charge(ATTACHMENT_SCAN, Cost::of_rows(MAX_BATCH_LENGTH)) {
+            let page =
+                witness.list_hosted_agents(context, home, group.scan_cursor, MAX_BATCH_LENGTH);
+            if page.is_empty() {
+                return views.start_without_log(home);
+            }
+            for entry in page {
+                if needs_entry(&entry) {
+                    return;
+                }
+                group.scan_cursor = Some(entry.key_state.agent);
+            }
+        }
+        group.is_scan_due = true;
+    }
+
+    /// Stores every final version at once, so that the agents do not depend on the backup.
+    fn stop_group(&mut self, context: &mut Context, witness: &mut Witness, home: HubId) {
+        self.groups[&home].links.iter().for_each(|&link| context.close_link(link));
+        for agent in self.list_group_agents(home) {
+            self.end_session(context, witness, agent);
+        }
+    }
+
+    fn list_group_agents(&self, home: HubId) -> Vec<AgentId> {
+        let sessions = self.sessions.iter().filter(|(_, session)| session.home == home);
+        sessions.map(|(&agent, _)| agent).collect()
+    }
+}

@@ -1,0 +1,354 @@
+//! This hub's state in one group, and the routing of the group's frames.
+
+use zoweave_protocol::wire::group::GroupView;
+use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest, VoterState};
+use zoweave_protocol::{Group, HubId, Instant, View};
+
+use super::ViewStatus;
+use super::log::SessionLog;
+use super::log_copy::LogCopy;
+use super::proposal::Proposal;
+use super::replication::{Backup, Primary};
+use super::requests::{InboundRequest, Purpose, Requests, build_frame};
+use super::roles::Roles;
+use super::rollback_guard::RollbackGuard;
+use super::voter::Voter;
+use crate::witness::Witness;
+use crate::{Context, Event};
+
+pub(super) struct Member {
+    pub hub: HubId,
+    pub group: Group,
+    pub voter: Voter,
+    pub log: SessionLog,
+    pub roles: Roles,
+    pub proposal: Option<Proposal>,
+    pub primary: Option<Primary>,
+    pub backup: Option<Backup>,
+    pub copy: Option<LogCopy>,
+    /// The view number for which this process has described or installed the log. Only such a
+    /// reader is served, so no copy continues across a restore of its source.
+    pub readable_number: u64,
+    pub requests: Requests,
+    pub wakeup: Wakeup,
+    /// The requests that cannot be answered yet: at most one of each kind per peer.
+    deferred_requests: Vec<InboundRequest>,
+    published_view: Option<View>,
+    /// Whether another member may have served the group since this process last did.
+    pub follows_other_primary: bool,
+}
+
+/// When the member's next flush is due. Each flush derives it anew from the deadlines that it tests.
+pub(super) struct Wakeup(Option<Instant>);
+
+impl Wakeup {
+    pub fn request_flush(&mut self) {
+        self.0 = Some(Instant(0));
+    }
+
+    /// Returns whether `deadline` has passed, and otherwise schedules a flush for it.
+    pub fn poll_deadline(&mut self, context: &Context, deadline: Instant) -> bool {
+        let has_passed = deadline <= context.io.now.monotonic;
+        if !has_passed {
+            self.0 = Some(self.0.map_or(deadline, |earliest| earliest.min(deadline)));
+        }
+        has_passed
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.0
+    }
+}
+
+impl Member {
+    pub fn start(context: &mut Context, group: Group) -> Self {
+        let mut member = Self {
+            hub: context.hub_id,
+            voter: Voter::load(&context.io.store, group.home),
+            log: SessionLog::load(&context.io.store, group.home),
+            group,
+            roles: Roles::default(),
+            proposal: None,
+            primary: None,
+            backup: None,
+            copy: None,
+            readable_number: 0,
+            requests: Requests::default(),
+            wakeup: Wakeup(Some(Instant(0))),
+            deferred_requests: Vec::new(),
+            published_view: None,
+            follows_other_primary: false,
+        };
+        member.start_catch_up(context);
+        member
+    }
+
+    pub fn is_in_group(&self) -> bool {
+        self.group.contains(self.hub) && !self.group.cosigners.is_empty()
+    }
+
+    pub fn is_majority(&self, member_count: usize) -> bool {
+        2 * member_count > self.group.cosigners.len() + 1
+    }
+
+    pub fn get_status(&self) -> ViewStatus {
+        let awaited = [Purpose::CatchUp, Purpose::Proposal].into_iter();
+        let awaited = awaited.flat_map(|purpose| self.requests.list_requests(purpose));
+        ViewStatus {
+            home: self.group.home,
+            view: self.voter.votes.installed,
+            is_serving: self.get_serving_view().is_some(),
+            is_voting: self.voter.is_current(),
+            is_copying: self.backup.is_some() && self.log.is_copying(),
+            awaited_members: awaited.map(|request| request.peer).collect(),
+        }
+    }
+
+    pub fn change_group(&mut self, context: &mut Context, guard: &mut RollbackGuard, group: Group) {
+        self.group = group;
+        self.abandon_proposal();
+        self.deferred_requests.clear();
+        if !self.voter.is_current() || !self.is_in_group() {
+            self.start_catch_up(context);
+        }
+        if !self.is_in_group() {
+            self.end_primary(context);
+        }
+        if self.group.home == self.hub {
+            self.requests.cancel_requests(Purpose::Counter);
+            guard.abandon_replication();
+        }
+        for peer in self.group.members() {
+            self.requests.resend_requests(context, &self.group, peer);
+        }
+        self.wakeup.request_flush();
+    }
+
+    pub fn send_request(
+        &mut self,
+        context: &mut Context,
+        purpose: Purpose,
+        peers: impl IntoIterator<Item = HubId>,
+        request: ViewRequest,
+    ) {
+        self.requests.send_request(context, &self.group, purpose, peers, &request);
+    }
+
+    /// Replaces the open requests of `purpose` with one to each other member.
+    pub fn broadcast_request(
+        &mut self,
+        context: &mut Context,
+        purpose: Purpose,
+        request: ViewRequest,
+    ) {
+        self.requests.cancel_requests(purpose);
+        self.requests.send_request(context, &self.group, purpose, self.group.members(), &request);
+    }
+
+    pub fn handle_connect(&mut self, context: &mut Context, peer: HubId) {
+        self.requests.resend_requests(context, &self.group, peer);
+        self.verify_backup(context.io.now.monotonic, peer);
+    }
+
+    pub fn handle_disconnect(&mut self, context: &mut Context, peer: HubId) {
+        // This requests the next dial.
+        self.requests.resend_requests(context, &self.group, peer);
+        if self.group.contains(peer) {
+            self.withdraw_vote(peer);
+            self.wakeup.request_flush();
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        context: &mut Context,
+        guard: &mut RollbackGuard,
+        mut inbound: InboundRequest,
+    ) {
+        // The sender repeats its request once both hubs have the same federation version.
+        let has_other_version = inbound.group_version != self.group.version
+            && !matches!(inbound.request, ViewRequest::StoreReports { .. });
+        if has_other_version || !self.group.contains(inbound.peer) {
+            return;
+        }
+        if inbound.request == ViewRequest::ReadState && !self.voter.is_current() {
+            self.send_reply(context, &inbound, self.describe_state());
+        }
+        if !self.try_answer_request(context, guard, &mut inbound) {
+            let kind = (inbound.peer, std::mem::discriminant(&inbound.request));
+            (self.deferred_requests)
+                .retain(|other| (other.peer, std::mem::discriminant(&other.request)) != kind);
+            self.deferred_requests.push(inbound);
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        guard: &mut RollbackGuard,
+        peer: HubId,
+        request_id: u64,
+        reply: ViewReply,
+    ) {
+        let Some(request) = self.requests.take_request(peer, request_id) else { return };
+        if let ViewReply::State(state) = &reply {
+            self.merge_votes(context, state.votes);
+        }
+        match (request.purpose, reply) {
+            (Purpose::CatchUp, ViewReply::State(state)) => {
+                self.roles.record_round_trip(context, &request);
+                self.record_pull(request, state.is_current);
+            }
+            (Purpose::Heartbeat, ViewReply::State(state)) => {
+                self.roles.record_round_trip(context, &request);
+                self.record_heartbeat(context, peer, state.is_leading);
+            }
+            (Purpose::Counter, ViewReply::Granted) => guard.record_replica(),
+            (Purpose::Proposal, reply) => self.handle_proposal_reply(context, peer, reply),
+            (Purpose::Copy, reply) => self.handle_copy_reply(context, reply),
+            (Purpose::Reports, reply) => self.handle_reports_reply(context, reply),
+            (Purpose::Resignation, ViewReply::State(_)) => self.end_handover(context),
+            _ => {}
+        }
+    }
+
+    pub fn flush(
+        &mut self,
+        context: &mut Context,
+        witness: &mut Witness,
+        guard: &mut RollbackGuard,
+    ) {
+        if self.wakeup.0.take_if(|deadline| *deadline <= context.io.now.monotonic).is_none() {
+            return;
+        }
+        self.advance_copy(context);
+        for mut inbound in std::mem::take(&mut self.deferred_requests) {
+            if context.links.get_role(inbound.link).is_some()
+                && !self.try_answer_request(context, guard, &mut inbound)
+            {
+                self.deferred_requests.push(inbound);
+            }
+        }
+        self.advance_proposal(context, guard);
+        self.replicate_reports(context, guard);
+        if self.voter.is_current() && guard.is_checked() {
+            self.update_roles(context, witness);
+        }
+        let next_expiry_time = self.log.drop_expired_claims(context);
+        if next_expiry_time.is_some_and(|time| self.wakeup.poll_deadline(context, time)) {
+            self.wakeup.request_flush();
+        }
+        self.publish_view(context, witness);
+    }
+
+    /// Passes the promise and the installed view to the other components.
+    fn publish_view(&mut self, context: &mut Context, witness: &mut Witness) {
+        let home = self.group.home;
+        witness.record_promise(context, home, self.promised_number());
+        let Some(view @ View { number, primary, .. }) = self.voter.votes.installed else { return };
+        // A view that names this hub may be an earlier process's.
+        if primary != self.hub || self.get_serving_view() == Some(view) {
+            let follows_other_primary =
+                primary == self.hub && std::mem::take(&mut self.follows_other_primary);
+            witness.record_view(
+                context,
+                home,
+                GroupView { number, primary },
+                follows_other_primary,
+            );
+        }
+        if self.published_view.replace(view) != Some(view) {
+            context.emit(Event::ViewChanged { home });
+        }
+    }
+
+    pub fn describe_state(&self) -> ViewReply {
+        let (votes, is_current) = (self.voter.votes, self.voter.is_current());
+        ViewReply::State(Box::new(VoterState { votes, is_current, is_leading: self.is_leading() }))
+    }
+
+    /// Returns false if the request must wait.
+    fn try_answer_request(
+        &mut self,
+        context: &mut Context,
+        guard: &mut RollbackGuard,
+        inbound: &mut InboundRequest,
+    ) -> bool {
+        let reply = match self.decide_request(context, guard, inbound) {
+            Decision::Defer => return false,
+            Decision::Refuse => self.describe_state(),
+            Decision::Reply(reply) => reply,
+        };
+        self.send_reply(context, inbound, reply);
+        true
+    }
+
+    fn decide_request(
+        &mut self,
+        context: &mut Context,
+        guard: &mut RollbackGuard,
+        inbound: &mut InboundRequest,
+    ) -> Decision {
+        let peer = inbound.peer;
+        match inbound.request {
+            ViewRequest::ReadState
+            | ViewRequest::PreVote
+            | ViewRequest::Promise { .. }
+            | ViewRequest::Accept(_)
+                if !self.voter.is_current() =>
+            {
+                Decision::Defer
+            }
+            ViewRequest::ReadState => Decision::Reply(self.describe_state()),
+            ViewRequest::StoreCounter(counter) => self.store_counter(context, counter).into(),
+            ViewRequest::PreVote => self.decide_pre_vote(context, peer, inbound.received_at),
+            ViewRequest::Promise { number } => self.grant_promise(context, number),
+            ViewRequest::Accept(view) => self.accept_view(context, view).into(),
+            ViewRequest::RepeatVote => true.into(),
+            ViewRequest::Announce(view) => {
+                self.record_installed_view(context, view);
+                true.into()
+            }
+            ViewRequest::DescribeLog { .. } if !guard.is_checked() => Decision::Defer,
+            ViewRequest::DescribeLog { number } => self.describe_log(context, number),
+            ViewRequest::InstallLog { .. } if !guard.may_store_reports() => Decision::Defer,
+            ViewRequest::InstallLog { view, installed, ref fingerprints } => {
+                self.install_backup_log(context, view, installed, fingerprints)
+            }
+            ViewRequest::ListEntries { number, ref buckets } => {
+                self.serve_log(context, number, |log, _| log.list_entries(buckets))
+            }
+            ViewRequest::ReadEntries { number, ref agents } => {
+                self.serve_log(context, number, |log, io| log.read_entries(io, agents))
+            }
+            ViewRequest::StoreReports { number, index, ref mut reports } => {
+                let reports = std::mem::take(reports);
+                self.store_backup_reports(context, guard, (peer, number), index, reports)
+            }
+            ViewRequest::Resign => self.accept_resignation(context, peer).into(),
+        }
+    }
+
+    fn send_reply(&self, context: &mut Context, inbound: &InboundRequest, reply: ViewReply) {
+        // No quorum counts a state as a vote, so it may include writes that a crash will lose.
+        let is_early = matches!(reply, ViewReply::State(_));
+        let frame = build_frame(&self.group, inbound.request_id, ViewBody::Reply(reply));
+        match is_early {
+            true => context.io.send_early(inbound.link, frame),
+            false => context.io.send(inbound.link, frame),
+        }
+    }
+}
+
+pub(super) enum Decision {
+    Reply(ViewReply),
+    Refuse,
+    /// The request is decided again in each flush.
+    Defer,
+}
+
+impl From<bool> for Decision {
+    fn from(is_granted: bool) -> Self {
+        if is_granted { Self::Reply(ViewReply::Granted) } else { Self::Refuse }
+    }
+}

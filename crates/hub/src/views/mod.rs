@@ -1,0 +1,230 @@
+//! Chooses the primary and the backup of each of this hub's groups, and replicates the session log
+//! between them.
+//!
+//! A confirmed report is on both disks, and each view's log starts from the previous view's. So a
+//! node's progress outlives any one hub, and a crash of all of them.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`roles`] | Decides when to propose a view. It affects only availability. |
+//! | [`proposal`], [`voter`] | The two sides of a view change |
+//! | [`sources`], [`log_copy`] | Carry the log from one view into the next. |
+//! | [`replication`] | Stores reports at both hubs. |
+//! | [`rollback_guard`] | Detects that this hub's disk was restored. |
+//!
+//! docs/protocol/views.md and docs/protocol/session-log.md give the rules.
+
+mod log;
+mod log_copy;
+mod member;
+mod proposal;
+mod replication;
+mod requests;
+mod roles;
+mod rollback_guard;
+mod sources;
+mod voter;
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::session_log::{SessionEntry, SessionReport};
+use zoweave_protocol::wire::view::{SessionSummary, ViewBody, ViewFrame};
+use zoweave_protocol::{AgentId, Group, HubId, Instant, View};
+use zoweave_runtime::LinkId;
+
+use self::member::Member;
+pub use self::replication::BatchIndex;
+use self::requests::InboundRequest;
+use self::rollback_guard::RollbackGuard;
+use crate::links::LinkRole;
+use crate::witness::Witness;
+use crate::{Context, Event};
+
+pub struct Views {
+    /// By home hub, with this hub's own group first. A group that the hub has left stays, since
+    /// its next proposer may need the log.
+    members: HashMap<HubId, Member>,
+    guard: RollbackGuard,
+}
+
+/// One group's view, for operators.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewStatus {
+    pub home: HubId,
+    /// The latest installed view that this hub knows.
+    pub view: Option<View>,
+    /// Whether this hub is the primary, and no view change is in progress.
+    pub is_serving: bool,
+    /// Whether this hub has caught up on the group's votes since its start.
+    pub is_voting: bool,
+    /// Whether this hub is a backup that has not copied the whole log.
+    pub is_copying: bool,
+    /// The members whose answers this hub's catch-up or view change waits for.
+    pub awaited_members: Vec<HubId>,
+}
+
+impl Views {
+    pub(crate) fn start(context: &mut Context) -> Self {
+        let guard = RollbackGuard::load(&context.io.store);
+        let mut views = Self { members: HashMap::default(), guard };
+        views.update_groups(context);
+        views
+    }
+
+    /// Returns the latest installed view of the group of `home`.
+    pub fn get_view(&self, home: HubId) -> Option<View> {
+        self.members.get(&home)?.voter.votes.installed
+    }
+
+    /// Returns the view in which this hub may attach the agents of `home` now.
+    pub fn get_serving_view(&self, home: HubId) -> Option<View> {
+        self.members.get(&home)?.get_serving_view()
+    }
+
+    /// Adds `report` to the log. [`Event::ReportsStored`] follows for the returned batch, unless
+    /// [`Event::PrimaryEnded`] does. Without `is_urgent`, the batch waits for further reports.
+    pub fn append_report(
+        &mut self,
+        now: Instant,
+        home: HubId,
+        report: SessionReport,
+        is_urgent: bool,
+    ) -> Option<BatchIndex> {
+        self.members.get_mut(&home)?.append_report(now, report, is_urgent)
+    }
+
+    /// Includes the reports that are not yet confirmed, as [`Self::read_entry`] does.
+    pub fn get_entry_summary(&self, home: HubId, agent: AgentId) -> Option<SessionSummary> {
+        let member = self.members.get(&home)?;
+        let unstored = member.get_unstored_entry(agent).map(log::summarize_entry);
+        unstored.into_iter().chain(member.log.get_summary(agent)).max_by_key(|entry| entry.version)
+    }
+
+    pub fn read_entry(
+        &self,
+        context: &mut Context,
+        home: HubId,
+        agent: AgentId,
+    ) -> Option<SessionEntry> {
+        self.get_entry_summary(home, agent)?;
+        let member = &self.members[&home];
+        let mut entry = member.log.read_entry(context.io, agent).unwrap_or_default();
+        entry.merge(member.get_unstored_entry(agent).cloned().unwrap_or_default());
+        entry.normalize_claims();
+        Some(entry)
+    }
+
+    /// Whether this hub's view change waits for a hub that has the last view's log.
+    pub fn is_awaiting_log(&self, home: HubId) -> bool {
+        self.members.get(&home).is_some_and(Member::is_awaiting_log)
+    }
+
+    /// Ends that wait, because no agent of the group needs its entry to attach.
+    pub fn start_without_log(&mut self, home: HubId) {
+        self.members[&home].start_without_log();
+    }
+
+    /// Only a member that a node of the group reaches takes over from another.
+    pub fn set_has_nodes(&mut self, home: HubId, has_nodes: bool) {
+        if let Some(member) = self.members.get_mut(&home)
+            && std::mem::replace(&mut member.roles.has_nodes, has_nodes) != has_nodes
+        {
+            member.wakeup.request_flush();
+        }
+    }
+
+    /// Whether this hub has resigned, and its backup may still take over.
+    pub fn is_handing_over(&self, home: HubId) -> bool {
+        self.members.get(&home).is_some_and(Member::is_handing_over)
+    }
+
+    pub fn list_statuses(&self) -> Vec<ViewStatus> {
+        self.members
+            .values()
+            .filter(|member| member.is_in_group())
+            .map(Member::get_status)
+            .collect()
+    }
+
+    pub(crate) fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: ViewFrame) {
+        let ViewFrame { home, group_version, request_id, body } = frame;
+        let Some(member) = self.members.get_mut(&home) else { return };
+        member.wakeup.request_flush();
+        match (context.links.get_role(link), body) {
+            (Some(LinkRole::InboundHub(peer)), ViewBody::Request(request)) => {
+                let received_at = context.io.now.monotonic;
+                let inbound =
+                    InboundRequest { peer, link, group_version, request_id, received_at, request };
+                member.handle_request(context, &mut self.guard, inbound);
+            }
+            (Some(LinkRole::OutboundHub(peer)), ViewBody::Reply(reply)) => {
+                member.handle_reply(context, &mut self.guard, peer, request_id, reply);
+            }
+            _ => context.reject_link(
+                link,
+                "view requests must come from the hub that dialed, and replies from the other",
+            ),
+        }
+    }
+
+    pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
+        let members = self.members.values_mut();
+        match *event {
+            Event::FederationChanged => self.update_groups(context),
+            Event::PeerConnected { hub } | Event::PeerAppliedFederation { hub } => {
+                members.for_each(|member| member.handle_connect(context, hub));
+            }
+            Event::PeerDisconnected { hub } => {
+                members.for_each(|member| member.handle_disconnect(context, hub));
+            }
+            Event::WitnessCurrent | Event::WitnessResumed { .. } => {
+                self.members[0].wakeup.request_flush()
+            }
+            Event::RoundRefused { home, promised_number } => {
+                if let Some(member) = self.members.get_mut(&home) {
+                    member.raise_promise(context, promised_number);
+                    member.wakeup.request_flush();
+                }
+            }
+            // A restore that loses only key events is then reported too.
+            Event::LogExtended { .. } => self.guard.request_counter(context.io.now.monotonic),
+            Event::StopRequested => {
+                self.guard.begin_stop(&mut context.io.store);
+                members.for_each(Member::begin_stop);
+            }
+            _ => {}
+        }
+    }
+
+    pub(crate) fn flush(&mut self, context: &mut Context, witness: &mut Witness) {
+        self.flush_guard(context);
+        for member in self.members.values_mut() {
+            member.flush(context, witness, &mut self.guard);
+        }
+    }
+
+    pub(crate) fn next_timeout(&self) -> Option<Instant> {
+        let timeouts = self.members.values().filter_map(|member| member.wakeup.deadline());
+        timeouts.chain(self.guard.next_counter_time()).min()
+    }
+
+    fn update_groups(&mut self, context: &mut Context) {
+        let (federation, hub) = (context.federation.clone(), context.hub_id);
+        let joined =
+            federation.groups().filter(|group| group.contains(hub)).map(|group| group.home);
+        for home in [hub].into_iter().chain(joined).chain(log::list_groups(&context.io.store)) {
+            // A removed hub's group has no cosigners, so it reaches no quorum.
+            let group = federation.get_group(home).cloned().unwrap_or(Group {
+                home,
+                cosigners: Vec::new(),
+                version: federation.version(),
+                previous_cosigners: Vec::new(),
+            });
+            match self.members.get_mut(&home) {
+                Some(member) if member.group.version == group.version => {}
+                Some(member) => member.change_group(context, &mut self.guard, group),
+                None => _ = self.members.insert(home, Member::start(context, group)),
+            }
+        }
+    }
+}

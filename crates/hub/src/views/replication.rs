@@ -1,0 +1,256 @@
+//! Stores each batch of reports at the primary and at the backup, whose disks sync in parallel.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use zoweave_protocol::collections::{Entry, HashMap};
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry, SessionReport};
+use zoweave_protocol::wire::split_into_batches;
+use zoweave_protocol::wire::view::{BucketFingerprints, ViewReply, ViewRequest};
+use zoweave_protocol::{AgentId, HubId, Instant, View};
+use zoweave_runtime::store::CommitNumber;
+
+use super::log_copy::{CopyMode, LogCopy};
+use super::member::{Decision, Member};
+use super::requests::Purpose;
+use super::rollback_guard::RollbackGuard;
+use crate::{Context, Event};
+
+/// How long a report for which nothing waits may wait to share a batch, and so two syncs.
+const MAX_REPORT_DELAY: Duration = Duration::from_millis(250);
+/// With this many unanswered frames, further reports merge in memory.
+const MAX_UNANSWERED_FRAME_COUNT: usize = 256;
+
+/// Increases for as long as a process stays a group's primary.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchIndex(u64);
+
+/// It outlasts the view changes in which the process succeeds itself.
+pub(super) struct Primary {
+    pub view: View,
+    /// The reports of `next_batch`, and when it is due.
+    unstored_reports: HashMap<AgentId, SessionReport>,
+    next_batch: BatchIndex,
+    batch_deadline: Option<Instant>,
+    /// Oldest first. The first has the index `answered_frame_count` in this view.
+    unanswered_frames: VecDeque<ReportFrame>,
+    answered_frame_count: u64,
+    /// A commit whose sync was requested at that time, to detect a stalled disk.
+    pub timed_sync: Option<(CommitNumber, Instant)>,
+}
+
+struct ReportFrame {
+    reports: Vec<SessionReport>,
+    /// For the last frame of a batch: the batch, and the commit that stores it at the primary.
+    completes: Option<(BatchIndex, CommitNumber)>,
+}
+
+/// Exists from the member's step 3 until it promises a higher number.
+pub(super) struct Backup {
+    view: View,
+    stored_frame_count: u64,
+}
+
+impl Member {
+    pub fn get_serving_view(&self) -> Option<View> {
+        Some(self.primary.as_ref()?.view).filter(|view| view.number == self.promised_number())
+    }
+
+    pub fn get_unstored_entry(&self, agent: AgentId) -> Option<&SessionEntry> {
+        Some(&self.primary.as_ref()?.unstored_reports.get(&agent)?.entry)
+    }
+
+    pub fn begin_primary(&mut self, context: &mut Context, view: View) {
+        let primary = self.primary.get_or_insert_with(|| Primary {
+            view,
+            unstored_reports: HashMap::default(),
+            next_batch: BatchIndex::default(),
+            batch_deadline: None,
+            unanswered_frames: VecDeque::new(),
+            answered_frame_count: 0,
+            timed_sync: None,
+        });
+        (primary.view, primary.answered_frame_count) = (view, 0);
+        // A backup that copies in the background does not have these reports yet.
+        self.requests.cancel_requests(Purpose::Reports);
+        for frame in std::mem::take(&mut primary.unanswered_frames) {
+            self.send_reports(context, frame);
+        }
+    }
+
+    pub fn end_primary(&mut self, context: &mut Context) {
+        if self.primary.take().is_some() {
+            tracing::info!(home = %self.group.home, "hub is no longer primary");
+            self.requests.cancel_requests(Purpose::Reports);
+            self.requests.cancel_requests(Purpose::Resignation);
+            context.emit(Event::PrimaryEnded { home: self.group.home });
+        }
+    }
+
+    pub fn append_report(
+        &mut self,
+        now: Instant,
+        report: SessionReport,
+        is_urgent: bool,
+    ) -> Option<BatchIndex> {
+        self.schedule_batch(if is_urgent { now } else { now + MAX_REPORT_DELAY });
+        let primary = self.primary.as_mut()?;
+        match primary.unstored_reports.entry(report.agent) {
+            Entry::Vacant(entry) => _ = entry.insert(report),
+            Entry::Occupied(entry) => {
+                let merged = entry.into_mut();
+                merged.is_complete |= report.is_complete;
+                merged.entry.merge(report.entry);
+                if merged.entry.claims.len() > 2 * MAX_CLAIM_COUNT {
+                    merged.entry.normalize_claims();
+                }
+            }
+        }
+        Some(primary.next_batch)
+    }
+
+    /// A backup that has restarted refuses the next batch, which may be empty.
+    pub fn verify_backup(&mut self, now: Instant, reconnected_peer: HubId) {
+        if self.primary.as_ref().is_some_and(|primary| primary.view.backup == reconnected_peer) {
+            self.schedule_batch(now);
+        }
+    }
+
+    pub fn replicate_reports(&mut self, context: &mut Context, guard: &mut RollbackGuard) {
+        let may_store = self.get_serving_view().is_some() && guard.may_store_reports();
+        let Some(primary) = self.primary.as_mut().filter(|_| may_store) else { return };
+        if primary.unanswered_frames.len() >= MAX_UNANSWERED_FRAME_COUNT
+            || primary
+                .batch_deadline
+                .take_if(|time| self.wakeup.poll_deadline(context, *time))
+                .is_none()
+        {
+            return;
+        }
+        let batch = primary.next_batch;
+        primary.next_batch.0 += 1;
+        let reports: Vec<_> = std::mem::take(&mut primary.unstored_reports).into_values().collect();
+        self.write_reports(context, guard, reports.clone());
+        let commit = context.io.request_sync();
+        let mut frames: Vec<_> = split_into_batches(reports).collect();
+        let last_reports = frames.pop().unwrap_or_default();
+        for reports in frames {
+            self.send_reports(context, ReportFrame { reports, completes: None });
+        }
+        let completes = Some((batch, commit));
+        self.send_reports(context, ReportFrame { reports: last_reports, completes });
+        if mutation::is_removed(Rule::BackupStoresBeforeConfirmation) {
+            context.emit(Event::ReportsStored { home: self.group.home, batch, commit });
+        }
+    }
+
+    pub fn handle_reports_reply(&mut self, context: &mut Context, reply: ViewReply) {
+        let Some(primary) = &mut self.primary else { return };
+        let ViewReply::ReportsStored { frame_count } = reply else {
+            return self.roles.failed_backup = Some(primary.view.backup);
+        };
+        while primary.answered_frame_count < frame_count
+            && let Some(frame) = primary.unanswered_frames.pop_front()
+        {
+            primary.answered_frame_count += 1;
+            if let Some((batch, commit)) = frame.completes {
+                context.emit(Event::ReportsStored { home: self.group.home, batch, commit });
+            }
+        }
+    }
+
+    /// Step 3 at the backup.
+    pub fn install_backup_log(
+        &mut self,
+        context: &mut Context,
+        view: View,
+        installed: Option<View>,
+        fingerprints: &BucketFingerprints,
+    ) -> Decision {
+        if !self.raise_promise(context, view.number) {
+            return Decision::Refuse;
+        }
+        if self.backup.as_ref().is_some_and(|backup| backup.view == view) {
+            return true.into();
+        }
+        self.end_primary(context);
+        if self.copy.is_none() {
+            self.start_copy(context, view.primary, fingerprints, CopyMode::Replace);
+        }
+        // A log that a later view change may need as a source must stay complete.
+        let is_copying = !self.copy.as_ref().is_some_and(LogCopy::is_complete);
+        if is_copying && installed.is_none_or(|view| view.number <= self.log.view_number()) {
+            return Decision::Defer;
+        }
+        self.log.set_tag(&mut context.io.store, view.number, is_copying);
+        self.backup = Some(Backup { view, stored_frame_count: 0 });
+        true.into()
+    }
+
+    pub fn complete_background_copy(&mut self, context: &mut Context) {
+        if let Some(backup) = &self.backup {
+            self.log.set_tag(&mut context.io.store, backup.view.number, false);
+            self.cancel_copy();
+        }
+    }
+
+    pub fn store_backup_reports(
+        &mut self,
+        context: &mut Context,
+        guard: &mut RollbackGuard,
+        (primary, number): (HubId, u64),
+        index: u64,
+        reports: Vec<SessionReport>,
+    ) -> Decision {
+        let Some(backup) = self.backup.as_mut().filter(|Backup { view, stored_frame_count }| {
+            (view.primary, view.number) == (primary, number) && index <= *stored_frame_count
+        }) else {
+            return Decision::Refuse;
+        };
+        let is_new = index == backup.stored_frame_count;
+        backup.stored_frame_count += u64::from(is_new);
+        let frame_count = backup.stored_frame_count;
+        if is_new {
+            self.write_reports(context, guard, reports);
+        }
+        Decision::Reply(ViewReply::ReportsStored { frame_count })
+    }
+
+    fn schedule_batch(&mut self, deadline: Instant) {
+        if let Some(primary) = &mut self.primary
+            && primary.batch_deadline.is_none_or(|scheduled| deadline < scheduled)
+        {
+            primary.batch_deadline = Some(deadline);
+            self.wakeup.request_flush();
+        }
+    }
+
+    fn send_reports(&mut self, context: &mut Context, frame: ReportFrame) {
+        let Some(primary) = &mut self.primary else { return };
+        let View { number, backup, .. } = primary.view;
+        let index = primary.answered_frame_count + primary.unanswered_frames.len() as u64;
+        let request = ViewRequest::StoreReports { number, index, reports: frame.reports.clone() };
+        if let Some((_, commit)) = frame.completes {
+            primary.timed_sync.get_or_insert((commit, context.io.now.monotonic));
+        }
+        primary.unanswered_frames.push_back(frame);
+        self.send_request(context, Purpose::Reports, [backup], request);
+    }
+
+    fn write_reports(
+        &mut self,
+        context: &mut Context,
+        guard: &mut RollbackGuard,
+        reports: Vec<SessionReport>,
+    ) {
+        if !reports.is_empty() {
+            guard.record_report(context);
+        }
+        for SessionReport { agent, entry, is_complete } in reports {
+            let has_gap = self.copy.as_mut().is_some_and(|copy| copy.record_report(agent))
+                || (!is_complete && self.log.get_summary(agent).is_none());
+            self.log.extend_entry(context.io, agent, entry, has_gap);
+        }
+    }
+}

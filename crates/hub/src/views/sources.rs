@@ -1,0 +1,135 @@
+//! Step 2 of a view change: which of the last view's logs the new one is built from.
+//!
+//! The process that installed a log has every report that was confirmed in its view. A restarted
+//! one may run on a disk whose restore the rollback counter missed, so it takes both disks then.
+
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::view::{LogDescription, ViewReply, ViewRequest};
+use zoweave_protocol::{HubId, View};
+
+use super::log_copy::CopyMode;
+use super::member::{Decision, Member};
+use super::requests::Purpose;
+use crate::Context;
+
+pub(super) struct LogSources {
+    last_number: u64,
+    /// Whether an agent may be unable to attach without its entry.
+    pub is_needed: bool,
+    /// The last view's primary, and then its backup.
+    sources: Vec<(HubId, Option<LogDescription>)>,
+    /// Once they are decided, the copies that have not started, the next one last.
+    remaining_copies: Option<Vec<PlannedCopy>>,
+}
+
+type PlannedCopy = (HubId, LogDescription, CopyMode);
+
+impl LogSources {
+    pub fn is_undecided(&self) -> bool {
+        self.remaining_copies.is_none()
+    }
+
+    pub fn add_description(&mut self, hub: HubId, description: LogDescription) {
+        if let Some((_, known)) = self.sources.iter_mut().find(|(source, _)| *source == hub) {
+            *known = Some(description);
+        }
+    }
+
+    /// Returns the logs whose merge has every confirmed report, if those that answered suffice.
+    fn select_logs(&self, hub: HubId) -> Option<Vec<(HubId, LogDescription)>> {
+        let is_complete = |log: &LogDescription| {
+            (log.tag >= self.last_number || mutation::is_removed(Rule::SourceHasLastViewTag))
+                && (!log.is_copying || mutation::is_removed(Rule::CopyingLogIsIncomplete))
+        };
+        let mut logs: Vec<_> =
+            self.sources.iter().filter_map(|(source, log)| Some((*source, log.clone()?))).collect();
+        let can_merge = matches!(&logs[..], [(_, primary), (_, backup)]
+            if is_complete(primary) && (is_complete(backup) || backup.tag == self.last_number));
+        logs.sort_by_key(|(source, _)| *source != hub);
+        let sufficient = logs.iter().find(|(_, log)| {
+            is_complete(log) && (log.is_live || mutation::is_removed(Rule::RestartNeedsBothLogs))
+        });
+        sufficient.map(|log| vec![log.clone()]).or(can_merge.then_some(logs))
+    }
+}
+
+impl Member {
+    pub fn describe_log(&mut self, context: &mut Context, number: u64) -> Decision {
+        if !self.raise_promise(context, number) {
+            return Decision::Refuse;
+        }
+        self.readable_number = number;
+        Decision::Reply(ViewReply::LogDescription(self.log.describe()))
+    }
+
+    pub fn request_descriptions(
+        &mut self,
+        context: &mut Context,
+        last_view: Option<View>,
+    ) -> LogSources {
+        if last_view.is_some_and(|view| view.primary != self.hub) {
+            self.follows_other_primary = true;
+            self.end_primary(context);
+        }
+        let mut sources = Vec::new();
+        for source in last_view.into_iter().flat_map(|view| [view.primary, view.backup]) {
+            let description = if source == self.hub {
+                Some(self.log.describe())
+            } else if context.federation.get_hub(source).is_none() {
+                Some(LogDescription::default())
+            } else {
+                let request = ViewRequest::DescribeLog { number: self.promised_number() };
+                self.send_request(context, Purpose::Proposal, [source], request);
+                None
+            };
+            sources.push((source, description));
+        }
+        let last_number = last_view.map_or(0, |view| view.number);
+        LogSources { last_number, is_needed: true, sources, remaining_copies: None }
+    }
+
+    /// Returns whether this member's log has become the new view's.
+    pub fn poll_log_sources(&mut self, context: &mut Context, sources: &mut LogSources) -> bool {
+        if sources.is_undecided() {
+            sources.remaining_copies = self.plan_copies(context, sources);
+        }
+        let Some(copies) = &mut sources.remaining_copies else { return false };
+        while self.copy.as_ref().is_none_or(|copy| copy.is_complete()) {
+            let Some((source, log, mode)) = copies.pop() else {
+                self.cancel_copy();
+                return true;
+            };
+            self.start_copy(context, source, &log.fingerprints, mode);
+        }
+        false
+    }
+
+    fn plan_copies(&mut self, context: &Context, sources: &LogSources) -> Option<Vec<PlannedCopy>> {
+        let mut copies = Vec::new();
+        if let Some(logs) = sources.select_logs(self.hub) {
+            for (index, (source, log)) in logs.into_iter().enumerate().rev() {
+                let merge = CopyMode::Merge { is_source_copying: log.is_copying };
+                let mode = if index == 0 { CopyMode::Replace } else { merge };
+                copies.extend((source != self.hub).then_some((source, log, mode)));
+            }
+        } else {
+            let timeout = context.config.settings.recovery_timeout;
+            let deadline =
+                *self.roles.log_deadline.get_or_insert(context.io.now.monotonic + timeout);
+            let timeout = self.compute_suspicion_timeout();
+            let is_waiting = sources.sources.iter().any(|(source, log)| {
+                log.is_none()
+                    && (sources.is_needed
+                        || self.poll_peer(context, *source, Purpose::Proposal, timeout).is_none())
+            });
+            (!is_waiting || self.wakeup.poll_deadline(context, deadline)).then_some(())?;
+            if sources.last_number != 0 {
+                let home = self.group.home;
+                tracing::warn!(%home, "no hub has the session log; nodes will report theirs again");
+            }
+            copies.push((self.hub, LogDescription::default(), CopyMode::Replace));
+        }
+        self.roles.log_deadline = None;
+        Some(copies)
+    }
+}

@@ -1,0 +1,124 @@
+//! A member's durable votes, and its catch-up on them after each start.
+//!
+//! A restore can erase a vote. So a started member votes only once it has read from enough others to
+//! include one of every majority of which it was part.
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::wire::view::{RollbackCounter, ViewReply, ViewRequest, Votes};
+use zoweave_protocol::{HubId, View};
+use zoweave_runtime::{Store, Table};
+
+use super::member::{Decision, Member};
+use super::requests::{OpenRequest, Purpose};
+use crate::{Context, table_ids};
+
+const VOTES: Table<HubId, Votes> = Table::new(table_ids::VOTES);
+
+pub(super) struct Voter {
+    pub votes: Votes,
+    /// Until the catch-up ends: the members that were read, and whether each was current.
+    pulls: Option<HashMap<HubId, bool>>,
+}
+
+impl Voter {
+    pub fn load(store: &Store, home: HubId) -> Self {
+        Self { votes: store.get(&VOTES, &home).unwrap_or_default(), pulls: None }
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.pulls.is_none()
+    }
+}
+
+impl Member {
+    pub fn promised_number(&self) -> u64 {
+        self.voter.votes.promised_number
+    }
+
+    pub fn start_catch_up(&mut self, context: &mut Context) {
+        self.voter.pulls = (!mutation::is_removed(Rule::VoterCatchesUp)).then(HashMap::default);
+        self.requests.cancel_requests(Purpose::CatchUp);
+        if self.is_in_group() {
+            self.broadcast_request(context, Purpose::CatchUp, ViewRequest::ReadState);
+        }
+    }
+
+    /// The caller has merged the peer's votes.
+    pub fn record_pull(&mut self, request: OpenRequest, is_peer_current: bool) {
+        let (group, Some(pulls)) = (&self.group, &mut self.voter.pulls) else { return };
+        pulls.insert(request.peer, is_peer_current);
+        let count_current =
+            |peers: &[HubId]| peers.iter().filter(|peer| pulls.get(*peer) == Some(&true)).count();
+        let cosigner_count = count_current(&group.cosigners);
+        let has_quorum = cosigner_count >= group.read_quorum()
+            && cosigner_count + count_current(&[group.home]) >= group.threshold();
+        if has_quorum || pulls.len() == group.cosigners.len() {
+            self.voter.pulls = None;
+            self.requests.cancel_requests(Purpose::CatchUp);
+        } else if !is_peer_current {
+            self.requests.reopen_request(request);
+        }
+    }
+
+    pub fn grant_promise(&mut self, context: &mut Context, number: u64) -> Decision {
+        match number > self.promised_number() && self.raise_promise(context, number) {
+            true => Decision::Reply(ViewReply::Promised { accepted: self.voter.votes.accepted }),
+            false => Decision::Refuse,
+        }
+    }
+
+    /// Returns false if the member has promised a higher number.
+    pub fn raise_promise(&mut self, context: &mut Context, number: u64) -> bool {
+        self.merge_votes(context, Votes { promised_number: number, ..Votes::default() });
+        self.promised_number() == number
+    }
+
+    pub fn accept_view(&mut self, context: &mut Context, view: View) -> bool {
+        let is_accepted = self.raise_promise(context, view.number);
+        if is_accepted {
+            self.merge_votes(context, Votes { accepted: Some(view), ..Votes::default() });
+        }
+        is_accepted
+    }
+
+    pub fn record_installed_view(&mut self, context: &mut Context, view: View) {
+        self.merge_votes(context, Votes { installed: Some(view), ..Votes::default() });
+    }
+
+    pub fn store_counter(&mut self, context: &mut Context, counter: RollbackCounter) -> bool {
+        self.merge_votes(context, Votes { rollback_counter: Some(counter), ..Votes::default() });
+        get_counter_value(&self.voter.votes) >= counter.value
+    }
+
+    /// Also ends whatever this member does under a number that is now below its promise.
+    pub fn merge_votes(&mut self, context: &mut Context, other: Votes) {
+        let old = self.voter.votes;
+        let installed = old.installed.max(other.installed);
+        let accepted = old.accepted.max(other.accepted).max(installed);
+        let accepted_number = accepted.map_or(0, |view| view.number);
+        let promised_number = old.promised_number.max(other.promised_number).max(accepted_number);
+        let rollback_counter = (other.rollback_counter)
+            .filter(|new| new.value > get_counter_value(&old) && new.verify(self.group.home))
+            .or(old.rollback_counter);
+        self.voter.votes = Votes { promised_number, accepted, installed, rollback_counter };
+        if self.voter.votes != old {
+            context.io.store.put(&VOTES, &self.group.home, &self.voter.votes);
+        }
+        if promised_number > old.promised_number {
+            self.abandon_proposal();
+            self.cancel_copy();
+            self.reset_heartbeats(context);
+            if !mutation::is_removed(Rule::BackupRefusesLowerView) {
+                self.backup = None;
+            }
+        }
+        if installed > old.installed && installed.is_some_and(|view| view.primary != self.hub) {
+            self.end_primary(context);
+        }
+    }
+}
+
+pub(super) fn get_counter_value(votes: &Votes) -> u64 {
+    votes.rollback_counter.map_or(0, |counter| counter.value)
+}

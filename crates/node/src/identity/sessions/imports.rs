@@ -1,0 +1,174 @@
+//! What a recovered agent knows of the claims that its store lacks.
+//!
+//! The hub attaches a recovered agent only once it has imported its entry from the session log. The
+//! recovery's rotation has ended the last epoch by then, so the entry is final.
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
+use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
+use zoweave_protocol::wire::session::NodeState;
+use zoweave_protocol::{AgentId, Timestamp};
+use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::store::Migration;
+use zoweave_runtime::{Io, Store, Table};
+
+use super::Sessions;
+use crate::identity::keys::{AGENTS, Controller};
+use crate::{Reply, table_ids};
+
+const IMPORTS: Table<AgentId, Import> = Table::new(table_ids::IMPORTS);
+/// The expiry of each claim, by its digest.
+const IMPORTED_CLAIMS: Table<(AgentId, [u8; 16]), Timestamp> =
+    Table::new(table_ids::IMPORTED_CLAIMS);
+const IMPORT_JOB: Job = Job("imported claims");
+
+/// No recovery of format 1 knew which messages had been claimed.
+pub const MAIL_FENCES: Migration = Migration {
+    format_version: 2,
+    name: "mail_fences",
+    run_batch: |batch| {
+        batch.rewrite_rows(&AGENTS, |store, id, (agent, _)| {
+            if let fence @ 1.. = agent.fence {
+                let import = Import { fence, mail_fence: fence, ..Import::default() };
+                store.put(&IMPORTS, &id, &import);
+            }
+        })
+    },
+};
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Import {
+    /// The fence of the latest recovery whose lost claims are accounted for.
+    fence: u32,
+    /// The fence of the latest recovery that found no entry.
+    pub mail_fence: u32,
+    /// The run time by which every message below `mail_fence` has expired.
+    mail_fence_deadline: Option<Timestamp>,
+    horizon: Timestamp,
+    /// While claims are stored, the run time by which all have expired.
+    claims_deadline: Option<Timestamp>,
+}
+
+pub(super) fn load_imports(io: &mut Io<Reply>) -> HashMap<AgentId, Import> {
+    let mut imports: HashMap<_, _> = io.store.scan(&IMPORTS, .., usize::MAX).into_iter().collect();
+    for (id, import) in &mut imports {
+        if import.mail_fence > 0 && import.mail_fence_deadline.is_none() {
+            import.mail_fence_deadline = Some(compute_lifetime_end(io));
+            io.store.put(&IMPORTS, id, import);
+        }
+    }
+    imports
+}
+
+impl Sessions {
+    /// Whether an earlier state of the agent may have claimed a message, or answered it as not
+    /// processed. `number` is the message's recipient sequence number.
+    pub fn may_have_lost_claim(
+        &self,
+        io: &Io<Reply>,
+        id: AgentId,
+        number: u32,
+        build_claim: impl FnOnce() -> LoggedClaim,
+    ) -> bool {
+        let Some(import) = self.imports.get(&id) else { return false };
+        let claim = build_claim();
+        let is_below_mail_fence = number < import.mail_fence
+            && Some(io.clock.run_time()) < import.mail_fence_deadline
+            && !mutation::is_removed(Rule::MailFenceRejectsMessages);
+        // The number 0 can mark a retry, which expires later than the message that it repeats.
+        let earliest_expiry = if number == 0 { io.clock.steady_time() } else { claim.expires_at };
+        is_below_mail_fence
+            || (number < import.fence && earliest_expiry.min(claim.expires_at) <= import.horizon)
+            || (import.claims_deadline.is_some()
+                && io.store.contains(&IMPORTED_CLAIMS, &(id, claim.digest)))
+    }
+
+    /// Without an entry, any message from before the recovery may have been claimed.
+    pub fn import_entry(
+        &mut self,
+        io: &mut Io<Reply>,
+        controller: &Controller,
+        entry: Option<SessionEntry>,
+    ) {
+        let (id, fence) = (controller.id(), controller.fence());
+        let mut entry = entry.unwrap_or(SessionEntry { mail_fence: fence, ..Default::default() });
+        entry.merge(self.take_imported_entry(io, id));
+        entry.normalize_claims();
+        for claim in &entry.claims {
+            io.store.put(&IMPORTED_CLAIMS, &(id, claim.digest), &claim.expires_at);
+        }
+        io.budget.charge(IMPORT_JOB, Cost::of_rows(entry.claims.len()));
+        let import = self.imports.entry(id).or_default();
+        if entry.mail_fence > import.mail_fence {
+            import.mail_fence_deadline = Some(compute_lifetime_end(io));
+        }
+        (import.fence, import.mail_fence, import.horizon) =
+            (fence, entry.mail_fence, entry.horizon);
+        import.claims_deadline = entry.claims.last().map(|_| compute_lifetime_end(io));
+        io.store.put(&IMPORTS, &id, import);
+        self.write_version(&mut io.store, id, entry.version);
+        self.collected_entries.swap_remove(&id);
+    }
+
+    /// An attach shows that the store lacks no claim, even if the agent has recovered.
+    pub(super) fn complete_import(&mut self, store: &mut Store, controller: &Controller) {
+        if self.describe_state(controller).is_recovering {
+            let import = self.imports.entry(controller.id()).or_default();
+            import.fence = controller.fence();
+            store.put(&IMPORTS, &controller.id(), import);
+        }
+    }
+
+    pub(super) fn describe_state(&self, controller: &Controller) -> NodeState {
+        let (id, fence) = (controller.id(), controller.fence());
+        let import = self.imports.get(&id).copied().unwrap_or_default();
+        let (mail_fence, is_recovering) = (import.mail_fence, import.fence < fence);
+        NodeState { fence, mail_fence, version: self[id].version, is_recovering }
+    }
+
+    /// Returns the agent's entry without the claims that its inbox records.
+    pub(super) fn read_imported_entry(&self, store: &Store, id: AgentId) -> SessionEntry {
+        let Import { mail_fence, horizon, claims_deadline, .. } =
+            self.imports.get(&id).copied().unwrap_or_default();
+        let limit = if claims_deadline.is_some() { usize::MAX } else { 0 };
+        let claims = (store.scan_prefix(&IMPORTED_CLAIMS, &id, limit).into_iter())
+            .map(|((_, digest), expires_at)| LoggedClaim { expires_at, digest });
+        SessionEntry { version: self[id].version, claims: claims.collect(), horizon, mail_fence }
+    }
+
+    /// Returns false if the step's budget ends first.
+    pub fn delete_expired_imports(&mut self, io: &mut Io<Reply>) -> bool {
+        let run_time = io.clock.run_time();
+        let is_due = |import: &Import| import.claims_deadline.is_some_and(|time| time <= run_time);
+        let due_imports = self.imports.iter().filter(|(_, import)| is_due(import));
+        due_imports.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().all(|id| {
+            let has_budget = io.budget.try_charge(IMPORT_JOB, Cost::of_rows(1));
+            if has_budget {
+                let claims = self.take_imported_entry(io, id).claims;
+                let import = &mut self.imports[&id];
+                import.horizon =
+                    claims.iter().map(|claim| claim.expires_at).fold(import.horizon, Ord::max);
+                import.claims_deadline = None;
+                io.store.put(&IMPORTS, &id, import);
+            }
+            has_budget
+        })
+    }
+
+    fn take_imported_entry(&self, io: &mut Io<Reply>, id: AgentId) -> SessionEntry {
+        let entry = self.read_imported_entry(&io.store, id);
+        entry
+            .claims
+            .iter()
+            .for_each(|claim| io.store.delete(&IMPORTED_CLAIMS, &(id, claim.digest)));
+        io.budget.charge(IMPORT_JOB, Cost::of_rows(2 * entry.claims.len()));
+        entry
+    }
+}
+
+/// Returns the run time by which every message has expired whose sender had an earlier key pinned.
+fn compute_lifetime_end(io: &Io<Reply>) -> Timestamp {
+    io.clock.run_time() + MAX_NOTICE_TTL + MAX_MESSAGE_TTL
+}

@@ -1,0 +1,182 @@
+//! Views and the session log, for bob on node 1 and hub 1.
+
+use std::time::Duration;
+
+use zoweave_client::types::AgentState;
+use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
+use zoweave_protocol::{AlertKind, Frame, View};
+use zoweave_sim::{Agent, FrameAction, Host, Observation, Options, Simulation, StopKind};
+
+const NODE: Host = Host::Node(1);
+const HOME: Host = Host::Hub(1);
+/// Covers a view change, a background copy and the replication of a rollback counter.
+const SETTLE_TIME: Duration = Duration::from_secs(3);
+
+fn start_pair(hub_count: usize) -> (Simulation, Agent, Agent) {
+    let options = Options { hub_count, node_hubs: vec![0, 1], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    deliver_message(&mut simulation, &alice, &bob);
+    simulation.run_for(SETTLE_TIME);
+    (simulation, alice, bob)
+}
+
+fn deliver_message(simulation: &mut Simulation, sender: &Agent, recipient: &Agent) -> Duration {
+    let (start, message) = (simulation.now(), simulation.send_message(sender, recipient, "hello"));
+    simulation.assert_delivered(message);
+    simulation.now().duration_since(start)
+}
+
+fn get_view(simulation: &mut Simulation) -> View {
+    simulation.get_hub_status(1).views[0].view.unwrap()
+}
+
+fn find_backup(simulation: &mut Simulation) -> Host {
+    let backup = get_view(simulation).backup;
+    Host::Hub(simulation.federation().get_index(backup).unwrap())
+}
+
+fn wait_for_fence(simulation: &mut Simulation, agent: &Agent) -> u32 {
+    simulation.wait_for_state(agent, AgentState::Attached).fence
+}
+
+fn list_alert_kinds(simulation: &Simulation, host: Host) -> Vec<AlertKind> {
+    let alerts = simulation.history().list_alerts().into_iter();
+    alerts.filter(|(source, _)| *source == host).map(|(_, alert)| alert.kind).collect()
+}
+
+fn count_logins(simulation: &Simulation) -> usize {
+    let observations = simulation.history().observations();
+    observations
+        .filter(|observation| matches!(observation, Observation::LoginSent { hub: 1, .. }))
+        .count()
+}
+
+fn drop_requests(simulation: &mut Simulation, is_dropped: fn(&ViewRequest) -> bool) {
+    simulation.set_frame_filter(move |_, _, frame| match frame {
+        Frame::View(frame) if matches!(&frame.body, ViewBody::Request(request) if is_dropped(request)) => {
+            FrameAction::Drop
+        }
+        _ => FrameAction::Deliver,
+    });
+}
+
+/// Restores the node, the primary and the backup to before a message. Returns whether bob recovers.
+fn restore_all_holders(
+    (mut simulation, alice, bob): (Simulation, Agent, Agent),
+    delay: Duration,
+) -> bool {
+    let hosts = [NODE, HOME, find_backup(&mut simulation)];
+    let backups = hosts.map(|host| simulation.take_backup(host));
+    deliver_message(&mut simulation, &alice, &bob);
+    simulation.run_for(delay);
+    hosts.iter().zip(&backups).for_each(|(&host, backup)| simulation.restore_disk(host, backup));
+    simulation.clear_frame_filter();
+    simulation.start_stopped_hosts();
+    wait_for_fence(&mut simulation, &bob) > 0
+}
+
+#[test]
+fn power_loss_of_every_host_ends_no_task_and_causes_no_rotation() {
+    for hub_count in [2, 3, 6] {
+        let (mut simulation, alice, bob) = start_pair(hub_count);
+        let (task, request) = simulation.open_task(&alice, &bob, "work");
+        simulation.assert_delivered(request);
+        simulation.hosts().for_each(|host| simulation.stop_host(host, StopKind::PowerLoss));
+        simulation.start_stopped_hosts();
+
+        deliver_message(&mut simulation, &alice, &bob);
+        for agent in [&alice, &bob] {
+            assert_eq!(simulation.get_agent_info(agent).tip.sequence_number, 0);
+            assert!(!simulation.get_task(agent, task, Duration::ZERO).unwrap().state.is_terminal());
+        }
+        let alerts = simulation.history().list_alerts();
+        assert!(alerts.iter().all(|(_, alert)| alert.kind == AlertKind::ColdStart), "{alerts:?}");
+    }
+}
+
+#[test]
+fn failed_backup_is_replaced_without_a_login() {
+    for (is_paused, max_delay_ms) in [(false, 500), (true, 1500)] {
+        let (mut simulation, _, bob) = start_pair(6);
+        let (backup, login_count) = (find_backup(&mut simulation), count_logins(&simulation));
+        match is_paused {
+            true => simulation.pause_host(backup),
+            false => simulation.stop_host(backup, StopKind::Kill),
+        }
+        assert!(deliver_message(&mut simulation, &bob, &bob).as_millis() < max_delay_ms);
+        assert_ne!(find_backup(&mut simulation), backup);
+        assert_eq!(count_logins(&simulation), login_count);
+
+        simulation.run_for(SETTLE_TIME);
+        simulation.stop_host(NODE, StopKind::PowerLoss);
+        simulation.restore_host(HOME, &Default::default());
+        simulation.start_host(NODE);
+        assert_eq!(wait_for_fence(&mut simulation, &bob), 0, "the new backup has copied the entry");
+    }
+}
+
+#[test]
+fn running_node_reports_its_entry_again_if_the_backup_is_away() {
+    let (mut simulation, _, bob) = start_pair(6);
+    let backup = find_backup(&mut simulation);
+    simulation.stop_host(backup, StopKind::Kill);
+    simulation.restart_host(HOME, StopKind::Kill);
+    assert!(deliver_message(&mut simulation, &bob, &bob) < SETTLE_TIME);
+
+    simulation.stop_host(NODE, StopKind::PowerLoss);
+    simulation.restart_host(HOME, StopKind::PowerLoss);
+    simulation.start_host(NODE);
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+}
+
+#[test]
+fn restarted_node_waits_for_the_absent_backup_instead_of_recovering() {
+    let (mut simulation, _, bob) = start_pair(6);
+    let backup = find_backup(&mut simulation);
+    [backup, HOME, NODE].into_iter().for_each(|host| simulation.stop_host(host, StopKind::Kill));
+    [HOME, NODE].into_iter().for_each(|host| simulation.start_host(host));
+    simulation.run_for(Duration::from_mins(5));
+    assert_eq!(simulation.get_agent_info(&bob).state, AgentState::Attaching);
+
+    simulation.start_host(backup);
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+}
+
+#[test]
+fn hub_reports_its_restore_but_not_its_restart() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let backup = simulation.take_backup(HOME);
+    deliver_message(&mut simulation, &alice, &bob);
+    simulation.restart_host(HOME, StopKind::PowerLoss);
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(list_alert_kinds(&simulation, HOME), []);
+
+    simulation.restore_host(HOME, &backup);
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(list_alert_kinds(&simulation, HOME), [AlertKind::HubRestored]);
+}
+
+#[test]
+fn restore_of_the_node_and_both_hubs_is_detected() {
+    assert_rule_is_needed(Rule::CounterDetectsRestore, || {
+        restore_all_holders(start_pair(6), SETTLE_TIME)
+    });
+    assert_rule_is_needed(Rule::SourceHasLastViewTag, || {
+        restore_all_holders(start_pair(6), SETTLE_TIME)
+    });
+}
+
+#[test]
+fn backup_taken_while_the_counter_is_overdue_is_not_trusted() {
+    assert_rule_is_needed(Rule::OverdueCounterMarksDisk, || {
+        let (mut simulation, alice, bob) = start_pair(6);
+        drop_requests(&mut simulation, |request| matches!(request, ViewRequest::StoreCounter(_)));
+        for _ in 0..2 {
+            deliver_message(&mut simulation, &alice, &bob);
+            simulation.run_for(SETTLE_TIME);
+        }
+        restore_all_holders((simulation, alice, bob), Duration::ZERO)
+    });
+}
