@@ -2,6 +2,7 @@
 //!
 //! [`Hub`] is a state machine without I/O. The server and the simulator both drive it.
 
+mod access_lists;
 pub mod broadcast;
 mod clocks;
 pub mod command;

@@ -148,6 +148,7 @@ impl Components {
             ),
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
+            Frame::Access(frame) => crate::access_lists::handle_frame(context, link, frame),
             Frame::Group(frame) => {
                 self.duplicates.record_group_frame(link);
                 self.witness.handle_frame(context, link, frame);

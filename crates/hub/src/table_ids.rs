@@ -17,6 +17,7 @@ zoweave_runtime::define_table_ids! {
     SIGNED_COUNTERS = 19,
     NOTICE_BATCHES = 24,
     INVITATION_POLICIES = 25,
+    ACCESS_ENTRIES = 26,
     REVOKED_INVITATIONS = 30,
     BULLETINS = 50,
     BULLETIN_SUMMARIES = 51,

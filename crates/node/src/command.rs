@@ -194,7 +194,8 @@ pub enum ContactsCommand {
     List(ListQuery),
     /// [`Reply::AccessRule`].
     SetAccessRule(AccessRule),
-    /// [`Reply::AccessRulePage`].
+    /// [`Reply::AccessRulePage`]. The node first reads what other processes have added to its access
+    /// journal.
     ListAccessRules(ListQuery),
 }
 

@@ -13,6 +13,7 @@ use zoweave_runtime::alerts::AlertLog;
 use zoweave_runtime::federation::load_latest_federation;
 use zoweave_runtime::machine::Io;
 
+use crate::access_journal::{AccessJournal, MemoryJournal};
 use crate::contacts::AccessRules;
 use crate::event_log::EventLog;
 use crate::keyring::{JournalEntry, KeyringStorage};
@@ -33,6 +34,7 @@ pub struct NodeConfig {
     /// From the hub at which the node creates its agents.
     pub invitation: Invitation,
     pub keyring: Arc<dyn KeyringStorage>,
+    pub access_journal: Arc<dyn AccessJournal>,
     pub agents_per_link: NonZeroUsize,
     /// How many unfinished messages an agent's inbox takes before it leaves the rest at the hub.
     pub inbox_capacity: u64,
@@ -51,6 +53,7 @@ impl NodeConfig {
             peer_addresses: BTreeMap::new(),
             invitation,
             keyring,
+            access_journal: Arc::new(MemoryJournal::default()),
             agents_per_link: NonZeroUsize::MAX,
             inbox_capacity: DEFAULT_INBOX_CAPACITY,
         }

@@ -102,6 +102,13 @@ pub enum Event {
     /// The hub has brought the pins up to date on a new primary link.
     PinsSynchronized,
 
+    // From contacts.
+    /// A rule for this recipient and sender was set or removed. `None` stands for all.
+    AccessRuleChanged {
+        agent: Option<AgentId>,
+        sender: Option<AgentId>,
+    },
+
     // From the machine.
     /// A graceful stop has begun.
     StopRequested,

@@ -2,6 +2,7 @@
 //!
 //! [`Node`] is a state machine without I/O. The server and the simulator both drive it.
 
+pub mod access_journal;
 mod agents;
 pub mod api;
 pub mod command;

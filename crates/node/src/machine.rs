@@ -6,6 +6,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
 use crate::agents::{self, AgentCommands};
 use crate::command::{EventsCommand, MonitoringCommand};
+use crate::contacts::AccessReplication;
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
@@ -27,6 +28,7 @@ struct Components {
     links: Links,
     identity: Identity,
     agents: AgentCommands,
+    access: AccessReplication,
     pins: Pins,
     directory: Directory,
     messaging: Messaging,
@@ -87,6 +89,7 @@ impl Components {
             &mut agents::Services { context, links: &mut links, identity: &mut identity };
         Self {
             agents: AgentCommands::start(services),
+            access: AccessReplication::start(context, &identity),
             links,
             identity,
             pins: Pins::start(context),
@@ -144,6 +147,7 @@ impl Components {
             // The next answer tells whether the group has stored the events.
             Frame::Lookup(LookupFrame::Shown(_)) => {}
             Frame::Lookup(_) => context.io.close(link),
+            Frame::Access(frame) => self.access.handle_frame(context, &self.identity, link, frame),
             Frame::Directory(frame) => self.directory.handle_frame(context, frame),
             Frame::Relay(frame) => {
                 self.pass_to_messaging(context, MessagingInput::Frame(link, frame))
@@ -180,7 +184,13 @@ impl Components {
                 self.pass_to_messaging(context, MessagingInput::Tasks(request, command))
             }
             Command::Contacts(command) => {
-                crate::contacts::handle_command(context, &self.identity, request, command);
+                crate::contacts::handle_command(
+                    context,
+                    &self.identity,
+                    &mut self.access,
+                    request,
+                    command,
+                );
             }
             Command::Monitoring(MonitoringCommand::GetStatistics) => {
                 let statistics = NodeStatistics {
@@ -231,6 +241,7 @@ impl Components {
             self.identity.handle_event(context, &mut self.links, &event);
             let (agents, services) = &mut self.borrow_agents(context);
             agents.handle_event(services, &event);
+            self.access.handle_event(&event);
             self.pins.handle_event(context, &event);
             self.directory.handle_event(context, &self.identity, &event);
             self.pass_to_messaging(context, MessagingInput::Event(&event));
@@ -240,6 +251,7 @@ impl Components {
 
     fn flush(&mut self, context: &mut Context) {
         self.federation.flush(context);
+        self.access.flush(context, &self.links, &mut self.identity);
         self.messaging.flush(context, &self.links, &mut self.identity, &mut self.pins);
         self.directory.flush(context, &mut self.pins);
         let (agents, services) = &mut self.borrow_agents(context);

@@ -14,6 +14,8 @@ zoweave_runtime::define_table_ids! {
     PEER_FORKS = 54,
     UNREPORTED_EVIDENCE = 55,
     OWN_CARDS = 60,
+    ACCESS_ENTRIES = 62,
+    ACCESS_KEY = 63,
     OUTBOX_PENDING = 70,
     OUTBOX_BODIES = 71,
     OUTBOX_FINISHED = 72,

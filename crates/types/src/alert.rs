@@ -99,7 +99,8 @@ impl AlertKind {
             }
             Self::Rollback => "report it to that hub's operator and to the maintainers",
             Self::Restored => {
-                "check that the node's restore was planned; see docs/runbooks/restore.md"
+                "check that the node's restore was planned; if its secrets/ and its hub were restored \
+                 too, revoke and block again what you did since the backups; see docs/runbooks/restore.md"
             }
             Self::HubRestored => {
                 "check that the hub's restore was planned; see docs/runbooks/restore.md"

@@ -74,7 +74,7 @@ impl NodeCommand {
                 Ok(run_node(directory, stop_signal).await?)
             }
             Self::ExportSecret(arguments) => arguments.run(output),
-            Self::Token(arguments) => arguments.run(output),
+            Self::Token(arguments) => arguments.run(output).await,
             Self::Status { directory, wait } => {
                 print_status(&NodeDirectory::load(&directory)?, wait, output).await
             }

@@ -1,6 +1,7 @@
 //! `zoweave node token`: the API's bearer tokens. A running node applies each change at once.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Result;
 use serde_json::json;
@@ -9,6 +10,8 @@ use zoweave_protocol::Name;
 use zoweave_runtime::http::format_local_url;
 
 use crate::output::{Output, format_optional, format_rows, quote_shell_word};
+
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct TokenArguments {
@@ -35,7 +38,7 @@ pub struct TokenArguments {
 }
 
 impl TokenArguments {
-    pub fn run(self, output: Output) -> Result<()> {
+    pub async fn run(self, output: Output) -> Result<()> {
         let directory = NodeDirectory::load(&self.directory)?;
         let tokens = directory.open_tokens();
         if self.list {
@@ -47,6 +50,7 @@ impl TokenArguments {
         }
         if let Some(name) = self.revoke {
             tokens.revoke_token(name.clone())?;
+            announce_revocation(&directory).await?;
             return output.print(&json!({ "revoked": name }), format_args!("Revoked {name}."));
         }
         let token = match self.create {
@@ -54,10 +58,25 @@ impl TokenArguments {
             None if self.reset => tokens.reset_default_token()?,
             None => tokens.read_default_token()?,
         };
+        if self.reset {
+            announce_revocation(&directory).await?;
+        }
         let url = format_local_url(directory.listen);
         let [quoted_url, quoted_token] = [&url, &token].map(|word| quote_shell_word(word));
         let command = format!("export ZOWEAVE_URL={quoted_url} ZOWEAVE_TOKEN={quoted_token}");
         output
             .print(&json!({ "url": url, "token": token }), if self.env { &command } else { &token })
     }
+}
+
+/// Has a running node read its access journal, and send the revocation to its hubs.
+async fn announce_revocation(directory: &NodeDirectory) -> Result<()> {
+    let client = directory.create_client()?;
+    let request = client.get::<serde_json::Value>("/v1/access-rules?limit=1");
+    if !matches!(tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, request).await, Ok(Ok(_))) {
+        eprintln!(
+            "The node did not answer. Until it next runs, only secrets/ records the revocation."
+        );
+    }
+    Ok(())
 }

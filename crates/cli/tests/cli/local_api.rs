@@ -8,7 +8,7 @@ use zoweave::local::WAIT_TIMEOUT;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_protocol::{AgentId, MessageId};
 
-use crate::support::{TestFederation, run_command};
+use crate::support::{TestFederation, run_command, wait_until};
 
 /// Sends HTTP/1.0 requests with no `Content-Type`, so that a response body is never chunked.
 #[derive(Clone)]
@@ -204,6 +204,32 @@ async fn agent_token_reaches_only_its_agent() {
     let claimed = client.send_json("POST /v1/inbox", json!({"consumer": "a", "wait_ms": 30_000}));
     assert_eq!(claimed["messages"][0]["agent"], "bob");
     assert_eq!(alice.send_json("POST /v1/inbox", json!({"consumer": "a"}))["messages"], json!([]));
+}
+
+#[tokio::test]
+async fn hub_returns_revocations_after_a_restore_of_the_whole_directory() {
+    let (mut federation, first_default) = start_federation().await;
+    let named = HttpClient::new(&federation, "--create app");
+    let kept = HttpClient::new(&federation, "--create kept");
+    let (secrets, backup) = (federation.path().join("node-0/secrets"), federation.path().join("backup"));
+    let token_files = ["api.token", "tokens/app.json"].map(|name| (secrets.join(name), std::fs::read(secrets.join(name)).unwrap()));
+    federation.nodes[0].process.copy_data_to(&backup).unwrap();
+    run_command(federation.path(), "node token node-0 --revoke app");
+    run_command(federation.path(), "node token node-0 --reset");
+
+    let node = &mut federation.nodes[0];
+    node.process.stop().await.unwrap();
+    node.process.replace_data_with(&backup).await.unwrap();
+    std::fs::remove_file(secrets.join("access.journal")).unwrap();
+    token_files.iter().for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    node.client = zoweave_client::Client::new(node.client.url(), &kept.token).unwrap();
+    node.start().await.unwrap();
+
+    wait_until(async || Ok(first_default.send_text("GET /v1/status", "", "")["error"].is_object())).await;
+    for revoked in [named, first_default] {
+        revoked.assert_refusal("GET /v1/status", "", "unauthorized", "revoked");
+    }
+    assert_eq!(kept.send_text("GET /v1/status", "", "")["hub"], "hub-0");
 }
 
 #[tokio::test]

@@ -1,10 +1,11 @@
 //! The API's bearer tokens.
 //!
-//! They live beside the node's secrets, outside the data directory, so a restore cannot revive a
-//! revoked token. Each request reads one small file, so a change needs no restart and no signal.
+//! They live beside the node's secrets, outside the data directory, and the access journal records each
+//! revocation. Each request reads one small file, so a change needs no restart and no signal.
 //! `api.token` holds the default token, which covers the whole node. A named token has the form
 //! `NAME:SECRET`, and `tokens/NAME.json` holds only its digest and scope.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::{Digest, Name};
 use zoweave_runtime::files;
+
+use crate::access_journal::{AccessChange, AccessEntry, append_entries};
 
 const DEFAULT_TOKEN_FILE: &str = "api.token";
 const NAMED_TOKEN_DIRECTORY: &str = "tokens";
@@ -71,10 +74,14 @@ impl Tokens {
     /// Replaces the default token, which revokes the previous one.
     pub fn reset_default_token(&self) -> Result<String, TokenError> {
         let (path, token) = (self.secrets_directory.join(DEFAULT_TOKEN_FILE), generate_secret());
-        if path.try_exists()? {
+        let old_token = path.try_exists()?.then(|| self.read_default_token().unwrap_or_default());
+        if old_token.is_some() {
             fs::remove_file(&path).map_err(files::add_context("remove", &path))?;
         }
         files::create_secret_file(&path, &token)?;
+        if let Some(old_token) = old_token {
+            self.record_revocation(Digest::hash_bytes(old_token.as_bytes()))?;
+        }
         Ok(token)
     }
 
@@ -97,12 +104,37 @@ impl Tokens {
 
     pub fn revoke_token(&self, name: Name) -> Result<(), TokenError> {
         let path = self.get_token_path(&name);
-        match fs::remove_file(&path).and_then(|()| files::sync_parent_directory(&path)) {
+        let file = read_token_file(&path).ok().flatten();
+        match remove_token_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                Err(TokenError::NotFound(name))
+                return Err(TokenError::NotFound(name));
             }
-            result => Ok(result.map_err(files::add_context("remove", &path))?),
+            result => result.map_err(files::add_context("remove", &path))?,
         }
+        file.map_or(Ok(()), |file| self.record_revocation(file.digest))
+    }
+
+    /// Deletes the named tokens with these digests, and replaces the default token if it has one.
+    pub(crate) fn delete_revoked_tokens(
+        &self,
+        digests: &BTreeSet<Digest>,
+    ) -> Result<(), TokenError> {
+        if digests.is_empty() {
+            return Ok(());
+        }
+        for path in files::list_json_files(&self.secrets_directory.join(NAMED_TOKEN_DIRECTORY))? {
+            if read_token_file(&path)
+                .ok()
+                .flatten()
+                .is_some_and(|file| digests.contains(&file.digest))
+            {
+                remove_token_file(&path).map_err(files::add_context("remove", &path))?;
+            }
+        }
+        if digests.contains(&Digest::hash_bytes(self.read_default_token()?.as_bytes())) {
+            self.reset_default_token()?;
+        }
+        Ok(())
     }
 
     /// Returns the named tokens, ordered by name.
@@ -116,6 +148,11 @@ impl Tokens {
         Ok(tokens)
     }
 
+    fn record_revocation(&self, digest: Digest) -> Result<(), TokenError> {
+        let entry = AccessEntry { revision: 0, change: AccessChange::RevokedToken(digest) };
+        Ok(append_entries(&self.secrets_directory, &[entry])?)
+    }
+
     fn get_token_path(&self, name: &Name) -> PathBuf {
         self.secrets_directory.join(NAMED_TOKEN_DIRECTORY).join(format!("{name}.json"))
     }
@@ -123,6 +160,10 @@ impl Tokens {
 
 fn generate_secret() -> String {
     hex::encode(zoweave_runtime::process::generate_seed())
+}
+
+fn remove_token_file(path: &Path) -> io::Result<()> {
+    fs::remove_file(path).and_then(|()| files::sync_parent_directory(path))
 }
 
 fn read_token_file(path: &Path) -> io::Result<Option<TokenFile>> {

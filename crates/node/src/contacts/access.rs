@@ -25,6 +25,10 @@ impl AccessRules {
         Self(store.scan(&ACCESS_RULES, .., usize::MAX).into_iter().map(|(_, rule)| rule).collect())
     }
 
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&Selector, &Access)> {
+        self.0.iter()
+    }
+
     pub(super) fn is_allowed(&self, recipient: &Name, sender: AgentId) -> bool {
         let selectors = [
             (Some(recipient.clone()), Some(sender)),
@@ -78,7 +82,7 @@ fn describe_rule((agent, sender): Selector, access: Option<Access>) -> AccessRul
     AccessRule { agent, sender: sender.map(|id| Address::Identifier { id, hub: None }), access }
 }
 
-fn format_selector((agent, sender): &Selector) -> String {
+pub(super) fn format_selector((agent, sender): &Selector) -> String {
     let sender = sender.map(|id| id.to_string());
     format!("{}/{}", agent.as_deref().unwrap_or(WILDCARD), sender.as_deref().unwrap_or(WILDCARD))
 }

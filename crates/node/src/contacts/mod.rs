@@ -1,6 +1,7 @@
 //! Aliases for peers' identifiers, and the allow and block lists.
 
 mod access;
+mod replication;
 
 use std::ops::Bound;
 
@@ -11,6 +12,7 @@ use zoweave_protocol::{AgentId, HubId, Name};
 use zoweave_runtime::{RequestId, Table};
 
 pub(crate) use self::access::AccessRules;
+pub(crate) use self::replication::AccessReplication;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;
 use crate::{Context, Reply, pins, table_ids};
@@ -57,6 +59,7 @@ pub fn is_allowed(context: &Context, recipient: &Name, sender: AgentId) -> bool 
 pub(crate) fn handle_command(
     context: &mut Context,
     identity: &Identity,
+    replication: &mut AccessReplication,
     request: RequestId,
     command: ContactsCommand,
 ) {
@@ -64,8 +67,15 @@ pub(crate) fn handle_command(
         ContactsCommand::Add(request) => add_contact(context, identity, request).into(),
         ContactsCommand::Remove { alias } => remove_contact(context, alias).into(),
         ContactsCommand::List(query) => list_contacts(context, &query).into(),
-        ContactsCommand::SetAccessRule(rule) => set_access_rule(context, identity, rule).into(),
-        ContactsCommand::ListAccessRules(query) => context.access_rules.list_rules(&query).into(),
+        ContactsCommand::SetAccessRule(rule) => {
+            let result = set_access_rule(context, identity, rule);
+            result.iter().for_each(|rule| replication.record_rule(context, identity, rule.clone()));
+            return replication.reply_after_exchange(request, result.into());
+        }
+        ContactsCommand::ListAccessRules(query) => {
+            return replication
+                .reply_after_exchange(request, context.access_rules.list_rules(&query).into());
+        }
     };
     context.io.reply(request, reply);
 }

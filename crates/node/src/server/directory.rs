@@ -12,6 +12,7 @@ use zoweave_runtime::config::{CommonConfig, ConfigError, ConfigFile};
 use zoweave_runtime::{files, http};
 
 use crate::NodeConfig;
+use crate::access_journal::FileJournal;
 use crate::api::Tokens;
 use crate::keyring::{FileKeyring, KeyringStorage, SECRET_FILE_NAME};
 
@@ -82,6 +83,7 @@ impl NodeDirectory {
         Ok(NodeConfig {
             settings: self.common.settings,
             peer_addresses: self.common.peer_addresses.clone(),
+            access_journal: Arc::new(FileJournal::new(&self.common.secrets_directory)),
             agents_per_link: self.agents_per_link,
             ..NodeConfig::new(federation, invitation, keyring)
         })

@@ -3,6 +3,7 @@
 //! A hub's first frame on every link is [`Hello`]. A hub sends requests and envelopes to another
 //! hub only on a link that it dialed, and replies on the link that carried the request.
 
+pub mod access;
 pub mod broadcast;
 pub mod directory;
 pub mod federation;
@@ -15,6 +16,7 @@ pub mod view;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::access::AccessFrame;
 pub use self::broadcast::BroadcastFrame;
 pub use self::directory::DirectoryFrame;
 pub use self::federation::FederationFrame;
@@ -55,6 +57,7 @@ define_frame! {
     Directory(DirectoryFrame),
     DuplicateHub(DuplicateHub),
     View(ViewFrame),
+    Access(AccessFrame),
 }
 
 impl Frame {

@@ -1,5 +1,6 @@
 //! Scripted runs of a simulated federation, one module per subject.
 
+mod access_lists;
 mod conditions;
 mod counterexamples;
 mod federation_changes;

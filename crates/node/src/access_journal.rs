@@ -1,0 +1,114 @@
+//! The changes of a node's access rules and tokens, outside its data directory.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
+
+use serde::{Deserialize, Serialize};
+use zoweave_client::types::Access;
+use zoweave_protocol::{AgentId, Digest, Name};
+use zoweave_runtime::files;
+
+use crate::api::Tokens;
+
+/// One [`AccessEntry`] per line, in JSON.
+const FILE_NAME: &str = "access.journal";
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessEntry {
+    /// Of two changes of one rule, the one with the higher revision applies.
+    pub revision: u64,
+    pub change: AccessChange,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccessChange {
+    /// Without `access`, the rule is removed.
+    Rule {
+        agent: Option<Name>,
+        sender: Option<AgentId>,
+        access: Option<Access>,
+    },
+    RevokedToken(Digest),
+}
+
+pub trait AccessJournal: std::fmt::Debug + Send + Sync {
+    /// Appends `entries` durably. Returns at least the entries that no earlier call has returned,
+    /// other processes' too, and has by then deleted the tokens that those revoke.
+    fn exchange_entries(&self, entries: &[AccessEntry]) -> io::Result<Vec<AccessEntry>>;
+}
+
+/// A journal without files or tokens, for tests and simulation.
+#[derive(Debug, Default)]
+pub struct MemoryJournal(Mutex<Vec<AccessEntry>>);
+
+#[derive(Debug)]
+pub struct FileJournal {
+    secrets_directory: PathBuf,
+    read_offset: Mutex<u64>,
+}
+
+impl AccessJournal for MemoryJournal {
+    fn exchange_entries(&self, entries: &[AccessEntry]) -> io::Result<Vec<AccessEntry>> {
+        let mut all_entries = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        all_entries.extend_from_slice(entries);
+        Ok(all_entries.clone())
+    }
+}
+
+impl FileJournal {
+    pub fn new(secrets_directory: impl Into<PathBuf>) -> Self {
+        Self { secrets_directory: secrets_directory.into(), read_offset: Mutex::default() }
+    }
+}
+
+impl AccessJournal for FileJournal {
+    fn exchange_entries(&self, entries: &[AccessEntry]) -> io::Result<Vec<AccessEntry>> {
+        if !entries.is_empty() {
+            append_entries(&self.secrets_directory, entries)?;
+        }
+        let mut read_offset = self.read_offset.lock().unwrap_or_else(PoisonError::into_inner);
+        let path = self.secrets_directory.join(FILE_NAME);
+        let bytes =
+            read_complete_lines(&path, *read_offset).map_err(files::add_context("read", &path))?;
+        // A line that does not parse was cut short by a crash, before its change was confirmed.
+        let text = String::from_utf8_lossy(&bytes);
+        let entries: Vec<AccessEntry> =
+            text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
+        let revoked_digests = entries.iter().filter_map(|entry| match entry.change {
+            AccessChange::RevokedToken(digest) => Some(digest),
+            AccessChange::Rule { .. } => None,
+        });
+        let tokens = Tokens::open(&self.secrets_directory);
+        tokens.delete_revoked_tokens(&revoked_digests.collect()).map_err(io::Error::other)?;
+        *read_offset += bytes.len() as u64;
+        Ok(entries)
+    }
+}
+
+/// Several processes may append at once. The leading line break ends any partial line.
+pub(crate) fn append_entries(secrets_directory: &Path, entries: &[AccessEntry]) -> io::Result<()> {
+    let path = secrets_directory.join(FILE_NAME);
+    let append = || {
+        let lines: Vec<_> = entries.iter().map(serde_json::to_string).collect::<Result<_, _>>()?;
+        let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
+        file.write_all(format!("\n{}\n", lines.join("\n")).as_bytes())?;
+        file.sync_all()?;
+        files::sync_parent_directory(&path)
+    };
+    append().map_err(files::add_context("append to", &path))
+}
+
+fn read_complete_lines(path: &Path, offset: u64) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = match File::open(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        file => (file?, Vec::new()),
+    };
+    file.seek(SeekFrom::Start(offset))?;
+    file.read_to_end(&mut bytes)?;
+    bytes.truncate(bytes.iter().rposition(|byte| *byte == b'\n').map_or(0, |index| index + 1));
+    Ok(bytes)
+}

@@ -1,0 +1,83 @@
+//! A node's access rules and revoked tokens, which its hubs store in encrypted form.
+//! docs/protocol/access-lists.md specifies the frames.
+
+use aws_lc_rs::aead::{AES_256_GCM_SIV, Aad, LessSafeKey, Nonce, UnboundKey};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::Seed;
+use crate::{Digest, RotationSecret, codec};
+
+/// Covers a rule with the longest agent name.
+pub const MAX_ACCESS_ENTRY_BYTES: usize = 512;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum AccessFrame {
+    /// Node to hub. Answered by one or more `Entries`.
+    Read {
+        list: Digest,
+    },
+    Entries {
+        list: Digest,
+        entries: Vec<SealedEntry>,
+        is_last: bool,
+    },
+    /// Node to hub, without an answer.
+    Write {
+        list: Digest,
+        entries: Vec<SealedEntry>,
+    },
+}
+
+/// The hub keeps the highest `revision` of each `slot`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedEntry {
+    pub slot: Digest,
+    pub revision: u64,
+    pub ciphertext: Bytes,
+}
+
+/// Names and encrypts one node's list.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AccessKey(Seed);
+
+impl AccessKey {
+    pub fn derive(secret: &RotationSecret) -> Self {
+        Self(Seed(blake3::derive_key("zoweave/1/access list", secret.expose_bytes())))
+    }
+
+    pub fn derive_list_id(&self) -> Digest {
+        self.hash_value("list", &())
+    }
+
+    pub fn derive_slot(&self, subject: &str) -> Digest {
+        self.hash_value("slot", &subject)
+    }
+
+    pub fn seal_entry(&self, subject: &str, revision: u64, entry: &impl Serialize) -> SealedEntry {
+        let (slot, mut bytes) = (self.derive_slot(subject), codec::encode(entry));
+        let (key, nonce) = self.derive_cipher(slot, revision);
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes)
+            .expect("an entry is below the length limit of AES-GCM-SIV");
+        SealedEntry { slot, revision, ciphertext: bytes.into() }
+    }
+
+    /// Returns `None` unless this key sealed the entry with its slot and revision.
+    pub fn open_entry<T: DeserializeOwned>(&self, sealed: &SealedEntry) -> Option<T> {
+        let (key, nonce) = self.derive_cipher(sealed.slot, sealed.revision);
+        codec::decode(key.open_in_place(nonce, Aad::empty(), &mut sealed.ciphertext.to_vec()).ok()?)
+            .ok()
+    }
+
+    /// The nonce is constant: each revision has its own key, and AES-GCM-SIV tolerates reuse.
+    fn derive_cipher(&self, slot: Digest, revision: u64) -> (LessSafeKey, Nonce) {
+        let seed = Seed(self.hash_value("entry", &(slot, revision)).0);
+        let key = UnboundKey::new(&AES_256_GCM_SIV, &seed.0).expect("an AES-256 key has 32 bytes");
+        (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+    }
+
+    fn hash_value(&self, purpose: &str, value: &impl Serialize) -> Digest {
+        Digest(blake3::keyed_hash(&self.0.0, &codec::encode(&(purpose, value))).into())
+    }
+}

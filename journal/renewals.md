@@ -1,0 +1,35 @@
+# Renewing every notice
+
+An acting primary cannot sign notices, so the home hub must have renewed all of them beforehand, offline agents' too, and
+every member must hold them. Before, each attached agent asked for its own, and a certificate covered at most 256.
+
+## The renewal
+
+| Option | Result |
+|---|---|
+| Ordinary rounds for all agents | For 100,000 agents, 391 certificates, so most first contacts verify four new signatures. Each entry carries its record, and is read about eight times per cosigner. |
+| Those rounds, and then a signature over their roots | One certificate, at the same cost. |
+| Sign the bucket fingerprints | No transfer at all, but they hash records too, and one attach in flight breaks the agreement. |
+| Pages of tips, one confirmation and one signature | Chosen. 70 bytes and one read per agent and cosigner. |
+
+Two constraints shaped it.
+
+- Stored envelopes contain notices, so the encoding could not change, and its index has one byte. Above a page, the tree
+  therefore sorts each pair of children, and the proof needs no further index.
+- A renewal takes seconds, and no signer may cover a tip that was superseded meanwhile. An exclusion list would not fit
+  the encoding, and restarting would never end under steady rotations. So the existing bitmap excludes an index in all
+  pages. One rotation sends 1/256 of the agents through ordinary rounds, and a mass rotation degrades to the first option.
+
+The price is 32 bytes and one hash per doubling beyond 256 agents, in every envelope: 288 bytes at 100,000.
+
+## The copies
+
+| Option | Bytes per agent and renewal | Result |
+|---|---|---|
+| One row per notice | 980 | 490 MB per hour at a hub that cosigns for five large groups |
+| One row per batch, and an index row per agent | 120 | One more write per agent on the path of each rotation |
+| One row per batch, indexed in memory at a takeover | 70 | Chosen. The usual case pays one unsynced write per round. |
+
+Deletion follows only times that the home hub sent. A cosigner whose own clock jumped would otherwise delete everything, and
+be useless for an hour. For the same reason the home hub compares its last renewal with its clock once a minute,
+instead of setting a timer.
