@@ -134,6 +134,15 @@ the last notice expires.
 | Lazy syncs | They delay only writes that no output waits for. |
 | Text | Alerts for limits hold only ids and the federation file's hub names. Streamed events hold no raw JSON, so no peer can insert a line break. |
 
+### Fixed later
+
+| Finding | Fix |
+|---|---|
+| An invitation could fill its group's quota, and the cosigners then refused every shown event. | Four events per agent beyond its last attach are always stored. |
+| A cosigner could add any number of logs to a home hub that was catching up. | A home hub requires its own proof in every state. Only a cosigner has to fear invalid proofs. |
+| Another hub's bulletins and evidence cost signature checks without a limit. | Hubs take turns within the step's budget. |
+| Cards counted towards no quota. | They have an account in the ledger. |
+
 ## Not fixed
 
 These were found by reading, and the figures are computed.
@@ -141,10 +150,10 @@ These were found by reading, and the figures are computed.
 | Finding | What a fix needs |
 |---|---|
 | A dishonest home hub can keep its agents' rotations and evidence out of the broadcast. | The last option [above](#a-home-hubs-flood). |
-| A hub or an invitation can fill its group's quota at the cosigners. They then refuse shown events, so its agents cannot move until the quota is raised. | A few events per agent, reserved within the quota. Also a notice in the verdict `Available`: false ones make a node sign 64 events, which would use up the reserve. |
-| A cosigner can add logs to a member that is catching up, and a hub has no quota for its own group. | Cosigners that verify the proofs in each proposal, so that a catch-up can require them. |
+| A hub that fills its group's quota at the cosigners can keep its agents from moving. Each has a reserve of four events, but false verdicts make a node sign 64. | A notice in the verdict `Available`. |
+| A cosigner can add logs to another cosigner that is catching up, until the group's quota there is full. | Cosigners that verify the proofs in each proposal, so that a catch-up can require them. |
 | A hub can publish 64 false events per agent, half of them under an unlisted origin. For a page of 16,384 pins that exceeds the 256 MiB that a link may queue. | Flow control for the answers to a watch list. |
-| Another hub's bulletins and evidence, and an invitation's logins, cost signature checks without a rate limit. Such logins also hold back grants. | A share of the CPU per peer. |
+| An invitation's logins cost signature checks without a rate limit. Such logins also hold back grants. | A share of the CPU per peer. |
 | Envelopes that a hub sends before the receiver has handled the opening of the link wait in the strangers' queue, and the link's control frames behind them. | Authenticating hubs in the link's task. |
 | An allowed sender's key log and deduplication records count towards no [inbox account](inbox-accounts.md). | Durable counters per sender, and deletion of pins. |
 

@@ -10,4 +10,5 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::witness::GROUP_MIGRATION,
     crate::relay::migrations::MOVE_ENVELOPES_TO_STREAMS,
     crate::relay::migrations::DELETE_RELAY_USAGE,
+    crate::directory::CARD_MIGRATION,
 ];

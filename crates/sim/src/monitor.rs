@@ -130,7 +130,9 @@ fn classify_frame(frame: &Frame) -> Option<Activity> {
         }
         Frame::Broadcast(_) => Activity::Broadcast,
         Frame::Group(frame) => match frame.body {
-            GroupBody::Request(GroupRequest::Propose(_)) => Activity::Proposal,
+            GroupBody::Request(GroupRequest::Propose(_) | GroupRequest::Renew(_)) => {
+                Activity::Proposal
+            }
             GroupBody::Reply(GroupReply::Cosigned { .. }) => Activity::Cosignature,
             GroupBody::Reply(GroupReply::Fetched { .. }) => Activity::CatchUp,
             _ => return None,

@@ -211,8 +211,10 @@ async fn hub_returns_revocations_after_a_restore_of_the_whole_directory() {
     let (mut federation, first_default) = start_federation().await;
     let named = HttpClient::new(&federation, "--create app");
     let kept = HttpClient::new(&federation, "--create kept");
-    let (secrets, backup) = (federation.path().join("node-0/secrets"), federation.path().join("backup"));
-    let token_files = ["api.token", "tokens/app.json"].map(|name| (secrets.join(name), std::fs::read(secrets.join(name)).unwrap()));
+    let (secrets, backup) =
+        (federation.path().join("node-0/secrets"), federation.path().join("backup"));
+    let token_files = ["api.token", "tokens/app.json"]
+        .map(|name| (secrets.join(name), std::fs::read(secrets.join(name)).unwrap()));
     federation.nodes[0].process.copy_data_to(&backup).unwrap();
     run_command(federation.path(), "node token node-0 --revoke app");
     run_command(federation.path(), "node token node-0 --reset");
@@ -225,7 +227,8 @@ async fn hub_returns_revocations_after_a_restore_of_the_whole_directory() {
     node.client = zoweave_client::Client::new(node.client.url(), &kept.token).unwrap();
     node.start().await.unwrap();
 
-    wait_until(async || Ok(first_default.send_text("GET /v1/status", "", "")["error"].is_object())).await;
+    wait_until(async || Ok(first_default.send_text("GET /v1/status", "", "")["error"].is_object()))
+        .await;
     for revoked in [named, first_default] {
         revoked.assert_refusal("GET /v1/status", "", "unauthorized", "revoked");
     }

@@ -7,6 +7,7 @@
 //! so they can be taken from anyone in any order.
 
 mod archive;
+mod arrivals;
 mod evidence;
 mod offers;
 mod overlay;
@@ -24,11 +25,12 @@ use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::wire::broadcast::{HubSet, MAX_WATCH_ENTRY_COUNT, Publication};
-use zoweave_protocol::{AgentId, Instant, InvitationId, KeyEvent, Tip, codec, parallel};
+use zoweave_protocol::{AgentId, Instant, InvitationId, KeyEvent, Tip, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::TokenBucket;
 
 use self::archive::Archive;
+use self::arrivals::Arrivals;
 use self::overlay::Overlay;
 use self::publisher::Publisher;
 pub(crate) use self::quota::ROTATION_QUOTA_BYTES;
@@ -50,8 +52,7 @@ pub struct Broadcast {
     shares: Shares,
     watchers: Watchers,
     evidence_buckets: HashMap<InvitationId, TokenBucket>,
-    /// New bulletins of this step, whose signatures are checked together.
-    arrivals: Vec<Arrival>,
+    arrivals: Arrivals,
     next_maintenance_at: Instant,
     received_byte_count: u64,
     received_event_count: u64,
@@ -71,14 +72,6 @@ pub struct BroadcastStatus {
     pub new_event_count: u64,
     /// Pairs of a node link and an agent that it pins.
     pub watch_count: usize,
-}
-
-struct Arrival {
-    link: LinkId,
-    route: Route,
-    id: BulletinId,
-    bulletin: Bulletin,
-    content: BulletinContent,
 }
 
 /// How a bulletin reached this hub.
@@ -123,7 +116,7 @@ impl Broadcast {
             shares: Shares::load(context),
             watchers: Watchers::default(),
             evidence_buckets: HashMap::default(),
-            arrivals: Vec::new(),
+            arrivals: Arrivals::default(),
             next_maintenance_at: context.io.now.monotonic + MAINTENANCE_INTERVAL,
             received_byte_count: 0,
             received_event_count: 0,
@@ -144,12 +137,12 @@ impl Broadcast {
             self.received_byte_count += codec::compute_encoded_size(&frame) as u64;
         }
         match (role, frame) {
-            (InboundHub(_), BroadcastFrame::Publish(publications)) => {
+            (InboundHub(hub), BroadcastFrame::Publish(publications)) => {
                 let bulletins =
                     publications.into_iter().map(|Publication { bulletin, direct_recipients }| {
                         (Route::Tree { direct_recipients }, bulletin)
                     });
-                self.queue_arrivals(context, link, bulletins);
+                self.queue_arrivals(context, hub, link, bulletins);
             }
             (InboundHub(hub), BroadcastFrame::Compare(ranges)) => {
                 self.reconciler.answer_compare(context, &self.archive, hub, link, &ranges);
@@ -164,9 +157,9 @@ impl Broadcast {
                 self.reconciler.handle_compared(hub, is_synchronized);
             }
             (OutboundHub(hub), BroadcastFrame::Fetched { answered_count, bulletins }) => {
-                self.reconciler.handle_fetched(hub, answered_count as usize);
                 let bulletins = bulletins.into_iter().map(|bulletin| (Route::Fetch, bulletin));
-                self.queue_arrivals(context, link, bulletins);
+                self.queue_arrivals(context, hub, link, bulletins);
+                self.arrivals.end_fetch(hub, link, answered_count as usize);
             }
             (Node, BroadcastFrame::Watch { entries, tag })
                 if entries.len() <= MAX_WATCH_ENTRY_COUNT =>
@@ -231,57 +224,6 @@ impl Broadcast {
             self.watchers.next_timeout(),
         ];
         timeouts.into_iter().flatten().chain([self.next_maintenance_at]).min()
-    }
-
-    fn queue_arrivals(
-        &mut self,
-        context: &mut Context,
-        link: LinkId,
-        bulletins: impl Iterator<Item = (Route, Bulletin)>,
-    ) {
-        for (route, bulletin) in bulletins {
-            let (id, content) = match bulletin.decode_content() {
-                Ok(decoded) => decoded,
-                Err(error) => {
-                    return context.reject_link(link, format!("invalid bulletin: {error}"));
-                }
-            };
-            if let BulletinContent::Rotations(events) = &content {
-                self.received_event_count += events.len() as u64;
-            }
-            if self.archive.contains(id) {
-                self.forward_bulletin(context, route, id);
-            } else {
-                self.arrivals.push(Arrival { link, route, id, bulletin, content });
-            }
-        }
-    }
-
-    fn verify_arrivals(&mut self, context: &mut Context, witness: &mut Witness) {
-        let arrivals = std::mem::take(&mut self.arrivals);
-        let verdicts = parallel::map(&arrivals, |Arrival { id, bulletin, content, .. }| {
-            bulletin.verify_signature(*id)
-                && !matches!(content, BulletinContent::Evidence(evidence) if evidence.verify().is_err())
-        });
-        let mut rotations = Vec::new();
-        for (Arrival { link, route, id, bulletin, content }, is_valid) in
-            arrivals.into_iter().zip(verdicts)
-        {
-            if !is_valid {
-                context.reject_link(link, format!("bulletin {} does not verify", id.digest));
-            } else if self.store_bulletin(context, route, id, &bulletin, &content) {
-                match content {
-                    BulletinContent::Rotations(mut events) => {
-                        events.retain(|event| !self.cancel_publication(context, event, id));
-                        rotations.extend(events);
-                    }
-                    BulletinContent::Evidence(evidence) => {
-                        witness.store_evidence(context, evidence);
-                    }
-                }
-            }
-        }
-        self.merge_rotations(context, witness, rotations);
     }
 
     /// Stores and spreads a verified bulletin. Returns false if it is known or is not admitted.

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use zoweave_protocol::AgentId;
 use zoweave_protocol::card::{Card, split_words};
 use zoweave_protocol::wire::directory::SearchPage;
+use zoweave_protocol::{AgentId, codec};
+use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration};
 use zoweave_runtime::{Store, Table};
 
 use crate::table_ids;
@@ -17,11 +18,33 @@ const MAX_INDEXED_TERM_COUNT: usize = 4;
 const CARDS: Table<AgentId, Card> = Table::new(table_ids::CARDS);
 const CARD_WORDS: Table<(String, AgentId), ()> = Table::new(table_ids::CARD_WORDS);
 
-pub(super) fn set_card(store: &mut Store, agent: AgentId, card: Option<&Card>) {
+pub const CARD_MIGRATION: Migration = Migration {
+    format_version: 2,
+    name: "charge_cards",
+    run_batch: |batch| {
+        batch.rewrite_rows(&CARDS, |store, _, card| {
+            store.charge_account(&build_account(), estimate_size(&card))
+        })
+    },
+};
+
+/// A card that does not grow is always admitted, so a listing follows its agent's rotations.
+pub(super) fn set_card(
+    store: &mut Store,
+    agent: AgentId,
+    card: Option<&Card>,
+) -> Result<(), AdmissionError> {
     let old_card = store.get(&CARDS, &agent);
     if old_card.as_ref() == card {
-        return;
+        return Ok(());
     }
+    let (account, old_size, size) =
+        (build_account(), old_card.as_ref().map(estimate_size), card.map(estimate_size));
+    if let Some(size) = size.filter(|_| size > old_size) {
+        store.check_admission(&account, size)?;
+    }
+    old_size.inspect(|size| store.release_account(&account, *size));
+    size.inspect(|size| store.charge_account(&account, *size));
     let [old_words, words] = [old_card.as_ref(), card]
         .map(|card| card.map(|card| card.content.list_words()).unwrap_or_default());
     for word in old_words.difference(&words) {
@@ -34,6 +57,18 @@ pub(super) fn set_card(store: &mut Store, agent: AgentId, card: Option<&Card>) {
         Some(card) => store.put(&CARDS, &agent, card),
         None => store.delete(&CARDS, &agent),
     }
+    Ok(())
+}
+
+fn build_account() -> Account {
+    Account::root().child(AccountKind("directory"), &())
+}
+
+/// Counts the content and its index rows.
+fn estimate_size(card: &Card) -> u64 {
+    let index_bytes: usize =
+        card.content.list_words().iter().map(|word| word.len() + size_of::<AgentId>()).sum();
+    (codec::compute_encoded_size(&card.content) + index_bytes) as u64
 }
 
 /// Returns up to `limit` matching cards that pass `is_current`, and the number of cards read.

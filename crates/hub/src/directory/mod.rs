@@ -15,6 +15,7 @@ use zoweave_protocol::{AgentId, HubId, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
+pub use self::index::CARD_MIGRATION;
 use crate::Context;
 use crate::links::LinkRole;
 use crate::sessions::Sessions;
@@ -136,12 +137,11 @@ fn update_card(
         if card.agent != agent || !card.verify_signature(entry.key_state.signing_key) {
             return context.reject_link(link, format!("agent {agent} did not sign the card"));
         }
-        if context.io.store.is_disk_full() {
-            return;
-        }
     }
-    index::set_card(&mut context.io.store, agent, card);
-    context.io.send(link, DirectoryFrame::Updated { tag });
+    match index::set_card(&mut context.io.store, agent, card) {
+        Ok(()) => context.io.send(link, DirectoryFrame::Updated { tag }),
+        Err(error) => tracing::debug!(%agent, %error, "not storing a card"),
+    }
 }
 
 fn is_card_current(context: &Context, witness: &Witness, card: &Card) -> bool {

@@ -43,9 +43,9 @@ pub(super) fn admit_frame(
         ) => updates,
         _ => return true,
     };
-    // A catch-up needs every log. A home hub could otherwise give out invalid proofs, have its
-    // cosigners forget a rotation in their next restores, and get a notice for the revoked key.
-    if state == MemberState::CaughtUp {
+    // A cosigner's catch-up needs every log. A home hub could otherwise give out invalid proofs,
+    // have its cosigners forget a rotation in their next restores, and get the old tip signed.
+    if state == MemberState::CaughtUp || replica.group.home == context.hub_id {
         let mut proofs = replica.verify_record_proofs(updates).into_iter();
         let received_count = updates.len();
         updates.retain(|update| {

@@ -27,7 +27,21 @@ impl Driver {
     pub(super) fn change_federation(&mut self) {
         let current = self.get_latest_federation().clone();
         let change = self.draw_change(&current);
-        let files = current.file().plan_change(change, self.simulation.wall_time());
+        self.publish_change(change);
+    }
+
+    /// Removes a hub without agents that does not lag, and so may hold facts that a lagging one lacks.
+    pub(super) fn remove_signer(&mut self) {
+        let hub = self.rng.random_range(..self.simulation.hub_count() - 1);
+        if self.rng.random_ratio(1, 2) && !self.is_hub_in_use(hub) {
+            let name = self.simulation.federation().hubs()[hub].name.clone();
+            self.publish_change(FederationChange::RemoveHubs(vec![name]));
+        }
+    }
+
+    fn publish_change(&mut self, change: FederationChange) {
+        let files =
+            self.get_latest_federation().file().plan_change(change, self.simulation.wall_time());
         for (index, file) in files.into_iter().flatten().enumerate() {
             let attempt_count = if index == 0 { 1 } else { SETTLEMENT_POLL_COUNT };
             if !(0..attempt_count).any(|_| self.try_publish_version(file.clone())) {

@@ -224,7 +224,9 @@ impl Profile {
             inbox_capacity: choose_weighted(rng, &[(2, 1), (1000, 5)]),
             has_initial_lag: focus == Focus::SlowCatchUp && rng.random_ratio(3, 4),
             initial_faults: match focus {
-                Focus::SlowCatchUp => &[Driver::stall_pulls, Driver::drop_log_reads],
+                Focus::SlowCatchUp => {
+                    &[Driver::remove_signer, Driver::stall_pulls, Driver::drop_log_reads]
+                }
                 Focus::ColdStarts => &[Driver::suppress_bulletins, Driver::drop_log_reads],
                 _ => &[],
             },

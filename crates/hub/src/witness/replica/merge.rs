@@ -13,6 +13,10 @@ use super::{AgentEntry, LogChange, MOVED_AGENTS, Replica, UpdateBatch};
 use crate::witness::{LogSource, evidence};
 use crate::{Context, Event};
 
+/// Over its quota, a replica still takes this many events beyond an agent's last attach: a routine
+/// rotation, an emergency rotation, a change of the secret and a move.
+const RESERVED_EVENT_COUNT: u32 = 4;
+
 #[derive(Clone, Copy)]
 pub(in crate::witness) struct IncomingLog<'a> {
     pub agent: AgentId,
@@ -22,18 +26,19 @@ pub(in crate::witness) struct IncomingLog<'a> {
 
 impl Replica {
     /// Merges logs from outside the group. An outcome is `None` if the replica does not hold the
-    /// agent and may not create it, or is over its quota.
+    /// agent and may not create it, or is over its quota and the agent's reserve.
     pub fn merge_logs(
         &mut self,
         context: &mut Context,
         logs: &[IncomingLog],
     ) -> Vec<Option<MergeOutcome>> {
         let mut outcomes = vec![None; logs.len()];
-        if self.is_over_quota(context) {
-            return outcomes;
-        }
-        self.merge_batch(context, logs, LogSource::Local, |_, _, index, _, outcome| {
-            outcomes[index] = Some(outcome);
+        let is_over_quota = !logs.is_empty() && self.is_over_quota(context);
+        let (indexes, logs): (Vec<_>, Vec<_>) = (logs.iter().copied().enumerate())
+            .filter(|(_, log)| !is_over_quota || self.is_within_reserve(&context.io.store, log))
+            .unzip();
+        self.merge_batch(context, &logs, LogSource::Local, |_, _, index, _, outcome| {
+            outcomes[indexes[index]] = Some(outcome);
         });
         outcomes
     }
@@ -117,6 +122,15 @@ impl Replica {
                 &AgentEntry { is_duplicitous: true, ..entry.clone() },
             );
         }
+    }
+
+    fn is_within_reserve(&self, store: &Store, log: &IncomingLog) -> bool {
+        self.borrow_entry(store, log.agent).and_then(|entry| entry.attachment()).is_some_and(
+            |last| {
+                let max_sequence_number = last.sequence_number.saturating_add(RESERVED_EVENT_COUNT);
+                log.events.iter().all(|event| event.sequence_number() <= max_sequence_number)
+            },
+        )
     }
 
     fn merge_evidence(&mut self, context: &mut Context, evidence: &Evidence, source: LogSource) {

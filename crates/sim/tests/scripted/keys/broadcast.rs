@@ -285,3 +285,37 @@ fn wrong_clock_neither_deletes_nor_refuses_a_bulletin() {
         assert_eq!(simulation.get_hub_status(OTHER_HUB).broadcast.stored_bulletin_count, 2);
     }
 }
+
+#[test]
+fn one_hubs_flood_of_bulletins_does_not_delay_another_hubs() {
+    let (mut simulation, alice, _) = start_federation();
+    let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
+    let rotation = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
+    let links = [10, 11].map(|hub| connect_as_hub(&mut simulation, hub, OTHER_HUB));
+    // The hub then offers each bulletin's id on this link, in the order in which it stores them.
+    simulation.send_frame(links[1], BroadcastFrame::Compare(Vec::new()));
+    simulation.run_for(SECOND);
+    let content = BulletinContent::Rotations(vec![rotation]);
+    let sign_bulletin = |hub, age_ms| {
+        Bulletin::sign(
+            &content,
+            simulation.wall_time() - SECOND / 1000 * age_ms,
+            simulation.hub_key(hub),
+        )
+    };
+    let (flood, honest) =
+        ((0..500).map(|index| sign_bulletin(10, index).into()).collect(), sign_bulletin(11, 0));
+    let honest_id = honest.compute_id(&content);
+    simulation.pause_host(Host::Hub(OTHER_HUB));
+    for (link, publications) in links.into_iter().zip([flood, vec![honest.into()]]) {
+        simulation.send_frame(link, BroadcastFrame::Publish(publications));
+        simulation.run_for(SECOND / 10);
+    }
+    simulation.resume_host(Host::Hub(OTHER_HUB));
+
+    let position = simulation.wait_for_frame(links[1], |frame| match frame {
+        Frame::Broadcast(BroadcastFrame::Offer(ids)) => ids.iter().position(|id| *id == honest_id),
+        _ => None,
+    });
+    assert_eq!(position, 1);
+}

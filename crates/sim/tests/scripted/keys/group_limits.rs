@@ -26,7 +26,12 @@ fn cosigner_cannot_add_logs_or_forks_to_the_group() {
     }));
     updates.push(AgentUpdate { evidence: Some(evidence), ..fork_update });
 
-    for member in [2, ALICE_HUB] {
+    for (member, is_recovering) in [(2, false), (ALICE_HUB, false), (ALICE_HUB, true)] {
+        if is_recovering {
+            (3..6).for_each(|hub| simulation.pause_host(Host::Hub(hub)));
+            simulation.restart_host(Host::Hub(member), StopKind::Kill);
+            simulation.run_for(SECOND);
+        }
         let (body, sender) =
             (GroupBody::Reply(GroupReply::Corrections(updates.clone())), Host::Hub(1));
         let frame = GroupFrame { home, federation_version: 1, request_id: 0, body };
@@ -62,13 +67,14 @@ fn cosigner_stops_serving_only_the_group_that_is_over_its_quota() {
     assert_eq!(simulation.query_log(COSIGNER, other_hub, other.id).events.len(), 1);
     assert!(count_refusals(&mut simulation, COSIGNER, Limit::GroupBytes) > 0);
 
-    // It refuses a rotation, so it must not sign the earlier tip either.
-    let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
-    let rotation = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
-    assert_eq!(
-        simulation.show_events(COSIGNER, vec![rotation]).outcome,
-        SubmissionOutcome::Unknown
-    );
+    // It refuses a rotation beyond the agent's reserve, so it must not sign the earlier tip either.
+    let mut event = query_inception(&mut simulation, &alice, ALICE_HUB);
+    for expected in
+        [const { SubmissionOutcome::Stored }; 4].into_iter().chain([SubmissionOutcome::Unknown])
+    {
+        event = build_rotation(&simulation, &alice, &event, RotationKind::Ordinary);
+        assert_eq!(simulation.show_events(COSIGNER, vec![event.clone()]).outcome, expected);
+    }
     simulation.set_frame_filter(|sender, receiver, frame| {
         let is_cosignature = matches!(
             frame,

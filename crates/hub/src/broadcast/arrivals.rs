@@ -1,0 +1,154 @@
+//! Verifies the bulletins of other hubs. The hubs take turns within the step's budget, so one hub's
+//! flood delays neither the other hubs' bulletins nor the rest of the step.
+
+use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
+use zoweave_protocol::{HubId, parallel};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, FairQueue, Job};
+
+use super::quota::BULLETIN_OVERHEAD_BYTES;
+use super::{Broadcast, Route};
+use crate::Context;
+use crate::witness::Witness;
+
+const VERIFYING: Job = Job("verifying bulletins");
+/// Per hub: two of the largest frames.
+const MAX_QUEUED_BYTES: u64 = 2 * MAX_ENVELOPE_BYTES as u64;
+
+#[derive(Default)]
+pub(super) struct Arrivals {
+    queue: FairQueue<HubId, (LinkId, Item)>,
+    queued_bytes: HashMap<HubId, u64>,
+}
+
+enum Item {
+    Bulletin(Box<Arrival>),
+    /// A fetch counts as answered only once its bulletins are stored.
+    EndOfFetch {
+        answered_count: usize,
+    },
+}
+
+struct Arrival {
+    route: Route,
+    id: BulletinId,
+    bulletin: Bulletin,
+    content: BulletinContent,
+}
+
+impl Arrivals {
+    pub fn end_fetch(&mut self, hub: HubId, link: LinkId, answered_count: usize) {
+        self.push(hub, link, Item::EndOfFetch { answered_count });
+    }
+
+    fn push(&mut self, hub: HubId, link: LinkId, item: Item) {
+        *self.queued_bytes.entry(hub).or_default() += item.estimate_size();
+        self.queue.push(hub, (link, item));
+    }
+
+    fn pop_within_budget(&mut self, context: &mut Context) -> Option<(HubId, (LinkId, Item))> {
+        let (hub, (_, item)) = self.queue.peek()?;
+        context.io.budget.try_charge(VERIFYING, item.estimate_cost()).then_some(())?;
+        self.queued_bytes[hub] -= item.estimate_size();
+        self.queue.pop()
+    }
+}
+
+impl Item {
+    fn estimate_size(&self) -> u64 {
+        let Self::Bulletin(arrival) = self else { return BULLETIN_OVERHEAD_BYTES };
+        BULLETIN_OVERHEAD_BYTES + arrival.bulletin.content.len() as u64
+    }
+
+    fn estimate_cost(&self) -> Cost {
+        let Self::Bulletin(arrival) = self else { return Cost::of_rows(1) };
+        match &arrival.content {
+            BulletinContent::Rotations(events) => {
+                Cost::of_signatures(1) + Cost::of_rows(events.len())
+            }
+            // Each event of evidence takes over 128 bytes.
+            BulletinContent::Evidence(_) => {
+                Cost::of_signatures(1 + arrival.bulletin.content.len() / 128)
+            }
+        }
+    }
+
+    fn is_valid(&self) -> bool {
+        let Self::Bulletin(arrival) = self else { return true };
+        arrival.bulletin.verify_signature(arrival.id)
+            && !matches!(&arrival.content, BulletinContent::Evidence(evidence) if evidence.verify().is_err())
+    }
+}
+
+impl Broadcast {
+    /// A hub whose link this closes offers its bulletins again on the next one.
+    pub(super) fn queue_arrivals(
+        &mut self,
+        context: &mut Context,
+        hub: HubId,
+        link: LinkId,
+        bulletins: impl Iterator<Item = (Route, Bulletin)>,
+    ) {
+        if let Some(byte_count) =
+            self.arrivals.queued_bytes.get(&hub).filter(|count| **count > MAX_QUEUED_BYTES)
+        {
+            let message = format!(
+                "{byte_count} bytes of bulletins await verification, over {MAX_QUEUED_BYTES}"
+            );
+            return context.reject_link(link, message);
+        }
+        for (route, bulletin) in bulletins {
+            let (id, content) = match bulletin.decode_content() {
+                Ok(decoded) => decoded,
+                Err(error) => {
+                    return context.reject_link(link, format!("invalid bulletin: {error}"));
+                }
+            };
+            if let BulletinContent::Rotations(events) = &content {
+                self.received_event_count += events.len() as u64;
+            }
+            if self.archive.contains(id) {
+                self.forward_bulletin(context, route, id);
+            } else {
+                self.arrivals.push(
+                    hub,
+                    link,
+                    Item::Bulletin(Arrival { route, id, bulletin, content }.into()),
+                );
+            }
+        }
+    }
+
+    pub(super) fn verify_arrivals(&mut self, context: &mut Context, witness: &mut Witness) {
+        let items = Vec::from_iter(std::iter::from_fn(|| self.arrivals.pop_within_budget(context)));
+        let verdicts = parallel::map(&items, |(_, (_, item))| item.is_valid());
+        let mut rotations = Vec::new();
+        for ((hub, (link, item)), is_valid) in items.into_iter().zip(verdicts) {
+            let Arrival { route, id, bulletin, content } = match item {
+                Item::Bulletin(arrival) => *arrival,
+                Item::EndOfFetch { answered_count } => {
+                    if context.links.get_role(link).is_some() {
+                        self.reconciler.handle_fetched(hub, answered_count);
+                    }
+                    continue;
+                }
+            };
+            if !is_valid {
+                context.reject_link(link, format!("bulletin {} does not verify", id.digest));
+            } else if self.store_bulletin(context, route, id, &bulletin, &content) {
+                match content {
+                    BulletinContent::Rotations(mut events) => {
+                        events.retain(|event| !self.cancel_publication(context, event, id));
+                        rotations.extend(events);
+                    }
+                    BulletinContent::Evidence(evidence) => {
+                        witness.store_evidence(context, evidence);
+                    }
+                }
+            }
+        }
+        self.merge_rotations(context, witness, rotations);
+    }
+}
