@@ -176,3 +176,4 @@ The lab and the audit missed the case because their cosigners never lag: a chang
 | A retired agent stayed `withheld`, or an attach was `unconfirmed`, after its whole group was restored. | All signers had lost the fact. |
 | A message ran after its successor. | The sender's fast clock had expired it, so it was nobody's predecessor; or two copies of the recipient ran one each. |
 | `unconfirmed` was raised again after a restore. | The backup held that verdict, and the node had been restored. |
+| `restored` was raised twice for one restore. | The node had sent two unwitnessed events. It recovered to the first, and then the second surfaced. The checker now compares the numbers. |

@@ -81,6 +81,11 @@ pub enum Observation {
         agent: AgentId,
         sequence_number: u32,
     },
+    /// A node sent a hub events up to this one, outside a login.
+    EventsSubmitted {
+        agent: AgentId,
+        sequence_number: u32,
+    },
     /// A hub told a running node process that it is attached.
     Attached {
         hub: usize,

@@ -76,6 +76,12 @@ impl FrameMonitor {
                     }
                 }
             }
+            (Host::Node(_), _, Frame::Lookup(LookupFrame::Show(submissions))) => {
+                for event in submissions.iter().flat_map(|submission| submission.events.last()) {
+                    let (agent, sequence_number) = (event.agent(), event.sequence_number());
+                    record(Observation::EventsSubmitted { agent, sequence_number });
+                }
+            }
             (Host::Hub(hub), _, Frame::Group(frame)) => inspect_group_frame(hub, frame, record),
             _ => {}
         }

@@ -34,7 +34,7 @@ impl Check<'_> for AlertCheck {
 }
 
 fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool {
-    let Attach { index: attach_index, fence_index, .. } = match host {
+    let Attach { index: attach_index, fence_index, sequence_number, .. } = match host {
         Host::Node(node) => model.get_attach(node, agent),
         _ => Attach::default(),
     };
@@ -43,8 +43,12 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
         AlertKind::Duplicity => model.may_be_forked(agent),
         AlertKind::Clone => model.is_cloned(agent) || model.may_be_forked(agent),
         AlertKind::Rollback => model.max_clock_offset * 2 > model.settings.max_clock_skew,
-        // A lost rotation that was still in transit can expose a restore after an attach.
-        AlertKind::Restored => model.has_diverged_since(agent, fence_index),
+        // A lost rotation that was still in transit can expose a restore after an attach, even after
+        // that of a recovery.
+        AlertKind::Restored => {
+            model.has_diverged_since(agent, fence_index)
+                || model.has_lost_event_beyond(agent, sequence_number)
+        }
         AlertKind::Unconfirmed => {
             let is_hub_restarted = model.list_home_hubs(agent).map(Host::Hub).any(is_restarted);
             (is_hub_restarted && (is_restarted(host) || model.is_cloned(agent)))

@@ -60,6 +60,10 @@ struct AgentModel {
     /// For each hub, the agent's latest attach there, or else its first login.
     home_hubs: BTreeMap<HubId, usize>,
     attach_index: usize,
+    /// The highest sequence number that a node has sent to a hub.
+    sent_sequence_number: u32,
+    /// The same at the latest restore of the agent's node.
+    lost_sequence_number: u32,
     /// Whether a command or an alert has called for a recovery.
     has_recovery_cause: bool,
     /// Whether a second process has had the rotation secret.
@@ -100,6 +104,12 @@ impl<'a> Model<'a> {
         let index = self.index;
         self.index += 1;
         self.messages.apply_record(index, record);
+        if let Observation::LoginSent { agent, sequence_number, .. }
+        | Observation::EventsSubmitted { agent, sequence_number } = *observation
+            && let Some(agent) = self.agents.get_mut(&agent)
+        {
+            agent.sent_sequence_number = agent.sent_sequence_number.max(sequence_number);
+        }
         match *observation {
             Observation::Started { host } => {
                 let host = self.hosts.entry(host).or_default();
@@ -118,6 +128,10 @@ impl<'a> Model<'a> {
                 self.hosts.entry(host).or_default().restore_index = index;
                 if let Host::Hub(hub) = host {
                     self.apply_hub_restore(self.get_hub_id(hub), index);
+                }
+                for agent in self.agents.values_mut().filter(|agent| Host::Node(agent.node) == host)
+                {
+                    agent.lost_sequence_number = agent.sent_sequence_number;
                 }
                 self.mark_unprotected_agents();
             }
@@ -219,6 +233,11 @@ impl<'a> Model<'a> {
     pub fn has_diverged_since(&self, agent: AgentId, index: usize) -> bool {
         let is_restored = |node| self.get_host(Host::Node(node)).restore_index > index;
         self.is_cloned(agent) || self.list_nodes(agent).into_iter().any(is_restored)
+    }
+
+    /// Whether the agent's node sent an event beyond `sequence_number` before its latest restore.
+    pub fn has_lost_event_beyond(&self, agent: AgentId, sequence_number: u32) -> bool {
+        self.agents.get(&agent).is_some_and(|agent| agent.lost_sequence_number > sequence_number)
     }
 
     /// Whether what `node` stored at `index` may since have been lost, or copied to a clone.
