@@ -7,7 +7,7 @@ use std::time::Instant;
 use clap::Parser;
 use indicatif::ProgressBar;
 use zoweave_protocol::mutation::Rule;
-use zoweave_sim::random::{Sweep, SweepReport};
+use zoweave_sim::random::{Sweep, SweepReport, run_seed};
 
 /// Runs hubs and nodes under random faults. ZOWEAVE_SIM_TRACE=1 prints every frame.
 #[derive(Parser)]
@@ -95,13 +95,17 @@ fn check_rules(seeds: SeedArguments, rules: &[Rule]) -> bool {
     found_count == rules.len()
 }
 
-fn find_counterexample(seeds: SeedArguments, rule: Rule) -> bool {
-    let failures = seeds.run_sweep(Some(rule), 1).failures;
-    match failures.first() {
-        Some((seed, violation)) => println!("{rule:?}: seed {seed}: {violation}"),
-        None => println!("{rule:?}: not found"),
+/// A seed counts only if it passes with `rule`.
+fn find_counterexample(mut seeds: SeedArguments, rule: Rule) -> bool {
+    while let Some((seed, violation)) = seeds.run_sweep(Some(rule), 1).failures.first() {
+        if run_seed(*seed, None).1.is_ok() {
+            println!("{rule:?}: seed {seed}: {violation}");
+            return true;
+        }
+        (seeds.seed, seeds.count) = (seed + 1, seeds.count - (seed + 1 - seeds.seed));
     }
-    !failures.is_empty()
+    println!("{rule:?}: not found");
+    false
 }
 
 impl SeedArguments {
