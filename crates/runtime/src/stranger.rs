@@ -9,7 +9,7 @@ use zoweave_protocol::wire::lookup::{
     MAX_QUERY_COUNT, PageCursor, Query, QueryMode, Submission, SubmissionOutcome,
 };
 use zoweave_protocol::{
-    AgentId, Evidence, Federation, Frame, HubId, KeyEvent, KeyState, Notice, Settings,
+    AgentId, Evidence, Federation, Frame, HubEntry, HubId, KeyEvent, KeyState, Notice, Settings,
 };
 
 use crate::federation::FederationClient;
@@ -25,7 +25,6 @@ pub const MAX_PIPELINED_QUERY_COUNT: usize = 3 * MAX_QUERY_COUNT;
 /// A link to one hub.
 pub struct StrangerClient {
     link: ClientLink,
-    hub: HubId,
     /// From the hub's hello, once that has been read.
     federation_version: u32,
     next_tag: u64,
@@ -74,9 +73,8 @@ pub async fn resolve_agent(
     let (mut log, mut key_state) = (Vec::new(), None::<KeyState>);
     let mut federation = federation.clone();
     let status = loop {
-        let entry = federation.get_hub(home).ok_or(StrangerError::UnknownHub { hub: home })?;
-        let mut client = StrangerClient::connect(&entry.address, home).await?;
-        let status = client.fetch_log(agent, &mut log, &mut key_state).await?;
+        let (entry, mut client) = connect_to_primary(&federation, home, agent).await?;
+        let status = client.fetch_log(home, agent, &mut log, &mut key_state).await?;
         // If this fails, a check that needs the later version reports so below.
         if client.federation_version > federation.version()
             && let Ok(mut client) = FederationClient::connect(entry).await
@@ -111,11 +109,37 @@ pub async fn resolve_agent(
     Ok(ResolvedAgent { log, key_state, status })
 }
 
+/// Connects to `home`, or else to the cosigner that answers for it. The error is that of `home`.
+async fn connect_to_primary(
+    federation: &Federation,
+    home: HubId,
+    agent: AgentId,
+) -> Result<(&HubEntry, StrangerClient), StrangerError> {
+    let connect = async |hub| {
+        let entry = federation.get_hub(hub).ok_or(StrangerError::UnknownHub { hub })?;
+        Ok((entry, StrangerClient::connect(&entry.address, hub).await?))
+    };
+    let result = connect(home).await;
+    let Some(group) = federation.get_group(home).filter(|_| result.is_err()) else { return result };
+    let query = Query { tag: 0, agent, home, known_tip: None, mode: QueryMode::Notice };
+    for &cosigner in &group.cosigners {
+        if let Ok((entry, mut client)) = connect(cosigner).await
+            && client
+                .fetch_page(query)
+                .await
+                .is_ok_and(|answer| answer.status != AnswerStatus::Unreachable)
+        {
+            return Ok((entry, client));
+        }
+    }
+    result
+}
+
 impl StrangerClient {
     pub async fn connect(address: &str, hub: HubId) -> Result<Self, StrangerError> {
         let link =
             ClientLink::connect(address, hub.public_key(), None).await.map_err(ReplyError::from)?;
-        Ok(Self { link, hub, federation_version: 0, next_tag: 0 })
+        Ok(Self { link, federation_version: 0, next_tag: 0 })
     }
 
     /// Returns the hub's unverified answers in the order of `queries`, whose tags are ignored.
@@ -167,13 +191,14 @@ impl StrangerClient {
     /// Merges the hub's log into `log`, and returns the status of its last page.
     async fn fetch_log(
         &mut self,
+        home: HubId,
         agent: AgentId,
         log: &mut Vec<KeyEvent>,
         key_state: &mut Option<KeyState>,
     ) -> Result<AnswerStatus, StrangerError> {
         let mut cursor = PageCursor::new(log.last().map(KeyEvent::tip));
         loop {
-            let (home, known_tip, mode) = (self.hub, cursor.known_tip, QueryMode::Notice);
+            let (known_tip, mode) = (cursor.known_tip, QueryMode::Notice);
             let answer = self.fetch_page(Query { tag: 0, agent, home, known_tip, mode }).await?;
             start_verification(&answer.events);
             let read_event = |sequence_number: u32| log.get(sequence_number as usize).cloned();
