@@ -9,6 +9,7 @@
 | Old decryption keys, the recency of pins | One reading weeks ahead deleted the keys. | Both use the store's run time. A node that is often off keeps old keys longer. |
 
 The simulator stepped one clock at a time, by minutes at most. A notice with a wrong time needs a quorum of wrong clocks.
+Random runs now also step all clocks together, by up to twice `notice_ttl`.
 
 Mail that waited in a mailbox for `notice_ttl` was rejected, and needed its sender again. The notice is not signed by the
 sender, so the recipient now fetches the current one for the same tip. That gives an attacker nothing: anyone can fetch it.

@@ -177,6 +177,16 @@ impl Driver {
         self.schedule_repair(1, Repair::ResetClock(host));
     }
 
+    /// A wrong time source serves every host, so groups issue notices with its time.
+    pub(super) fn step_all_clocks(&mut self) {
+        let limit_ms = self.profile.options.settings.notice_ttl.as_millis() as i64 * 2;
+        let offset_ms = self.rng.random_range(-limit_ms..=limit_ms);
+        for host in self.simulation.hosts() {
+            self.simulation.set_clock_offset(host, offset_ms);
+            self.schedule_repair(1, Repair::ResetClock(host));
+        }
+    }
+
     pub(super) fn fill_disk(&mut self) {
         let host = self.choose_host();
         // A node that cannot commit answers no call, so its outcomes would have no time bound.

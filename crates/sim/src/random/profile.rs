@@ -80,6 +80,7 @@ define_actions! {
     overload_cosigner         [  5,   3,  10,   0,   0,   5,  40,   0],
     drop_log_reads            [ 10,   3,  10,  10,   0,   5,  50, 100],
     step_clock                [ 10,  10,  25,   0,   0,   0,   0,   0],
+    step_all_clocks           [  2,   2,   5,   0,   0,   0,   0,   0],
     fill_disk                 [  2,   3,  10,   0,   0,   0,   0,   0],
     remove_secret             [  0,   5,  10,   0,   0,  30,   0,   0],
     restart_consumer          [  0,  15,  25,   0,   0,   0,   0,   0],
