@@ -174,6 +174,11 @@ impl Client {
         Ok(items)
     }
 
+    /// Returns one page of the queues that have unfinished messages, oldest first.
+    pub async fn list_queues(&self, query: &ListQuery) -> Result<Page<QueueInfo>> {
+        self.get_page("/v1/inbox/queues", query).await
+    }
+
     /// Returns one page, since dead letters include their payloads.
     pub async fn list_dead_letters(&self, query: &ListQuery) -> Result<Page<DeadLetter>> {
         self.get_page("/v1/inbox/dead-letters", query).await
@@ -224,9 +229,30 @@ impl Client {
 
     /// Returns the task once it has ended, or after `wait`.
     pub async fn get_task(&self, agent: &Name, id: TaskId, wait: Duration) -> Result<TaskInfo> {
+        Ok(self.get_task_details(agent, id, wait).await?.info)
+    }
+
+    /// Like [`Self::get_task`], with the task's result or open question.
+    pub async fn get_task_details(
+        &self,
+        agent: &Name,
+        id: TaskId,
+        wait: Duration,
+    ) -> Result<TaskDetails> {
         let wait_ms = to_milliseconds(wait);
         let path = format!("/v1/agents/{agent}/tasks/{id}?wait_ms={wait_ms}");
         self.send_request(Method::GET, &path, Vec::new(), wait_ms).await
+    }
+
+    /// Routes the task's unclaimed messages to `consumer`.
+    pub async fn set_task_owner(
+        &self,
+        agent: &Name,
+        id: TaskId,
+        consumer: &Name,
+    ) -> Result<TaskDetails> {
+        let request = TaskOwnerRequest { consumer: consumer.clone() };
+        self.post(&format!("/v1/agents/{agent}/tasks/{id}/owner"), &request, 0).await
     }
 
     pub async fn list_tasks(&self, agent: Option<&Name>) -> Result<Vec<TaskInfo>> {

@@ -116,6 +116,9 @@ impl Consumer {
             wait_ms: POLL_WAIT_MS,
             lease_ms: to_milliseconds(lease),
             redeliver,
+            max_attempts: DEFAULT_MAX_ATTEMPTS,
+            redeliver_delay_ms: DEFAULT_REDELIVER_DELAY_MS,
+            own_tasks: true,
         };
         let shared = Arc::new(Shared { client, request, keys: Mutex::default() });
         // `max_in_flight` bounds both channels.

@@ -76,10 +76,11 @@ define_union! {
         StreamPage(Page<StreamInfo>),
         Polled(PollResponse),
         Settled(Vec<SettleStatus>),
+        QueuePage(Page<QueueInfo>),
         DeadLetterPage(Page<DeadLetter>),
         DeadLettersChanged(BatchResults<DeliveryKey>),
         TasksChanged(BatchResults<TaskChange>),
-        Task(TaskInfo),
+        Task(Box<TaskDetails>),
         TaskPage(Page<TaskInfo>),
         Contact(Contact),
         ContactPage(Page<Contact>),
@@ -161,6 +162,8 @@ pub enum InboxCommand {
     Poll(PollRequest),
     /// [`Reply::Settled`], once the hub has confirmed every settlement, or after a few seconds.
     Settle { settlement: Settlement, request: SettleRequest },
+    /// [`Reply::QueuePage`].
+    ListQueues(ListQuery),
     /// [`Reply::DeadLetterPage`].
     ListDeadLetters(ListQuery),
     /// [`Reply::DeadLettersChanged`].
@@ -180,6 +183,8 @@ pub enum TasksCommand {
     Update(Vec<TaskUpdate>),
     /// [`Reply::Task`], once the task has ended or after `wait`.
     Get { agent: Name, task: TaskId, wait: Duration },
+    /// [`Reply::Task`], once `consumer` durably owns the task.
+    SetOwner { agent: Name, task: TaskId, consumer: Name },
     /// [`Reply::TaskPage`].
     List(ListQuery),
 }

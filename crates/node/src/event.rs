@@ -9,7 +9,6 @@ use crate::keyring::writer::WriteOwner;
 use crate::links::SlotId;
 
 #[derive(Debug, Clone)]
-#[allow(dead_code, reason = "the inbox is about to read `AccessRuleChanged`")]
 pub enum Event {
     // From links.
     /// A serving hub accepted the node's invitation on a new link.

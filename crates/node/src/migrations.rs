@@ -3,7 +3,7 @@
 use zoweave_runtime::federation::ADD_HUB_LOCATIONS;
 use zoweave_runtime::store::Migration;
 
-use crate::messaging::outbox_migrations;
+use crate::messaging::{inbox_migrations, outbox_migrations, task_migrations};
 
 /// In the order in which they run. Each is defined beside the table that it rewrites.
 pub const MIGRATIONS: &[Migration] = &[
@@ -12,4 +12,8 @@ pub const MIGRATIONS: &[Migration] = &[
     outbox_migrations::CHARGE_OUTCOMES,
     crate::pins::CHARGE_PINS,
     crate::identity::sessions::MAIL_FENCES,
+    inbox_migrations::CONVERT_UNFINISHED,
+    inbox_migrations::CONVERT_FINISHED,
+    inbox_migrations::CONVERT_DEAD_LETTERS,
+    task_migrations::CONVERT_TASKS,
 ];

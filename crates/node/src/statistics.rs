@@ -42,6 +42,8 @@ pub struct QueueSizes {
     pub outbox_bytes: u64,
     pub inbox_message_count: u64,
     pub inbox_bytes: u64,
+    /// Of the oldest message that waits for a consumer.
+    pub inbox_oldest_accepted_at: Option<zoweave_protocol::Timestamp>,
 }
 
 impl NodeCounters {

@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
 use zoweave_protocol::{Now, Timestamp};
 
 use crate::store::table_ids;
@@ -52,9 +53,16 @@ impl ExpiryClock {
         self.extrapolate(self.start)
     }
 
+    /// Returns the run time at which the steady time will reach `time`, or the present one if it
+    /// has. No lifetime is longer than that of a message, however far the wall clock is behind.
+    pub fn convert_to_run_time(&self, time: Timestamp) -> Timestamp {
+        self.run_time()
+            + time.duration_since(self.steady_time()).min(MAX_MESSAGE_TTL + MAX_NOTICE_TTL)
+    }
+
     /// Returns the run time at which the remaining lifetime of a record has passed.
     pub fn compute_retention_deadline(&self, expires_at: Timestamp) -> Timestamp {
-        self.run_time() + expires_at.duration_since(self.steady_time()).max(MIN_RETENTION)
+        self.convert_to_run_time(expires_at).max(self.run_time() + MIN_RETENTION)
     }
 
     pub(crate) fn advance(&mut self, now: Now) {

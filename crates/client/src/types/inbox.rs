@@ -23,6 +23,8 @@ use super::{
 
 /// Long enough to type an acknowledgement by hand. Programs should choose a shorter lease.
 pub const DEFAULT_LEASE_MS: u64 = 60_000;
+pub const DEFAULT_MAX_ATTEMPTS: u32 = 5;
+pub const DEFAULT_REDELIVER_DELAY_MS: u64 = 1000;
 
 /// Claims messages and waits for them. A consumer has one open poll: a newer poll ends the older
 /// one with no messages.
@@ -60,6 +62,17 @@ pub struct PollRequest {
     /// becoming dead letters.
     #[serde(default, skip_serializing_if = "is_default")]
     pub redeliver: bool,
+    /// With `redeliver`, a message becomes a dead letter once this many consumers have died with it.
+    #[serde(default = "get_default_max_attempts")]
+    pub max_attempts: u32,
+    /// The first redelivery is immediate. The second waits this long, and each later one twice as
+    /// long as the previous, up to 5 minutes.
+    #[serde(default = "get_default_redeliver_delay_ms")]
+    pub redeliver_delay_ms: u64,
+    /// Whether the consumer becomes the owner of each task whose request it claims. A reader that
+    /// will not poll again sets this to false, so that the task's messages need not await its lease.
+    #[serde(default = "get_default_own_tasks")]
+    pub own_tasks: bool,
 }
 
 impl PollRequest {
@@ -74,6 +87,9 @@ impl PollRequest {
             wait_ms: 0,
             lease_ms: DEFAULT_LEASE_MS,
             redeliver: false,
+            max_attempts: DEFAULT_MAX_ATTEMPTS,
+            redeliver_delay_ms: DEFAULT_REDELIVER_DELAY_MS,
+            own_tasks: get_default_own_tasks(),
         }
     }
 }
@@ -84,6 +100,18 @@ fn get_default_max_in_flight() -> usize {
 
 fn get_default_lease_ms() -> u64 {
     DEFAULT_LEASE_MS
+}
+
+fn get_default_max_attempts() -> u32 {
+    DEFAULT_MAX_ATTEMPTS
+}
+
+fn get_default_redeliver_delay_ms() -> u64 {
+    DEFAULT_REDELIVER_DELAY_MS
+}
+
+fn get_default_own_tasks() -> bool {
+    true
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -123,6 +151,8 @@ pub struct ReceivedMessage {
     /// operator retried it from the dead letters.
     #[serde(default, skip_serializing_if = "is_default")]
     pub redelivered: bool,
+    /// 1, plus the number of such earlier runs.
+    pub attempt: u32,
 }
 
 impl ReceivedMessage {
@@ -192,6 +222,21 @@ pub enum SettleStatus {
 }
 
 zoweave_types::implement_display_from_serde!(Settlement, SettleStatus);
+
+/// The unfinished messages of one queue.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct QueueInfo {
+    pub agent: Name,
+    /// Null for the unnamed queue.
+    pub queue: Option<Name>,
+    pub waiting_count: u64,
+    pub claimed_count: u64,
+    /// The payloads and headers of both.
+    pub byte_count: u64,
+    /// How long the oldest message that a consumer could claim has been at this node, or 0.
+    pub oldest_age_ms: u64,
+    pub consumer_count: usize,
+}
 
 /// A received message that no consumer acknowledged. Its sender was told `reason`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]

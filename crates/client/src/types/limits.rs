@@ -20,5 +20,8 @@ pub const MIN_LEASE_MS: u64 = 1_000;
 /// The longest `lease_ms`, which bounds how long a dead consumer holds its claims.
 pub const MAX_LEASE_MS: u64 = 3_600_000;
 
+/// The longest delay before a redelivery.
+pub const MAX_REDELIVER_DELAY_MS: u64 = 300_000;
+
 /// The longest idempotency key.
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;

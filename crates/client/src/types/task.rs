@@ -97,8 +97,11 @@ pub struct TaskInfo {
     pub role: TaskRole,
     pub peer: AgentId,
     pub state: TaskState,
-    /// Present if a node ended the task as `failed`. No further message of the task is offered
-    /// then. Absent if an application set the state.
+    /// The queue in which `agent` receives the task's messages. Absent for the unnamed queue.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub queue: Option<Name>,
+    /// Present if `state` is `failed`. The worker gives `handler_error` and `too_large`. With any
+    /// other reason a node ended the task, and offers none of its remaining messages.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reason: Option<FailureReason>,
     pub deadline: Timestamp,
@@ -134,6 +137,15 @@ pub enum TaskRole {
     Worker,
 }
 
+impl TaskRole {
+    pub fn peer_role(self) -> Self {
+        match self {
+            Self::Requester => Self::Worker,
+            Self::Worker => Self::Requester,
+        }
+    }
+}
+
 zoweave_types::implement_display_from_serde!(TaskRole);
 
 /// How a received message relates to its task.
@@ -144,5 +156,7 @@ pub struct TaskContext {
     pub role: TaskRole,
     /// The state that the message sets, if any. Only the message that opens a task has `submitted`.
     pub state: Option<TaskState>,
+    /// The worker's reason, if the message sets the state `failed`.
+    pub reason: Option<FailureReason>,
     pub deadline: Timestamp,
 }

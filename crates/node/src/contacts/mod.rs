@@ -15,7 +15,7 @@ pub(crate) use self::access::AccessRules;
 pub(crate) use self::replication::AccessReplication;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;
-use crate::{Context, Reply, pins, table_ids};
+use crate::{Context, Event, Reply, pins, table_ids};
 
 /// An identifier, and the hub to ask first.
 type Destination = (AgentId, Option<HubId>);
@@ -127,14 +127,10 @@ fn set_access_rule(
     identity: &Identity,
     rule: AccessRule,
 ) -> Result<AccessRule, ApiError> {
-    if let Some(name) = &rule.agent {
-        identity.require_agent(name)?;
-    }
+    let agent = rule.agent.as_ref().map(|name| identity.require_agent(name)).transpose()?;
     let sender =
         rule.sender.map(|address| resolve_address(context, identity, &address)).transpose()?;
-    context.access_rules.set_rule(
-        &mut context.io.store,
-        (rule.agent, sender.map(|(id, _)| id)),
-        rule.access,
-    )
+    let (agent, sender) = (agent.map(|agent| agent.id()), sender.map(|(id, _)| id));
+    context.emit(Event::AccessRuleChanged { agent, sender });
+    context.access_rules.set_rule(&mut context.io.store, (rule.agent, sender), rule.access)
 }

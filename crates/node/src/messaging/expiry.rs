@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use zoweave_protocol::{Instant, Now, Timestamp};
+use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::Key;
-use zoweave_runtime::{Store, Table};
+use zoweave_runtime::{Io, Store, Table};
 
 /// Deadlines are handled in batches this far apart, so that steady traffic costs few scans.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds how long a step of the wall clock goes unnoticed.
-const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a step short when many deadlines pass at once.
-const MAX_BATCH_SIZE: usize = 2048;
+const MAX_BATCH_SIZE: usize = 512;
 
 /// Entries are never cancelled. The owner checks its own row when a deadline passes.
 pub(super) struct ExpiryIndex<K: 'static> {
@@ -57,6 +58,32 @@ impl<K: Key + Copy> ExpiryIndex<K> {
             store.delete(self.table, row_key);
         }
         rows.into_iter().map(|((_, key), ())| key).collect()
+    }
+
+    /// Like [`Self::pop_due`] for deadlines in run time, within the step's budget.
+    pub fn pop_due_by_run_time<R>(&mut self, io: &mut Io<R>) -> Vec<K> {
+        const JOB: Job = Job("pruning");
+        self.last_check = Now { wall: io.clock.run_time(), ..io.now };
+        let is_due = self.next_timeout().is_some_and(|time| time <= io.now.monotonic);
+        if !(is_due && io.budget.try_charge(JOB, Cost::default())) {
+            return Vec::new();
+        }
+        let keys = self.pop_due(&mut io.store, self.last_check);
+        io.budget.charge(JOB, Cost::of_rows(8 * keys.len()));
+        keys
+    }
+
+    /// Removes and returns the key with the earliest deadline, whether or not that has passed.
+    pub fn pop_first(&mut self, store: &mut Store) -> Option<K> {
+        let first_row = store.scan(self.table, (self.earliest_deadline?, self.min_key).., 1).pop();
+        self.earliest_deadline = first_row.map(|((deadline, _), ())| deadline);
+        let (row_key @ (_, key), ()) = first_row?;
+        store.delete(self.table, &row_key);
+        Some(key)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.earliest_deadline.is_none()
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {

@@ -26,10 +26,12 @@ use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, HubId, Instant};
 use zoweave_runtime::{LinkId, RequestId};
 
 use self::inbox::Inbox;
+pub(crate) use self::inbox::migrations as inbox_migrations;
 pub use self::inbox::read_claims;
 use self::outbox::Outbox;
 pub(crate) use self::outbox::migrations as outbox_migrations;
 use self::services::Services;
+pub(crate) use self::tasks::migrations as task_migrations;
 use self::tasks::{TaskCommands, Tasks};
 use self::transport::{InFlight, ReceiptQueue, Receiver, Transmitter};
 use crate::command::{InboxCommand, OutboxCommand, TasksCommand};
@@ -96,13 +98,13 @@ impl Messaging {
                 pipeline.inbox.handle_command(services, request, command);
             }
             MessagingInput::Tasks(request, command) => {
-                let Pipeline { task_commands, outbox, .. } = pipeline;
-                task_commands.handle_command(services, outbox, request, command);
+                let Pipeline { task_commands, outbox, inbox, .. } = pipeline;
+                task_commands.handle_command(services, outbox, inbox, request, command);
             }
             MessagingInput::CommandCancelled(request) => {
                 pipeline.outbox.cancel_command(request);
                 pipeline.inbox.cancel_command(services, request);
-                services.tasks.cancel_command(request);
+                pipeline.task_commands.cancel_command(request);
             }
             MessagingInput::Event(event) => pipeline.handle_event(services, event),
         }
@@ -125,6 +127,7 @@ impl Messaging {
         transport::transmit_receipts(services, transmitter);
         outbox.flush(services, transmitter);
         transmitter.seal_queued(services);
+        task_commands.handle_ended_tasks(services, inbox);
         for agent in services.tasks.take_changed_agents() {
             if services.is_attached(agent) {
                 services.identity.advance_version(services.context, agent);
@@ -143,6 +146,7 @@ impl Messaging {
             outbox_bytes: outbox.usage().byte_count,
             inbox_message_count: inbox.total_usage().message_count,
             inbox_bytes: inbox.total_usage().byte_count,
+            inbox_oldest_accepted_at: inbox.find_oldest_accepted_at(),
         }
     }
 
@@ -241,6 +245,9 @@ impl Pipeline {
                 self.inbox.abandon_messages(services, agent);
             }
             Event::AgentBlocked { agent } => self.handle_blocked_agent(services, agent),
+            Event::AccessRuleChanged { agent, sender } => {
+                self.inbox.handle_access_change(agent, sender)
+            }
             Event::NoticeRenewed { agent } => self.outbox.renew_notices(services, agent),
             Event::LookupFinished { agent } => {
                 self.receiver.resume_sender(agent);

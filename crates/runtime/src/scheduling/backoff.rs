@@ -13,6 +13,10 @@ pub struct Backoff {
 }
 
 impl Backoff {
+    pub fn from_failure_count(failure_count: u32) -> Self {
+        Self { failure_count }
+    }
+
     /// Returns the start of `delays`, doubled for each recorded failure, and at most its end.
     pub fn compute_delay(self, delays: RangeInclusive<Duration>) -> Duration {
         delays.start().saturating_mul(2u32.saturating_pow(self.failure_count)).min(*delays.end())

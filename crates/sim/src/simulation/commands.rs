@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use zoweave_client::types::{
     Address, AgentInfo, AgentState, ApiError, BatchResults, IdentityInfo, NodeStatus,
-    OpenTaskRequest, Outcome, RotateAgentsRequest, RotateRequest, SendRequest, TaskInfo,
+    OpenTaskRequest, Outcome, RotateAgentsRequest, RotateRequest, SendRequest, TaskDetails,
+    TaskInfo,
 };
 use zoweave_hub::status::HubStatus;
 use zoweave_node::command::{IdentityCommand, MonitoringCommand, PinsCommand, TasksCommand};
@@ -233,6 +234,16 @@ impl Simulation {
     /// Returns the task as the agent's node sees it, once it has ended or after `wait`.
     #[track_caller]
     pub fn get_task(&mut self, agent: &Agent, task: TaskId, wait: Duration) -> Option<TaskInfo> {
+        self.get_task_details(agent, task, wait).map(|details| details.info)
+    }
+
+    #[track_caller]
+    pub fn get_task_details(
+        &mut self,
+        agent: &Agent,
+        task: TaskId,
+        wait: Duration,
+    ) -> Option<Box<TaskDetails>> {
         let command = TasksCommand::Get { agent: agent.name.clone(), task, wait };
         self.call_node::<Reply>(agent.node, command).try_into().ok()
     }

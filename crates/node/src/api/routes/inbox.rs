@@ -2,7 +2,9 @@
 
 use axum::response::{IntoResponse, Response};
 use utoipa_axum::routes;
-use zoweave_client::types::limits::{MAX_BATCH_ITEMS, MAX_LEASE_MS, MIN_LEASE_MS};
+use zoweave_client::types::limits::{
+    MAX_BATCH_ITEMS, MAX_LEASE_MS, MAX_REDELIVER_DELAY_MS, MIN_LEASE_MS,
+};
 use zoweave_client::types::*;
 
 use super::Routes;
@@ -19,6 +21,7 @@ pub(super) fn build_routes() -> Routes {
     Routes::new()
         .routes(routes!(poll_inbox))
         .routes(routes!(settle_messages))
+        .routes(routes!(list_queues))
         .routes(routes!(list_dead_letters))
         .routes(routes!(retry_dead_letters))
         .routes(routes!(delete_dead_letters))
@@ -34,6 +37,8 @@ async fn poll_inbox(
     check_wait(request.wait_ms)?;
     check_range("lease_ms", request.lease_ms, MIN_LEASE_MS, MAX_LEASE_MS)?;
     check_range("max_in_flight", request.max_in_flight as u64, 0, MAX_BATCH_ITEMS as u64)?;
+    check_range("max_attempts", request.max_attempts.into(), 1, u32::MAX.into())?;
+    check_range("redeliver_delay_ms", request.redeliver_delay_ms, 0, MAX_REDELIVER_DELAY_MS)?;
     if let Some(agents) = &request.agents {
         check_item_count("agents", agents)?;
         agents.iter().try_for_each(|agent| caller.require_agent(agent))?;
@@ -51,6 +56,7 @@ async fn poll_inbox(
 }
 
 /// Acknowledges, releases or rejects claimed messages, and waits for the hub's confirmation.
+/// With no messages, it only renews the lease.
 #[utoipa::path(post, path = "/v1/inbox/{settlement}",
     params(("settlement" = inline(Settlement), Path)), request_body = SettleRequest,
     responses((status = OK, body = Batch<SettleStatus>)))]
@@ -69,10 +75,20 @@ async fn settle_messages(
 
 /// Gives each agent's tokens their own consumer ids, so that a token cannot obtain another
 /// agent's claims, or end its poll, by naming its consumer.
-fn qualify_consumer(caller: &Caller, consumer: Name) -> Name {
+pub(super) fn qualify_consumer(caller: &Caller, consumer: Name) -> Name {
     let Some(agent) = &caller.scope else { return consumer };
     let digest = Digest::hash_bytes(format!("{agent}/{consumer}").as_bytes());
     hex::encode(&digest.0[..16]).parse().expect("32 hexadecimal digits are a valid name")
+}
+
+/// Lists the queues that have unfinished messages, with the oldest backlog first.
+#[utoipa::path(get, path = "/v1/inbox/queues", params(ListQuery),
+    responses((status = OK, body = Page<QueueInfo>)))]
+async fn list_queues(
+    caller: Caller,
+    Query(query): Query<ListQuery>,
+) -> JsonResult<Page<QueueInfo>> {
+    caller.forward_command(InboxCommand::ListQueues(caller.restrict_query(query)?)).await
 }
 
 /// Lists dead letters with their payloads.

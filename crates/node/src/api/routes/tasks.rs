@@ -6,6 +6,7 @@ use utoipa_axum::routes;
 use zoweave_client::types::*;
 
 use super::Routes;
+use super::inbox::qualify_consumer;
 use crate::api::caller::Caller;
 use crate::api::extract::{
     BatchItems, IdempotencyHeader, Path, Query, Wait, check_lifetime, check_message,
@@ -20,6 +21,7 @@ pub(super) fn build_routes() -> Routes {
         .routes(routes!(update_task))
         .routes(routes!(update_tasks))
         .routes(routes!(get_task))
+        .routes(routes!(set_task_owner))
         .routes(routes!(list_tasks))
 }
 
@@ -104,15 +106,15 @@ async fn run_update(
     caller.run_batch(items, check_item, TasksCommand::Update).await
 }
 
-/// Returns a task. With `wait_ms`, first waits until it has ended.
+/// Returns a task, and its result or open question. With `wait_ms`, first waits until it has ended.
 #[utoipa::path(get, path = "/v1/agents/{name}/tasks/{id}",
     params(("name" = Name, Path), ("id" = TaskId, Path), Wait),
-    responses((status = OK, body = TaskInfo)))]
+    responses((status = OK, body = TaskDetails)))]
 async fn get_task(
     caller: Caller,
     Path((agent, task)): Path<(Name, TaskId)>,
     Query(wait): Query<Wait>,
-) -> JsonResult<TaskInfo> {
+) -> JsonResult<Box<TaskDetails>> {
     caller.require_agent(&agent)?;
     caller
         .forward_command(TasksCommand::Get {
@@ -121,6 +123,20 @@ async fn get_task(
             wait: wait.get_duration(Duration::ZERO)?,
         })
         .await
+}
+
+/// Routes a task's unclaimed messages to a consumer, such as that of a restarted requester.
+#[utoipa::path(post, path = "/v1/agents/{name}/tasks/{id}/owner",
+    params(("name" = Name, Path), ("id" = TaskId, Path)),
+    request_body = TaskOwnerRequest, responses((status = OK, body = TaskDetails)))]
+async fn set_task_owner(
+    caller: Caller,
+    Path((agent, task)): Path<(Name, TaskId)>,
+    Json(request): Json<TaskOwnerRequest>,
+) -> JsonResult<Box<TaskDetails>> {
+    caller.require_agent(&agent)?;
+    let consumer = qualify_consumer(&caller, request.consumer);
+    caller.forward_command(TasksCommand::SetOwner { agent, task, consumer }).await
 }
 
 /// Lists one agent's tasks.

@@ -1,18 +1,24 @@
-//! Counts the node's unfinished messages by recipient and by source.
+//! Counts the node's unfinished messages, and charges the disk for all that a sender leaves behind.
 
 use std::hash::Hash;
 
 use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::{AgentId, HubId, Name};
+use zoweave_runtime::store::{self, Account, AccountKind, Store};
 
 use super::tables::{AcceptedCopy, InboxKey};
 use crate::messaging::usage::Usage;
+
+/// An agent, and one of its queues.
+pub(super) type QueueKey = (AgentId, Option<Name>);
 
 #[derive(Default)]
 pub(super) struct Accounts {
     pub total: Usage,
     pub recipients: UsageMap<AgentId>,
-    queues: UsageMap<(AgentId, Option<Name>)>,
+    pub queues: UsageMap<QueueKey>,
+    /// The claimed part of `queues`.
+    pub claims: UsageMap<QueueKey>,
     pub senders: UsageMap<AgentId>,
     /// A hub and its nodes can invent any number of senders.
     pub sender_hubs: UsageMap<HubId>,
@@ -22,11 +28,8 @@ pub(super) struct Accounts {
 pub(super) struct UsageMap<K>(HashMap<K, Usage>);
 
 impl Accounts {
-    pub fn get_queue_usage(&self, agent: AgentId, queue: &Option<Name>) -> Usage {
-        self.queues.get_usage((agent, queue.clone()))
-    }
-
-    pub fn charge_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
+    /// Counts a message for which the disk is already charged.
+    pub fn count_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
         self.total.add_message(copy.size_bytes);
         self.recipients.add_message(key.agent, copy.size_bytes);
         self.queues.add_message((key.agent, copy.queue.clone()), copy.size_bytes);
@@ -34,38 +37,71 @@ impl Accounts {
         self.sender_hubs.add_message(copy.sender_hub, copy.size_bytes);
     }
 
-    pub fn release_message(&mut self, key: InboxKey, copy: &AcceptedCopy) {
+    pub fn charge_message(&mut self, store: &mut Store, key: InboxKey, copy: &AcceptedCopy) {
+        self.count_message(key, copy);
+        let account = build_unfinished_account(copy.sender_hub, key.sender);
+        store.charge_account(&account, copy.size_bytes.into());
+    }
+
+    pub fn release_message(&mut self, store: &mut Store, key: InboxKey, copy: &AcceptedCopy) {
         self.total.remove_message(copy.size_bytes);
         self.recipients.remove_message(key.agent, copy.size_bytes);
         self.queues.remove_message((key.agent, copy.queue.clone()), copy.size_bytes);
         self.senders.remove_message(key.sender, copy.size_bytes);
         self.sender_hubs.remove_message(copy.sender_hub, copy.size_bytes);
+        let account = build_unfinished_account(copy.sender_hub, key.sender);
+        store.release_account(&account, copy.size_bytes.into());
     }
 }
 
-impl<K: Clone + Eq + Hash> UsageMap<K> {
-    pub fn get_usage(&self, key: K) -> Usage {
-        self.0.get(&key).copied().unwrap_or_default()
+pub(super) fn build_unfinished_account(hub: HubId, sender: AgentId) -> Account {
+    (Account::root().child(AccountKind("inbox"), &()))
+        .child(AccountKind("hub"), &hub)
+        .child(AccountKind("sender"), &sender)
+}
+
+pub(super) fn build_finished_root() -> Account {
+    Account::root().child(AccountKind("finished"), &())
+}
+
+/// Holds dead letters and deduplication records.
+pub(super) fn build_finished_account(hub: HubId, sender: AgentId) -> Account {
+    build_finished_root().child(AccountKind("hub"), &hub).child(AccountKind("sender"), &sender)
+}
+
+/// It has the same depth, and so the same share of the disk, as one sender.
+pub(super) fn build_results_account() -> Account {
+    let quota = store::Usage { item_count: 1 << 20, byte_count: 1 << 30 };
+    build_finished_root()
+        .child(AccountKind("tasks"), &())
+        .child(AccountKind("results"), &())
+        .with_quota(quota)
+}
+
+impl<K: Eq + Hash> UsageMap<K> {
+    pub fn get_usage(&self, key: &K) -> Usage {
+        self.0.get(key).copied().unwrap_or_default()
     }
 
-    pub fn has_messages(&self, key: K) -> bool {
-        self.0.contains_key(&key)
+    pub fn has_messages(&self, key: &K) -> bool {
+        self.0.contains_key(key)
     }
 
-    pub fn keys(&self) -> impl Iterator<Item = K> {
-        self.0.keys().cloned()
+    pub fn keys(&self) -> impl Iterator<Item = &K> {
+        self.0.keys()
     }
 
-    fn add_message(&mut self, key: K, size_bytes: u32) {
+    pub fn add_message(&mut self, key: K, size_bytes: u32) {
         self.0.entry(key).or_default().add_message(size_bytes);
     }
 
-    fn remove_message(&mut self, key: K, size_bytes: u32) {
-        if let Entry::Occupied(mut usage) = self.0.entry(key) {
-            usage.get_mut().remove_message(size_bytes);
-            if usage.get().message_count == 0 {
-                usage.swap_remove();
-            }
+    pub fn remove_message(&mut self, key: K, size_bytes: u32) {
+        let Entry::Occupied(mut usage) = self.0.entry(key) else {
+            unreachable!("a message is removed from an account that did not count it");
+        };
+        usage.get_mut().remove_message(size_bytes);
+        if usage.get().message_count == 0 {
+            usage.swap_remove();
         }
     }
 }

@@ -1,18 +1,21 @@
 //! Records an accepted copy: as a new message, as a duplicate, or as a failure.
 //!
-//! A message is new only if the inbox would remember having seen it. Pruning limits that memory by
-//! `expires_at`, and a restore limits it by the fence.
+//! A message is new only if the inbox would still have a record of it. Pruning limits the records by
+//! `expires_at`, and a restore limits them by the fence.
 
 use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{Failure, FailureReason, TaskState};
+use zoweave_protocol::{Failure, FailureReason, Timestamp};
 
+use super::backpressure::exceeds_finished_share;
+use super::pruning::delete_record;
 use super::tables::{
-    AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, State, StoredBody,
-    UNFINISHED,
+    AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, Link, State,
+    StoredBody, UNFINISHED, read_body,
 };
+use super::task_effects::apply_cancellation;
+use super::validity::is_blocked;
 use super::{Inbox, queue_outcome, queue_receipt, store_outcome};
-use crate::contacts;
 use crate::identity::Agent;
 use crate::messaging::services::Services;
 use crate::messaging::transport::AcceptedMessage;
@@ -24,27 +27,49 @@ impl Inbox {
             InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
         let disposition = if let Some(message) = self.get_unfinished(services.store(), key) {
             self.record_later_copy(services, key, message, accepted)
-        } else if let Some(mut finished) = services.store().get(&FINISHED, &key) {
-            // A restored sender gives a retried message a later expiry.
-            if header.expires_at > finished.expires_at {
-                finished.expires_at = header.expires_at;
-                services.store_mut().put(&FINISHED, &key, &finished);
-            }
-            return queue_outcome(services, key, finished);
-        } else if header.expires_at <= self.pruned_until {
-            Some(build_uncertain_disposition(FailureReason::Expired))
         } else {
-            self.record_first_copy(services, key, accepted)
+            match services.store().get(&FINISHED, &key) {
+                Some(finished) if !is_id_reused(services, &finished, header.expires_at) => {
+                    self.record_duplicate(services, key, finished, &accepted);
+                    None
+                }
+                _ if header.expires_at <= self.pruned_until => {
+                    Some(build_uncertain_disposition(FailureReason::Expired))
+                }
+                expired_record => self.record_first_copy(services, key, expired_record, accepted),
+            }
         };
+        self.link_early_successors(services, key);
         if let Some(disposition) = disposition {
             queue_receipt(services, key, header.expires_at, disposition);
         }
+    }
+
+    fn record_duplicate(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        mut finished: FinishedMessage,
+        accepted: &AcceptedMessage,
+    ) {
+        if may_have_moved(accepted, finished.link, finished.expires_at) {
+            let link = build_link(&accepted.content);
+            let predecessor = self.find_skipped_predecessor(services, key, link);
+            finished.link = Link { predecessor, ..link };
+            finished.expires_at = finished.expires_at.max(accepted.header.expires_at);
+            let deadline =
+                services.context.io.clock.compute_retention_deadline(finished.expires_at);
+            finished.retained_until = finished.retained_until.max(deadline);
+            services.store_mut().put(&FINISHED, &key, &finished);
+        }
+        queue_outcome(services, key, finished);
     }
 
     fn record_first_copy(
         &mut self,
         services: &mut Services,
         key: InboxKey,
+        expired_record: Option<FinishedMessage>,
         accepted: AcceptedMessage,
     ) -> Option<Disposition> {
         let fence = services.identity.get_agent(key.agent).map_or(0, Agent::fence);
@@ -55,28 +80,35 @@ impl Inbox {
         let reason = if is_fenced {
             Some(FailureReason::OutcomeUnknown)
         } else {
-            find_failure_reason(services, key, &accepted)
+            find_arrival_failure(services, key, &accepted)
         };
-        if reason.is_none() && self.exceeds_limit(services, &accepted) {
+        let exceeds_limit = match reason {
+            Some(_) => exceeds_finished_share(services, &accepted, 0),
+            None => self.exceeds_limit(services, &accepted),
+        };
+        if exceeds_limit {
             return Some(build_limit_rejection(&accepted));
         }
+        if let Some(finished) = expired_record {
+            delete_record(services.store_mut(), key, &finished);
+        }
 
-        let expires_at = accepted.header.expires_at;
+        let (expires_at, io) = (accepted.header.expires_at, &mut services.context.io);
+        self.expiry.insert(&mut io.store, io.clock.convert_to_run_time(expires_at), key);
         if let Some(reason) = reason {
             let result = Err(Failure { reason, may_have_been_processed: is_fenced });
-            let awaited_predecessor = accepted.content.predecessor;
             let finished = FinishedMessage {
                 result,
                 expires_at,
+                retained_until: io.clock.compute_retention_deadline(expires_at),
                 recipient_sequence_number,
-                awaited_predecessor,
+                link: build_link(&accepted.content),
+                sender_hub: accepted.sender.home,
             };
             store_outcome(services, key, accepted.content.task, finished);
         } else {
             self.insert_message(services, key, accepted);
         }
-        self.expiry.insert(services.store_mut(), expires_at, key);
-        self.link_early_successors(services, key);
         None
     }
 
@@ -86,37 +118,29 @@ impl Inbox {
         key: InboxKey,
         accepted: AcceptedMessage,
     ) {
-        // A cancellation cannot wait for its claim, since the worker may be too busy to poll.
-        let task_context = match accepted.content.task {
-            Some(TaskPart::Update { task, state: state @ Some(TaskState::Canceled) })
-                if services.tasks.is_open_as_worker((key.agent, task)) =>
-            {
-                services
-                    .tasks
-                    .accept_update(services.context, (key.agent, task), key.sender, state)
-                    .ok()
-            }
-            _ => None,
-        };
-        let MessageContent { predecessor, recipient_sequence_number, .. } = accepted.content;
+        let link = build_link(&accepted.content);
+        let recipient_sequence_number = accepted.content.recipient_sequence_number;
         let (copy, body) = split_accepted_message(services, accepted);
         let mut message = InboxMessage {
             body_number: self.next_body_number,
             copy,
             state: State::AwaitingCopy,
             position: None,
-            predecessor,
+            ordinal: None,
+            link,
+            skipped_predecessor: None,
             successors: Vec::new(),
-            task_context,
+            task_context: None,
             recipient_sequence_number,
-            is_redelivered: false,
+            failed_attempt_count: 0,
             dead_letter_reason: None,
         };
         self.next_body_number += 1;
         services.store_mut().put(&BODIES, &message.body_number, &body);
         services.context.counters.received_count += 1;
-        self.accounts.charge_message(key, &message.copy);
-        self.enqueue_message(services, key, &mut message, predecessor);
+        self.accounts.charge_message(services.store_mut(), key, &message.copy);
+        apply_cancellation(services, key, &mut message);
+        self.enqueue_message(services, key, &mut message, link.predecessor);
     }
 
     fn record_later_copy(
@@ -130,9 +154,13 @@ impl Inbox {
             return Some(build_uncertain_disposition(reason));
         }
         let has_had_effect = message.is_claimed() || message.task_context.is_some();
-        if !has_had_effect && let Some(reason) = find_failure_reason(services, key, &accepted) {
-            let failure = message.build_failure(reason);
-            self.finish_message(services, key, message, Err(failure));
+        let reason = if self.sweeps.is_abandoned(key, &message) {
+            Some(FailureReason::OutcomeUnknown)
+        } else {
+            find_arrival_failure(services, key, &accepted).filter(|_| !has_had_effect)
+        };
+        if let Some(reason) = reason {
+            self.fail_message(services, key, message, reason);
             return None;
         }
         if !message.is_claimed()
@@ -142,13 +170,19 @@ impl Inbox {
             return Some(build_limit_rejection(&accepted));
         }
 
-        let predecessor = accepted.content.predecessor;
-        message.predecessor = predecessor;
+        let link = build_link(&accepted.content);
+        let stored_link = Link { predecessor: message.skipped_predecessor, ..message.link };
+        let is_claim_moved =
+            message.is_claimed() && may_have_moved(&accepted, stored_link, message.copy.expires_at);
+        message.link = link;
+        message.skipped_predecessor =
+            is_claim_moved.then(|| self.find_skipped_predecessor(services, key, link)).flatten();
+        let delayed_until = self.delays.get_deadline(&key);
         let (mut copy, body) = split_accepted_message(services, accepted);
         copy.expires_at = copy.expires_at.max(message.copy.expires_at);
         let is_changed =
             copy != AcceptedCopy { accepted_at: copy.accepted_at, ..message.copy.clone() };
-        // The tip and the content are replaced together. Otherwise content that a thief signed
+        // The tip and the content are replaced together. Otherwise content that an attacker signed
         // with a revoked key would be shown under the owner's new key.
         let is_replaced =
             is_changed && (!has_had_effect || has_same_content(services, &message, &copy, &body));
@@ -156,19 +190,40 @@ impl Inbox {
             self.remove_from_indexes(key, &mut message);
         }
         if is_replaced {
-            self.accounts.release_message(key, &message.copy);
+            self.accounts.release_message(services.store_mut(), key, &message.copy);
             message.copy = copy;
-            self.accounts.charge_message(key, &message.copy);
+            self.accounts.charge_message(services.store_mut(), key, &message.copy);
             services.store_mut().put(&BODIES, &message.body_number, &body);
-            services.store_mut().put(&UNFINISHED, &key, &message);
         }
         if message.is_claimed() {
-            return Some(Disposition::Claimed);
+            if is_replaced || is_claim_moved {
+                services.store_mut().put(&UNFINISHED, &key, &message);
+            }
+            return None;
         }
-        self.enqueue_message(services, key, &mut message, predecessor);
-        matches!(message.state, State::Ready | State::AwaitingPredecessor(_))
-            .then_some(Disposition::Queued)
+        match delayed_until {
+            Some(deadline) => self.delay_message(services, key, &mut message, deadline),
+            None => self.enqueue_message(services, key, &mut message, link.predecessor),
+        }
+        None
     }
+}
+
+pub(super) fn build_link(content: &MessageContent) -> Link {
+    Link { predecessor: content.predecessor, sender_fence: content.sender_fence }
+}
+
+/// A record can outlast its expiry, after which its sender may use the idempotency key again.
+fn is_id_reused(services: &Services, finished: &FinishedMessage, expires_at: Timestamp) -> bool {
+    (finished.expires_at..expires_at).contains(&services.steady_time())
+}
+
+/// Returns whether a copy of a claimed or finished message may change which message its successors
+/// wait for. A restored sender appends a retried message to its stream again, with a later expiry.
+fn may_have_moved(accepted: &AcceptedMessage, stored: Link, expires_at: Timestamp) -> bool {
+    accepted.content.sender_fence > stored.sender_fence
+        || accepted.header.expires_at > expires_at
+        || stored.predecessor.is_some()
 }
 
 /// Hubs keep a clear copy ahead of all others only along one path. After a move, later copies take
@@ -180,16 +235,16 @@ fn may_follow_another_copy(services: &Services, accepted: &AcceptedMessage) -> b
 }
 
 /// Returns why the message must never be offered, if that is so.
-fn find_failure_reason(
+fn find_arrival_failure(
     services: &mut Services,
     key: InboxKey,
     accepted: &AcceptedMessage,
 ) -> Option<FailureReason> {
     let agent = services.identity.get_agent(key.agent)?;
-    if accepted.header.expires_at <= services.now().wall {
+    if accepted.header.expires_at <= services.steady_time() {
         return Some(FailureReason::Expired);
     }
-    if !contacts::is_allowed(services.context, agent.name(), key.sender) {
+    if is_blocked(services, key) {
         return Some(FailureReason::Blocked);
     }
     match accepted.content.task? {
@@ -206,8 +261,8 @@ fn find_failure_reason(
         // The task may be unknown only because its request is not yet claimed. The claim decides.
         TaskPart::Update { task, .. } | TaskPart::Failure { task, .. } => services
             .tasks
-            .has_ended(services.store(), (key.agent, task))
-            .then_some(FailureReason::TaskEnded),
+            .get_ended_task(services.store(), (key.agent, task))
+            .map(|_| FailureReason::TaskEnded),
     }
 }
 
@@ -236,17 +291,14 @@ fn has_same_content(
     body: &StoredBody,
 ) -> bool {
     (&message.copy.queue, message.copy.task) == (&copy.queue, copy.task)
-        && services
-            .store()
-            .get(&BODIES, &message.body_number)
-            .is_some_and(|stored| stored.body == body.body)
+        && read_body(services.store(), message).is_some_and(|stored| stored.body == body.body)
 }
 
 /// Whether `content` is larger than the admitted copy, or may wait for a consumer where that did not.
 fn needs_more_space(message: &InboxMessage, content: &MessageContent) -> bool {
     content.body.size_bytes() > message.copy.size_bytes
         || content.queue != message.copy.queue
-        || (content.predecessor.is_some() && message.predecessor.is_none())
+        || (content.predecessor.is_some() && message.link.predecessor.is_none())
 }
 
 fn build_limit_rejection(accepted: &AcceptedMessage) -> Disposition {

@@ -1,30 +1,37 @@
 //! Claims ready messages for a consumer, after checking their sender's key, order, expiry and task again.
 
-use zoweave_client::types::TaskRole;
-use zoweave_protocol::content::{Disposition, Rejection, TaskPart};
-use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, FailureReason, MessageId, Name, TaskState};
+use std::time::Duration;
+
+use zoweave_protocol::content::{Disposition, Rejection};
+use zoweave_protocol::{AgentId, Instant, MessageId, Name};
 use zoweave_runtime::Store;
+use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::consumers::Offer;
-use super::tables::{BODIES, InboxKey, InboxMessage, Lease, State, UNFINISHED};
+use super::tables::{InboxKey, InboxMessage, State, UNFINISHED};
+use super::validity::has_revoked_key;
 use super::{Inbox, queue_receipt};
 use crate::messaging::services::Services;
-use crate::messaging::tasks::Task;
 
-/// Keeps a step short, and lets a consumer work on one batch while the next is committed.
-const MAX_CLAIM_ATTEMPTS_PER_STEP: usize = 1024;
+const CLAIM_JOB: Job = Job("claims");
 
 impl Inbox {
-    /// Claims up to the consumer's demand. Returns whether it stopped at the limit for one step.
+    /// Claims up to the consumer's demand. Returns whether it stopped at the step's budget.
     pub(super) fn claim_messages(&mut self, services: &mut Services, name: &Name) -> bool {
-        let consumer = self.consumers.get(name).filter(|_| services.pins.is_synchronized());
-        let Some(consumer) = consumer else { return false };
-        let lease = consumer.lease;
+        if !services.pins.is_synchronized() {
+            return false;
+        }
+        self.claim_task_updates(services, name, false);
+        self.claim_ready_messages(services, name);
+        self.claim_task_updates(services, name, true);
+        services.context.io.budget.is_exhausted(CLAIM_JOB)
+    }
+
+    fn claim_ready_messages(&mut self, services: &mut Services, name: &Name) {
+        let Some(consumer) = self.consumers.get(name) else { return };
         let queue =
             consumer.subscription.as_ref().and_then(|subscription| subscription.queue.clone());
-        let mut remaining_attempts = MAX_CLAIM_ATTEMPTS_PER_STEP;
-        while remaining_attempts > 0
+        while !services.context.io.budget.is_exhausted(CLAIM_JOB)
             && let Some(consumer) = self.consumers.get_mut(name)
             && let Some((agent, share)) = consumer.pop_candidate()
         {
@@ -36,10 +43,22 @@ impl Inbox {
                 continue;
             }
             self.release_claims_of_absent_consumers(services, agent, &queue);
-            for _ in 0..share.min(remaining_attempts) {
-                let Some(key) = self.get_first_ready(agent, &queue) else { break };
-                remaining_attempts -= 1;
-                self.claim_message(services, key, name, lease);
+            for _ in 0..share {
+                let has_demand =
+                    self.consumers.get(name).is_some_and(|consumer| consumer.compute_demand() > 0);
+                let key = self.get_first_ready(agent, &queue);
+                let Some(key) = key.filter(|_| has_demand && try_charge_claim(services)) else {
+                    break;
+                };
+                let Some(mut message) = self.get_unfinished(services.store(), key) else { break };
+                if message.dead_letter_reason.is_none()
+                    && self.wait_for_released_predecessor(services, key, &mut message)
+                {
+                    continue;
+                }
+                if !self.reserve_for_owner(services, key, &mut message, name) {
+                    self.claim_message(services, key, message, name);
+                }
             }
             if self.get_first_ready(agent, &queue).is_some()
                 && let Some(consumer) = self.consumers.get_mut(name)
@@ -47,7 +66,31 @@ impl Inbox {
                 consumer.add_candidate(agent);
             }
         }
-        remaining_attempts == 0
+    }
+
+    /// Keeps a message, and with it the rest of its stream, from being claimed until `deadline`.
+    pub(super) fn delay_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+        deadline: Instant,
+    ) {
+        self.vacate_task(services, key, message);
+        message.skipped_predecessor = message.awaited_predecessor();
+        self.set_state(services.store_mut(), key, message, State::Delayed);
+        self.delays.set(key, deadline);
+    }
+
+    pub(super) fn requeue_delayed_messages(&mut self, services: &mut Services) {
+        let now = services.now().monotonic;
+        while self.delays.next().is_some_and(|deadline| deadline <= now)
+            && try_charge_claim(services)
+            && let Some(key) = self.delays.pop_due(now)
+            && let Some(mut message) = self.get_unfinished(services.store(), key)
+        {
+            self.requeue_message(services, key, &mut message);
+        }
     }
 
     /// Returns to their queues the consumer's claims that no response has held, for `agent` or for all.
@@ -64,7 +107,7 @@ impl Inbox {
             keys.filter(|key| agent.is_none_or(|agent| agent == key.agent)).collect();
         for key in keys {
             if let Some(mut message) = self.get_unfinished(services.store(), key) {
-                self.set_state(services.store_mut(), key, &mut message, State::Ready);
+                self.requeue_message(services, key, &mut message);
             }
         }
     }
@@ -82,9 +125,17 @@ impl Inbox {
         }
     }
 
-    /// Removes a ready message from its queue, and claims it if it passes the checks at the claim.
-    fn claim_message(&mut self, services: &mut Services, key: InboxKey, name: &Name, lease: Lease) {
-        let Some(mut message) = self.get_unfinished(services.store(), key) else { return };
+    /// Claims a message if it passes the checks at the claim, and otherwise fails or postpones it.
+    pub(super) fn claim_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        mut message: InboxMessage,
+        name: &Name,
+    ) {
+        if let Some(reason) = self.find_failure_reason(services, key, &message) {
+            return self.fail_message(services, key, message, reason);
+        }
         let (tip, expires_at) = (message.copy.sender_tip, message.copy.expires_at);
         if has_revoked_key(services, key, &message) {
             let (sender_sequence_number, rejection) =
@@ -97,28 +148,20 @@ impl Inbox {
             );
             return self.set_state(services.store_mut(), key, &mut message, State::AwaitingCopy);
         }
-        if message.dead_letter_reason.is_none() {
-            if self.wait_for_released_predecessor(services, key, &mut message) {
-                return;
-            }
-            let result = if expires_at <= services.now().wall {
-                Err(FailureReason::Expired)
-            } else {
-                apply_to_task(services, key, &mut message)
-            };
-            if let Err(reason) = result {
-                let failure = message.build_failure(reason);
-                return self.finish_message(services, key, message, Err(failure));
-            }
+        if message.dead_letter_reason.is_none() && expires_at <= services.now().wall {
+            // Either the wall clock is wrong, or the node was suspended. The steady time will tell.
+            let delay =
+                expires_at.duration_since(services.steady_time()).min(Duration::from_secs(1));
+            let deadline = services.now().monotonic + delay;
+            return self.delay_message(services, key, &mut message, deadline);
         }
-        let successors = std::mem::take(&mut message.successors);
-        self.set_state(
-            services.store_mut(),
-            key,
-            &mut message,
-            State::Claimed { consumer: name.clone(), lease },
-        );
-        self.unblock_successors(services, key, successors, None);
+        if let Err(reason) = self.apply_claimed_message(services, key, &mut message) {
+            return self.fail_message(services, key, message, reason);
+        }
+        let lease = self.consumers.get(name).expect("the consumer is being served").lease;
+        let state = State::Claimed { consumer: name.clone(), lease };
+        self.unlink_message(services, key, &mut message, state);
+        self.acquire_task(services, key, &message, name, lease);
         let version = services.identity.request_confirmation(services.context, key.agent);
         if let (Some(consumer), Some(position)) = (self.consumers.get_mut(name), message.position) {
             consumer.offers.insert(position, Offer { key, unseen_version: Some(version) });
@@ -133,59 +176,6 @@ pub fn read_claims(store: &Store) -> Vec<(AgentId, MessageId)> {
     claims.map(|(key, _)| (key.sender, key.id)).collect()
 }
 
-/// An operator's retry of a dead letter is exempt, since its sender will not seal it again.
-pub(super) fn has_revoked_key(
-    services: &mut Services,
-    key: InboxKey,
-    message: &InboxMessage,
-) -> bool {
-    message.dead_letter_reason.is_none()
-        && services.pins.check_tip(services.context, key.sender, message.copy.sender_tip).is_err()
-        && !mutation::is_removed(Rule::ClaimRechecksKey)
-}
-
-pub(super) fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
-    message.task_context.is_some_and(|task| {
-        services.tasks.get_failure_reason(services.store(), (key.agent, task.id)).is_some()
-    })
-}
-
-/// Task messages take effect at their first claim, so a result ends its task only after the
-/// updates before it were claimed.
-fn apply_to_task(
-    services: &mut Services,
-    key: InboxKey,
-    message: &mut InboxMessage,
-) -> Result<(), FailureReason> {
-    if has_failed_task(services, key, message) {
-        return Err(FailureReason::TaskEnded);
-    }
-    let Some(part) = message.copy.task.filter(|_| message.task_context.is_none()) else {
-        return Ok(());
-    };
-    let task_key = (key.agent, part.compute_task_id(key.sender, key.id));
-    let task_context = match part {
-        TaskPart::Update { .. } | TaskPart::Failure { .. } => {
-            services.tasks.accept_update(services.context, task_key, key.sender, part.state())?
-        }
-        TaskPart::Request { deadline, requester_sequence_number, .. } => {
-            let body = services.store().get(&BODIES, &message.body_number);
-            let task = Task {
-                agent_name: services
-                    .get_agent_name(key.agent)
-                    .ok_or(FailureReason::UnknownRecipient)?,
-                role: TaskRole::Worker,
-                peer: key.sender,
-                peer_hub: Some(message.copy.sender_hub),
-                peer_queue: body.and_then(|stored| stored.body.reply_queue),
-                peer_sequence_number: Some(requester_sequence_number),
-                state: TaskState::Submitted,
-                reason: None,
-                deadline,
-            };
-            services.tasks.accept_request(services.context, task_key, task)?
-        }
-    };
-    message.task_context = Some(task_context);
-    Ok(())
+pub(super) fn try_charge_claim(services: &mut Services) -> bool {
+    services.context.io.budget.try_charge(CLAIM_JOB, Cost::of_rows(2))
 }

@@ -3,15 +3,18 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::{AgentId, Instant, Name, StateVersion};
 use zoweave_runtime::{RequestId, Timers};
 
 use super::settle::CONFIRMATION_TIMEOUT;
-use super::tables::{InboxKey, Lease};
+use super::tables::{InboxKey, Lease, TaskStream};
 
+/// One for each agent of a very large node.
+const MAX_CONSUMER_COUNT: usize = 131_072;
 /// A consumer that has not polled for this long loses the claims that it has not seen. If it has no
-/// others, it is forgotten.
+/// others and owns no task, it is removed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The node must run this long past a lease's end, so that a call which arrived while the node was
 /// paused is read before the consumer counts as dead.
@@ -42,6 +45,12 @@ pub(super) struct Consumer {
     /// The claims that the next response will hold, by position.
     pub offers: BTreeMap<u64, Offer>,
     claim_counts: HashMap<AgentId, usize>,
+    /// The position of a claim that is a redelivered message's last attempt. The consumer gets no
+    /// further message meanwhile, so that no other message's failure can use up that attempt.
+    exclusive_claim: Option<u64>,
+    pub tasks: HashSet<TaskStream>,
+    /// The owned tasks that may have unclaimed updates.
+    pub notified_tasks: HashSet<TaskStream>,
     /// The agents that may have a message for this consumer, in the order of their turns.
     candidates: VecDeque<AgentId>,
     candidate_set: HashSet<AgentId>,
@@ -75,8 +84,17 @@ pub(super) struct Offer {
 }
 
 impl Consumers {
-    pub fn len(&self) -> usize {
-        self.consumers.len()
+    /// Creates the consumer if needed, and renews and returns its lease.
+    pub fn register_consumer(&mut self, name: &Name, now: Instant) -> Result<Lease, ApiError> {
+        if self.consumers.len() >= MAX_CONSUMER_COUNT && !self.consumers.contains_key(name) {
+            let message =
+                format!("the node has {MAX_CONSUMER_COUNT} consumers, which is the limit");
+            return Err(ApiError::new(ErrorCode::Backpressure, message));
+        }
+        self.scheduled.insert(name.clone());
+        let consumer = self.consumers.entry(name.clone()).or_default();
+        consumer.renew_lease(now);
+        Ok(consumer.lease)
     }
 
     pub fn get(&self, name: &Name) -> Option<&Consumer> {
@@ -148,10 +166,20 @@ impl Consumers {
         self.polls.get(&request).cloned()
     }
 
-    pub fn add_claim(&mut self, name: &Name, lease: Lease, key: InboxKey, position: u64) {
+    pub fn add_claim(
+        &mut self,
+        name: &Name,
+        lease: Lease,
+        key: InboxKey,
+        position: u64,
+        is_exclusive: bool,
+    ) {
         let consumer = self.consumers.entry(name.clone()).or_default();
         consumer.lease = lease;
         consumer.claims.insert(position, key);
+        if is_exclusive {
+            consumer.exclusive_claim.get_or_insert(position);
+        }
         *consumer.claim_counts.entry(key.agent).or_default() += 1;
     }
 
@@ -159,6 +187,7 @@ impl Consumers {
         let Some(consumer) = self.consumers.get_mut(name) else { return };
         let Some(key) = consumer.claims.remove(&position) else { return };
         consumer.offers.remove(&position);
+        consumer.exclusive_claim.take_if(|exclusive| *exclusive == position);
         if consumer.compute_agent_demand(key.agent) == 0 && consumer.covers(key.agent) {
             consumer.add_candidate(key.agent);
         }
@@ -169,6 +198,36 @@ impl Consumers {
             }
         }
         self.scheduled.insert(name.clone());
+    }
+
+    pub fn list_claims(&self, agent: AgentId) -> Vec<InboxKey> {
+        let consumers =
+            self.consumers.values().filter(|consumer| consumer.claim_counts.contains_key(&agent));
+        consumers
+            .flat_map(|consumer| consumer.claims.values().copied())
+            .filter(|key| key.agent == agent)
+            .collect()
+    }
+
+    /// `lease` applies to a consumer that has not called this process yet.
+    pub fn add_task(&mut self, name: &Name, lease: Lease, stream: TaskStream) {
+        let create_consumer = || Consumer { lease, ..Consumer::default() };
+        self.consumers.entry(name.clone()).or_insert_with(create_consumer).tasks.insert(stream);
+        self.notify_owner(name, stream);
+    }
+
+    pub fn remove_task(&mut self, name: &Name, stream: TaskStream) {
+        if let Some(consumer) = self.consumers.get_mut(name) {
+            consumer.tasks.swap_remove(&stream);
+            consumer.notified_tasks.swap_remove(&stream);
+        }
+    }
+
+    pub fn notify_owner(&mut self, name: &Name, stream: TaskStream) {
+        if let Some(consumer) = self.consumers.get_mut(name) {
+            consumer.notified_tasks.insert(stream);
+            self.scheduled.insert(name.clone());
+        }
     }
 
     fn iter_subscribers(&self, agent: AgentId) -> impl Iterator<Item = &(Name, Option<Name>)> {
@@ -217,7 +276,9 @@ impl Consumers {
         let subscribers =
             [Some(agent), None].into_iter().filter_map(|key| self.subscribers.get(&key));
         for (name, _) in subscribers.flatten() {
-            if self.consumers.get(name).is_some_and(|consumer| !consumer.offers.is_empty()) {
+            if self.consumers.get(name).is_some_and(|consumer| {
+                !(consumer.offers.is_empty() && consumer.notified_tasks.is_empty())
+            }) {
                 self.scheduled.insert(name.clone());
             }
         }
@@ -251,13 +312,18 @@ impl Subscription {
 }
 
 impl Consumer {
-    fn covers(&self, agent: AgentId) -> bool {
+    pub fn covers(&self, agent: AgentId) -> bool {
         self.subscription.as_ref().is_some_and(|subscription| subscription.covers(agent))
     }
 
     /// Returns how many more messages the consumer asks for now.
     pub fn compute_demand(&self) -> usize {
-        self.poll.map_or(0, |poll| poll.max_in_flight.saturating_sub(self.claims.len()))
+        let poll = self.poll.filter(|_| self.exclusive_claim.is_none());
+        poll.map_or(0, |poll| poll.max_in_flight.saturating_sub(self.claims.len()))
+    }
+
+    pub fn has_demand_for(&self, agent: AgentId) -> bool {
+        self.compute_demand().min(self.compute_agent_demand(agent)) > 0
     }
 
     fn compute_agent_demand(&self, agent: AgentId) -> usize {

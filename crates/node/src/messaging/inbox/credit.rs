@@ -10,10 +10,11 @@ use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::{
     Credit, MAX_QUEUEING_DELAY, Refusal, StreamId, TransferAnswer,
 };
-use zoweave_protocol::{AgentId, Instant, Name};
+use zoweave_protocol::{AgentId, Instant};
 use zoweave_runtime::LinkId;
 
 use super::Inbox;
+use super::accounts::{QueueKey, build_finished_root};
 use super::backpressure::scale_capacity;
 use super::tables::{FINISHED, InboxKey};
 use crate::messaging::services::Services;
@@ -28,7 +29,6 @@ const RESERVE_PERCENT: u64 = 200;
 /// No input tells the node that disk space was freed.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-type QueueKey = (AgentId, Option<Name>);
 /// Credit belongs to a link, and both ends reset it with the link.
 type LinkStream = (LinkId, StreamId);
 
@@ -81,7 +81,9 @@ impl Inbox {
             if self.has_ready_message(&queue) {
                 self.withhold_credit(queue.clone(), stream);
                 self.withheld_credit.refused.insert(stream);
-            } else if self.get_queue_usage(&queue).message_count == 0 {
+            } else if self.get_queue_usage(&queue).message_count
+                == self.accounts.claims.get_usage(&queue).message_count
+            {
                 self.await_space(services, stream);
             }
         }
@@ -150,7 +152,7 @@ impl Inbox {
         }
         let Some(next_key) = self.get_first_ready(*agent, name) else { return Credit::Available };
         let is_light_sender =
-            !has_reached(self.accounts.senders.get_usage(sender), LIGHT_SENDER_PERCENT);
+            !has_reached(self.accounts.senders.get_usage(&sender), LIGHT_SENDER_PERCENT);
         if has_reached(
             self.get_queue_usage(queue),
             if is_light_sender { RESERVE_PERCENT } else { 100 },
@@ -185,7 +187,8 @@ impl Inbox {
         SpaceCheck {
             time: services.now().monotonic,
             available_bytes: services.store().available_bytes(),
-            message_count: self.total_usage().message_count,
+            message_count: self.total_usage().message_count
+                + services.store().get_usage(&build_finished_root()).item_count,
         }
     }
 
@@ -204,7 +207,7 @@ impl Inbox {
         self.get_first_ready(*agent, name).is_some()
     }
 
-    fn get_queue_usage(&self, (agent, name): &QueueKey) -> Usage {
-        self.accounts.get_queue_usage(*agent, name)
+    fn get_queue_usage(&self, queue: &QueueKey) -> Usage {
+        self.accounts.queues.get_usage(queue)
     }
 }

@@ -12,33 +12,18 @@ use zoweave_protocol::{AgentId, Failure, FailureReason};
 use zoweave_runtime::Store;
 
 use super::Inbox;
+use super::accounts::build_finished_account;
 use super::poll::build_received_message;
 use super::tables::{
-    BODIES, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredBody, StoredDeadLetter, UNFINISHED,
+    BODIES, DEAD_LETTER_EXPIRY, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredBody,
+    StoredDeadLetter, read_body,
 };
-use crate::messaging::paged_scan::PagedScan;
 use crate::messaging::services::Services;
 
 /// Long enough for an operator's absence. It bounds the disk space of unattended dead letters.
-const RETENTION: Duration = Duration::from_hours(30 * 24);
+pub(super) const RETENTION: Duration = Duration::from_hours(30 * 24);
 
 impl Inbox {
-    /// Moves all of the agent's unfinished messages to the dead letters. Another state of the node,
-    /// which this one does not remember, may have processed them.
-    pub fn abandon_messages(&mut self, services: &mut Services, agent: AgentId) {
-        let mut scan = PagedScan::new(InboxKey::first_of(agent)..=InboxKey::last_of(agent));
-        while self.accounts.recipients.has_messages(agent)
-            && let Some(rows) = scan.read_page(services.store(), &UNFINISHED)
-        {
-            for (key, mut message) in rows {
-                // No later message waits for this one or for its predecessor.
-                self.remove_from_indexes(key, &mut message);
-                message.successors.clear();
-                self.move_to_dead_letters(services, key, message, FailureReason::OutcomeUnknown);
-            }
-        }
-    }
-
     pub(super) fn move_to_dead_letters(
         &mut self,
         services: &mut Services,
@@ -50,13 +35,20 @@ impl Inbox {
         self.record_outcome(services, key, &mut message, Err(failure));
         services.context.counters.dead_letter_count += 1;
         let failed_at = services.now().wall;
+        let retained_until = services.context.io.clock.run_time() + RETENTION;
         let store = services.store_mut();
         // A sender may use an id again after its first message has expired.
         if let Some(earlier) = store.get(&DEAD_LETTERS, &key) {
             delete_dead_letter(store, key, &earlier);
         }
-        store.put(&DEAD_LETTERS, &key, &StoredDeadLetter { reason, failed_at, message });
-        self.dead_letter_expiry.insert(store, failed_at + RETENTION, key);
+        let account = build_finished_account(message.copy.sender_hub, key.sender);
+        store.charge_account(&account, message.copy.size_bytes.into());
+        store.put(
+            &DEAD_LETTERS,
+            &key,
+            &StoredDeadLetter { reason, failed_at, retained_until, message },
+        );
+        self.dead_letter_expiry.insert(store, retained_until, key);
     }
 
     pub(super) fn retry_dead_letters(
@@ -68,13 +60,12 @@ impl Inbox {
     }
 
     pub(super) fn prune_dead_letters(&mut self, services: &mut Services) {
-        let now = services.now();
-        let store = services.store_mut();
-        for key in self.dead_letter_expiry.pop_due(store, now) {
-            if let Some(dead_letter) = store.get(&DEAD_LETTERS, &key)
-                && dead_letter.failed_at + RETENTION <= now.wall
+        let io = &mut *services.context.io;
+        for key in self.dead_letter_expiry.pop_due_by_run_time(io) {
+            if let Some(dead_letter) = io.store.get(&DEAD_LETTERS, &key)
+                && dead_letter.retained_until <= io.clock.run_time()
             {
-                delete_dead_letter(store, key, &dead_letter);
+                delete_dead_letter(&mut io.store, key, &dead_letter);
             }
         }
     }
@@ -85,22 +76,31 @@ impl Inbox {
         services: &mut Services,
         delivery_key: &DeliveryKey,
     ) -> Result<(), ApiError> {
-        let (key, StoredDeadLetter { reason, mut message, .. }) =
-            find_dead_letter(services, delivery_key)?;
+        let (key, dead_letter) = find_dead_letter(services, delivery_key)?;
+        let StoredDeadLetter { reason, mut message, .. } = dead_letter.clone();
         if let Some(part) = message.copy.task {
             let task = part.compute_task_id(key.sender, key.id);
-            let message = format!("the failure of message {} has ended its task {task}", key.id);
+            let message =
+                format!("message {} belongs to task {task}, so it cannot be retried", key.id);
             return Err(ApiError::new(ErrorCode::TaskEnded, message));
         }
         if self.get_unfinished(services.store(), key).is_some() {
             let message = format!("a later message with the id {} is still in the inbox", key.id);
             return Err(ApiError::new(ErrorCode::InvalidState, message));
         }
+        if self.sweeps.is_abandoned(key, &message) {
+            let message = format!(
+                "the recovery of agent {} is still creating dead letters",
+                delivery_key.agent
+            );
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
         message.position = None;
-        message.is_redelivered = true;
+        message.skipped_predecessor = None;
+        message.failed_attempt_count += 1;
         message.dead_letter_reason.get_or_insert(reason);
-        services.store_mut().delete(&DEAD_LETTERS, &key);
-        self.accounts.charge_message(key, &message.copy);
+        remove_dead_letter(services.store_mut(), key, &dead_letter);
+        self.accounts.charge_message(services.store_mut(), key, &message.copy);
         self.set_state(services.store_mut(), key, &mut message, State::Ready);
         Ok(())
     }
@@ -121,11 +121,11 @@ pub(super) fn list_dead_letters(
     };
     let rows = services.store().scan(&DEAD_LETTERS, (start, Bound::Included(last)), query.limit);
     let (mut items, mut byte_count) = (Vec::new(), 0);
-    for (key, StoredDeadLetter { reason, failed_at, message }) in rows {
+    for (key, StoredDeadLetter { reason, failed_at, message, .. }) in rows {
         let body = if query.omit_payloads {
             Some(StoredBody::default())
         } else {
-            services.store().get(&BODIES, &message.body_number)
+            read_body(services.store(), &message)
         };
         let message = body.and_then(|body| build_received_message(services, key, &message, body));
         let Some(message) = message else { continue };
@@ -178,6 +178,17 @@ fn find_dead_letter(
 }
 
 fn delete_dead_letter(store: &mut Store, key: InboxKey, dead_letter: &StoredDeadLetter) {
-    store.delete(&DEAD_LETTERS, &key);
+    remove_dead_letter(store, key, dead_letter);
     store.delete(&BODIES, &dead_letter.message.body_number);
+}
+
+/// Keeps the body.
+fn remove_dead_letter(store: &mut Store, key: InboxKey, dead_letter: &StoredDeadLetter) {
+    let copy = &dead_letter.message.copy;
+    store.release_account(
+        &build_finished_account(copy.sender_hub, key.sender),
+        copy.size_bytes.into(),
+    );
+    store.delete(&DEAD_LETTERS, &key);
+    store.delete(&DEAD_LETTER_EXPIRY, &(dead_letter.retained_until, key));
 }

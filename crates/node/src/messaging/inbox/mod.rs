@@ -2,7 +2,7 @@
 //!
 //! A message's row is the only durable state. The queues and claims in memory are indexes of those
 //! rows, and [`Inbox::set_state`] keeps the two equal. Only the first unclaimed message of each
-//! sender is ready, so memory does not grow with a backlog.
+//! sender is ready, so a backlog takes no memory, except for an index entry per task update.
 
 mod accounts;
 mod arrival;
@@ -11,31 +11,38 @@ mod claims;
 mod consumers;
 mod credit;
 mod dead_letters;
+pub mod migrations;
 mod order;
 mod poll;
 mod probes;
+mod pruning;
+mod queues;
 mod settle;
 mod tables;
+mod task_effects;
+mod task_results;
+mod task_routes;
+mod validity;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, TaskPart};
-use zoweave_protocol::{
-    AgentId, Failure, FailureReason, Instant, MessageId, Name, StateVersion, Timestamp,
-};
-use zoweave_runtime::{RequestId, Store};
+use zoweave_protocol::{AgentId, Failure, Instant, MessageId, Name, StateVersion, Timestamp};
+use zoweave_runtime::{RequestId, Store, Timers};
 
-use self::accounts::Accounts;
+use self::accounts::{Accounts, build_finished_account};
 pub use self::claims::read_claims;
 use self::consumers::Consumers;
 use self::credit::WithheldCredit;
 use self::settle::Settlements;
+pub(super) use self::tables::TaskStream;
 use self::tables::{
-    BODIES, DEAD_LETTER_EXPIRY, EXPIRY, FINISHED, FinishedMessage, InboxKey, InboxMessage,
-    PRUNED_UNTIL, State, UNFINISHED,
+    BODIES, DEAD_LETTER_EXPIRY, EXPIRY, FINISHED, FinishedMessage, InboxKey, InboxMessage, Link,
+    PRUNED_UNTIL, State, TASK_RESULT_EXPIRY, UNFINISHED,
 };
+use self::task_routes::TaskRoutes;
+use self::validity::Sweeps;
 use super::expiry::ExpiryIndex;
 use super::paged_scan::PagedScan;
 use super::services::Services;
@@ -43,13 +50,16 @@ use super::transport::Receipt;
 use super::usage::Usage;
 use crate::command::InboxCommand;
 
-/// A claim outlives its message's expiry. Its row is checked again at this interval.
-const EXPIRED_CLAIM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
-
 pub(super) struct Inbox {
     accounts: Accounts,
-    /// The sender and id of each ready message, by agent, queue and position.
-    ready: BTreeMap<(AgentId, Option<Name>, u64), (AgentId, MessageId)>,
+    /// By agent, queue and position.
+    ready: BTreeMap<(AgentId, Option<Name>, u64), ReadyMessage>,
+    /// When each message in [`State::Delayed`] returns to its queue.
+    delays: Timers<InboxKey>,
+    /// The messages whose predecessor may have got its ordinal, by agent.
+    ordinal_candidates: HashMap<AgentId, Vec<InboxKey>>,
+    task_routes: TaskRoutes,
+    sweeps: Sweeps,
     /// Each unknown predecessor's key, with a message that waits for it.
     unknown_predecessors: BTreeSet<(InboxKey, MessageId)>,
     withheld_credit: WithheldCredit,
@@ -64,31 +74,51 @@ pub(super) struct Inbox {
     pruned_until: Timestamp,
     expiry: ExpiryIndex<InboxKey>,
     dead_letter_expiry: ExpiryIndex<InboxKey>,
+    result_expiry: ExpiryIndex<InboxKey>,
+}
+
+struct ReadyMessage {
+    sender: AgentId,
+    id: MessageId,
+    accepted_at: Timestamp,
 }
 
 impl Inbox {
     pub fn load(store: &Store, now: Instant) -> Self {
         let min_key = InboxKey::first_of(AgentId::MIN);
-        let last_body = store.scan_reverse(&BODIES, .., 1).pop();
+        let last_body = store.find_last_key(&BODIES);
+        let sweeps = Sweeps::load(store);
+        let next_body_number =
+            last_body.map_or(0, |number| number + 1).max(sweeps.min_new_body_number());
         let mut inbox = Self {
             accounts: Accounts::default(),
             ready: BTreeMap::new(),
+            delays: Timers::new(),
+            ordinal_candidates: HashMap::default(),
+            task_routes: TaskRoutes::default(),
+            sweeps,
             unknown_predecessors: BTreeSet::new(),
             withheld_credit: WithheldCredit::default(),
             loaded_claim_versions: HashMap::default(),
             consumers: Consumers::default(),
             settlements: Settlements::default(),
-            next_body_number: last_body.map_or(0, |(number, _)| number + 1),
+            next_body_number,
             next_position: 0,
             pruned_until: store.get(&PRUNED_UNTIL, &()).unwrap_or_default(),
             expiry: ExpiryIndex::load(store, &EXPIRY, min_key),
             dead_letter_expiry: ExpiryIndex::load(store, &DEAD_LETTER_EXPIRY, min_key),
+            result_expiry: ExpiryIndex::load(store, &TASK_RESULT_EXPIRY, min_key),
         };
+        inbox.load_task_owners(store);
         let mut scan = PagedScan::new(..);
         while let Some(rows) = scan.read_page(store, &UNFINISHED) {
             for (key, message) in rows {
-                inbox.next_position = inbox.next_position.max(message.position.unwrap_or(0) + 1);
-                inbox.accounts.charge_message(key, &message.copy);
+                let last_position = message.position.max(message.ordinal).unwrap_or(0);
+                inbox.next_position = inbox.next_position.max(last_position + 1);
+                inbox.accounts.count_message(key, &message.copy);
+                if message.may_get_ordinal() {
+                    inbox.add_ordinal_candidate(key);
+                }
                 inbox.add_to_indexes(key, &message);
                 if message.is_claimed() {
                     inbox.loaded_claim_versions.insert(key.agent, None);
@@ -113,6 +143,7 @@ impl Inbox {
             InboxCommand::Settle { settlement, request: keys } => {
                 return self.start_settlement(services, request, settlement, keys);
             }
+            InboxCommand::ListQueues(query) => self.list_queues(services, &query).into(),
             InboxCommand::ListDeadLetters(query) => {
                 dead_letters::list_dead_letters(services, &query).into()
             }
@@ -128,7 +159,7 @@ impl Inbox {
         if let Some(version @ None) = self.loaded_claim_versions.get_mut(&agent) {
             *version = Some(services.identity.request_confirmation(services.context, agent));
         }
-        if self.accounts.recipients.has_messages(agent) {
+        if self.accounts.recipients.has_messages(&agent) {
             self.consumers.notify_subscribers(agent, |_| true);
         }
         self.handle_confirmation(services, agent);
@@ -157,6 +188,10 @@ impl Inbox {
     pub fn flush(&mut self, services: &mut Services) {
         self.prune_expired(services);
         self.prune_dead_letters(services);
+        self.prune_task_results(services);
+        self.continue_sweeps(services);
+        self.requeue_delayed_messages(services);
+        self.propagate_ordinals(services);
         self.settlements.answer_timed_out(services.context);
         self.serve_consumers(services);
         self.grant_credit(services);
@@ -169,13 +204,29 @@ impl Inbox {
             self.next_space_check(),
             self.expiry.next_timeout(),
             self.dead_letter_expiry.next_timeout(),
+            self.result_expiry.next_timeout(),
+            self.delays.next(),
         ];
         timeouts.into_iter().flatten().min()
     }
 
     fn get_first_ready(&self, agent: AgentId, queue: &Option<Name>) -> Option<InboxKey> {
+        let &ReadyMessage { sender, id, .. } = self.iter_ready(agent, queue).next()?;
+        Some(InboxKey { agent, sender, id })
+    }
+
+    fn iter_ready(
+        &self,
+        agent: AgentId,
+        queue: &Option<Name>,
+    ) -> impl Iterator<Item = &ReadyMessage> {
         let range = (agent, queue.clone(), 0)..=(agent, queue.clone(), u64::MAX);
-        self.ready.range(range).next().map(|(_, &(sender, id))| InboxKey { agent, sender, id })
+        self.ready.range(range).map(|(_, message)| message)
+    }
+
+    fn allocate_position(&mut self) -> u64 {
+        self.next_position += 1;
+        self.next_position - 1
     }
 
     /// Changes the state of an unfinished message, and stores it.
@@ -187,9 +238,8 @@ impl Inbox {
         state: State,
     ) {
         self.remove_from_indexes(key, message);
-        if state == State::Ready && message.position.is_none() {
-            message.position = Some(self.next_position);
-            self.next_position += 1;
+        if matches!(state, State::Ready | State::Claimed { .. }) && message.position.is_none() {
+            message.position = Some(self.allocate_position());
         }
         message.state = state;
         self.add_to_indexes(key, message);
@@ -199,17 +249,28 @@ impl Inbox {
     fn add_to_indexes(&mut self, key: InboxKey, message: &InboxMessage) {
         let queue = &message.copy.queue;
         let position = message.position.unwrap_or_default();
+        self.index_task_update(key, message);
         match &message.state {
-            State::AwaitingPredecessor(_) | State::AwaitingCopy => {}
+            State::AwaitingPredecessor(_) | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
+            State::Delayed => self.delays.set(key, Instant::default()),
             State::AwaitingUnknownPredecessor(predecessor) => {
                 self.unknown_predecessors.insert((key.with_id(*predecessor), key.id));
             }
             State::Ready => {
-                self.ready.insert((key.agent, queue.clone(), position), (key.sender, key.id));
+                let ready = ReadyMessage {
+                    sender: key.sender,
+                    id: key.id,
+                    accepted_at: message.copy.accepted_at,
+                };
+                self.ready.insert((key.agent, queue.clone(), position), ready);
                 self.consumers.notify_subscribers(key.agent, |subscribed| subscribed == queue);
             }
             State::Claimed { consumer, lease } => {
-                self.consumers.add_claim(consumer, *lease, key, position)
+                self.accounts.claims.add_message((key.agent, queue.clone()), 0);
+                let is_exclusive = lease.redeliver
+                    && message.failed_attempt_count > 0
+                    && message.is_last_attempt(*lease);
+                self.consumers.add_claim(consumer, *lease, key, position, is_exclusive);
             }
         }
     }
@@ -217,19 +278,24 @@ impl Inbox {
     /// Leaves the message in the state [`State::AwaitingCopy`], which has no index.
     fn remove_from_indexes(&mut self, key: InboxKey, message: &mut InboxMessage) {
         let position = message.position.unwrap_or_default();
+        self.task_routes.remove_update(key, message);
         match std::mem::replace(&mut message.state, State::AwaitingCopy) {
-            State::AwaitingPredecessor(_) | State::AwaitingCopy => {}
+            State::AwaitingPredecessor(_) | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
+            State::Delayed => self.delays.cancel(&key),
             State::AwaitingUnknownPredecessor(predecessor) => {
                 self.unknown_predecessors.remove(&(key.with_id(predecessor), key.id));
             }
             State::Ready => {
                 self.ready.remove(&(key.agent, message.copy.queue.clone(), position));
             }
-            State::Claimed { consumer, .. } => self.consumers.remove_claim(&consumer, position),
+            State::Claimed { consumer, .. } => {
+                self.accounts.claims.remove_message((key.agent, message.copy.queue.clone()), 0);
+                self.consumers.remove_claim(&consumer, position);
+            }
         }
     }
 
-    /// Finishes a message and deletes its body.
+    /// Finishes a message that does not become a dead letter.
     fn finish_message(
         &mut self,
         services: &mut Services,
@@ -238,10 +304,10 @@ impl Inbox {
         result: Result<(), Failure>,
     ) {
         self.record_outcome(services, key, &mut message, result);
-        services.store_mut().delete(&BODIES, &message.body_number);
+        self.release_body(services, key, message);
     }
 
-    /// Replaces an unfinished message's row with its deduplication record, and tells its sender.
+    /// Replaces an unfinished message's row with its deduplication record, and queues its receipt.
     fn record_outcome(
         &mut self,
         services: &mut Services,
@@ -249,75 +315,50 @@ impl Inbox {
         message: &mut InboxMessage,
         result: Result<(), Failure>,
     ) {
-        let awaited_predecessor = message.state.awaited_predecessor();
+        let awaited_predecessor = message.awaited_predecessor();
         self.remove_from_indexes(key, message);
-        self.accounts.release_message(key, &message.copy);
+        self.accounts.release_message(services.store_mut(), key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
         if message.dead_letter_reason.is_none() {
             let finished = FinishedMessage {
                 result,
                 expires_at: message.copy.expires_at,
+                retained_until: services
+                    .context
+                    .io
+                    .clock
+                    .compute_retention_deadline(message.copy.expires_at),
                 recipient_sequence_number: message.recipient_sequence_number,
-                awaited_predecessor,
+                link: Link { predecessor: awaited_predecessor, ..message.link },
+                sender_hub: message.copy.sender_hub,
             };
             store_outcome(services, key, message.copy.task, finished);
         }
         let successors = std::mem::take(&mut message.successors);
         self.unblock_successors(services, key, successors, awaited_predecessor);
-    }
-
-    fn prune_expired(&mut self, services: &mut Services) {
-        let (now, previous) = (services.now(), self.pruned_until);
-        for key in self.expiry.pop_due(services.store_mut(), now) {
-            if let Some(next_check_at) = self.prune_message(services, key) {
-                self.expiry.insert(services.store_mut(), next_check_at, key);
-            }
-        }
-        if self.pruned_until > previous {
-            services.store_mut().put(&PRUNED_UNTIL, &(), &self.pruned_until);
-        }
-    }
-
-    /// Deletes the rows of an expired message, or returns when to try again.
-    fn prune_message(&mut self, services: &mut Services, key: InboxKey) -> Option<Timestamp> {
-        let now = services.now().wall;
-        let message = self.get_unfinished(services.store(), key);
-        if let Some(message) = message.filter(|message| message.dead_letter_reason.is_none()) {
-            if message.copy.expires_at > now {
-                return Some(message.copy.expires_at);
-            }
-            if message.is_claimed() {
-                return Some(now + EXPIRED_CLAIM_CHECK_INTERVAL);
-            }
-            let failure = message.build_failure(FailureReason::Expired);
-            self.finish_message(services, key, message, Err(failure));
-        }
-        let FinishedMessage { expires_at, .. } = services.store().get(&FINISHED, &key)?;
-        if expires_at > now {
-            return Some(expires_at);
-        }
-        services.store_mut().delete(&FINISHED, &key);
-        self.pruned_until = self.pruned_until.max(expires_at);
-        None
+        self.handle_finished_task_message(services, key, message);
     }
 
     fn get_unfinished(&self, store: &Store, key: InboxKey) -> Option<InboxMessage> {
-        self.accounts.recipients.has_messages(key.agent).then(|| store.get(&UNFINISHED, &key))?
+        self.accounts.recipients.has_messages(&key.agent).then(|| store.get(&UNFINISHED, &key))?
     }
 }
 
-/// Writes the deduplication record and tells the sender. A failure also ends the message's task.
+/// Writes the deduplication record and queues the receipt. A failure can end the message's task.
 fn store_outcome(
     services: &mut Services,
     key: InboxKey,
     task: Option<TaskPart>,
     finished: FinishedMessage,
 ) {
+    services
+        .store_mut()
+        .charge_account(&build_finished_account(finished.sender_hub, key.sender), 0);
     services.store_mut().put(&FINISHED, &key, &finished);
     queue_outcome(services, key, finished);
     if let (Some(part), Err(failure)) = (task, finished.result) {
-        let task_key = (key.agent, part.compute_task_id(key.sender, key.id));
-        services.tasks.handle_failed_message(
+        let task_key = key.to_task_stream(part).key();
+        services.tasks.handle_receive_failure(
             services.context,
             task_key,
             key.sender,

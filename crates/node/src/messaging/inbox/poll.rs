@@ -7,22 +7,18 @@
 use std::time::Duration;
 
 use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
-use zoweave_client::types::{
-    ApiError, ErrorCode, NoticeInfo, PollRequest, PollResponse, ReceivedMessage,
-};
+use zoweave_client::types::{ApiError, NoticeInfo, PollRequest, PollResponse, ReceivedMessage};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion};
 use zoweave_runtime::RequestId;
 
 use super::Inbox;
-use super::claims::{has_failed_task, has_revoked_key};
 use super::consumers::{OpenPoll, Subscription};
-use super::tables::{BODIES, InboxKey, InboxMessage, Lease, StoredBody};
+use super::tables::{InboxKey, InboxMessage, Lease, StoredBody, read_body};
+use super::task_effects::is_obsolete;
+use super::validity::has_revoked_key;
 use crate::messaging::services::Services;
-
-/// One for each agent of a very large node.
-const MAX_CONSUMER_COUNT: usize = 131_072;
 
 impl Inbox {
     pub(super) fn start_poll(
@@ -32,12 +28,8 @@ impl Inbox {
         poll: PollRequest,
     ) -> Result<(), ApiError> {
         let name = &poll.consumer;
+        self.consumers.register_consumer(name, services.now().monotonic)?;
         let consumer = self.consumers.get(name);
-        if consumer.is_none() && self.consumers.len() >= MAX_CONSUMER_COUNT {
-            let message =
-                format!("the node has {MAX_CONSUMER_COUNT} consumers, which is the limit");
-            return Err(ApiError::new(ErrorCode::Backpressure, message));
-        }
         let has_latest_cursor = poll.cursor.is_some()
             && consumer.is_some_and(|consumer| consumer.cursor == poll.cursor);
         self.update_subscription(services, &poll)?;
@@ -46,7 +38,13 @@ impl Inbox {
         let deadline = services.now().monotonic + Duration::from_millis(poll.wait_ms);
         let open_poll = OpenPoll { request, max_in_flight: poll.max_in_flight, deadline };
         let consumer = self.consumers.open_poll(name, open_poll);
-        consumer.lease = Lease { duration_ms: poll.lease_ms, redeliver: poll.redeliver };
+        consumer.lease = Lease {
+            duration_ms: poll.lease_ms,
+            redeliver: poll.redeliver,
+            max_attempts: poll.max_attempts,
+            redeliver_delay_ms: poll.redeliver_delay_ms,
+            owns_tasks: poll.own_tasks,
+        };
         if !has_latest_cursor {
             consumer.repeat_offers();
         }
@@ -81,14 +79,16 @@ impl Inbox {
             return Ok(());
         }
         let (agents, candidates) = match agent_names {
-            None => (HashSet::from_iter([None]), self.accounts.recipients.keys().collect()),
+            None => {
+                (HashSet::from_iter([None]), self.accounts.recipients.keys().copied().collect())
+            }
             Some(names) => {
                 let agents = names.iter().map(|name| services.find_agent(name));
                 let agents: HashSet<_> = agents.collect::<Result<_, _>>()?;
                 let candidates = agents
                     .iter()
                     .copied()
-                    .filter(|agent| self.accounts.recipients.has_messages(*agent));
+                    .filter(|agent| self.accounts.recipients.has_messages(agent));
                 (agents.iter().copied().map(Some).collect(), candidates.collect())
             }
         };
@@ -171,13 +171,20 @@ impl Inbox {
                 agents_with_revoked_claims.push(key.agent);
                 return true;
             }
-            if has_failed_task(services, key, &message) {
-                rejected.push((*offer, message));
-            } else if let Some(body) = services.store().get(&BODIES, &message.body_number)
+            // A consumer that may have seen the message must still be able to acknowledge it.
+            let has_task_ended = match offer.unseen_version {
+                Some(_) => is_obsolete(services, key, &message),
+                None => has_failed_task(services, key, &message),
+            };
+            if has_task_ended {
+                rejected.push((*offer, FailureReason::TaskEnded));
+            } else if let Some(body) = read_body(services.store(), &message)
                 && let Some(message) = build_received_message(services, key, &message, body)
             {
-                byte_count += message.payload.bytes.len();
+                byte_count += message.payload.bytes.len() + message.headers.size_bytes();
                 messages.push(message);
+            } else {
+                rejected.push((*offer, FailureReason::Rejected));
             }
             false
         });
@@ -185,13 +192,20 @@ impl Inbox {
         for agent in agents_with_revoked_claims {
             self.release_unseen_claims(services, name, Some(agent));
         }
-        for (offer, mut message) in rejected {
-            message.is_redelivered |= offer.unseen_version.is_none();
-            let failure = message.build_failure(FailureReason::TaskEnded);
-            self.finish_message(services, offer.key, message, Err(failure));
+        for (offer, reason) in rejected {
+            if let Some(mut message) = self.get_unfinished(services.store(), offer.key) {
+                message.failed_attempt_count += u32::from(offer.unseen_version.is_none());
+                self.fail_message(services, offer.key, message, reason);
+            }
         }
         (messages, has_rejections)
     }
+}
+
+fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
+    message.task_context.is_some_and(|task| {
+        services.tasks.get_failure_reason(services.store(), (key.agent, task.id)).is_some()
+    })
 }
 
 fn is_confirmed(services: &Services, agent: AgentId, version: Option<StateVersion>) -> bool {
@@ -228,6 +242,7 @@ pub(super) fn build_received_message(
         reply_queue: body.reply_queue,
         reply_to: body.reply_to,
         task: message.task_context,
-        redelivered: message.is_redelivered,
+        redelivered: message.failed_attempt_count > 0,
+        attempt: message.failed_attempt_count.saturating_add(1),
     })
 }

@@ -6,10 +6,12 @@
 
 use std::time::Duration;
 
+use zoweave_client::types::limits::MAX_REDELIVER_DELAY_MS;
 use zoweave_client::types::{SettleRequest, SettleStatus, Settlement};
 use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason, Instant, Name, StateVersion};
+use zoweave_runtime::scheduling::Backoff;
 use zoweave_runtime::{RequestId, Timers};
 
 use super::tables::{FINISHED, InboxKey, State};
@@ -151,22 +153,51 @@ impl Inbox {
         }
     }
 
-    /// Forgets an idle consumer that has no claims or whose lease has expired.
+    /// Removes an idle consumer that has neither claims nor tasks, or whose lease has expired.
     pub(super) fn remove_if_dead(&mut self, services: &mut Services, name: &Name) {
         let Some(consumer) = self.consumers.get_mut(name) else { return };
-        if !consumer.claims.is_empty() && !consumer.check_lease_expired(services.now().monotonic) {
+        let needs_lease = !(consumer.claims.is_empty() && consumer.tasks.is_empty());
+        if needs_lease && !consumer.check_lease_expired(services.now().monotonic) {
             return;
         }
         for key in consumer.claims.values().copied().collect::<Vec<_>>() {
-            let Some(mut message) = self.get_unfinished(services.store(), key) else { continue };
-            if matches!(message.state, State::Claimed { lease, .. } if lease.redeliver) {
-                message.is_redelivered = true;
-                self.set_state(services.store_mut(), key, &mut message, State::Ready);
-            } else {
-                self.move_to_dead_letters(services, key, message, FailureReason::OutcomeUnknown);
-            }
+            self.end_expired_claim(services, key);
+        }
+        for stream in
+            self.consumers.get(name).map(|consumer| consumer.tasks.clone()).unwrap_or_default()
+        {
+            self.release_task(services, stream);
         }
         self.consumers.remove(name);
+    }
+
+    fn end_expired_claim(&mut self, services: &mut Services, key: InboxKey) {
+        let Some(mut message) = self.get_unfinished(services.store(), key) else { return };
+        let State::Claimed { lease, .. } = message.state else { return };
+        if !lease.redeliver {
+            return self.move_to_dead_letters(
+                services,
+                key,
+                message,
+                FailureReason::OutcomeUnknown,
+            );
+        }
+        if message.is_last_attempt(lease) {
+            return self.move_to_dead_letters(
+                services,
+                key,
+                message,
+                FailureReason::TooManyAttempts,
+            );
+        }
+        // Most consumers die for other reasons than the message, so the first redelivery is immediate.
+        let [min_delay, max_delay] =
+            [lease.redeliver_delay_ms, MAX_REDELIVER_DELAY_MS].map(Duration::from_millis);
+        let backoff = message.failed_attempt_count.checked_sub(1).map(Backoff::from_failure_count);
+        let delay = backoff.map(|backoff| backoff.compute_delay(min_delay..=max_delay));
+        message.failed_attempt_count += 1;
+        let deadline = services.now().monotonic + delay.unwrap_or_default();
+        self.delay_message(services, key, &mut message, deadline);
     }
 
     fn settle_message(
@@ -187,7 +218,7 @@ impl Inbox {
             Settlement::Release => {
                 // Later claims that the consumer has not seen must not overtake the message.
                 self.release_unseen_claims(services, name, Some(key.agent));
-                self.set_state(services.store_mut(), key, &mut message, State::Ready)
+                self.requeue_message(services, key, &mut message)
             }
             Settlement::Reject => {
                 self.move_to_dead_letters(services, key, message, FailureReason::Rejected)

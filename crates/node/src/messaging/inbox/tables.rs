@@ -2,20 +2,26 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zoweave_client::types::TaskContext;
+use zoweave_client::types::{
+    DEFAULT_LEASE_MS, DEFAULT_MAX_ATTEMPTS, DEFAULT_REDELIVER_DELAY_MS, TaskContext,
+};
 use zoweave_protocol::content::{MessageBody, TaskPart};
-use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, MessageId, Name, Timestamp, Tip};
-use zoweave_runtime::Table;
+use zoweave_protocol::{
+    AgentId, Failure, FailureReason, HubId, MessageId, Name, TaskId, TaskState, Timestamp, Tip,
+};
 use zoweave_runtime::store::Key;
+use zoweave_runtime::{Store, Table};
 
+use crate::messaging::tasks::TaskKey;
 use crate::table_ids;
 
 pub(super) const UNFINISHED: Table<InboxKey, InboxMessage> =
     Table::new(table_ids::INBOX_UNFINISHED);
-/// The bodies of unfinished messages and dead letters, by [`InboxMessage::body_number`].
+/// The bodies of unfinished messages, dead letters and task results, by [`InboxMessage::body_number`].
 pub(super) const BODIES: Table<u64, StoredBody> = Table::new(table_ids::INBOX_BODIES);
 /// The deduplication records.
 pub(super) const FINISHED: Table<InboxKey, FinishedMessage> = Table::new(table_ids::INBOX_FINISHED);
+/// Like all expiry indexes of the inbox, it is in run time.
 pub(super) const EXPIRY: Table<(Timestamp, InboxKey), ()> = Table::new(table_ids::INBOX_EXPIRY);
 /// The latest `expires_at` of any pruned deduplication record.
 pub(super) const PRUNED_UNTIL: Table<(), Timestamp> = Table::new(table_ids::INBOX_PRUNED_UNTIL);
@@ -23,6 +29,16 @@ pub(super) const DEAD_LETTERS: Table<InboxKey, StoredDeadLetter> =
     Table::new(table_ids::DEAD_LETTERS);
 pub(super) const DEAD_LETTER_EXPIRY: Table<(Timestamp, InboxKey), ()> =
     Table::new(table_ids::DEAD_LETTER_EXPIRY);
+/// An agent's messages below this body number are dead letters, which a sweep has yet to move.
+pub(super) const ABANDONED_BELOW: Table<AgentId, u64> =
+    Table::new(table_ids::INBOX_ABANDONED_BELOW);
+/// `None` reserves a task's updates for the next consumer that claims its request.
+pub(super) const TASK_OWNERS: Table<TaskStream, Option<TaskOwner>> =
+    Table::new(table_ids::TASK_OWNERS);
+/// The finished messages that were a task's result or question.
+pub(super) const TASK_RESULTS: Table<InboxKey, InboxMessage> = Table::new(table_ids::TASK_RESULTS);
+pub(super) const TASK_RESULT_EXPIRY: Table<(Timestamp, InboxKey), ()> =
+    Table::new(table_ids::TASK_RESULT_EXPIRY);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct InboxKey {
@@ -30,6 +46,31 @@ pub(super) struct InboxKey {
     pub agent: AgentId,
     pub sender: AgentId,
     pub id: MessageId,
+}
+
+/// The messages that one sender addresses to one task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TaskStream {
+    pub(super) agent: AgentId,
+    sender: AgentId,
+    task: TaskId,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct TaskOwner {
+    pub consumer: Name,
+    pub lease: Lease,
+    /// The consumer holds the request's claim, or has asked for the task. Either way, it might never
+    /// claim the messages that precede an update.
+    pub may_overtake: bool,
+}
+
+/// A message's reference to the one before it in its stream.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Link {
+    pub predecessor: Option<MessageId>,
+    /// Of the copy that named the predecessor.
+    pub sender_fence: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -40,15 +81,19 @@ pub(super) struct InboxMessage {
     /// The position in its queue. It is assigned when the message first becomes ready, so it is
     /// above that of the predecessor, and senders take turns.
     pub position: Option<u64>,
-    /// As the latest copy names it.
-    pub predecessor: Option<MessageId>,
+    /// Increases along the stream. Absent until all earlier messages have arrived.
+    pub ordinal: Option<u64>,
+    /// As in the latest copy.
+    pub link: Link,
+    /// The message left its stream while this one preceded it, so its successors wait for that.
+    pub skipped_predecessor: Option<MessageId>,
     /// The messages that are blocked on this one.
     pub successors: Vec<MessageId>,
     /// Present once the message has had its effect on its task.
     pub task_context: Option<TaskContext>,
     pub recipient_sequence_number: u32,
-    /// A consumer may have acted on the message without acknowledging it.
-    pub is_redelivered: bool,
+    /// How many consumers may have acted on the message without acknowledging it.
+    pub failed_attempt_count: u32,
     /// Present for a retried dead letter. Its sender was already told this reason.
     pub dead_letter_reason: Option<FailureReason>,
 }
@@ -79,13 +124,22 @@ pub(super) enum State {
         consumer: Name,
         lease: Lease,
     },
+    /// An update that waits for the consumer that owns its task.
+    AwaitingOwner {
+        has_left_stream: bool,
+    },
+    /// Waits for a timer, or for the next start.
+    Delayed,
 }
 
 /// What happens to a consumer's claims when it stops calling.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Lease {
     pub duration_ms: u64,
     pub redeliver: bool,
+    pub max_attempts: u32,
+    pub redeliver_delay_ms: u64,
+    pub owns_tasks: bool,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -98,15 +152,21 @@ pub(super) struct StoredBody {
 pub(super) struct FinishedMessage {
     pub result: Result<(), Failure>,
     pub expires_at: Timestamp,
+    /// In run time.
+    pub retained_until: Timestamp,
     pub recipient_sequence_number: u32,
-    /// The message failed while it waited for this one, so its successors must wait for it too.
-    pub awaited_predecessor: Option<MessageId>,
+    /// Names the message for which its successors must wait.
+    pub link: Link,
+    /// The hub whose account is charged.
+    pub sender_hub: HubId,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct StoredDeadLetter {
     pub reason: FailureReason,
     pub failed_at: Timestamp,
+    /// In run time.
+    pub retained_until: Timestamp,
     pub message: InboxMessage,
 }
 
@@ -123,6 +183,46 @@ impl InboxKey {
     pub fn with_id(self, id: MessageId) -> Self {
         Self { id, ..self }
     }
+
+    pub fn to_task_stream(self, part: TaskPart) -> TaskStream {
+        TaskStream::new((self.agent, part.compute_task_id(self.sender, self.id)), self.sender)
+    }
+}
+
+impl TaskStream {
+    pub fn new((agent, task): TaskKey, sender: AgentId) -> Self {
+        Self { agent, sender, task }
+    }
+
+    pub(super) fn key(self) -> TaskKey {
+        (self.agent, self.task)
+    }
+
+    pub(super) fn to_message_key(self, id: MessageId) -> InboxKey {
+        InboxKey { agent: self.agent, sender: self.sender, id }
+    }
+}
+
+impl Key for TaskStream {
+    fn encode_key(&self, buffer: &mut Vec<u8>) {
+        (self.agent, self.sender, self.task).encode_key(buffer);
+    }
+
+    fn decode_key(bytes: &mut &[u8]) -> Option<Self> {
+        Key::decode_key(bytes).map(|(agent, sender, task)| Self { agent, sender, task })
+    }
+}
+
+impl Default for Lease {
+    fn default() -> Self {
+        Self {
+            duration_ms: DEFAULT_LEASE_MS,
+            redeliver: false,
+            max_attempts: DEFAULT_MAX_ATTEMPTS,
+            redeliver_delay_ms: DEFAULT_REDELIVER_DELAY_MS,
+            owns_tasks: true,
+        }
+    }
 }
 
 impl Key for InboxKey {
@@ -137,7 +237,27 @@ impl Key for InboxKey {
 
 impl InboxMessage {
     pub fn blocks_successors(&self) -> bool {
-        !self.is_claimed() && self.dead_letter_reason.is_none()
+        !self.is_claimed()
+            && self.state != (State::AwaitingOwner { has_left_stream: true })
+            && self.dead_letter_reason.is_none()
+    }
+
+    /// Returns the message for which the successors wait once this one no longer blocks them.
+    pub fn awaited_predecessor(&self) -> Option<MessageId> {
+        self.state.awaited_predecessor().or(self.skipped_predecessor)
+    }
+
+    pub fn may_get_ordinal(&self) -> bool {
+        self.ordinal.is_none() && matches!(self.state, State::Ready | State::AwaitingPredecessor(_))
+    }
+
+    pub fn is_cancellation(&self) -> bool {
+        self.copy.task.is_some_and(|part| part.state() == Some(TaskState::Canceled))
+    }
+
+    /// Returns whether another consumer's death under `lease` makes the message a dead letter.
+    pub fn is_last_attempt(&self, lease: Lease) -> bool {
+        self.failed_attempt_count >= lease.max_attempts.saturating_sub(1)
     }
 
     pub fn is_claimed(&self) -> bool {
@@ -146,7 +266,7 @@ impl InboxMessage {
 
     /// Returns the failure of a message that no consumer holds, as far as this state of the node knows.
     pub fn build_failure(&self, reason: FailureReason) -> Failure {
-        Failure { reason, may_have_been_processed: self.is_redelivered }
+        Failure { reason, may_have_been_processed: self.failed_attempt_count > 0 }
     }
 }
 
@@ -157,4 +277,9 @@ impl State {
             _ => None,
         }
     }
+}
+
+/// Returns `None` for a damaged body, which must not stop the node.
+pub(super) fn read_body(store: &Store, message: &InboxMessage) -> Option<StoredBody> {
+    store.get_deferred(&BODIES, &message.body_number)?.load().ok()
 }

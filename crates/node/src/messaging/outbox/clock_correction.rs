@@ -81,8 +81,7 @@ impl Outbox {
                 services.store().scan(&EXPIRY, (Bound::Excluded(cursor), Bound::Unbounded), 1);
             self.clock_correction.cursor = row.first().map(|(entry, ())| *entry);
             if let Some(entry @ (_, key)) = self.clock_correction.cursor
-                && let Some(deadline) =
-                    correct_message(services.store_mut(), key, now.wall, latest_valid_time)
+                && let Some(deadline) = correct_message(services, key, now.wall, latest_valid_time)
             {
                 services.store_mut().delete(&EXPIRY, &entry);
                 self.expiry.insert(services.store_mut(), deadline, key);
@@ -93,18 +92,22 @@ impl Outbox {
 
 /// Returns the message's new entry in the expiry index, if it had a time after `latest_valid_time`.
 fn correct_message(
-    store: &mut Store,
+    services: &mut Services,
     key: OutboxKey,
     now: Timestamp,
     latest_valid_time: Timestamp,
 ) -> Option<Timestamp> {
+    let store = &mut services.context.io.store;
     if let Some(mut message) = store.get(&PENDING, &key) {
         let created_at = Some(message.min_created_at()).filter(|time| *time > latest_valid_time)?;
         let clock_error = created_at.duration_since(now);
         (message.created_at, message.expires_at) = (Some(now), message.expires_at - clock_error);
         message.is_expiry_lowered = true;
-        if let Some(TaskPart::Request { deadline, .. }) = &mut message.task {
+        if let Some(task_key) = message.compute_task_key(key)
+            && let Some(TaskPart::Request { deadline, .. }) = &mut message.task
+        {
             *deadline = *deadline - clock_error;
+            services.tasks.correct_deadline(store, task_key, *deadline);
         }
         store.put(&PENDING, &key, &message);
         return Some(message.deadline());

@@ -220,8 +220,8 @@ impl Outbox {
             self.notify_waiters(services.context, key, &outcome);
             services.context.publish(EventData::Outcome(outcome));
         }
-        if let (Some(task_key), Err(failure)) = (task_key, result) {
-            services.tasks.fail_task(services.context, task_key, failure.reason);
+        if let (Some((task_key, part)), Err(failure)) = (task_key.zip(message.task), result) {
+            services.tasks.handle_send_failure(services.context, task_key, part, failure.reason);
         }
     }
 }

@@ -1,20 +1,21 @@
 //! Applications' calls on tasks. Each change and the message that tells the peer commit together.
 
-use std::ops::Bound;
 use std::time::Duration;
 
 use zoweave_client::types::{
     AgentState, ApiError, BatchResults, ErrorCode, ForAgent, ListQuery, OpenTaskRequest, Outcome,
-    Page, TaskChange, TaskInfo, TaskRole, TaskUpdate,
+    Page, TaskChange, TaskInfo, TaskRole, TaskUpdate, UpdateTaskRequest,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
-use zoweave_protocol::{AgentId, FailureReason, Instant, Name, TaskId, TaskState, Timestamp};
+use zoweave_protocol::{FailureReason, Instant, Name, TaskId, TaskState, Timestamp};
 use zoweave_runtime::RequestId;
+use zoweave_runtime::scheduling::Waiters;
 
 use super::submissions::apply_submissions;
 use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, may_set_state};
 use crate::command::TasksCommand;
 use crate::contacts;
+use crate::messaging::inbox::{Inbox, TaskStream};
 use crate::messaging::outbox::{Outbox, Submission, create_message_id};
 use crate::messaging::services::Services;
 
@@ -27,6 +28,8 @@ const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
 pub struct TaskCommands {
     /// In the order of their deadlines.
     deferred: Vec<DeferredUpdates>,
+    /// The requests that wait for the end of an open task.
+    waiters: Waiters<TaskKey, TaskKey>,
 }
 
 struct DeferredUpdates {
@@ -40,6 +43,7 @@ impl TaskCommands {
         &mut self,
         services: &mut Services,
         outbox: &mut Outbox,
+        inbox: &mut Inbox,
         request: RequestId,
         command: TasksCommand,
     ) {
@@ -56,10 +60,19 @@ impl TaskCommands {
             }
             TasksCommand::Get { agent, task: id, wait } => match find_task(services, &agent, id) {
                 Ok((key, task)) if !task.state.is_terminal() && !wait.is_zero() => {
-                    return services.tasks.add_waiter(request, key, now + wait);
+                    return self.waiters.insert(request, vec![key], now + wait, key);
                 }
-                result => result.map(|(_, task)| task.to_info(id)).into(),
+                result => result
+                    .map(|(key, task)| Box::new(inbox.describe_task(services, key, &task)))
+                    .into(),
             },
+            TasksCommand::SetOwner { agent, task: id, consumer } => {
+                let details = find_task(services, &agent, id).and_then(|(key, task)| {
+                    inbox.transfer_task(services, TaskStream::new(key, task.peer), consumer)?;
+                    Ok(Box::new(inbox.describe_task(services, key, &task)))
+                });
+                details.into()
+            }
             TasksCommand::List(query) => list_tasks(services, &query).into(),
         };
         services.context.io.reply(request, reply);
@@ -85,8 +98,33 @@ impl TaskCommands {
         }
     }
 
+    /// Answers the requests that wait for a task, and releases the owners of ended tasks.
+    pub fn handle_ended_tasks(&mut self, services: &mut Services, inbox: &mut Inbox) {
+        let reply = |services: &mut Services, inbox: &Inbox, request, key, task: &Task| {
+            let details = Box::new(inbox.describe_task(services, key, task));
+            services.context.io.reply(request, details.into());
+        };
+        for (key, task) in services.tasks.take_ended_tasks() {
+            inbox.release_ended_task(services, TaskStream::new(key, task.peer));
+            for request in self.waiters.list_requests(&key) {
+                self.waiters.remove(request);
+                reply(services, inbox, request, key, &task);
+            }
+        }
+        while let Some((request, key)) = self.waiters.pop_due(services.now().monotonic) {
+            if let Some(task) = services.tasks.get_task(services.store(), key) {
+                reply(services, inbox, request, key, &task);
+            }
+        }
+    }
+
+    pub fn cancel_command(&mut self, request: RequestId) {
+        self.waiters.remove(request);
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.deferred.first().map(|command| command.deadline)
+        let deadline = self.deferred.first().map(|command| command.deadline);
+        self.waiters.next_deadline().into_iter().chain(deadline).min()
     }
 }
 
@@ -103,7 +141,7 @@ pub(super) fn open_task(
     }
     let default_timeout = services.context.config.settings.message_ttl;
     let timeout = request.timeout_ms.map_or(default_timeout, Duration::from_millis);
-    let deadline = services.now().wall + timeout;
+    let deadline = services.steady_time() + timeout;
     let submission = Submission {
         agent,
         agent_name: agent_name.clone(),
@@ -113,20 +151,26 @@ pub(super) fn open_task(
         recipient: peer,
         hub_hint: peer_hub,
         queue: queue.clone(),
-        expires_at: compute_expiry(services, deadline),
+        // The worker may hold its claim for as long as the task runs.
+        expires_at: deadline,
         // The first transmission sets both numbers.
         task: Some(TaskPart::Request {
             deadline,
             requester_sequence_number: 0,
             worker_sequence_number: 0,
         }),
-        body: MessageBody { reply_queue, headers: request.headers, reply_to: None, payload },
+        body: MessageBody {
+            reply_queue: reply_queue.clone(),
+            headers: request.headers,
+            reply_to: None,
+            payload,
+        },
     };
     let id = TaskId::from_request(agent, submission.id);
     if let Some(message) = outbox.find_earlier_outcome(services, &submission)? {
         return build_change(services, id, message);
     }
-    if services.store().contains(&TASKS, &(agent, id)) {
+    if services.tasks.is_id_used(services.context, (agent, id)) {
         let message = format!("idempotency_key was already used for task {id}");
         return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
     }
@@ -145,6 +189,8 @@ pub(super) fn open_task(
         state: TaskState::Submitted,
         reason: None,
         deadline,
+        queue: reply_queue,
+        last_message: None,
     };
     services.tasks.open_task(services.context, (agent, id), task);
     // The first call may have opened this task before the restore, and then the worker has ended it.
@@ -161,6 +207,7 @@ pub(super) fn update_task(
 ) -> Result<TaskChange, ApiError> {
     let (key, task) = find_task(services, &agent_name, id)?;
     let (agent, state) = (key.0, request.state);
+    let part = build_update_part(id, &request)?;
     let submission = Submission {
         agent,
         agent_name,
@@ -171,7 +218,7 @@ pub(super) fn update_task(
         hub_hint: task.peer_hub,
         queue: task.peer_queue.clone(),
         expires_at: compute_expiry(services, task.deadline),
-        task: Some(TaskPart::Update { task: id, state }),
+        task: Some(part),
         body: MessageBody {
             payload: request.payload,
             headers: request.headers,
@@ -183,11 +230,20 @@ pub(super) fn update_task(
     }
     check_update(services, key, &task, state)?;
     let message = outbox.submit_message(services, submission)?;
-    services.tasks.changed_agents.insert(agent);
-    if let Some(state) = state {
-        services.tasks.set_state(services.context, key, state, None);
-    }
+    services.tasks.apply_own_update(services.context, key, part);
     build_change(services, id, message)
+}
+
+fn build_update_part(task: TaskId, request: &UpdateTaskRequest) -> Result<TaskPart, ApiError> {
+    match (request.state, request.reason) {
+        (state, None) => Ok(TaskPart::Update { task, state }),
+        (Some(TaskState::Failed), Some(reason)) if reason.is_set_by_worker() => {
+            Ok(TaskPart::Failure { task, reason })
+        }
+        (_, Some(reason)) => Err(ApiError::invalid_request(format!(
+            "reason = {reason} must be handler_error or too_large, with state = failed"
+        ))),
+    }
 }
 
 fn check_update(
@@ -215,7 +271,7 @@ fn check_update(
 }
 
 fn compute_expiry(services: &Services, deadline: Timestamp) -> Timestamp {
-    deadline.min(services.now().wall + services.context.config.settings.message_ttl)
+    deadline.min(services.steady_time() + services.context.config.settings.message_ttl)
 }
 
 fn build_change(
@@ -241,18 +297,8 @@ pub(super) fn find_task(
 }
 
 fn list_tasks(services: &Services, query: &ListQuery) -> Result<Page<TaskInfo>, ApiError> {
-    let agent = query.agent.as_ref().map(|name| services.find_agent(name)).transpose()?;
-    let first = (agent.unwrap_or(AgentId::MIN), TaskId::MIN);
-    let last = (agent.unwrap_or(AgentId::MAX), TaskId::MAX);
-    let parse_key = |text: &str| {
-        let (name, id) = text.split_once('/')?;
-        Some((services.identity.find_agent(name)?, id.parse().ok()?)).filter(|key| *key >= first)
-    };
-    let start = match query.after.as_deref().map(parse_key) {
-        None => Bound::Included(first),
-        Some(key) => Bound::Excluded(key.ok_or_else(ApiError::invalid_after)?),
-    };
-    let rows = services.store().scan(&TASKS, (start, Bound::Included(last)), query.limit);
+    let range = services.parse_list_range(query, TaskId::MIN..=TaskId::MAX)?;
+    let rows = services.store().scan(&TASKS, range, query.limit);
     let tasks = rows.into_iter().map(|((_, id), task)| task.to_info(id));
     Ok(query.collect_page(tasks, |task| format!("{}/{}", task.agent, task.id)))
 }

@@ -5,6 +5,7 @@
 //! backup never knew of it.
 
 mod commands;
+pub mod migrations;
 mod submissions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,14 +13,16 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_client::types::{EventData, TaskContext, TaskInfo, TaskRole};
-use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::collections::HashSet;
+use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::{
-    AgentId, FailureReason, HubId, Instant, Name, TaskId, TaskState, Timestamp,
+    AgentId, FailureReason, HubId, Instant, MessageId, Name, Now, TaskId, TaskState, Timestamp,
 };
-use zoweave_runtime::{RequestId, Store, Table, Timers};
+use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::{Store, Table};
 
 pub(super) use self::commands::TaskCommands;
-use super::expiry::ExpiryIndex;
+use super::expiry::{ExpiryIndex, MAX_CHECK_INTERVAL};
 use crate::{Context, table_ids};
 
 /// The task's agent on this node, and its id.
@@ -27,13 +30,14 @@ pub(super) type TaskKey = (AgentId, TaskId);
 
 const TASKS: Table<TaskKey, Task> = Table::new(table_ids::TASKS);
 const OPEN_TASKS: Table<TaskKey, ()> = Table::new(table_ids::OPEN_TASKS);
+/// In run time.
 const EXPIRY: Table<(Timestamp, TaskKey), ()> = Table::new(table_ids::TASK_EXPIRY);
 
 const MIN_KEY: TaskKey = (AgentId::MIN, TaskId::MIN);
 /// Open tasks are in memory, at about 500 bytes each.
 const MAX_OPEN_TASK_COUNT: usize = 262_144;
 /// How long a task stays readable after its deadline.
-const RETENTION: Duration = Duration::from_mins(10);
+pub(super) const RETENTION: Duration = Duration::from_mins(10);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Task {
@@ -46,15 +50,25 @@ pub(super) struct Task {
     /// Absent at the requester until the request's first transmission.
     pub peer_sequence_number: Option<u32>,
     pub state: TaskState,
-    /// Present if this node, and not an application, ended the task.
+    /// Present if the state is `failed`.
     pub reason: Option<FailureReason>,
     pub deadline: Timestamp,
+    /// This side's queue for the peer's messages.
+    pub queue: Option<Name>,
+    /// At the requester, the worker's result or unanswered question.
+    pub last_message: Option<MessageId>,
 }
 
 impl Task {
-    fn to_info(&self, id: TaskId) -> TaskInfo {
+    pub fn to_info(&self, id: TaskId) -> TaskInfo {
         let Self { role, peer, state, reason, deadline, .. } = *self;
-        TaskInfo { agent: self.agent_name.clone(), id, role, peer, state, reason, deadline }
+        let (agent, queue) = (self.agent_name.clone(), self.queue.clone());
+        TaskInfo { agent, id, role, peer, state, queue, reason, deadline }
+    }
+
+    /// Returns the reason for which this node, and not an application, ended the task.
+    pub fn node_failure_reason(&self) -> Option<FailureReason> {
+        self.reason.filter(|reason| !reason.is_set_by_worker())
     }
 
     fn build_peer_index_key(&self, key: TaskKey) -> (AgentId, u64, TaskKey) {
@@ -70,15 +84,24 @@ fn may_set_state(role: TaskRole, state: Option<TaskState>) -> bool {
     })
 }
 
+/// Returns whether the failure of a message from the side with `sender_role` ends its task.
+fn is_fatal(sender_role: TaskRole, reason: FailureReason) -> bool {
+    use FailureReason::{Expired, OutcomeUnknown, Rejected, TooManyAttempts};
+    // A worker's update takes effect without a consumer, so nothing depends on what that does.
+    sender_role == TaskRole::Requester
+        || !matches!(reason, Expired | OutcomeUnknown | Rejected | TooManyAttempts)
+}
+
 pub(super) struct Tasks {
     open: BTreeMap<TaskKey, Task>,
     /// The open tasks by peer and by the peer's sequence number.
     by_peer: BTreeSet<(AgentId, u64, TaskKey)>,
     expiry: ExpiryIndex<TaskKey>,
-    /// The requests that wait for the end of an open task.
-    waiters: HashMap<RequestId, TaskKey>,
-    waiters_by_task: BTreeSet<(TaskKey, RequestId)>,
-    waiter_timers: Timers<RequestId>,
+    by_deadline: BTreeSet<(Timestamp, TaskKey)>,
+    /// The monotonic and the steady time of the last flush.
+    last_flush: Now,
+    /// The tasks that have ended in this step.
+    ended: Vec<(TaskKey, Task)>,
     changed_agents: HashSet<AgentId>,
 }
 
@@ -89,11 +112,11 @@ impl Tasks {
             keys.filter_map(|(key, ())| Some((key, store.get(&TASKS, &key)?))).collect();
         Self {
             by_peer: open.iter().map(|(key, task)| task.build_peer_index_key(*key)).collect(),
+            by_deadline: open.iter().map(|(key, task)| (task.deadline, *key)).collect(),
             open,
             expiry: ExpiryIndex::load(store, &EXPIRY, MIN_KEY),
-            waiters: HashMap::default(),
-            waiters_by_task: BTreeSet::new(),
-            waiter_timers: Timers::new(),
+            last_flush: Now::default(),
+            ended: Vec::new(),
             changed_agents: HashSet::default(),
         }
     }
@@ -103,21 +126,45 @@ impl Tasks {
         std::mem::take(&mut self.changed_agents)
     }
 
+    fn take_ended_tasks(&mut self) -> Vec<(TaskKey, Task)> {
+        std::mem::take(&mut self.ended)
+    }
+
     fn get_task(&self, store: &Store, key: TaskKey) -> Option<Task> {
         self.open.get(&key).cloned().or_else(|| store.get(&TASKS, &key))
     }
 
     /// Returns the reason for which this node ended the task, if it did.
     pub fn get_failure_reason(&self, store: &Store, key: TaskKey) -> Option<FailureReason> {
-        self.get_task(store, key)?.reason
+        self.get_ended_task(store, key)?.node_failure_reason()
     }
 
-    pub fn has_ended(&self, store: &Store, key: TaskKey) -> bool {
-        self.get_task(store, key).is_some_and(|task| task.state.is_terminal())
+    pub fn get_ended_task(&self, store: &Store, key: TaskKey) -> Option<Task> {
+        if self.open.contains_key(&key) { None } else { store.get(&TASKS, &key) }
     }
 
-    pub fn is_open_as_worker(&self, key: TaskKey) -> bool {
-        self.open.get(&key).is_some_and(|task| task.role == TaskRole::Worker)
+    /// Returns this side's role if the task is open.
+    pub fn get_open_role(&self, key: TaskKey) -> Option<TaskRole> {
+        self.open.get(&key).map(|task| task.role)
+    }
+
+    /// Returns the task's result or question, if a message with `context` can be that.
+    pub fn get_last_message(
+        &self,
+        store: &Store,
+        agent: AgentId,
+        context: TaskContext,
+    ) -> Option<MessageId> {
+        let is_candidate =
+            context.role == TaskRole::Requester && context.state? != TaskState::Working;
+        is_candidate.then(|| self.get_task(store, (agent, context.id)))??.last_message
+    }
+
+    /// An ended task's id can be used again after its deadline, like its request's id.
+    fn is_id_used(&self, context: &Context, key: TaskKey) -> bool {
+        self.get_task(&context.io.store, key).is_some_and(|task| {
+            !task.state.is_terminal() || task.deadline > context.io.clock.steady_time()
+        })
     }
 
     fn has_capacity(&self) -> bool {
@@ -131,7 +178,7 @@ impl Tasks {
         key: TaskKey,
         task: Task,
     ) -> Result<TaskContext, FailureReason> {
-        if task.deadline <= context.io.now.wall || context.io.store.contains(&TASKS, &key) {
+        if task.deadline <= context.io.clock.steady_time() || self.is_id_used(context, key) {
             return Err(FailureReason::TaskEnded);
         }
         if !self.has_capacity() {
@@ -139,31 +186,42 @@ impl Tasks {
         }
         let Task { role, state, deadline, .. } = task;
         self.open_task(context, key, task);
-        Ok(TaskContext { id: key.1, role, state: Some(state), deadline })
+        Ok(TaskContext { id: key.1, role, state: Some(state), reason: None, deadline })
     }
 
-    /// Applies a message from `sender` to an open task.
+    /// Applies the message `id` from `sender` to an open task.
     pub fn accept_update(
         &mut self,
         context: &mut Context,
         key: TaskKey,
         sender: AgentId,
-        state: Option<TaskState>,
+        id: MessageId,
+        part: TaskPart,
     ) -> Result<TaskContext, FailureReason> {
         self.enforce_deadline(context, key);
         let task = self.open.get(&key).filter(|task| task.peer == sender);
         let &Task { role, deadline, .. } = task.ok_or(FailureReason::TaskEnded)?;
-        let sender_role = match role {
-            TaskRole::Requester => TaskRole::Worker,
-            TaskRole::Worker => TaskRole::Requester,
-        };
-        if !may_set_state(sender_role, state) {
+        let (state, reason) = (part.state(), part.failure_reason());
+        if !may_set_state(role.peer_role(), state) {
             return Err(FailureReason::Rejected);
         }
         if let Some(state) = state {
-            self.set_state(context, key, state, None);
+            let is_kept = role == TaskRole::Requester && state != TaskState::Working;
+            self.set_state(context, key, state, reason, is_kept.then_some(id));
         }
-        Ok(TaskContext { id: key.1, role, state, deadline })
+        Ok(TaskContext { id: key.1, role, state, reason, deadline })
+    }
+
+    /// Applies this side's own update. The requester's answers any open question.
+    fn apply_own_update(&mut self, context: &mut Context, key: TaskKey, part: TaskPart) {
+        self.changed_agents.insert(key.0);
+        if let Some(state) = part.state().or_else(|| Some(self.open.get(&key)?.state)) {
+            self.set_state(context, key, state, part.failure_reason(), None);
+        }
+    }
+
+    pub fn cancel_task(&mut self, context: &mut Context, key: TaskKey) {
+        self.set_state(context, key, TaskState::Canceled, None, None);
     }
 
     pub fn set_peer_sequence_number(&mut self, context: &mut Context, key: TaskKey, number: u32) {
@@ -175,20 +233,50 @@ impl Tasks {
         }
     }
 
-    /// Ends the task as `failed`, unless it has already ended.
-    pub fn fail_task(&mut self, context: &mut Context, key: TaskKey, reason: FailureReason) {
-        self.set_state(context, key, TaskState::Failed, Some(reason));
+    pub fn correct_deadline(&mut self, store: &mut Store, key: TaskKey, deadline: Timestamp) {
+        if let Some(task) = self.open.get_mut(&key) {
+            self.by_deadline.remove(&(task.deadline, key));
+            task.deadline = deadline;
+            self.by_deadline.insert((deadline, key));
+            store.put(&TASKS, &key, task);
+        }
     }
 
-    /// Ends the task of a message from `sender` that the inbox has failed.
-    pub fn handle_failed_message(
+    /// Ends the task as `failed`, unless it has already ended.
+    pub fn fail_task(&mut self, context: &mut Context, key: TaskKey, reason: FailureReason) {
+        self.set_state(context, key, TaskState::Failed, Some(reason), None);
+    }
+
+    /// Handles a message with `part` that the outbox has failed.
+    pub fn handle_send_failure(
+        &mut self,
+        context: &mut Context,
+        key: TaskKey,
+        part: TaskPart,
+        reason: FailureReason,
+    ) {
+        let Some(role) = self.get_open_role(key) else { return };
+        // The input crossed the worker's last message, which is still to arrive.
+        let has_crossed_result =
+            role == TaskRole::Requester && part.is_update() && reason == FailureReason::TaskEnded;
+        if is_fatal(role, reason) && !has_crossed_result {
+            self.fail_task(context, key, reason);
+        }
+    }
+
+    /// Handles a message from `sender` that the inbox has failed.
+    pub fn handle_receive_failure(
         &mut self,
         context: &mut Context,
         key: TaskKey,
         sender: AgentId,
         reason: FailureReason,
     ) {
-        if self.open.get(&key).is_some_and(|task| task.peer == sender) {
+        if self
+            .open
+            .get(&key)
+            .is_some_and(|task| task.peer == sender && is_fatal(task.role.peer_role(), reason))
+        {
             self.fail_task(context, key, reason);
         }
     }
@@ -219,38 +307,48 @@ impl Tasks {
         self.fail_peer_tasks(context, peer, u64::MAX, FailureReason::Duplicitous);
     }
 
-    pub fn cancel_command(&mut self, request: RequestId) {
-        self.remove_waiter(request);
-    }
-
     pub fn flush(&mut self, context: &mut Context) {
-        let now = context.io.now;
-        for key in self.expiry.pop_due(&mut context.io.store, now) {
-            self.enforce_deadline(context, key);
-            let store = &mut context.io.store;
-            match self.get_task(store, key).map(|task| task.deadline + RETENTION) {
-                Some(deadline) if now.wall < deadline => self.expiry.insert(store, deadline, key),
-                _ => store.delete(&TASKS, &key),
-            }
+        self.last_flush = Now { wall: context.io.clock.steady_time(), ..context.io.now };
+        while let Some(&(deadline, key)) = self.by_deadline.first()
+            && deadline <= self.last_flush.wall
+            && context.io.budget.try_charge(Job("task deadlines"), Cost::of_rows(4))
+        {
+            self.fail_task(context, key, FailureReason::DeadlineExceeded);
         }
-        while let Some(request) = self.waiter_timers.pop_due(now.monotonic) {
-            if let Some(key) = self.remove_waiter(request)
-                && let Some(task) = self.open.get(&key)
-            {
-                context.io.reply(request, task.to_info(key.1).into());
-            }
+        for key in self.expiry.pop_due_by_run_time(context.io) {
+            self.prune_task(context, key);
         }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.expiry.next_timeout().into_iter().chain(self.waiter_timers.next()).min()
+        let deadline = self.by_deadline.first().map(|(deadline, _)| {
+            let delay = deadline.duration_since(self.last_flush.wall);
+            self.last_flush.monotonic + delay.min(MAX_CHECK_INTERVAL)
+        });
+        self.expiry.next_timeout().into_iter().chain(deadline).min()
+    }
+
+    /// Handles a task whose timeout and retention have passed in run time.
+    fn prune_task(&mut self, context: &mut Context, key: TaskKey) {
+        let Some(task) = self.get_task(&context.io.store, key) else { return };
+        let io = &mut context.io;
+        if task.state.is_terminal() && task.deadline + RETENTION <= io.clock.steady_time() {
+            return io.store.delete(&TASKS, &key);
+        }
+        self.expiry.insert(
+            &mut io.store,
+            io.clock.compute_retention_deadline(task.deadline + RETENTION),
+            key,
+        );
     }
 
     fn open_task(&mut self, context: &mut Context, key: TaskKey, task: Task) {
+        let retained_until = context.io.clock.compute_retention_deadline(task.deadline + RETENTION);
         let store = &mut context.io.store;
         store.put(&TASKS, &key, &task);
         store.put(&OPEN_TASKS, &key, &());
-        self.expiry.insert(store, task.deadline, key);
+        self.expiry.insert(store, retained_until, key);
+        self.by_deadline.insert((task.deadline, key));
         context.publish(EventData::Task(task.to_info(key.1)));
         self.by_peer.insert(task.build_peer_index_key(key));
         self.open.insert(key, task);
@@ -263,27 +361,30 @@ impl Tasks {
         key: TaskKey,
         state: TaskState,
         reason: Option<FailureReason>,
+        last_message: Option<MessageId>,
     ) {
-        let Some(task) = self.open.get_mut(&key).filter(|task| task.state != state) else { return };
-        (task.state, task.reason) = (state, reason);
+        let is_changed =
+            |task: &&mut Task| (task.state, task.last_message) != (state, last_message);
+        let Some(task) = self.open.get_mut(&key).filter(is_changed) else { return };
+        let is_new_state = task.state != state;
+        (task.state, task.reason, task.last_message) = (state, reason, last_message);
         self.changed_agents.insert(key.0);
         context.io.store.put(&TASKS, &key, task);
-        let info = task.to_info(key.1);
-        if state.is_terminal() {
+        if is_new_state {
+            context.publish(EventData::Task(task.to_info(key.1)));
+        }
+        if state.is_terminal()
+            && let Some(task) = self.open.remove(&key)
+        {
             context.io.store.delete(&OPEN_TASKS, &key);
             self.by_peer.remove(&task.build_peer_index_key(key));
-            self.open.remove(&key);
-            let range = (key, RequestId(0))..=(key, RequestId(u64::MAX));
-            while let Some(&(_, request)) = self.waiters_by_task.range(range.clone()).next() {
-                self.remove_waiter(request);
-                context.io.reply(request, info.clone().into());
-            }
+            self.by_deadline.remove(&(task.deadline, key));
+            self.ended.push((key, task));
         }
-        context.publish(EventData::Task(info));
     }
 
     fn enforce_deadline(&mut self, context: &mut Context, key: TaskKey) {
-        if self.open.get(&key).is_some_and(|task| task.deadline <= context.io.now.wall) {
+        if self.open.get(&key).is_some_and(|task| task.deadline <= context.io.clock.steady_time()) {
             self.fail_task(context, key, FailureReason::DeadlineExceeded);
         }
     }
@@ -300,18 +401,5 @@ impl Tasks {
         while let Some(&(_, _, key)) = self.by_peer.range(range.clone()).next() {
             self.fail_task(context, key, reason);
         }
-    }
-
-    fn add_waiter(&mut self, request: RequestId, key: TaskKey, deadline: Instant) {
-        self.waiters.insert(request, key);
-        self.waiters_by_task.insert((key, request));
-        self.waiter_timers.set(request, deadline);
-    }
-
-    fn remove_waiter(&mut self, request: RequestId) -> Option<TaskKey> {
-        let key = self.waiters.swap_remove(&request)?;
-        self.waiters_by_task.remove(&(key, request));
-        self.waiter_timers.cancel(&request);
-        Some(key)
     }
 }

@@ -223,11 +223,8 @@ fn later_copies_cannot_exceed_the_inbox_share_of_their_sender() {
     let blocked = MessageContent { predecessor: Some(MessageId::MAX), ..awaited.clone() };
     let mut enlarged = unread.clone();
     enlarged.body.payload = vec![0; 4096].into();
-    send_copies(&Vec::from_iter((0..SHARE_COUNT).map(|number| (number, &unread))));
-    // A queue with a consumer may hold half as many again.
-    let numbers = SHARE_COUNT..SHARE_COUNT + SHARE_COUNT / 2;
-    let expected = send_copies(&Vec::from_iter(numbers.clone().map(|number| (number, &blocked))));
-    assert_eq!(expected.0, u64::from(numbers.end));
+    let expected = send_copies(&Vec::from_iter((0..SHARE_COUNT).map(|number| (number, &unread))));
+    assert_eq!(expected.0, u64::from(SHARE_COUNT));
 
     let usages = [
         send_copies(&[(0, &enlarged)]),

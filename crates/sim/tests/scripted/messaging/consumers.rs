@@ -1,15 +1,15 @@
 //! Claims, leases and dead letters, with consumers that the tests drive call by call.
 
 use zoweave_client::types::{
-    DeliveryKey, PollRequest, PollResponse, ReceivedMessage, SettleRequest, SettleStatus,
-    Settlement,
+    DeliveryKey, PollRequest, PollResponse, QueueInfo, ReceivedMessage, SettleRequest,
+    SettleStatus, Settlement,
 };
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
 
-const LEASE: Duration = Duration::from_secs(5);
+pub(super) const LEASE: Duration = Duration::from_secs(5);
 
 /// Returns a simulation in which `count` numbered messages wait in bob's inbox.
 fn start_with_backlog(count: usize) -> (Simulation, Vec<MessageIndex>) {
@@ -20,23 +20,26 @@ fn start_with_backlog(count: usize) -> (Simulation, Vec<MessageIndex>) {
     (simulation, messages)
 }
 
-fn create_consumer(name: &str, max_in_flight: usize) -> PollRequest {
+pub(super) fn create_consumer(name: &str, max_in_flight: usize) -> PollRequest {
     let lease_ms = LEASE.as_millis() as u64;
     PollRequest { max_in_flight, lease_ms, ..PollRequest::new(name.parse().unwrap()) }
 }
 
-fn poll_inbox(simulation: &mut Simulation, consumer: &mut PollRequest) -> Vec<ReceivedMessage> {
+pub(super) fn poll_inbox(
+    simulation: &mut Simulation,
+    consumer: &mut PollRequest,
+) -> Vec<ReceivedMessage> {
     let response: PollResponse = simulation.call_node(1, InboxCommand::Poll(consumer.clone()));
     consumer.cursor = Some(response.cursor);
     response.messages
 }
 
-fn poll_payloads(simulation: &mut Simulation, consumer: &mut PollRequest) -> String {
+pub(super) fn poll_payloads(simulation: &mut Simulation, consumer: &mut PollRequest) -> String {
     let messages = poll_inbox(simulation, consumer);
     messages.iter().map(|message| message.payload.as_text().unwrap()).collect()
 }
 
-fn settle_message(
+pub(super) fn settle_message(
     simulation: &mut Simulation,
     consumer: &PollRequest,
     settlement: Settlement,
@@ -192,6 +195,65 @@ fn dead_consumers_claim_is_redelivered_on_request() {
     simulation.restart_host(BOB_NODE, StopKind::Kill);
     simulation.run_for(2 * LEASE);
     assert!(poll_inbox(&mut simulation, &mut create_consumer("next", 1))[0].redelivered);
+}
+
+#[test]
+fn message_that_kills_each_consumer_ends_as_a_dead_letter_without_its_batch() {
+    let (mut simulation, messages) = start_with_backlog(3);
+    let mut offers = Vec::new();
+    for number in 0..4 {
+        let consumer = &mut PollRequest {
+            redeliver: true,
+            max_attempts: 3,
+            redeliver_delay_ms: 20_000,
+            wait_ms: 60_000,
+            ..create_consumer(&format!("consumer-{number}"), 9)
+        };
+        let start = simulation.now();
+        let batch = poll_inbox(&mut simulation, consumer);
+        offers.push((
+            simulation.now().duration_since(start).as_secs(),
+            batch.len(),
+            batch[0].attempt,
+        ));
+        if batch[0].payload.as_text() != Some("0") {
+            settle_message(&mut simulation, consumer, Settlement::Acknowledge, &batch[0]);
+            assert_eq!(poll_payloads(&mut simulation, consumer), "2");
+        }
+    }
+    let lease = LEASE.as_secs();
+    assert_eq!(offers, [(0, 3, 1), (lease, 3, 2), (lease + 20, 1, 3), (0, 1, 3)]);
+    assert_failed(&mut simulation, messages[0], FailureReason::TooManyAttempts, true);
+    assert_eq!(simulation.wait_for_outcome(messages[1]).failure, None);
+    assert_eq!(list_dead_letters(&mut simulation, 1)[0].message.attempt, 3);
+}
+
+#[test]
+fn empty_settlement_renews_the_lease() {
+    let (mut simulation, _) = start_with_backlog(1);
+    let consumer = &mut create_consumer("busy", 1);
+    let message = poll_inbox(&mut simulation, consumer).remove(0);
+    for _ in 0..6 {
+        simulation.run_for(LEASE / 2);
+        let request = SettleRequest { consumer: consumer.consumer.clone(), messages: Vec::new() };
+        let command = InboxCommand::Settle { settlement: Settlement::Acknowledge, request };
+        simulation.call_node::<Vec<SettleStatus>>(1, command);
+    }
+    let status = settle_message(&mut simulation, consumer, Settlement::Acknowledge, &message);
+    assert_eq!(status, SettleStatus::Confirmed);
+}
+
+#[test]
+fn queue_reports_its_backlog_age_and_consumers() {
+    let (mut simulation, _) = start_with_backlog(5);
+    simulation.run_for(Duration::from_secs(10));
+    poll_inbox(&mut simulation, &mut create_consumer("consumer", 2));
+
+    let page: Page<QueueInfo> =
+        simulation.call_node(1, InboxCommand::ListQueues(ListQuery::default()));
+    let [queue] = &page.items[..] else { panic!("unexpected queues {page:?}") };
+    assert_eq!((queue.waiting_count, queue.claimed_count, queue.byte_count), (3, 2, 5));
+    assert_eq!((queue.oldest_age_ms / 1000, queue.consumer_count), (10, 1));
 }
 
 #[test]

@@ -3,6 +3,8 @@
 use zoweave_client::types::{Access, AccessRule, Address};
 use zoweave_node::command::ContactsCommand;
 
+use zoweave_sim::{ConsumerMode, StopKind};
+
 use super::*;
 
 /// Sends `count` messages to a queue without a consumer. Returns how many the node then holds in all.
@@ -64,4 +66,46 @@ fn blocked_sender_beyond_the_budget_is_not_pinned_and_learns_the_outcome_later()
     simulation.run_for(Duration::from_millis(200));
     assert!(simulation.get_result(outgoing).is_some());
     assert_failed(&mut simulation, message, FailureReason::Blocked, false);
+}
+
+#[test]
+fn block_fails_the_senders_queued_messages_with_or_without_a_consumer() {
+    for mode in [ConsumerMode::Acknowledge, ConsumerMode::Idle] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_consumer_mode(1, ConsumerMode::Idle);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 1000);
+        simulation.run_for(SETTLE_TIME);
+
+        let rule =
+            AccessRule { agent: None, sender: Some(alice.address), access: Some(Access::Block) };
+        simulation.submit_command(1, ContactsCommand::SetAccessRule(rule));
+        simulation.set_consumer_mode(1, mode);
+
+        for message in messages {
+            assert_failed(&mut simulation, message, FailureReason::Blocked, false);
+        }
+        assert!(list_handled_payloads(&simulation, 1).is_empty());
+    }
+}
+
+#[test]
+fn abandoned_backlog_takes_several_steps_and_stays_abandoned_across_a_crash() {
+    const MESSAGE_COUNT: usize = 2000;
+    let (mut simulation, alice, bob) = start_pair();
+    flood_inbox(&mut simulation, &alice, &bob, MESSAGE_COUNT);
+    let command = zoweave_node::command::IdentityCommand::Retire {
+        agents: vec![bob.name],
+        wait: Duration::ZERO,
+    };
+    simulation.submit_command(1, command);
+
+    let has_deferred_job =
+        |simulation: &Simulation| simulation.node_runner(1).unwrap().io().budget.has_deferred_job();
+    simulation.wait_until(has_deferred_job);
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.run_for(4 * SETTLE_TIME);
+
+    let query = ListQuery { limit: 2 * MESSAGE_COUNT, ..ListQuery::default() };
+    let page: Page<DeadLetter> = simulation.call_node(1, InboxCommand::ListDeadLetters(query));
+    assert_eq!(page.items.len(), MESSAGE_COUNT);
 }

@@ -1,6 +1,7 @@
 //! Exactly-once messages and tasks between alice, on node 0 and hub 0, and bob, on node 1 and hub 1.
 
 mod backpressure;
+mod clock_errors;
 mod consumers;
 mod delivery;
 mod expiry;
@@ -11,6 +12,7 @@ mod limited_disks;
 mod order;
 mod resend;
 mod restore;
+mod task_consumers;
 mod tasks;
 
 use std::cell::Cell;

@@ -227,3 +227,43 @@ fn claim_that_is_released_for_its_revoked_key_is_not_overtaken() {
 
     assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(5));
 }
+
+#[test]
+fn repeated_key_of_a_restored_sender_does_not_let_its_successor_overtake() {
+    for (mode, is_copy_lost) in [ConsumerMode::Acknowledge, ConsumerMode::Hold]
+        .into_iter()
+        .flat_map(|mode| [(mode, false), (mode, true)])
+    {
+        let (mut simulation, alice, bob) = start_pair();
+        let backup = simulation.take_backup(ALICE_NODE);
+        let mut old = SendRequest {
+            idempotency_key: Some("old".into()),
+            ..SendRequest::new(bob.address.clone(), "old")
+        };
+        simulation.set_consumer_mode(bob.node, mode);
+        call_send(&mut simulation, &alice, old.clone()).unwrap();
+        simulation.run_for(SETTLE_TIME);
+        simulation.restore_host(ALICE_NODE, &backup);
+        simulation.stop_host(BOB_NODE, StopKind::Graceful);
+        send_numbered(&mut simulation, &alice, &bob, 3);
+        simulation.run_for(SETTLE_TIME);
+        old.retry = true;
+        call_send(&mut simulation, &alice, old).unwrap();
+        let last = simulation.send_message(&alice, &bob, "3");
+        simulation.run_for(SETTLE_TIME);
+        if is_copy_lost {
+            lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |index| index == 3);
+        }
+
+        simulation.start_host(BOB_NODE);
+        simulation.run_for(4 * SETTLE_TIME);
+
+        simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+        simulation.assert_delivered(last);
+        assert_eq!(
+            list_handled_payloads(&simulation, bob.node),
+            ["old", "0", "1", "2", "3"],
+            "{mode:?}, {is_copy_lost}"
+        );
+    }
+}

@@ -10,13 +10,13 @@ use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
 
-fn start_task(simulation: &mut Simulation, requester: &Agent, worker: &Agent) -> TaskId {
+pub(super) fn start_task(simulation: &mut Simulation, requester: &Agent, worker: &Agent) -> TaskId {
     let (task, request) = simulation.open_task(requester, worker, "request");
     simulation.assert_delivered(request);
     task
 }
 
-fn update_task(
+pub(super) fn update_task(
     simulation: &mut Simulation,
     agent: &Agent,
     task: TaskId,
@@ -33,7 +33,7 @@ fn get_refusal(simulation: &mut Simulation, message: MessageIndex) -> ErrorCode 
 }
 
 #[track_caller]
-fn assert_task_ended(
+pub(super) fn assert_task_ended(
     simulation: &mut Simulation,
     agent: &Agent,
     task: TaskId,

@@ -1,0 +1,116 @@
+//! When a received message changes its task.
+//!
+//! | Message | Takes effect |
+//! |---|---|
+//! | A request, or the requester's input | At its first claim |
+//! | A cancellation | On arrival, or with its request's claim, which it prevents |
+//! | The worker's update | Once all earlier messages of its stream have arrived |
+
+use zoweave_client::types::TaskRole;
+use zoweave_protocol::content::TaskPart;
+use zoweave_protocol::{FailureReason, TaskState};
+
+use super::Inbox;
+use super::tables::{InboxKey, InboxMessage, read_body};
+use crate::messaging::services::Services;
+use crate::messaging::tasks::Task;
+
+impl Inbox {
+    /// Applies a message that is being claimed, unless it has had its effect.
+    pub(super) fn apply_claimed_message(
+        &self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+    ) -> Result<(), FailureReason> {
+        let Some(part) = message.copy.task else { return Ok(()) };
+        match part {
+            _ if message.task_context.is_some() => {}
+            TaskPart::Request { deadline, requester_sequence_number, .. } => {
+                let body = read_body(services.store(), message);
+                let agent_name = services.get_agent_name(key.agent);
+                let task = Task {
+                    agent_name: agent_name.ok_or(FailureReason::UnknownRecipient)?,
+                    role: TaskRole::Worker,
+                    peer: key.sender,
+                    peer_hub: Some(message.copy.sender_hub),
+                    peer_queue: body.and_then(|stored| stored.body.reply_queue),
+                    peer_sequence_number: Some(requester_sequence_number),
+                    state: TaskState::Submitted,
+                    reason: None,
+                    deadline,
+                    queue: message.copy.queue.clone(),
+                    last_message: None,
+                };
+                let stream = key.to_task_stream(part);
+                let context =
+                    services.tasks.accept_request(services.context, stream.key(), task)?;
+                message.task_context = Some(context);
+                if self.task_routes.has_cancellation(stream) {
+                    services.tasks.cancel_task(services.context, stream.key());
+                }
+            }
+            _ => apply_update(services, key, message, part)?,
+        }
+        if is_obsolete(services, key, message) { Err(FailureReason::TaskEnded) } else { Ok(()) }
+    }
+}
+
+/// A cancellation cannot wait for its claim, since the worker may be too busy to poll.
+pub(super) fn apply_cancellation(
+    services: &mut Services,
+    key: InboxKey,
+    message: &mut InboxMessage,
+) {
+    if message.is_cancellation() {
+        apply_before_claim(services, key, message, TaskRole::Worker);
+    }
+}
+
+/// The requester need not have a consumer at all.
+pub(super) fn apply_worker_update(
+    services: &mut Services,
+    key: InboxKey,
+    message: &mut InboxMessage,
+) {
+    apply_before_claim(services, key, message, TaskRole::Requester);
+}
+
+/// Returns whether the message's task has ended in a way that makes the message pointless.
+pub(super) fn is_obsolete(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
+    let Some(context) = message.task_context else { return false };
+    services.tasks.get_ended_task(services.store(), (key.agent, context.id)).is_some_and(|task| {
+        let is_ended_by_peer = match task.role {
+            TaskRole::Requester => task.state != TaskState::Canceled,
+            TaskRole::Worker => message.is_cancellation(),
+        };
+        !is_ended_by_peer || task.node_failure_reason().is_some()
+    })
+}
+
+fn apply_before_claim(
+    services: &mut Services,
+    key: InboxKey,
+    message: &mut InboxMessage,
+    role: TaskRole,
+) {
+    if let Some(part) = message.copy.task.filter(|_| message.task_context.is_none())
+        && services.tasks.get_open_role(key.to_task_stream(part).key()) == Some(role)
+    {
+        // The claim fails an update that is refused here.
+        let _ = apply_update(services, key, message, part);
+    }
+}
+
+fn apply_update(
+    services: &mut Services,
+    key: InboxKey,
+    message: &mut InboxMessage,
+    part: TaskPart,
+) -> Result<(), FailureReason> {
+    let task_key = key.to_task_stream(part).key();
+    let context =
+        services.tasks.accept_update(services.context, task_key, key.sender, key.id, part);
+    message.task_context = Some(context?);
+    Ok(())
+}

@@ -1,0 +1,83 @@
+//! Keeps each task's result or open question readable after its message is finished, for a requester
+//! that restarts. A finished message has had its chance to be read, so the oldest yield their space.
+
+use zoweave_client::types::{ReceivedMessage, TaskDetails};
+use zoweave_protocol::MessageId;
+use zoweave_runtime::Store;
+use zoweave_runtime::scheduling::{Cost, Job};
+
+use super::Inbox;
+use super::accounts::build_results_account;
+use super::poll::build_received_message;
+use super::tables::{
+    BODIES, DEAD_LETTERS, InboxKey, InboxMessage, TASK_RESULTS, TaskStream, read_body,
+};
+use crate::messaging::services::Services;
+use crate::messaging::tasks::{self, Task, TaskKey};
+
+impl Inbox {
+    pub fn describe_task(&self, services: &Services, key: TaskKey, task: &Task) -> TaskDetails {
+        let stream = TaskStream::new(key, task.peer);
+        let message = task.last_message.and_then(|id| self.read_task_message(services, stream, id));
+        let (result, question) =
+            if task.state.is_terminal() { (message, None) } else { (None, message) };
+        let unread_count = self.task_routes.count_unclaimed(stream);
+        TaskDetails { info: task.to_info(key.1), result, question, unread_count }
+    }
+
+    /// Deletes the body of a finished message, unless its task refers to it.
+    pub(super) fn release_body(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: InboxMessage,
+    ) {
+        let task = message.task_context.filter(|task| {
+            services.tasks.get_last_message(services.store(), key.agent, *task) == Some(key.id)
+        });
+        let Some(task) = task else {
+            return services.store_mut().delete(&BODIES, &message.body_number);
+        };
+        let io = &mut services.context.io;
+        let deadline = io.clock.compute_retention_deadline(task.deadline + tasks::RETENTION);
+        delete_result(&mut io.store, key);
+        io.store.charge_account(&build_results_account(), message.copy.size_bytes.into());
+        io.store.put(&TASK_RESULTS, &key, &message);
+        self.result_expiry.insert(&mut io.store, deadline, key);
+    }
+
+    pub(super) fn prune_task_results(&mut self, services: &mut Services) {
+        let io = &mut *services.context.io;
+        for key in self.result_expiry.pop_due_by_run_time(io) {
+            delete_result(&mut io.store, key);
+        }
+        while !self.result_expiry.is_empty()
+            && io.store.check_admission(&build_results_account(), 0).is_err()
+            && io.budget.try_charge(Job("result eviction"), Cost::of_rows(16))
+            && let Some(key) = self.result_expiry.pop_first(&mut io.store)
+        {
+            delete_result(&mut io.store, key);
+        }
+    }
+
+    fn read_task_message(
+        &self,
+        services: &Services,
+        stream: TaskStream,
+        id: MessageId,
+    ) -> Option<ReceivedMessage> {
+        let (store, key) = (services.store(), stream.to_message_key(id));
+        let message = (self.get_unfinished(store, key))
+            .or_else(|| store.get(&TASK_RESULTS, &key))
+            .or_else(|| Some(store.get(&DEAD_LETTERS, &key)?.message))?;
+        build_received_message(services, key, &message, read_body(store, &message)?)
+    }
+}
+
+fn delete_result(store: &mut Store, key: InboxKey) {
+    if let Some(message) = store.get(&TASK_RESULTS, &key) {
+        store.release_account(&build_results_account(), message.copy.size_bytes.into());
+        store.delete(&TASK_RESULTS, &key);
+        store.delete(&BODIES, &message.body_number);
+    }
+}

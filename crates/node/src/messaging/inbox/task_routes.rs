@@ -1,0 +1,292 @@
+//! Routes each task's updates to the consumer that owns the task.
+//!
+//! A stream holds the messages of many tasks. An update therefore leaves the stream for its owner,
+//! both when it would block other consumers, and when it waits behind requests that no consumer can
+//! take until a running task gets that update.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use zoweave_client::types::limits::MAX_BATCH_ITEMS;
+use zoweave_client::types::{ApiError, TaskRole};
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::{MessageId, Name};
+use zoweave_runtime::Store;
+
+use super::Inbox;
+use super::claims::try_charge_claim;
+use super::tables::{InboxKey, InboxMessage, Lease, State, TASK_OWNERS, TaskOwner, TaskStream};
+use crate::messaging::services::Services;
+
+/// A cancellation is its task's last message, and counts even while earlier ones are missing.
+const CANCELLATION_ORDINAL: u64 = u64::MAX;
+
+/// An update's task, ordinal and id.
+type UpdateKey = (TaskStream, u64, MessageId);
+
+#[derive(Default)]
+pub(super) struct TaskRoutes {
+    /// The rows of [`TASK_OWNERS`].
+    owners: HashMap<TaskStream, Option<TaskOwner>>,
+    /// The unfinished updates that have an ordinal.
+    updates: BTreeMap<UpdateKey, UpdateStatus>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum UpdateStatus {
+    InStream,
+    AwaitingOwner,
+    Claimed,
+}
+
+impl TaskRoutes {
+    pub fn has_cancellation(&self, stream: TaskStream) -> bool {
+        self.updates.range(build_range(stream, CANCELLATION_ORDINAL)).next().is_some()
+    }
+
+    pub fn remove_update(&mut self, key: InboxKey, message: &InboxMessage) {
+        if let Some(update_key) = build_update_key(key, message) {
+            self.updates.remove(&update_key);
+        }
+    }
+
+    pub fn count_unclaimed(&self, stream: TaskStream) -> usize {
+        self.iter_unclaimed(stream).count()
+    }
+
+    fn iter_unclaimed(&self, stream: TaskStream) -> impl Iterator<Item = (InboxKey, UpdateStatus)> {
+        (self.updates.range(build_range(stream, 0)))
+            .map(move |(&(_, _, id), &status)| (stream.to_message_key(id), status))
+            .filter(|(_, status)| *status != UpdateStatus::Claimed)
+    }
+
+    fn get_owner(&self, stream: TaskStream) -> Option<&TaskOwner> {
+        self.owners.get(&stream)?.as_ref()
+    }
+}
+
+impl Inbox {
+    /// Gives a task, which may have ended, to the consumer of a process that continues it.
+    pub fn transfer_task(
+        &mut self,
+        services: &mut Services,
+        stream: TaskStream,
+        consumer: Name,
+    ) -> Result<(), ApiError> {
+        let lease = self.consumers.register_consumer(&consumer, services.now().monotonic)?;
+        self.set_owner(
+            services.store_mut(),
+            stream,
+            Some(TaskOwner { consumer, lease, may_overtake: true }),
+        );
+        self.release_ended_task(services, stream);
+        Ok(())
+    }
+
+    /// Ends the ownership of a task that has ended, once its updates are finished.
+    pub fn release_ended_task(&mut self, services: &mut Services, stream: TaskStream) {
+        if self.task_routes.owners.contains_key(&stream)
+            && services.tasks.get_open_role(stream.key()).is_none()
+            && self.task_routes.updates.range(build_range(stream, 0)).next().is_none()
+        {
+            self.release_task(services, stream);
+        }
+    }
+
+    pub(super) fn load_task_owners(&mut self, store: &Store) {
+        for (stream, owner) in store.scan(&TASK_OWNERS, .., usize::MAX) {
+            self.index_owner(stream, owner);
+        }
+    }
+
+    pub(super) fn index_task_update(&mut self, key: InboxKey, message: &InboxMessage) {
+        let Some(update_key @ (stream, ..)) = build_update_key(key, message) else { return };
+        let status = match message.state {
+            State::Claimed { .. } => UpdateStatus::Claimed,
+            State::AwaitingOwner { .. } => UpdateStatus::AwaitingOwner,
+            _ => UpdateStatus::InStream,
+        };
+        self.task_routes.updates.insert(update_key, status);
+        if let Some(owner) = self.task_routes.get_owner(stream) {
+            self.consumers.notify_owner(&owner.consumer, stream);
+        }
+    }
+
+    /// Makes a ready update wait for its task's owner, unless that is `consumer`. Returns whether it did.
+    pub(super) fn reserve_for_owner(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+        consumer: &Name,
+    ) -> bool {
+        let owner = build_update_key(key, message)
+            .and_then(|(stream, ..)| self.task_routes.owners.get(&stream));
+        match owner {
+            None => return false,
+            Some(Some(owner)) if owner.consumer == *consumer => return false,
+            // If this owner dies, `consumer` gets the update, and must get it before any later message.
+            Some(Some(owner)) if !owner.may_overtake => self.set_state(
+                services.store_mut(),
+                key,
+                message,
+                State::AwaitingOwner { has_left_stream: false },
+            ),
+            Some(_) => self.unlink_message(
+                services,
+                key,
+                message,
+                State::AwaitingOwner { has_left_stream: true },
+            ),
+        }
+        true
+    }
+
+    /// Makes the consumer that is claiming a worker's message the owner of its task.
+    pub(super) fn acquire_task(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &InboxMessage,
+        consumer: &Name,
+        lease: Lease,
+    ) {
+        let is_worker = message.task_context.is_some_and(|task| task.role == TaskRole::Worker);
+        let Some(part) = message.copy.task.filter(|_| is_worker) else { return };
+        let stream = key.to_task_stream(part);
+        if self.task_routes.get_owner(stream).is_some() {
+            return;
+        }
+        if !lease.owns_tasks {
+            return self.release_task(services, stream);
+        }
+        let owner =
+            TaskOwner { consumer: consumer.clone(), lease, may_overtake: !part.is_update() };
+        self.set_owner(services.store_mut(), stream, Some(owner));
+    }
+
+    /// Holds a task's updates while its request is back in the queue.
+    pub(super) fn vacate_task(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &InboxMessage,
+    ) {
+        if let Some(part) =
+            message.copy.task.filter(|part| !part.is_update() && message.is_claimed())
+        {
+            self.set_owner(services.store_mut(), key.to_task_stream(part), None);
+        }
+    }
+
+    pub(super) fn handle_finished_task_message(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &InboxMessage,
+    ) {
+        let Some(part) = message.copy.task else { return };
+        let stream = key.to_task_stream(part);
+        self.release_ended_task(services, stream);
+        match self.task_routes.owners.get(&stream).filter(|_| !part.is_update()) {
+            Some(Some(owner)) => {
+                let owner = TaskOwner { may_overtake: false, ..owner.clone() };
+                self.set_owner(services.store_mut(), stream, Some(owner));
+            }
+            Some(None) => self.release_task(services, stream),
+            None => {}
+        }
+    }
+
+    /// Lets any consumer claim the task's updates.
+    pub(super) fn release_task(&mut self, services: &mut Services, stream: TaskStream) {
+        let Some(owner) = self.task_routes.owners.swap_remove(&stream) else { return };
+        if let Some(owner) = owner {
+            self.consumers.remove_task(&owner.consumer, stream);
+        }
+        services.store_mut().delete(&TASK_OWNERS, &stream);
+        for (key, status) in self.task_routes.iter_unclaimed(stream).collect::<Vec<_>>() {
+            if status == UpdateStatus::AwaitingOwner
+                && let Some(mut message) = self.get_unfinished(services.store(), key)
+            {
+                self.requeue_message(services, key, &mut message);
+            }
+        }
+    }
+
+    /// Claims the updates that are reserved for the consumer. With `may_overtake`, it also
+    /// claims those that wait behind other messages.
+    pub(super) fn claim_task_updates(
+        &mut self,
+        services: &mut Services,
+        name: &Name,
+        may_overtake: bool,
+    ) {
+        let Some(consumer) = self.consumers.get_mut(name) else { return };
+        let routes = &self.task_routes;
+        consumer.notified_tasks.retain(|stream| routes.iter_unclaimed(*stream).next().is_some());
+        for stream in consumer.notified_tasks.clone() {
+            while let Some((key, message)) =
+                self.find_claimable_update(services, name, stream, may_overtake)
+                && try_charge_claim(services)
+            {
+                self.claim_message(services, key, message, name);
+            }
+        }
+    }
+
+    fn find_claimable_update(
+        &self,
+        services: &Services,
+        name: &Name,
+        stream: TaskStream,
+        may_overtake: bool,
+    ) -> Option<(InboxKey, InboxMessage)> {
+        let consumer = self.consumers.get(name).filter(|consumer| consumer.covers(stream.agent))?;
+        let max_in_flight = consumer.poll?.max_in_flight;
+        let is_exempt = (self.task_routes.get_owner(stream)?.may_overtake || max_in_flight == 0)
+            && consumer.claims.len() < max_in_flight + MAX_BATCH_ITEMS;
+        let (key, status) = self.task_routes.iter_unclaimed(stream).next()?;
+        let has_demand = consumer.has_demand_for(stream.agent);
+        let is_allowed = match status {
+            UpdateStatus::AwaitingOwner => is_exempt || has_demand,
+            _ => is_exempt && may_overtake,
+        };
+        if !(is_allowed && services.is_attached(key.agent)) {
+            return None;
+        }
+        let message = self.get_unfinished(services.store(), key)?;
+        let is_claimable = match message.state {
+            State::AwaitingOwner { .. } => true,
+            State::AwaitingCopy | State::Delayed => false,
+            // A consumer that can take the earlier messages gets the update after them.
+            _ => !(has_demand && consumer.subscription.as_ref()?.queue == message.copy.queue),
+        };
+        is_claimable.then_some((key, message))
+    }
+
+    fn set_owner(&mut self, store: &mut Store, stream: TaskStream, owner: Option<TaskOwner>) {
+        store.put(&TASK_OWNERS, &stream, &owner);
+        self.index_owner(stream, owner);
+    }
+
+    fn index_owner(&mut self, stream: TaskStream, owner: Option<TaskOwner>) {
+        if let Some(previous) = self.task_routes.get_owner(stream) {
+            self.consumers.remove_task(&previous.consumer, stream);
+        }
+        if let Some(owner) = &owner {
+            self.consumers.add_task(&owner.consumer, owner.lease, stream);
+        }
+        self.task_routes.owners.insert(stream, owner);
+    }
+}
+
+fn build_update_key(key: InboxKey, message: &InboxMessage) -> Option<UpdateKey> {
+    let part = message.copy.task.filter(|part| part.is_update())?;
+    let ordinal = if message.is_cancellation() { CANCELLATION_ORDINAL } else { message.ordinal? };
+    Some((key.to_task_stream(part), ordinal, key.id))
+}
+
+fn build_range(stream: TaskStream, min_ordinal: u64) -> RangeInclusive<UpdateKey> {
+    (stream, min_ordinal, MessageId::MIN)..=(stream, u64::MAX, MessageId::MAX)
+}

@@ -1,0 +1,81 @@
+//! A recipient's clock that is briefly wrong leaves no trace.
+
+use zoweave_client::types::Settlement;
+use zoweave_protocol::TaskState;
+use zoweave_sim::{ConsumerMode, StopKind};
+
+use super::consumers::{create_consumer, poll_inbox, settle_message};
+use super::tasks::{assert_task_ended, start_task, update_task};
+use super::*;
+
+const DAY_MS: i64 = 86_400_000;
+
+/// Runs `action` while bob's clock is 40 days ahead, which is beyond every retention.
+fn run_with_wrong_clock(simulation: &mut Simulation, action: impl FnOnce(&mut Simulation)) {
+    simulation.set_clock_offset(BOB_NODE, 40 * DAY_MS);
+    action(simulation);
+    simulation.run_for(Duration::from_secs(5));
+    simulation.set_clock_offset(BOB_NODE, 0);
+}
+
+#[test]
+fn records_and_dead_letters_survive_a_restart_under_a_wrong_clock() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backup = simulation.take_backup(ALICE_NODE);
+    let processed = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_hours(7 * 24));
+    simulation.assert_delivered(processed);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.send_message(&alice, &bob, "rejected");
+    simulation.run_for(SETTLE_TIME);
+    let consumer = &mut create_consumer("rejecting", 1);
+    let rejected = poll_inbox(&mut simulation, consumer).remove(0);
+    settle_message(&mut simulation, consumer, Settlement::Reject, &rejected);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+
+    run_with_wrong_clock(&mut simulation, |simulation| {
+        simulation.restart_host(BOB_NODE, StopKind::Kill)
+    });
+
+    simulation.restore_host(ALICE_NODE, &backup);
+    simulation.repeat_request(processed);
+    let message = simulation.send_message(&alice, &bob, "new");
+    simulation.assert_delivered(message);
+    simulation.assert_delivered(processed);
+    assert_eq!(list_dead_letters(&mut simulation, 1).len(), 1);
+}
+
+#[test]
+fn waiting_messages_and_open_tasks_survive_a_brief_step() {
+    let (mut simulation, alice, bob) = start_pair();
+    let task = start_task(&mut simulation, &bob, &alice);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+    simulation.run_for(SETTLE_TIME);
+
+    run_with_wrong_clock(&mut simulation, |simulation| {
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge)
+    });
+
+    assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(2));
+    update_task(&mut simulation, &alice, task, Some(TaskState::Completed), "");
+    assert_task_ended(&mut simulation, &bob, task, Ok(TaskState::Completed));
+}
+
+#[test]
+fn key_is_usable_after_its_expiry_although_downtime_has_prolonged_its_record() {
+    let (mut simulation, alice, bob) = start_pair();
+    for payload in ["0", "1"] {
+        let (idempotency_key, ttl_ms) = (Some("key".into()), Some(5000));
+        let request = SendRequest {
+            idempotency_key,
+            ttl_ms,
+            ..SendRequest::new(bob.address.clone(), payload)
+        };
+        call_send(&mut simulation, &alice, request).unwrap();
+        simulation.run_for(4 * SETTLE_TIME);
+        simulation.stop_host(BOB_NODE, StopKind::Graceful);
+        simulation.run_for(Duration::from_mins(11));
+        simulation.start_host(BOB_NODE);
+    }
+    assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1"]);
+}
