@@ -25,7 +25,12 @@ class Prometheus:
         (directory / "prometheus.yml").write_text(json.dumps(config))
         (directory / "alerts.yml").write_text(rules)
         self.address = reserve_address(deployment.stack)
-        command = [f"{REPOSITORY}/.venv/bin/prometheus", f"--web.listen-address={self.address}"]
+        command = [
+            f"{REPOSITORY}/.venv/bin/prometheus",
+            "--config.file=prometheus.yml",
+            "--storage.tsdb.path=data",
+            f"--web.listen-address={self.address}",
+        ]
         process = deployment.stack.enter_context(subprocess.Popen(command, cwd=directory))
         deployment.stack.callback(process.kill)
 

@@ -2,13 +2,15 @@
 
 import re
 import shutil
+import signal
 
+import pytest
 from playwright.sync_api import Locator, Page, expect
 
-from deployment import MARKUP, Deployment, open_console, restore_old_state, send_text
-from federation import run_zoweave
+from deployment import MARKUP, Deployment, open_console, read_metrics, restore_old_state, send_text
+from federation import Node, reserve_port, run_zoweave, wait_until
 
-VIEWS = ["Overview", "Groups", "Peers", "Mailboxes", "Agents", "Alerts", "Duplicity"]
+VIEWS = ["Overview", "Groups", "Peers", "Mailboxes", "Agents", "Invitations", "Alerts", "Duplicity"]
 
 
 def open_view(page: Page, title: str) -> None:
@@ -22,7 +24,8 @@ def find_statistic(page: Page, label: str) -> Locator:
 
 def test_data_needs_the_token(deployment: Deployment, page: Page) -> None:
     hub = deployment.hubs[0]
-    for path in ("status", "peers", "mailboxes", "agents", "agents/x", "evidence", "evidence/x"):
+    paths = "status peers mailboxes agents agents/x invitations alert-groups evidence evidence/x"
+    for path in paths.split():
         assert page.request.get(f"{hub.url}/v1/{path}").status == 401
     page.goto(hub.url)
     token_file = hub.directory / "secrets/admin.token"
@@ -43,11 +46,11 @@ def test_views_show_live_data(deployment: Deployment, page: Page) -> None:
     alice, _ = deployment.start_node(1, "alice")
     bob, bob_address = deployment.start_node(0, "bob")
     run_zoweave(
-        "agent", "create", *(f"agent-{index}" for index in range(59)), "--node", bob.directory
+        "agent", "create", *(f"agent-{index}" for index in range(109)), "--node", bob.directory
     )
     bob.process.kill()
     open_console(page, deployment.hubs[0])
-    expect(find_statistic(page, "Agents")).to_have_text("60")
+    expect(find_statistic(page, "Agents")).to_have_text("110")
     for _ in range(7):
         send_text(alice, "alice", bob_address, "hello")
     expect(find_statistic(page, "Queued")).to_have_text("7")
@@ -61,7 +64,9 @@ def test_views_show_live_data(deployment: Deployment, page: Page) -> None:
 
     open_view(page, "Agents")
     expect(page.locator("tbody tr")).to_have_count(50)
-    page.get_by_role("link", name="Next page").click()
+    page.get_by_role("link", name="Next page").press("Enter")
+    expect(page.get_by_role("link", name="First page")).to_be_visible()
+    page.keyboard.press("Enter")
     expect(page.locator("tbody tr")).to_have_count(10)
     page.get_by_role("searchbox").fill(MARKUP)
     page.get_by_role("button", name="Look up").click()
@@ -96,6 +101,7 @@ def test_hub_restore_shows_its_progress(deployment: Deployment, page: Page) -> N
     ]:
         process.kill()
         expect(health).to_have_text(expected)
+    expect(page.locator("tr:has-text('Unreachable') .numeric")).to_have_text(["\N{EN DASH}"] * 2)
 
     run_zoweave("hub", "restore", hub.directory, "--empty")
     hub.start()
@@ -121,6 +127,7 @@ def test_node_restore_and_fork_are_shown(deployment: Deployment, page: Page) -> 
     deployment.fork_key_log(node, "alice")
     open_view(page, "Alerts")
     expect(page.locator("ul.alerts")).to_contain_text("two valid conflicting events")
+    expect(page.locator(".alerts .badge")).to_have_text(["Duplicity", "Node restored"])
     open_view(page, "Duplicity")
     expect(page.locator(".branch h3")).to_have_text(["Branch A: event 1", "Branch B: event 1"])
     digests = page.locator(".branch dd:first-of-type mark").all_inner_texts()
@@ -129,3 +136,56 @@ def test_node_restore_and_fork_are_shown(deployment: Deployment, page: Page) -> 
         page.get_by_role("button", name="Download evidence").click()
     run_zoweave("evidence", "verify", download.value.path())
     assert all(digest in download.value.path().read_text() for digest in digests)
+
+
+def test_a_clone_is_one_entry_with_its_invitation(deployment: Deployment, page: Page) -> None:
+    hub = deployment.hubs[0]
+    node, _ = deployment.start_node(0, "alice")
+    deployment.fork_key_log(node, "alice")
+    run_zoweave("agent", "create", "worker", "--count=60", "--node", node.directory)
+    clone_directory = shutil.copytree(
+        node.directory, deployment.directory / "clone", ignore=shutil.ignore_patterns("data")
+    )
+    node.copy_data_to(clone_directory / "data")
+    port = deployment.stack.enter_context(reserve_port())
+    (clone_directory / "node.toml").write_text(f"listen = '127.0.0.1:{port}'")
+    deployment.stack.callback(Node(clone_directory, port).kill)
+    [record] = (hub.directory / "secrets/invitations").iterdir()
+
+    open_console(page, hub)
+    open_view(page, "Alerts")
+    expect(page.locator(".alerts .badge")).to_have_text(["Cloned agent", "Duplicity"])
+    expected_text = re.compile(f"{record.stem}.*Action: Stop the second process")
+    expect(page.locator(".alerts li").first).to_contain_text(expected_text)
+    wait_until(lambda: read_metrics(hub)['zoweave_alerts_total{kind="clone"}'] >= 60)
+    page.get_by_role("link", name=re.compile(r"\d+ alerts")).click()
+    expect(page.locator(".alerts .badge")).to_have_text(["Cloned agent"] * 50)
+    page.get_by_role("link", name="Next page").click()
+    expect(page.get_by_role("link", name="First page")).to_be_visible()
+    text = run_zoweave("hub", "alerts", hub.directory)
+    assert re.findall(r" (clone|duplicity) ", text) == ["duplicity"] + ["clone"] * 10
+    assert f"from invitation {record.stem}" in text
+
+    record.unlink()
+    open_view(page, "Invitations")
+    expect(page.locator("tbody tr")).to_contain_text("Not issued here")
+    row = run_zoweave("hub", "invitations", hub.directory).splitlines()[1]
+    assert row.split() == [record.stem, "-", "-", "2", "60"]
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGSTOP])
+def test_an_address_never_shows_another_agent(
+    deployment: Deployment, page: Page, stop_signal: signal.Signals
+) -> None:
+    hub = deployment.hubs[0]
+    open_console(page, hub)
+    for index, (name, expected_session) in enumerate([("alice", "Attached"), ("bob", "at lima")]):
+        identifier = deployment.start_node(index, name)[1].split("@")[0]
+        page.goto(f"{hub.url}/#agent?id={identifier}")
+        expect(page.locator(".content")).to_contain_text(identifier)
+        expect(page.locator(".statistics .card").first).to_contain_text(expected_session)
+    hub.process.send_signal(stop_signal)
+    if stop_signal == signal.SIGKILL:
+        expect(page.locator(".page-header .badge")).to_have_text("Disconnected")
+    page.go_back()
+    expect(page.locator(".content .empty-state")).to_contain_text("No data yet")

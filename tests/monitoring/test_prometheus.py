@@ -4,6 +4,7 @@ import json
 import math
 import re
 import subprocess
+from contextlib import suppress
 
 import pytest
 
@@ -63,13 +64,21 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
 
     def wait_for_rules(*names: str) -> None:
         expected = {f"Zoweave{name}" for name in names}
-        wait_until(lambda: expected <= prometheus.list_active_rules())
         tested_rules.update(expected)
+
+        def has_seen_all() -> bool:
+            expected.difference_update(prometheus.list_active_rules())
+            return not expected
+
+        with suppress(AssertionError):
+            wait_until(has_seen_all)
+        assert not expected, "these rules stayed inactive"
 
     send_text(alice, "alice", bob_address, "hello")
     call_node(bob, "inbox/reject", claim_message(bob))
+    wait_for_rules("MessagesFailing", "DeadLetters")
     restore_old_state(bob, "bob")
-    wait_for_rules("MessagesFailing", "DeadLetters", "NodeRestored", "WebhookFailing")
+    wait_for_rules("NodeRestored", "WebhookFailing")
 
     (bob.directory / "secrets/rotation.secret").unlink()
     bob.restore_data_from(bob.directory / "backup-0")

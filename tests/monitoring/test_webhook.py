@@ -79,7 +79,6 @@ def test_hub_posts_only_to_a_trusted_certificate(
     deployment: Deployment,
     stack: ExitStack,
     monkeypatch: pytest.MonkeyPatch,
-    capfd: pytest.CaptureFixture[str],
 ) -> None:
     certificate_file = create_certificate(deployment.directory / "receiver.pem")
     receiver = Receiver(stack, certificate_file)
@@ -89,15 +88,8 @@ def test_hub_posts_only_to_a_trusted_certificate(
     monkeypatch.setenv("SSL_CERT_FILE", str(create_certificate(deployment.directory / "other.pem")))
     hub.kill()
     hub.start()
-    log = ""
-
-    def has_logged_failure() -> bool:
-        nonlocal log
-        log += capfd.readouterr().err
-        return "invalid peer certificate" in log
-
-    wait_until(has_logged_failure)
-    assert "secret-path" not in log
+    wait_until(lambda: "invalid peer certificate" in hub.read_log())
+    assert "secret-path" not in hub.read_log()
     assert receiver.bodies.empty()
 
     monkeypatch.setenv("SSL_CERT_FILE", str(certificate_file))

@@ -4,9 +4,10 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use zoweave_client::types::ErrorCode;
 use zoweave_client::{Client, Error};
-use zoweave_hub::server::HubDirectory;
+use zoweave_hub::server::{AlertGroup, HubDirectory, InvitationInfo};
 use zoweave_hub::status::HubStatus;
-use zoweave_protocol::{Alert, InvitationId};
+use zoweave_protocol::InvitationId;
+use zoweave_runtime::alerts::NumberedAlert;
 use zoweave_runtime::http::format_local_url;
 
 #[derive(Debug, Clone)]
@@ -26,8 +27,16 @@ impl AdminClient {
         self.get("/v1/status").await
     }
 
-    pub async fn list_alerts(&self) -> Result<Vec<Alert>> {
+    pub async fn list_alerts(&self) -> Result<Vec<NumberedAlert>> {
         self.get("/v1/alerts").await
+    }
+
+    pub async fn list_alert_groups(&self) -> Result<Vec<AlertGroup>> {
+        self.get("/v1/alert-groups").await
+    }
+
+    pub async fn list_invitations(&self) -> Result<Vec<InvitationInfo>> {
+        self.get("/v1/invitations").await
     }
 
     /// Returns how many links the hub closed, or `None` if it is not running.

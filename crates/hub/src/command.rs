@@ -3,7 +3,7 @@
 use zoweave_protocol::{AgentId, Evidence, Federation, InvitationId};
 use zoweave_runtime::alerts::NumberedAlert;
 
-use crate::inspection::{AgentHistory, AgentSummary, Fork, Page};
+use crate::inspection::{AgentHistory, AgentSummary, Fork, InvitationUsage, Page};
 use crate::relay::Usage;
 use crate::status::{HubStatus, PeerInfo};
 
@@ -14,6 +14,7 @@ pub enum Command {
     ListMailboxes { after: Option<AgentId> },
     ListAgents { after: Option<AgentId> },
     GetAgent { agent: AgentId, before: Option<u32> },
+    CountInvitationUsage { after: Option<AgentId> },
     ListForks { after: Option<AgentId> },
     GetEvidence(AgentId),
     ListAlerts { before: u64, limit: usize },
@@ -29,6 +30,7 @@ pub enum Reply {
     Mailboxes(Vec<(AgentId, Usage)>),
     Agents(Page<AgentSummary>),
     Agent(Option<Box<AgentHistory>>),
+    InvitationUsage(Page<(InvitationId, InvitationUsage)>),
     Forks(Page<Fork>),
     Evidence(Option<Evidence>),
     Federation(Federation),

@@ -159,6 +159,18 @@ impl Context<'_> {
         self.alerts.raise(self.io, kind, agent, detail);
     }
 
+    /// Raises an alert that the node on `link` caused.
+    pub fn raise_node_alert(
+        &mut self,
+        kind: AlertKind,
+        agent: AgentId,
+        link: LinkId,
+        detail: String,
+    ) {
+        let invitation = self.links.get_invitation(link);
+        self.alerts.raise_for_invitation(self.io, kind, Some(agent), invitation, detail);
+    }
+
     /// Tells a peer that broke the protocol what it did, and closes its link.
     pub fn reject_link(&mut self, link: LinkId, message: impl Into<String>) {
         let message = message.into();

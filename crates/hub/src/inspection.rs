@@ -1,9 +1,12 @@
 //! Agents, key histories and evidence, as the admin API reports them. Each call reads one page, so
 //! that its cost does not depend on the number of agents.
 
-use serde::Serialize;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
 use zoweave_protocol::{
-    AgentId, Digest, EncryptionKey, Evidence, KeyEvent, KeyState, PublicKey, RotationReason, Tip,
+    AgentId, Digest, EncryptionKey, Evidence, InvitationId, KeyEvent, KeyState, PublicKey,
+    RotationReason, Tip,
 };
 
 use crate::Context;
@@ -12,6 +15,7 @@ use crate::sessions::Sessions;
 use crate::witness::{AgentStatus, Witness};
 
 const AGENTS_PER_PAGE: usize = 50;
+const COUNTED_AGENTS_PER_PAGE: usize = 1024;
 const EVENTS_PER_PAGE: u32 = 25;
 /// Low, because each piece of evidence contains a whole log.
 const FORKS_PER_PAGE: usize = 5;
@@ -29,7 +33,8 @@ pub struct AgentSummary {
     pub id: AgentId,
     pub status: &'static str,
     pub home_hub: String,
-    pub is_attached: bool,
+    /// Absent if another hub has the agent's session and mailbox.
+    pub is_attached: Option<bool>,
     pub tip: Tip,
     pub mailbox: Usage,
 }
@@ -57,6 +62,13 @@ pub struct EventSummary {
     /// Present if the event has a valid statement.
     pub reason: Option<RotationReason>,
     pub has_receipt: bool,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct InvitationUsage {
+    pub link_count: u64,
+    /// The hub's agents that last attached with the invitation.
+    pub agent_count: u64,
 }
 
 /// Two valid events that extend the same tip.
@@ -102,6 +114,30 @@ impl Inspector<'_> {
         })
     }
 
+    /// Counts one page of agents. The first page also counts the open links.
+    pub fn count_invitation_usage(
+        &self,
+        after: Option<AgentId>,
+    ) -> Page<(InvitationId, InvitationUsage)> {
+        let Self { context, witness, .. } = self;
+        let mut usage = BTreeMap::<_, InvitationUsage>::new();
+        for (link, _) in context.links.list_links().into_iter().filter(|_| after.is_none()) {
+            if let Some(invitation) = context.links.get_invitation(link) {
+                usage.entry(invitation).or_default().link_count += 1;
+            }
+        }
+        let entries =
+            witness.list_hosted_agents(context, context.hub_id, after, COUNTED_AGENTS_PER_PAGE);
+        let residents = entries.iter().filter(|entry| entry.is_resident_at(context.hub_id));
+        for attachment in residents.filter_map(|entry| entry.record.attachment) {
+            usage.entry(attachment.invitation).or_default().agent_count += 1;
+        }
+        Page {
+            items: Vec::from_iter(usage),
+            next: entries.last().map(|entry| entry.key_state.agent),
+        }
+    }
+
     pub fn list_forks(&self, after: Option<AgentId>) -> Page<Fork> {
         let evidence = self.witness.list_evidence(self.context, after, FORKS_PER_PAGE + 1);
         let forks = evidence.iter().map(|evidence| self.summarize_evidence(evidence));
@@ -110,6 +146,7 @@ impl Inspector<'_> {
 
     fn summarize_agent(&self, key_state: &KeyState) -> AgentSummary {
         let id = key_state.agent;
+        let is_attached = self.sessions.get_attached_link(id).is_some();
         AgentSummary {
             id,
             status: match self.witness.get_agent_status(self.context, self.context.hub_id, id) {
@@ -122,7 +159,8 @@ impl Inspector<'_> {
                 AgentStatus::Active => "active",
             },
             home_hub: self.context.federation.format_hub_name(key_state.home_hub),
-            is_attached: self.sessions.get_attached_link(id).is_some(),
+            is_attached: (is_attached || key_state.home_hub == self.context.hub_id)
+                .then_some(is_attached),
             tip: key_state.tip,
             mailbox: self.relay.read_mailbox_usage(&self.context.io.store, id),
         }

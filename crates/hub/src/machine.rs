@@ -7,7 +7,7 @@ use crate::broadcast::Broadcast;
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
-use crate::health::{Assessor, DuplicateDetector, Finding, HealthMonitor};
+use crate::health::{Assessor, DuplicateDetector, Finding, HealthMonitor, NodeRestoreAlerts};
 use crate::inspection::Inspector;
 use crate::lookup::Lookup;
 use crate::relay::{Relay, Routes};
@@ -33,6 +33,7 @@ pub(crate) struct Components {
     pub relay: Relay,
     federation: FederationUpdates,
     directory: Directory,
+    node_restores: NodeRestoreAlerts,
     duplicates: DuplicateDetector,
     pub health: HealthMonitor,
 }
@@ -106,6 +107,7 @@ impl Components {
             relay: Relay::start(context),
             federation: FederationUpdates::default(),
             directory: Directory::default(),
+            node_restores: NodeRestoreAlerts::default(),
             duplicates: DuplicateDetector::default(),
             health: HealthMonitor::start(context),
         }
@@ -204,6 +206,9 @@ impl Components {
             Command::GetAgent { agent, before } => {
                 Reply::Agent(inspector.read_history(agent, before).map(Box::new))
             }
+            Command::CountInvitationUsage { after } => {
+                Reply::InvitationUsage(inspector.count_invitation_usage(after))
+            }
             Command::ListForks { after } => Reply::Forks(inspector.list_forks(after)),
             Command::GetEvidence(agent) => Reply::Evidence(witness.get_evidence(context, agent)),
             Command::ListAlerts { before, limit } => {
@@ -233,6 +238,7 @@ impl Components {
                 self.sessions.revoke_invitation(context, id);
             }
             self.relay.handle_event(context, &event);
+            self.node_restores.handle_event(context, &self.witness, &event);
             self.duplicates.handle_event(&event);
             self.health.handle_event(context, &event);
         }

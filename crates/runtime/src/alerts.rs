@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::Cache;
-use zoweave_protocol::{AgentId, Alert, AlertKind, Instant, Timestamp};
+use zoweave_protocol::{AgentId, Alert, AlertKind, Instant, InvitationId, Timestamp};
 
 use crate::machine::Io;
 use crate::store::{Store, Table, table_ids};
@@ -15,20 +15,26 @@ const MAX_ALERT_COUNT: u64 = 131_072;
 /// An alert that repeats for one agent within this time is recorded once.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 const RECENT_ALERT_CAPACITY: usize = 4096;
-/// Keeps a webhook request near 100 KiB.
+/// Keeps a webhook request near 150 KiB.
 const MAX_DELIVERY_ALERT_COUNT: usize = 400;
 
 const ALERTS: Table<u64, Alert> = Table::new(table_ids::ALERTS);
+const ALERT_INVITATIONS: Table<u64, InvitationId> = Table::new(table_ids::ALERT_INVITATIONS);
 const NEXT_ALERT_NUMBER: Table<(), u64> = Table::new(table_ids::NEXT_ALERT_NUMBER);
 /// The number of the first alert that the webhook has not delivered.
 const FIRST_UNDELIVERED_ALERT: Table<(), u64> = Table::new(table_ids::FIRST_UNDELIVERED_ALERT);
 
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct NumberedAlert {
     /// The position in the log. A restore can repeat it.
     pub number: u64,
     #[serde(flatten)]
     pub alert: Alert,
+    /// At a hub, the invitation of the node that caused the alert.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub invitation: Option<InvitationId>,
+    /// What the operator should do.
+    pub action: String,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -61,6 +67,18 @@ impl AlertLog {
         agent: Option<AgentId>,
         detail: String,
     ) -> bool {
+        self.raise_for_invitation(io, kind, agent, None, detail)
+    }
+
+    /// As [`Self::raise`], and names the `invitation` of the node that caused the alert.
+    pub fn raise_for_invitation<R>(
+        &mut self,
+        io: &mut Io<R>,
+        kind: AlertKind,
+        agent: Option<AgentId>,
+        invitation: Option<InvitationId>,
+        detail: String,
+    ) -> bool {
         let now = io.now.monotonic;
         if self
             .recent
@@ -73,14 +91,19 @@ impl AlertLog {
         tracing::warn!(
             kind = kind.as_str(),
             agent = agent.map(tracing::field::display),
+            invitation = invitation.map(tracing::field::display),
             ?detail,
             "alert"
         );
         self.raised.insert(kind, (self.count_raised(kind) + 1, io.now.wall));
         let alert = Alert { kind, agent, detail, raised_at: io.now.wall };
         io.store.put(&ALERTS, &self.next_number, &alert);
+        if let Some(invitation) = invitation {
+            io.store.put(&ALERT_INVITATIONS, &self.next_number, &invitation);
+        }
         if let Some(oldest_number) = self.next_number.checked_sub(MAX_ALERT_COUNT) {
             io.store.delete(&ALERTS, &oldest_number);
+            io.store.delete(&ALERT_INVITATIONS, &oldest_number);
         }
         self.next_number += 1;
         io.store.put(&NEXT_ALERT_NUMBER, &(), &self.next_number);
@@ -100,7 +123,7 @@ impl AlertLog {
     /// Returns the latest `limit` alerts with a number below `before`, oldest first.
     pub fn list_before(&self, store: &Store, before: u64, limit: usize) -> Vec<NumberedAlert> {
         let rows = store.scan_reverse(&ALERTS, ..before, limit).into_iter().rev();
-        rows.map(|(number, alert)| NumberedAlert { number, alert }).collect()
+        rows.map(|row| describe_alert(store, row)).collect()
     }
 
     /// Records that the webhook has delivered the alerts up to `last_delivered`, and returns the
@@ -116,7 +139,7 @@ impl AlertLog {
             store.put(&FIRST_UNDELIVERED_ALERT, &(), &(number + 1));
         }
         let rows = self.list_from(store, read_first_undelivered(store), MAX_DELIVERY_ALERT_COUNT);
-        rows.into_iter().map(|(number, alert)| NumberedAlert { number, alert }).collect()
+        rows.into_iter().map(|row| describe_alert(store, row)).collect()
     }
 
     pub fn collect_statistics(&self, store: &Store) -> AlertStatistics {
@@ -131,6 +154,11 @@ impl AlertLog {
     fn count_raised(&self, kind: AlertKind) -> u64 {
         self.raised.get(&kind).map_or(0, |(count, _)| *count)
     }
+}
+
+fn describe_alert(store: &Store, (number, alert): (u64, Alert)) -> NumberedAlert {
+    let invitation = store.get(&ALERT_INVITATIONS, &number);
+    NumberedAlert { number, invitation, action: alert.kind.describe_action().to_owned(), alert }
 }
 
 fn read_first_undelivered(store: &Store) -> u64 {

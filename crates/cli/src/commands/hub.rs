@@ -12,11 +12,12 @@ use zoweave_runtime::http::format_local_url;
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
 use super::federation::LocationArguments;
+use super::hub_alerts::print_alerts;
 use super::invitation;
 use super::recovery_progress::wait_for_hub;
 use super::server::RunArguments;
 use crate::admin_client::AdminClient;
-use crate::output::{Output, format_optional, format_rows, format_table};
+use crate::output::{Output, format_rows, format_table};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum HubCommand {
@@ -35,8 +36,13 @@ pub enum HubCommand {
         #[arg(long)]
         wait: bool,
     },
-    /// List the running hub's latest alerts, oldest first
-    Alerts { directory: PathBuf },
+    /// List the running hub's latest alerts, oldest first, and what to do about each kind
+    Alerts {
+        directory: PathBuf,
+        /// List every alert, instead of the last ten of each kind and invitation
+        #[arg(long)]
+        all: bool,
+    },
     /// Print a link to the hub's web console. It contains the admin token
     Console { directory: PathBuf },
     /// Print an invitation that lets a node host agents on this hub
@@ -46,7 +52,7 @@ pub enum HubCommand {
         #[arg(long, default_value = "", hide_default_value = true)]
         label: String,
     },
-    /// List the issued and revoked invitations
+    /// List the issued and revoked invitations, and any others that are in use
     Invitations { directory: PathBuf },
     /// Refuse an invitation from now on, and disconnect the nodes that use it
     Revoke {
@@ -103,8 +109,8 @@ impl HubCommand {
             Self::Status { directory, wait } => {
                 print_status(&HubDirectory::load(&directory)?, wait, output).await
             }
-            Self::Alerts { directory } => {
-                print_alerts(&HubDirectory::load(&directory)?, output).await
+            Self::Alerts { directory, all } => {
+                print_alerts(&HubDirectory::load(&directory)?, all, output).await
             }
             Self::Console { directory } => {
                 print_console_url(&HubDirectory::load(&directory)?, output)
@@ -112,7 +118,9 @@ impl HubCommand {
             Self::Invite { directory, label } => {
                 invitation::issue_invitation(&directory, label, output)
             }
-            Self::Invitations { directory } => invitation::list_invitations(&directory, output),
+            Self::Invitations { directory } => {
+                invitation::list_invitations(&directory, output).await
+            }
             Self::Revoke { directory, invitation, unlisted } => {
                 invitation::revoke_invitation(&directory, &invitation, unlisted, output).await
             }
@@ -172,19 +180,6 @@ fn print_console_url(directory: &HubDirectory, output: Output) -> Result<()> {
     let fragment = serde_urlencoded::to_string([("token", directory.read_admin_token()?)])?;
     let url = format!("{}/#{fragment}", format_local_url(directory.admin_listen));
     output.print(&serde_json::json!({ "url": url }), &url)
-}
-
-async fn print_alerts(directory: &HubDirectory, output: Output) -> Result<()> {
-    let alerts = AdminClient::new(directory)?.list_alerts().await?;
-    let rows = alerts.iter().map(|alert| {
-        [
-            alert.raised_at.to_string(),
-            alert.kind.as_str().to_owned(),
-            format_optional(alert.agent),
-            alert.detail.clone(),
-        ]
-    });
-    output.print(&alerts, format_rows(["RAISED", "KIND", "AGENT", "DETAIL"], rows))
 }
 
 async fn print_status(directory: &HubDirectory, should_wait: bool, output: Output) -> Result<()> {

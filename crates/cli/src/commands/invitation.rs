@@ -4,11 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use zoweave_hub::server::HubDirectory;
+use zoweave_hub::server::{HubDirectory, InvitationInfo};
 use zoweave_protocol::{Invitation, InvitationId, Timestamp};
 
 use crate::admin_client::AdminClient;
-use crate::output::{Output, format_rows};
+use crate::output::{Output, format_optional, format_rows};
 
 pub fn issue_invitation(path: &Path, label: String, output: Output) -> Result<()> {
     let directory = HubDirectory::load(path)?;
@@ -17,20 +17,30 @@ pub fn issue_invitation(path: &Path, label: String, output: Output) -> Result<()
     output.print(&json!({ "id": invitation.id, "invitation": invitation.to_string() }), invitation)
 }
 
-pub fn list_invitations(path: &Path, output: Output) -> Result<()> {
-    let records = HubDirectory::load(path)?.list_invitations()?;
+pub async fn list_invitations(path: &Path, output: Output) -> Result<()> {
+    let directory = HubDirectory::load(path)?;
+    let invitations = match AdminClient::new(&directory)?.list_invitations().await {
+        Ok(invitations) => invitations,
+        Err(error) => {
+            eprintln!("warning: invitations in use are not shown: {error:#}");
+            let records = directory.list_invitations()?.into_iter();
+            records.map(|record| InvitationInfo { record, usage: None }).collect()
+        }
+    };
     let format_time =
         |time: Option<Timestamp>| time.map_or("-".to_owned(), |time| time.to_string());
-    let rows = records.iter().map(|record| {
+    let rows = invitations.iter().map(|InvitationInfo { record, usage }| {
         [
             record.id.to_string(),
             format_time(record.issued_at),
             format_time(record.revoked_at),
+            format_optional(usage.map(|usage| usage.link_count)),
+            format_optional(usage.map(|usage| usage.agent_count)),
             record.label.clone(),
         ]
     });
-    let header = ["ID", "ISSUED", "REVOKED", "LABEL"];
-    output.print(&records, format_rows(header, rows))
+    let header = ["ID", "ISSUED", "REVOKED", "LINKS", "AGENTS", "LABEL"];
+    output.print(&invitations, format_rows(header, rows))
 }
 
 /// `text` is an invitation's id, or a whole invitation.

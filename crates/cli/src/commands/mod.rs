@@ -12,6 +12,7 @@ mod doctor;
 mod federation;
 mod gateway;
 mod hub;
+mod hub_alerts;
 mod invitation;
 mod key_files;
 mod mcp;

@@ -9,6 +9,7 @@ const ICON_PATHS = {
   peers: "M10 3h4v4h-4zM3 17h4v4H3zM17 17h4v4h-4zM12 7v5l-6 5M12 12l6 5",
   mailboxes: "M3 13l3-8h12l3 8v6H3zM3 13h5l2 3h4l2-3h5",
   agents: "M11 12a4 4 0 1 0-8 0 4 4 0 0 0 8 0h10v4M17 12v3",
+  invitations: "M3 6h18v12H3zM3 7l9 7 9-7",
   alerts: "M12 4l9 16H3zM12 10v4M12 17h0",
   duplicity: "M12 21v-8L5 5M12 13l7-8M5 10V5h5M19 10V5h-5",
 };
@@ -120,7 +121,8 @@ export function renderTable(rows, columns) {
 }
 
 /**
- * Each argument is a URL, or `false` if that page does not apply.
+ * Each argument is a URL, or `false` if that page does not apply. Both links keep their position, so
+ * the one that has the focus keeps its meaning.
  * @param {string | false} firstPage
  * @param {string | false} nextPage
  */
@@ -130,8 +132,8 @@ export function renderPagination(firstPage, nextPage) {
     html(
       "footer",
       {},
-      firstPage && html("a.button", { href: firstPage }, "First page"),
-      nextPage && html("a.button", { href: nextPage }, "Next page"),
+      html("a.button", { href: firstPage }, "First page"),
+      html("a.button", { href: nextPage }, "Next page"),
     )
   );
 }

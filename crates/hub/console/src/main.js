@@ -2,13 +2,15 @@
 
 /** @import { Child, Status, View, ViewContext } from "./types.js" */
 import { ApiError, fetchJson, hasToken, setToken } from "./api.js";
-import { renderBanner } from "./components.js";
+import { renderBanner, renderEmptyState } from "./components.js";
 import { updateChildren } from "./dom.js";
 import { recordSample } from "./samples.js";
 import { findView, renderShell } from "./shell.js";
 import { renderSignIn } from "./views/sign-in.js";
 
 const POLL_INTERVAL_MS = 1000;
+/** A faster view replaces the previous one without a placeholder in between. */
+const PLACEHOLDER_DELAY_MS = 300;
 
 /** @type {Status | undefined} */
 let status;
@@ -16,6 +18,8 @@ let status;
 let statusError = null;
 /** Lets a slow render see that a later one has started. */
 let renderCount = 0;
+/** @type {string | null} The fragment to which the shown content belongs. */
+let shownFragment = null;
 
 async function refreshPage() {
   if (hasToken()) {
@@ -35,16 +39,22 @@ async function renderPage() {
   const renderNumber = ++renderCount;
   if (!hasToken())
     return updateChildren(document.body, [renderSignIn(isUnauthorized(statusError))]);
-  const [name = "", query] = location.hash.slice(1).split("?");
+  const fragment = location.hash;
+  const [name = "", query] = fragment.slice(1).split("?");
   const view = findView(name);
   const failure = statusError === null ? null : describeError(statusError);
-  const content =
-    status && failure === null
-      ? await renderView(view, { status, parameters: new URLSearchParams(query) })
-      : copyShownContent(view);
-  if (renderNumber !== renderCount) return;
-  document.title = `${view.title} · ${status?.name ?? "Zoweave"}`;
-  updateChildren(document.body, [renderShell(view, status, failure, content)]);
+  /** @param {Child[]} [content] Absent if the hub has not answered. */
+  const showContent = (content) => {
+    if (renderNumber !== renderCount) return;
+    shownFragment = content || shownFragment === fragment ? fragment : null;
+    document.title = `${view.title} · ${status?.name ?? "Zoweave"}`;
+    const shell = renderShell(view, status, failure, content ?? copyShownContent(view));
+    updateChildren(document.body, [shell]);
+  };
+  if (!status || failure !== null) return showContent();
+  const timer = setTimeout(() => shownFragment !== fragment && showContent(), PLACEHOLDER_DELAY_MS);
+  showContent(await renderView(view, { status, parameters: new URLSearchParams(query) }));
+  clearTimeout(timer);
 }
 
 /**
@@ -62,6 +72,8 @@ async function renderView(view, context) {
 
 /** @param {View} view */
 function copyShownContent(view) {
+  if (shownFragment === null)
+    return [renderEmptyState("overview", "No data yet", "This page loads once the hub answers.")];
   return [...(document.getElementById(view.title)?.cloneNode(true).childNodes ?? [])];
 }
 

@@ -12,6 +12,7 @@ import { agentsView } from "./views/agents.js";
 import { alertsView } from "./views/alerts.js";
 import { duplicityView } from "./views/duplicity.js";
 import { groupsView } from "./views/groups.js";
+import { invitationsView } from "./views/invitations.js";
 import { mailboxesView } from "./views/mailboxes.js";
 import { overviewView } from "./views/overview.js";
 import { peersView } from "./views/peers.js";
@@ -23,6 +24,7 @@ const SECTIONS = [
   ["peers", peersView],
   ["mailboxes", mailboxesView],
   ["agents", agentsView],
+  ["invitations", invitationsView],
   ["alerts", alertsView],
   ["duplicity", duplicityView],
 ];

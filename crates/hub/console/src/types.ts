@@ -70,22 +70,29 @@ export interface Status {
 
 export type Sample = Pick<Status, "time" | "process_id" | "relay" | "timing" | "driver">;
 
-export type AlertKind =
-  | "duplicity"
-  | "clone"
-  | "rollback"
-  | "restored"
-  | "unconfirmed"
-  | "unverifiable"
-  | "no_spare_cosigner"
-  | "limit_reached";
-
 export interface Alert {
   number: number;
-  kind: AlertKind;
+  kind: string;
   agent: string | null;
   detail: string;
   raised_at: number;
+  invitation?: string;
+  action: string;
+}
+
+export interface AlertGroup {
+  alert_count: number;
+  latest: Alert;
+  invitation_label: string | null;
+}
+
+export interface Invitation {
+  id: string;
+  label: string;
+  issued_at: number | null;
+  revoked_at: number | null;
+  link_count: number;
+  agent_count: number;
 }
 
 export interface Tip {
@@ -113,7 +120,7 @@ export interface Agent {
   id: string;
   status: "active" | "withheld" | "unverifiable" | "duplicitous" | "retired" | "homed_elsewhere";
   home_hub: string;
-  is_attached: boolean;
+  is_attached: boolean | null;
   tip: Tip;
   mailbox: Usage;
 }

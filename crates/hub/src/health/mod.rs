@@ -4,6 +4,7 @@
 mod assessment;
 mod duplicates;
 mod monitor;
+mod node_restores;
 mod quorum;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use zoweave_protocol::AlertKind;
 pub(crate) use self::assessment::Assessor;
 pub(crate) use self::duplicates::DuplicateDetector;
 pub(crate) use self::monitor::{HEALTH_CHECK_INTERVAL, HealthMonitor};
+pub(crate) use self::node_restores::NodeRestoreAlerts;
 pub use self::quorum::assess_quorum;
 
 /// The discriminant is the value of the metric `hub_health`.

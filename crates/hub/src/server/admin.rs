@@ -8,13 +8,15 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get};
 use axum::{Json, Router};
+use tokio::sync::Mutex;
 use zoweave_protocol::{AgentId, Digest, InvitationId};
 use zoweave_runtime::http::parse_bearer_token;
 use zoweave_runtime::monitoring::Metrics;
 use zoweave_runtime::{Handle, RequestError};
 
+use super::alerts::AlertSummary;
 use super::metrics::build_metrics;
-use super::{HubDirectory, console, queries};
+use super::{HubDirectory, InvitationRecord, console, queries};
 use crate::{Command, Reply};
 
 /// Runs a command, and yields the value in the given variant of [`Reply`].
@@ -31,11 +33,21 @@ pub(super) use run_command;
 
 pub(super) struct AdminState {
     pub hub: Handle<Command, Reply>,
+    pub alert_summary: Mutex<AlertSummary>,
     directory: HubDirectory,
 }
 
+impl AdminState {
+    /// The machine shares this thread, and each record is a file.
+    pub async fn read_invitations(&self) -> Result<Vec<InvitationRecord>, AdminError> {
+        let directory = self.directory.clone();
+        let read = tokio::task::spawn_blocking(move || directory.list_invitations());
+        read.await.expect("reading files does not panic").map_err(AdminError::InvitationFile)
+    }
+}
+
 pub(super) fn build_router(hub: Handle<Command, Reply>, directory: HubDirectory) -> Router {
-    let state = Arc::new(AdminState { hub, directory });
+    let state = Arc::new(AdminState { hub, alert_summary: Mutex::default(), directory });
     queries::build_router()
         .route("/v1/invitations/{id}", delete(revoke_invitation))
         .route_layer(middleware::from_fn_with_state(state.clone(), check_token))
@@ -78,7 +90,7 @@ async fn revoke_invitation(
     State(state): State<Arc<AdminState>>,
     Path(id): Path<InvitationId>,
 ) -> Result<Json<serde_json::Value>, AdminError> {
-    state.directory.record_revocation(id).map_err(AdminError::UnrecordedRevocation)?;
+    state.directory.record_revocation(id).map_err(AdminError::InvitationFile)?;
     match state.hub.request(Command::RevokeInvitation(id)).await? {
         Reply::InvitationRevoked { link_count } => {
             Ok(Json(serde_json::json!({ "closed_link_count": link_count })))
@@ -102,7 +114,7 @@ pub(super) enum AdminError {
     #[error("the admin token file is unreadable")]
     UnreadableToken(#[from] std::io::Error),
     #[error(transparent)]
-    UnrecordedRevocation(std::io::Error),
+    InvitationFile(std::io::Error),
     #[error("the hub's reply does not match the command")]
     UnexpectedReply,
 }
@@ -116,7 +128,7 @@ impl IntoResponse for AdminError {
                 (StatusCode::NOT_FOUND, "not_found")
             }
             Self::Unavailable(_) => (StatusCode::SERVICE_UNAVAILABLE, "unavailable"),
-            Self::UnreadableToken(_) | Self::UnrecordedRevocation(_) | Self::UnexpectedReply => {
+            Self::UnreadableToken(_) | Self::InvitationFile(_) | Self::UnexpectedReply => {
                 (StatusCode::INTERNAL_SERVER_ERROR, "internal")
             }
         };

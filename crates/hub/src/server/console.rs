@@ -38,6 +38,7 @@ const FILES: &[(&str, &str)] = embed_files![
     "views/alerts.js",
     "views/duplicity.js",
     "views/groups.js",
+    "views/invitations.js",
     "views/mailboxes.js",
     "views/overview.js",
     "views/peer-map.js",

@@ -19,9 +19,15 @@ pub struct InvitationRecord {
     pub id: InvitationId,
     /// Says who got the invitation.
     pub label: String,
-    /// Absent if the invitation was revoked without being in the list.
+    /// Absent if the invitation was not issued from this directory.
     pub issued_at: Option<Timestamp>,
     pub revoked_at: Option<Timestamp>,
+}
+
+impl InvitationRecord {
+    pub(super) fn unlisted(id: InvitationId) -> Self {
+        Self { id, label: String::new(), issued_at: None, revoked_at: None }
+    }
 }
 
 impl HubDirectory {
@@ -33,12 +39,7 @@ impl HubDirectory {
     /// The hub refuses the invitation from its next start on. A running hub must also be told.
     pub fn record_revocation(&self, id: InvitationId) -> io::Result<InvitationRecord> {
         let known = self.list_invitations()?.into_iter().find(|record| record.id == id);
-        let mut record = known.unwrap_or(InvitationRecord {
-            id,
-            label: String::new(),
-            issued_at: None,
-            revoked_at: None,
-        });
+        let mut record = known.unwrap_or(InvitationRecord::unlisted(id));
         record.revoked_at.get_or_insert(SystemTime::now().into());
         self.write_record(&record)?;
         Ok(record)

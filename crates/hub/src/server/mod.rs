@@ -1,6 +1,7 @@
 //! Runs a hub as a process: its directory, its listeners and its admin API.
 
 mod admin;
+mod alerts;
 mod console;
 mod directory;
 mod invitations;
@@ -16,8 +17,10 @@ use zoweave_runtime::monitoring::Webhook;
 use zoweave_runtime::network::bind_listener;
 use zoweave_runtime::{Handle, ServerError, http};
 
+pub use self::alerts::AlertGroup;
 pub use self::directory::{HubDirectory, NewHub};
 pub use self::invitations::InvitationRecord;
+pub use self::queries::InvitationInfo;
 use crate::migrations::MIGRATIONS;
 use crate::{Command, Hub, Reply};
 

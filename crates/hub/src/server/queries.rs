@@ -1,25 +1,26 @@
 //! The admin API's read-only routes.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query, State};
 use axum::routing::get;
 use axum::{Json, Router};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use zoweave_protocol::AgentId;
-use zoweave_runtime::alerts::NumberedAlert;
 
 use super::admin::{AdminError, AdminState, run_command};
+use super::{InvitationRecord, alerts};
 use crate::Command;
-use crate::inspection::{AgentHistory, AgentSummary, Fork, Page};
+use crate::inspection::{AgentHistory, AgentSummary, Fork, InvitationUsage, Page};
 use crate::relay::Usage;
 use crate::status::{HubStatus, PeerInfo};
 
 const LISTED_MAILBOX_COUNT: usize = 25;
 
-type Admin = State<Arc<AdminState>>;
-type JsonResult<T> = Result<Json<T>, AdminError>;
+pub(super) type Admin = State<Arc<AdminState>>;
+pub(super) type JsonResult<T> = Result<Json<T>, AdminError>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,11 +34,13 @@ struct HistoryQuery {
     before: Option<u32>,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct AlertQuery {
-    before: Option<u64>,
-    limit: Option<usize>,
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InvitationInfo {
+    #[serde(flatten)]
+    pub record: InvitationRecord,
+    /// Absent if the hub is not running.
+    #[serde(flatten)]
+    pub usage: Option<InvitationUsage>,
 }
 
 pub(super) fn build_router() -> Router<Arc<AdminState>> {
@@ -47,7 +50,9 @@ pub(super) fn build_router() -> Router<Arc<AdminState>> {
         .route("/v1/mailboxes", get(list_largest_mailboxes))
         .route("/v1/agents", get(list_agents))
         .route("/v1/agents/{id}", get(get_agent))
-        .route("/v1/alerts", get(list_alerts))
+        .route("/v1/alerts", get(alerts::list_alerts))
+        .route("/v1/alert-groups", get(alerts::list_alert_groups))
+        .route("/v1/invitations", get(list_invitations))
         .route("/v1/evidence", get(list_forks))
         .route("/v1/evidence/{id}", get(export_evidence))
 }
@@ -86,9 +91,29 @@ async fn get_agent(
     history.map(Json).ok_or(AdminError::UnknownAgent(agent))
 }
 
-async fn list_alerts(state: Admin, query: Query<AlertQuery>) -> JsonResult<Vec<NumberedAlert>> {
-    let (before, limit) = (query.before.unwrap_or(u64::MAX), query.limit.unwrap_or(usize::MAX));
-    run_command!(state, Command::ListAlerts { before, limit }, Alerts).map(Json)
+/// Whoever has the hub's key can issue an invitation that no record lists. Those in use come last.
+async fn list_invitations(state: Admin) -> JsonResult<Vec<InvitationInfo>> {
+    let (mut totals, mut after) = (BTreeMap::<_, InvitationUsage>::new(), None);
+    loop {
+        let page = run_command!(state, Command::CountInvitationUsage { after }, InvitationUsage)?;
+        for (id, usage) in page.items {
+            let total = totals.entry(id).or_default();
+            total.link_count += usage.link_count;
+            total.agent_count += usage.agent_count;
+        }
+        after = page.next;
+        if after.is_none() {
+            break;
+        }
+    }
+    let listed: Vec<_> = (state.read_invitations().await?.into_iter())
+        .map(|record| (totals.remove(&record.id).unwrap_or_default(), record))
+        .collect();
+    let unlisted = totals.into_iter().map(|(id, usage)| (usage, InvitationRecord::unlisted(id)));
+    let invitations = listed.into_iter().chain(unlisted);
+    Ok(Json(
+        invitations.map(|(usage, record)| InvitationInfo { record, usage: Some(usage) }).collect(),
+    ))
 }
 
 async fn list_forks(state: Admin, query: Query<PageQuery>) -> JsonResult<Page<Fork>> {

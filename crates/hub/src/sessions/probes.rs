@@ -69,7 +69,7 @@ impl Sessions {
         let detail = format!(
             "process {newcomer} logged in with {key_name} while process {attached} is attached"
         );
-        context.raise_alert(AlertKind::Clone, Some(agent), detail);
+        context.raise_node_alert(AlertKind::Clone, agent, pending.link, detail);
         Some(true)
     }
 

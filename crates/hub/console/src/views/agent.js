@@ -9,7 +9,7 @@ import {
   renderStatistics,
 } from "../components.js";
 import { html } from "../dom.js";
-import { formatBytes, formatCount, formatQuantity } from "../format.js";
+import { NO_VALUE, formatBytes, formatCount, formatQuantity } from "../format.js";
 import { AGENT_LABELS, describeSession } from "./agents.js";
 import { renderEventFields, renderFork } from "./duplicity.js";
 
@@ -62,11 +62,13 @@ function renderHistory(agent, isLaterPage) {
       ["Status", AGENT_LABELS[agent.status].text, describeSession(agent).text],
       ["Home hub", agent.home_hub, "Named by the latest event"],
       ["Rotations", formatCount(agent.tip.sequence_number), "Since the inception"],
-      [
-        "Mailbox",
-        formatQuantity(agent.mailbox.envelope_count, "envelope"),
-        formatBytes(agent.mailbox.byte_count),
-      ],
+      agent.is_attached === null
+        ? ["Mailbox", NO_VALUE, `At ${agent.home_hub}`]
+        : [
+            "Mailbox",
+            formatQuantity(agent.mailbox.envelope_count, "envelope"),
+            formatBytes(agent.mailbox.byte_count),
+          ],
     ]),
     agent.fork && renderFork(agent.fork),
     renderCard(

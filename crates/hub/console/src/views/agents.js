@@ -67,6 +67,8 @@ export const agentsView = {
  * @returns {Label}
  */
 export function describeSession(agent) {
+  if (agent.is_attached === null)
+    return { text: `Session at ${agent.home_hub}, if any`, tone: "neutral" };
   return agent.is_attached
     ? { text: "Attached", tone: "success" }
     : { text: "Not attached", tone: "neutral" };

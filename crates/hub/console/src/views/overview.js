@@ -1,4 +1,4 @@
-/** @import { Alert, Histogram, Sample, Status, View } from "../types.js" */
+/** @import { AlertGroup, Histogram, Sample, Status, View } from "../types.js" */
 import { fetchJson } from "../api.js";
 import { renderChart } from "../chart.js";
 import { renderCard, renderStatistics } from "../components.js";
@@ -12,7 +12,7 @@ import {
   formatRate,
 } from "../format.js";
 import { computePercentiles, computeRates } from "../samples.js";
-import { renderAlerts } from "./alerts.js";
+import { renderAlertGroups } from "./alerts.js";
 import { describeSpareFailures, isRecovering, renderCosigners, renderRecovery } from "./groups.js";
 
 /** @type {View} */
@@ -20,8 +20,8 @@ export const overviewView = {
   title: "Overview",
   description: "Live state, traffic and latency of this hub.",
   async render({ status }) {
-    /** @type {Alert[]} */
-    const alerts = await fetchJson("alerts?limit=3");
+    /** @type {AlertGroup[]} */
+    const alertGroups = await fetchJson("alert-groups");
     return [
       isRecovering(status) && renderRecovery(status),
       renderSummary(status),
@@ -38,7 +38,7 @@ export const overviewView = {
         renderCard(
           "Recent alerts",
           html("a", { href: "#alerts" }, "View all"),
-          renderAlerts(alerts),
+          renderAlertGroups(alertGroups.slice(0, 3)),
         ),
         renderLatency(
           "Cosigning latency",
