@@ -4,31 +4,22 @@
 
 pub mod adversary;
 mod layout;
-mod ports;
-mod process;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures_util::future::{join_all, try_join_all};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::Instant;
 use zoweave_client::Client;
 use zoweave_hub::server::HubDirectory;
+pub use zoweave_launcher::{ReservedPorts, Role, ServerProcess, WAIT_TIMEOUT, retry_until_ok};
 use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::Federation;
 use zoweave_runtime::{config, files};
 
 use self::layout::Layout;
-pub use self::ports::ReservedPorts;
-pub use self::process::{Role, ServerProcess};
 use crate::admin_client::AdminClient;
-
-/// Far above any expected wait, so that a busy machine does not reach it.
-pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Debug, Clone, Copy)]
 pub struct Topology {
@@ -142,17 +133,6 @@ impl LocalNode {
             Ok(())
         };
         self.process.start_and_wait(check_ready).await
-    }
-}
-
-/// Repeats `attempt` until it succeeds. After [`WAIT_TIMEOUT`] it returns the last error.
-pub async fn retry_until_ok<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + WAIT_TIMEOUT;
-    loop {
-        match attempt().await {
-            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
-            result => return result.with_context(|| format!("timed out after {WAIT_TIMEOUT:?}")),
-        }
     }
 }
 

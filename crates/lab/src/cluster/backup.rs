@@ -6,6 +6,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use zoweave_launcher::directories::replace_directory;
 
 use super::configuration::{SECRET_FILE, SECRET_JOURNAL_FILE};
 use super::{Process, files};
@@ -24,7 +25,7 @@ impl Process {
     pub async fn create_backup(&self, label: &str, is_durable: bool) -> Result<()> {
         let directory = self.get_backup_directory(label);
         let time = self.take_snapshot(&directory.join("data")).await?;
-        files::replace_directory(&self.directory.join("secrets"), &directory.join("secrets"))?;
+        replace_directory(&self.directory.join("secrets"), &directory.join("secrets"))?;
         std::fs::write(directory.join(TIME_FILE), time.to_string())?;
         if is_durable {
             tokio::task::block_in_place(|| files::sync_directory(&directory))?;

@@ -3,19 +3,20 @@
 //! A fault is recorded before it takes effect and its end after, so the recorded interval covers
 //! the real one.
 
-use std::fs::OpenOptions;
+use std::future::poll_fn;
 use std::path::{Path, PathBuf};
 use std::process::Output;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 use serde::de::IgnoredAny;
-use tokio::process::Child;
 use tokio::sync::{Mutex, watch};
 use tokio::task::block_in_place;
 use zoweave_client::Client;
+use zoweave_launcher::ServerProcess;
+use zoweave_launcher::directories::{remove_directory, replace_directory};
 
 use super::{Workspace, files};
 use crate::history::{Change, MILLISECOND, Recorder, Time};
@@ -29,7 +30,6 @@ const CATCH_UP_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// A crash on damaged data is not a refusal to run.
 const PANIC_EXIT_CODE: i32 = 101;
-const LOG_EXCERPT_LINE_COUNT: usize = 4;
 
 pub struct Process {
     pub key: ProcessKey,
@@ -39,6 +39,7 @@ pub struct Process {
     pub state: watch::Sender<ProcessState>,
     /// Held during each operation, so that operations never interleave.
     control: Mutex<Control>,
+    server: std::sync::Mutex<ServerProcess>,
     workspace: Arc<Workspace>,
     recorder: Arc<Recorder>,
 }
@@ -79,7 +80,8 @@ impl Process {
         recorder: Arc<Recorder>,
     ) -> Self {
         let (state, control) = (watch::Sender::default(), Mutex::default());
-        Self { key, directory, client, state, control, workspace, recorder }
+        let server = workspace.create_server(key.role(), &directory).into();
+        Self { key, directory, client, state, control, server, workspace, recorder }
     }
 
     pub fn data_directory(&self) -> PathBuf {
@@ -158,12 +160,8 @@ impl Process {
     /// Copies the data directory while every thread is stopped, and returns the copy's time.
     pub(super) async fn take_snapshot(&self, destination: &Path) -> Result<Time> {
         let _control = self.control.lock().await;
-        self.send_signal(Signal::STOP);
-        while self.get_state().pid.is_some_and(super::resources::has_running_thread) {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        let result =
-            block_in_place(|| files::replace_directory(&self.data_directory(), destination));
+        block_in_place(|| self.lock_server().pause())?;
+        let result = block_in_place(|| replace_directory(&self.data_directory(), destination));
         let time = self.recorder.now();
         if self.get_state().pause_count == 0 {
             self.send_signal(Signal::CONT);
@@ -185,9 +183,9 @@ impl Process {
         });
         let directory = self.data_directory();
         block_in_place(|| match snapshot {
-            Some((source, _)) => files::replace_directory(source, &directory)
+            Some((source, _)) => replace_directory(source, &directory)
                 .and_then(|()| files::sync_directory(&directory)),
-            None => files::remove_directory(&directory),
+            None => remove_directory(&directory),
         })
         .with_context(|| format!("cannot replace the data of {}", self.key))
     }
@@ -214,17 +212,16 @@ impl Process {
     }
 
     pub fn read_log_excerpt(&self) -> String {
-        let log = std::fs::read(self.directory.join("log")).unwrap_or_default();
-        let log = String::from_utf8_lossy(&log);
-        let lines: Vec<&str> = log.lines().collect();
-        lines[lines.len().saturating_sub(LOG_EXCERPT_LINE_COUNT)..].join("\n")
+        self.lock_server().read_log_excerpt()
+    }
+
+    fn lock_server(&self) -> std::sync::MutexGuard<'_, ServerProcess> {
+        self.server.lock().expect("no thread panics while it holds the lock")
     }
 
     /// Fails only if the process has exited, which its supervisor reports.
     fn send_signal(&self, signal: Signal) {
-        if let Some(pid) = self.get_state().pid {
-            let _ = kill_process(pid, signal);
-        }
+        let _ = self.lock_server().send_signal(signal);
     }
 
     /// A process that is new or was wiped refuses to start without a store.
@@ -240,27 +237,22 @@ impl Process {
     }
 
     fn spawn_child(self: &Arc<Self>) -> Result<()> {
-        let log = OpenOptions::new().create(true).append(true).open(self.directory.join("log"))?;
-        let mut command = self.workspace.create_command();
-        command
-            .args([self.key.kind(), "run"])
-            .arg(&self.directory)
-            .stdout(log.try_clone()?)
-            .stderr(log);
         self.recorder.record_change(self.key, Change::Started);
-        let child = command.spawn().with_context(|| format!("cannot start {}", self.key))?;
+        let mut server = self.lock_server();
+        server.start().with_context(|| format!("cannot start {}", self.key))?;
         self.state.send_modify(|state| {
-            state.pid = child.id().and_then(|id| Pid::from_raw(id as i32));
+            state.pid = server.pid();
             state.start_count += 1;
         });
-        tokio::spawn(self.clone().supervise_child(child));
+        tokio::spawn(self.clone().supervise_child());
         Ok(())
     }
 
-    async fn supervise_child(self: Arc<Self>, mut child: Child) {
+    async fn supervise_child(self: Arc<Self>) {
+        let wait_for_exit = || poll_fn(|context| self.lock_server().poll_exit(context));
         let status = tokio::select! {
-            status = child.wait() => status,
-            () = self.wait_for_readiness() => child.wait().await,
+            status = wait_for_exit() => status,
+            () = self.wait_for_readiness() => wait_for_exit().await,
         };
         let ProcessState { is_being_killed, is_corrupted, .. } = self.get_state();
         if !is_being_killed {

@@ -66,16 +66,6 @@ pub fn read_cpu_ticks(pid: Pid) -> u64 {
     split_stat_fields(&stat).skip(11).take(2).filter_map(|field| field.parse::<u64>().ok()).sum()
 }
 
-/// Returns false once a SIGSTOP has reached every thread, so that none is inside a write.
-pub(super) fn has_running_thread(pid: Pid) -> bool {
-    let mut threads =
-        std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    threads.any(|thread| {
-        let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
-        split_stat_fields(&stat).next().is_some_and(|state| !matches!(state, "T" | "t" | "Z" | "X"))
-    })
-}
-
 /// Returns the fields after the command name, which can itself contain spaces.
 fn split_stat_fields(stat: &str) -> impl Iterator<Item = &str> {
     stat.rsplit(')').next().unwrap_or_default().split_whitespace()

@@ -11,6 +11,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Mutex;
 
 use anyhow::{Context, Result, ensure};
+use zoweave_launcher::{Role, ServerProcess};
 
 const BINARY_NAME: &str = "zoweave";
 
@@ -69,6 +70,12 @@ impl Workspace {
         let mut command = tokio::process::Command::new(self.directory.join(BINARY_NAME));
         command.process_group(self.process_group as i32).stdin(Stdio::null());
         command
+    }
+
+    /// Returns a hub or node that starts in the run's process group.
+    pub fn create_server(&self, role: Role, directory: &Path) -> ServerProcess {
+        ServerProcess::new(&self.directory.join(BINARY_NAME), role, directory)
+            .with_process_group(self.process_group)
     }
 
     /// Kills every process, and waits until a temporary directory is removed.

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use zoweave_launcher::Role;
 
 use crate::scenario::TopologySection;
 
@@ -160,9 +161,13 @@ impl ProcessKey {
     }
 
     pub fn kind(self) -> &'static str {
+        self.role().as_str()
+    }
+
+    pub fn role(self) -> Role {
         match self {
-            Self::Hub(_) => "hub",
-            Self::Node(_) => "node",
+            Self::Hub(_) => Role::Hub,
+            Self::Node(_) => Role::Node,
         }
     }
 }

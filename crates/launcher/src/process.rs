@@ -1,19 +1,26 @@
 //! One hub or node as a child process.
 //!
-//! The child stops when its stdin closes, so it cannot outlive its parent, even after a SIGKILL.
-//! It has its own process group, so Ctrl-C reaches only the parent, which chooses the stop order.
+//! By default the child stops when its stdin closes, so it cannot outlive its parent, even after a
+//! SIGKILL. It is not in its parent's process group, so Ctrl-C reaches only the parent, which chooses
+//! the stop order.
 
 use std::ffi::OsStr;
 use std::fs::File;
+use std::io;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::process::{ExitStatus, Stdio};
+use std::task::{self, Poll, ready};
 
 use anyhow::{Context, Error, Result, anyhow};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
-use tokio::process::{Child, Command};
+use tokio::process::{Child, ChildStdin, Command};
 use zoweave_runtime::files;
 
-use super::{WAIT_TIMEOUT, retry_until_ok};
+use crate::directories::replace_directory;
+use crate::{WAIT_TIMEOUT, retry_until_ok};
+
+const LOG_EXCERPT_LINE_COUNT: usize = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -35,12 +42,27 @@ pub struct ServerProcess {
     executable: PathBuf,
     role: Role,
     directory: PathBuf,
+    process_group: Option<u32>,
     child: Option<Child>,
+    /// Kept apart, since waiting for `child` would close it.
+    stdin: Option<ChildStdin>,
 }
 
 impl ServerProcess {
     pub fn new(executable: &Path, role: Role, directory: &Path) -> Self {
-        Self { executable: executable.into(), role, directory: directory.into(), child: None }
+        Self {
+            executable: executable.into(),
+            role,
+            directory: directory.into(),
+            process_group: None,
+            child: None,
+            stdin: None,
+        }
+    }
+
+    /// The child joins `process_group`, and ends when the caller kills that group.
+    pub fn with_process_group(self, process_group: u32) -> Self {
+        Self { process_group: Some(process_group), ..self }
     }
 
     pub fn directory(&self) -> &Path {
@@ -69,15 +91,18 @@ impl ServerProcess {
             let words: Vec<_> = words.collect();
             let child = Command::new(words[0])
                 .args(&words[1..])
-                .args([self.role.as_str(), "run", "--stop-on-stdin-close", "--"])
+                .args([self.role.as_str(), "run"])
+                .args(self.process_group.is_none().then_some("--stop-on-stdin-close"))
+                .arg("--")
                 .arg(&self.directory)
-                .stdin(Stdio::piped())
+                .stdin(if self.process_group.is_none() { Stdio::piped() } else { Stdio::null() })
                 .stdout(Stdio::null())
                 .stderr(File::options().create(true).append(true).open(self.log_path())?)
-                .process_group(0)
+                .process_group(self.process_group.unwrap_or(0).cast_signed())
                 .kill_on_drop(true)
                 .spawn();
-            self.child = Some(child.map_err(files::add_context("run", &self.executable))?);
+            let child = child.map_err(files::add_context("run", &self.executable))?;
+            self.stdin = self.child.insert(child).stdin.take();
         }
         Ok(())
     }
@@ -95,10 +120,10 @@ impl ServerProcess {
         result.await.with_context(|| format!("{} is not ready", self.directory.display()))?
     }
 
-    /// Stops the process gracefully, and checks its exit status.
+    /// Stops the process gracefully by closing its stdin, and checks its exit status.
     pub async fn stop(&mut self) -> Result<()> {
         let Some(mut child) = self.child.take() else { return Ok(()) };
-        drop(child.stdin.take());
+        self.stdin = None;
         let status =
             (tokio::time::timeout(WAIT_TIMEOUT, child.wait()).await).with_context(|| {
                 format!("{} did not stop, and was killed", self.directory.display())
@@ -120,22 +145,30 @@ impl ServerProcess {
         Err(self.describe_exit(status))
     }
 
+    /// Completes once the running process has exited.
+    pub fn poll_exit(&mut self, context: &mut task::Context) -> Poll<io::Result<ExitStatus>> {
+        let child = self.child.as_mut().ok_or(io::ErrorKind::NotFound)?;
+        let status = ready!(pin!(child.wait()).poll(context));
+        self.child = None;
+        Poll::Ready(status)
+    }
+
     /// Copies the data directory at one instant, like a volume snapshot. A running process is
     /// paused meanwhile.
     pub fn copy_data_to(&self, target: &Path) -> Result<()> {
         self.pause()?;
-        let result = copy_directory(&self.directory.join("data"), target);
-        self.resume().and(result)
+        let result = replace_directory(&self.directory.join("data"), target);
+        self.resume()?;
+        Ok(result?)
     }
 
     /// Kills the process, and replaces its data directory with a plain copy of `source`.
     pub async fn replace_data_with(&mut self, source: &Path) -> Result<()> {
         self.kill().await?;
-        std::fs::remove_dir_all(self.directory.join("data"))?;
-        copy_directory(source, &self.directory.join("data"))
+        Ok(replace_directory(source, &self.directory.join("data"))?)
     }
 
-    /// Sends SIGSTOP, and waits until it has taken effect.
+    /// Sends SIGSTOP, and waits until every thread has stopped.
     pub fn pause(&self) -> Result<()> {
         let Some(pid) = self.pid() else { return Ok(()) };
         kill_process(pid, Signal::STOP)?;
@@ -147,26 +180,28 @@ impl ServerProcess {
     }
 
     pub fn resume(&self) -> Result<()> {
-        self.pid().map_or(Ok(()), |pid| Ok(kill_process(pid, Signal::CONT)?))
+        self.send_signal(Signal::CONT)
     }
 
-    fn pid(&self) -> Option<Pid> {
+    /// Does nothing if the process is not running.
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        self.pid().map_or(Ok(()), |pid| Ok(kill_process(pid, signal)?))
+    }
+
+    pub fn pid(&self) -> Option<Pid> {
         Pid::from_raw(self.id()?.cast_signed())
     }
 
-    fn describe_exit(&self, status: ExitStatus) -> Error {
-        let log = files::read_text(&self.log_path()).unwrap_or_default();
-        let last_line = log.lines().last().unwrap_or_default();
-        anyhow!("{} ended ({status}); its last log line is: {last_line}", self.directory.display())
+    /// Returns the last lines of the log.
+    pub fn read_log_excerpt(&self) -> String {
+        let log = std::fs::read(self.log_path()).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<&str> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_EXCERPT_LINE_COUNT)..].join("\n")
     }
-}
 
-/// A data directory has no subdirectories.
-fn copy_directory(source: &Path, target: &Path) -> Result<()> {
-    files::create_private_directory(target)?;
-    for entry in source.read_dir()? {
-        let entry = entry?;
-        std::fs::copy(entry.path(), target.join(entry.file_name()))?;
+    fn describe_exit(&self, status: ExitStatus) -> Error {
+        let excerpt = self.read_log_excerpt();
+        anyhow!("{} ended ({status}); its log ends with:\n{excerpt}", self.directory.display())
     }
-    Ok(())
 }
