@@ -188,7 +188,7 @@ fn add_recovery(
 }
 
 /// Runs `scenario` again without its events, and compares the traffic that they should not affect.
-async fn compare_unaffected_traffic(
+pub async fn compare_unaffected_traffic(
     binary: &Path,
     results: &mut Results,
     name: &str,

@@ -1,6 +1,7 @@
 //! Runs the benchmarks, and prints each figure beside a peer's or the roofline from the same run.
 
 mod catch_up;
+mod failover;
 mod failures;
 mod federation;
 mod key_events;
@@ -21,6 +22,7 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 use clap::{Parser, ValueEnum};
+use rustix::process::Signal;
 use zoweave_lab::cluster::find_binary;
 use zoweave_runtime::process::{listen_for_stop_signal, raise_descriptor_limit};
 
@@ -34,7 +36,7 @@ use crate::workloads::{backlog, commands, payloads, traffic};
 /// Data goes to the temporary directory, so set TMPDIR to the disk under test.
 #[derive(Parser)]
 struct Arguments {
-    /// The benchmarks to run [default: all, which takes about half an hour]
+    /// The benchmarks to run [default: all, which takes about 50 minutes]
     benchmarks: Vec<Benchmark>,
     /// Run each benchmark this many times, and print medians and ranges
     #[arg(long, default_value_t = 1)]
@@ -49,6 +51,16 @@ struct Arguments {
 
 #[derive(Debug, Clone, Copy, ValueEnum)]
 enum Benchmark {
+    /// A hub with 8,000 agents is killed, and restored a minute later; against NATS with three replicas
+    Outage,
+    /// The same with the hub paused
+    OutagePaused,
+    /// Some pairs of live hubs cannot reach each other
+    BrokenPaths,
+    /// A hub and its nodes crash together
+    SiteCrash,
+    /// Nodes with a backlog are restored
+    NodeRestore,
     /// A hub with 8,000 agents on 8,000 links is restored
     Restore,
     /// The same with one link per node
@@ -128,6 +140,15 @@ async fn run_benchmarks(arguments: Arguments) -> Result<()> {
         for benchmark in benchmarks {
             eprintln!("benchmark: {benchmark:?}");
             match benchmark {
+                Benchmark::Outage => {
+                    failover::measure_hub_outage(binary, results, Signal::KILL).await
+                }
+                Benchmark::OutagePaused => {
+                    failover::measure_hub_outage(binary, results, Signal::STOP).await
+                }
+                Benchmark::BrokenPaths => failover::measure_broken_paths(binary, results).await,
+                Benchmark::SiteCrash => failover::measure_site_crash(binary, results).await,
+                Benchmark::NodeRestore => failover::measure_node_restore(binary, results).await,
                 Benchmark::Restore => failures::measure_restore(binary, costs, results).await,
                 Benchmark::RestoreSharedLinks => {
                     failures::measure_restore_with_shared_links(binary, costs, results, 8_000).await

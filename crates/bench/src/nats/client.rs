@@ -15,7 +15,7 @@ const BUFFER_BYTES: usize = 64 << 10;
 pub struct Connection {
     reader: BufReader<TcpStream>,
     pub publisher: Publisher,
-    /// The subject to which this connection is subscribed.
+    /// The subject to which this connection is subscribed, as to those one level below it.
     pub inbox: String,
 }
 
@@ -23,8 +23,17 @@ pub struct Connection {
 pub struct Publisher(Arc<Mutex<BufWriter<TcpStream>>>);
 
 pub struct Message {
+    subject: String,
     pub reply_subject: Option<String>,
     pub payload: Vec<u8>,
+}
+
+impl Message {
+    /// Returns the last token of the subject, if this message confirms that a publication is stored.
+    pub fn parse_stored_index(&self) -> Option<usize> {
+        let answer: Value = serde_json::from_slice(&self.payload).ok()?;
+        self.subject.rsplit_once('.').filter(|_| answer.get("error").is_none())?.1.parse().ok()
+    }
 }
 
 impl Connection {
@@ -36,13 +45,18 @@ impl Connection {
         let inbox = format!("_INBOX.{:x}", rand::random::<u64>());
         let mut writer = BufWriter::with_capacity(BUFFER_BYTES, stream.try_clone()?);
         write!(writer, "CONNECT {{\"verbose\":false,\"headers\":true}}\r\nSUB {inbox} 1\r\n")?;
+        write!(writer, "SUB {inbox}.* 2\r\n")?;
         writer.flush()?;
         let publisher = Publisher(Arc::new(Mutex::new(writer)));
         Ok(Self { reader: BufReader::with_capacity(BUFFER_BYTES, stream), publisher, inbox })
     }
 
+    pub fn set_read_timeout(&self, timeout: Duration) -> Result<()> {
+        Ok(self.reader.get_ref().set_read_timeout(Some(timeout))?)
+    }
+
     /// Calls the JetStream API.
-    pub fn call_api(&mut self, endpoint: &str, request: &Value) -> Result<()> {
+    pub fn call_api(&mut self, endpoint: &str, request: &Value) -> Result<Value> {
         self.publisher.publish(
             &format!("$JS.API.{endpoint}"),
             &self.inbox,
@@ -51,7 +65,7 @@ impl Connection {
         self.publisher.flush()?;
         let response: Value = serde_json::from_slice(&self.read_message()?.payload)?;
         ensure!(response.get("error").is_none(), "NATS refused {endpoint}: {response}");
-        Ok(())
+        Ok(response)
     }
 
     /// Flushes what was published before it waits for the server.
@@ -81,7 +95,12 @@ impl Connection {
             };
             let mut body = vec![0; total_size + "\r\n".len()];
             self.reader.read_exact(&mut body)?;
-            return Ok(Message { reply_subject, payload: body[header_size..total_size].to_vec() });
+            let subject = line.split_whitespace().nth(1).unwrap_or_default().to_owned();
+            return Ok(Message {
+                subject,
+                reply_subject,
+                payload: body[header_size..total_size].to_vec(),
+            });
         }
     }
 }

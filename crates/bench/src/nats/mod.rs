@@ -2,6 +2,7 @@
 //! payloads, and latency from the scheduled time. NATS runs without TLS, sealing or receipts.
 
 mod client;
+mod failover;
 mod servers;
 
 use std::time::{Duration, Instant};
@@ -11,6 +12,7 @@ use rand::{Rng, RngExt};
 use zoweave_lab::plan::random::{Ranking, derive_rng};
 
 use self::client::{Connection, Publisher};
+pub use self::failover::measure_failover;
 use self::servers::Servers;
 use crate::messages::{AGENTS_PER_HUB, PAYLOAD_BYTES, TRIAL_DURATION, Trial};
 use crate::process::read_cpu_seconds;
@@ -26,7 +28,7 @@ struct ScheduledMessage {
 
 pub async fn run_trial(rate: f64, stream_count: u32) -> Result<Trial> {
     let (servers, mut origin, mut destination) = Servers::start(stream_count).await?;
-    let schedule = build_schedule(rate, stream_count)?;
+    let schedule = build_schedule(rate, stream_count, TRIAL_DURATION)?;
     wait_for_streams(&mut origin, &mut destination, stream_count)?;
 
     let process_groups = [servers.list_process_ids(), vec![std::process::id()]];
@@ -59,7 +61,11 @@ pub async fn run_trial(rate: f64, stream_count: u32) -> Result<Trial> {
     })
 }
 
-fn build_schedule(rate: f64, stream_count: u32) -> Result<Vec<ScheduledMessage>> {
+fn build_schedule(
+    rate: f64,
+    stream_count: u32,
+    duration: Duration,
+) -> Result<Vec<ScheduledMessage>> {
     let rng = &mut derive_rng(rand::random(), "nats");
     let ranking =
         Ranking::new((0..AGENTS_PER_HUB).collect(), 1.0, rng).map_err(anyhow::Error::msg)?;
@@ -69,7 +75,7 @@ fn build_schedule(rate: f64, stream_count: u32) -> Result<Vec<ScheduledMessage>>
         // One stream per pair keeps the order that Zoweave keeps, and spreads the load most evenly.
         let (sender, recipient) = (ranking.draw_instance(rng), ranking.draw_instance(rng));
         let subject = format!("mailbox.{}.{recipient}", (sender + recipient) % stream_count);
-        (offset < TRIAL_DURATION).then_some(ScheduledMessage { offset, subject })
+        (offset < duration).then_some(ScheduledMessage { offset, subject })
     };
     Ok(std::iter::from_fn(draw_message).collect())
 }
@@ -102,26 +108,37 @@ fn wait_for_streams(
     Ok(())
 }
 
-/// Returns how late each message was submitted, in milliseconds. A payload starts with its index.
+/// Returns how late each message was submitted, in milliseconds.
 fn publish_messages(
     publisher: &Publisher,
     inbox: &str,
     schedule: &[ScheduledMessage],
     start: Instant,
 ) -> Result<Vec<f64>> {
-    let (mut delays, mut payload) = (Vec::new(), [0; PAYLOAD_BYTES]);
+    let mut delays = Vec::new();
     for (index, message) in schedule.iter().enumerate() {
         if start.elapsed() < message.offset {
             publisher.flush()?;
             std::thread::sleep(message.offset.saturating_sub(start.elapsed()));
         }
-        rand::rng().fill_bytes(&mut payload);
-        payload[..size_of::<usize>()].copy_from_slice(&index.to_le_bytes());
-        publisher.publish_with_id(&message.subject, inbox, index, &payload)?;
+        publish_message(publisher, inbox, index, message)?;
         delays.push(measure_delay_ms(start, message));
     }
     publisher.flush()?;
     Ok(delays)
+}
+
+/// The payload starts with `index`.
+fn publish_message(
+    publisher: &Publisher,
+    reply_subject: &str,
+    index: usize,
+    message: &ScheduledMessage,
+) -> Result<()> {
+    let mut payload = [0; PAYLOAD_BYTES];
+    rand::rng().fill_bytes(&mut payload);
+    payload[..size_of::<usize>()].copy_from_slice(&index.to_le_bytes());
+    publisher.publish_with_id(&message.subject, reply_subject, index, &payload)
 }
 
 /// Returns each message's latency in milliseconds, which is infinite if it never arrived.
@@ -132,7 +149,7 @@ fn consume_messages(
 ) -> Result<Vec<f64>> {
     let (mut latencies, mut received_count) = (vec![f64::INFINITY; schedule.len()], 0);
     while received_count < schedule.len()
-        && start.elapsed() < TRIAL_DURATION + DRAIN_TIMEOUT
+        && start.elapsed() < schedule[schedule.len() - 1].offset + DRAIN_TIMEOUT
         && let Ok(message) = connection.read_message()
     {
         let Some(reply_subject) = message.reply_subject else { continue };
