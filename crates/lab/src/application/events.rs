@@ -88,6 +88,8 @@ impl Application {
         &self,
         outcomes: impl IntoIterator<Item = (Outcome, Option<history::Time>)>,
     ) {
+        // The iterator may lock the tracker too.
+        let outcomes = Vec::from_iter(outcomes);
         let time = self.context.recorder.now();
         let mut tracker = self.tracker.lock().unwrap();
         let records = outcomes.into_iter().filter_map(|(Outcome { id, failure, .. }, finished)| {
