@@ -110,7 +110,7 @@ impl RealStore {
     /// Returns the rows that the next process will find.
     pub fn close_store(&mut self, kind: StopKind) -> Snapshot {
         if matches!(kind, StopKind::Kill | StopKind::PowerLoss) {
-            self.volume.schedule_crash(self.rng.random_range(0..MAX_CHANGES_BEFORE_CRASH));
+            self.volume.schedule_failure(self.rng.random_range(0..MAX_CHANGES_BEFORE_CRASH));
         }
         self.writer().start_sync();
         self.run_tasks(|_, _| true);

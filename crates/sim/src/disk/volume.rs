@@ -30,8 +30,10 @@ struct State {
     capacity_bytes: u64,
     /// Whether another program has taken all free space.
     is_exhausted: bool,
-    /// How many more changes succeed before the process crashes.
+    /// How many more changes succeed before one fails.
     remaining_change_count: u64,
+    /// Whether all later changes fail too.
+    is_failure_final: bool,
     /// The durable value of each name, followed by its later ones.
     names: BTreeMap<String, Vec<Option<InodeNumber>>>,
     inodes: BTreeMap<InodeNumber, Inode>,
@@ -62,6 +64,7 @@ impl Volume {
             capacity_bytes,
             is_exhausted: false,
             remaining_change_count: u64::MAX,
+            is_failure_final: true,
             names: BTreeMap::new(),
             inodes: BTreeMap::new(),
             next_inode_number: 0,
@@ -72,9 +75,10 @@ impl Volume {
         self.lock().is_exhausted = is_exhausted;
     }
 
-    /// Fails every change after the next `change_count`.
-    pub fn schedule_crash(&self, change_count: u64) {
-        self.lock().remaining_change_count = change_count;
+    /// After `change_count` more changes, either the process crashes or one change gets an error.
+    pub fn schedule_failure(&self, change_count: u64) {
+        let mut state = self.lock();
+        (state.remaining_change_count, state.is_failure_final) = (change_count, state.rng.random());
     }
 
     /// Returns what the next process finds, which the files of this one cannot change any more.
@@ -102,8 +106,9 @@ impl Volume {
     fn begin_change(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.lock();
         let remaining_count = state.remaining_change_count.checked_sub(1);
-        state.remaining_change_count = remaining_count.ok_or(ErrorKind::Other)?;
-        Ok(state)
+        state.remaining_change_count =
+            remaining_count.unwrap_or(if state.is_failure_final { 0 } else { u64::MAX });
+        remaining_count.map(|_| state).ok_or(ErrorKind::Other.into())
     }
 }
 

@@ -93,7 +93,7 @@ fn crashes_torn_writes_failed_syncs_and_full_disks_lose_no_synced_commit() {
                 if rng.random_ratio(1, 3) {
                     store.delete(&ROWS, &key);
                 } else {
-                    let value = step.to_string().repeat(1 << rng.random_range(0..14));
+                    let value = step.to_string().repeat(1 << rng.random_range(0..17));
                     store.put(&ROWS, &key, &value);
                     expected.insert(key, value);
                 }
