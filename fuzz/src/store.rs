@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes};
 use zoweave_runtime::store::disk::block::{Block, BlockBuilder};
-use zoweave_runtime::store::disk::open_store;
+use zoweave_runtime::store::disk::{create_store, open_store};
 use zoweave_runtime::{Table, TableId};
 
 /// The contents of a data directory, by file name.
@@ -91,6 +91,7 @@ fn build_value(key: u8) -> Bytes {
 #[tokio::main(flavor = "current_thread")]
 async fn create_store_files(row_count: u8) -> Files {
     let directory = tempfile::tempdir().unwrap();
+    create_store(directory.path()).unwrap();
     let (mut store, mut writer) = open_store(directory.path()).unwrap();
     let mut status = writer.subscribe();
     for key in 0..row_count {
@@ -102,6 +103,7 @@ async fn create_store_files(row_count: u8) -> Files {
         writer.sync().await.unwrap();
     }
     while writer.is_checkpoint_running() {
+        writer.advance_checkpoints();
         status.changed().await.unwrap();
     }
     drop(writer);
