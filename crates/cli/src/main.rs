@@ -10,8 +10,10 @@ fn main() -> ExitCode {
     zoweave_runtime::random::build_tls_provider()
         .install_default()
         .expect("this is the first use of TLS");
-    Cli::parse().run().unwrap_or_else(|error| {
-        if !error.is::<StdoutClosed>() {
+    let result = Cli::parse().run();
+    let is_stderr_writable = zoweave_runtime::logging::flush_log();
+    result.unwrap_or_else(|error| {
+        if is_stderr_writable && !error.is::<StdoutClosed>() {
             print_error(&error);
         }
         ExitCode::FAILURE

@@ -24,6 +24,14 @@ impl Output {
     }
 }
 
+pub fn format_link_state(is_connected: bool, transit_hub: Option<&str>) -> String {
+    match transit_hub {
+        _ if !is_connected => "not connected".to_owned(),
+        Some(hub) => format!("tunnel through {hub}"),
+        None => "connected".to_owned(),
+    }
+}
+
 /// The reader of stdout, such as `head`, has exited.
 #[derive(Debug, thiserror::Error)]
 #[error("stdout is closed")]

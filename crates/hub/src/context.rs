@@ -35,6 +35,9 @@ pub struct HubConfig {
     pub session_limits: SessionLimits,
     pub revoked_invitations: BTreeSet<InvitationId>,
     pub quotas: Quotas,
+    /// What this hub forwards for any one hub and its nodes. 0 refuses all tunnels.
+    pub tunnel_bytes_per_second: u64,
+    pub max_tunnel_count: usize,
     /// The stored rotations per origin. Cosigners rely on all hubs having the same value, so it is
     /// not a setting; only simulations lower it.
     pub rotation_quota_bytes: u64,
@@ -44,6 +47,11 @@ pub struct HubConfig {
 }
 
 impl HubConfig {
+    /// A quarter of a gigabit link.
+    pub const DEFAULT_TUNNEL_BYTES_PER_SECOND: u64 = 32 << 20;
+    /// The five cosigners of a group can then carry 8,000 of its nodes.
+    pub const MAX_TUNNEL_COUNT: usize = 4096;
+
     /// Returns a configuration with default settings and limits.
     pub fn new(key: SigningKey, federation: Federation) -> Self {
         Self {
@@ -54,6 +62,8 @@ impl HubConfig {
             session_limits: SessionLimits::default(),
             revoked_invitations: BTreeSet::new(),
             quotas: Quotas::default(),
+            tunnel_bytes_per_second: Self::DEFAULT_TUNNEL_BYTES_PER_SECOND,
+            max_tunnel_count: Self::MAX_TUNNEL_COUNT,
             rotation_quota_bytes: ROTATION_QUOTA_BYTES,
             health_check_interval: HEALTH_CHECK_INTERVAL,
         }

@@ -125,7 +125,10 @@ impl Components {
                 self.federation.handle_link_opened(context, link, peer_key);
                 context.handle_link_opened(link, peer_key);
             }
-            Input::LinkClosed { link, .. } => context.handle_link_closed(link),
+            Input::LinkClosed { link, is_refused, .. } => {
+                context.handle_link_closed(link, is_refused)
+            }
+            Input::LinkStatus { link, status } => context.handle_link_status(link, status),
             Input::Frame { link, .. } if context.links.get_role(link).is_none() => {}
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
             Input::Command { request, command } => self.handle_command(context, request, command),
@@ -148,6 +151,7 @@ impl Components {
                 link,
                 frame,
             ),
+            Frame::Tunnel(frame) => context.handle_tunnel_frame(link, frame),
             Frame::Error(error) => context.handle_link_error(link, error),
             Frame::DuplicateHub(report) => self.duplicates.handle_report(context, link, report),
             Frame::Access(frame) => crate::access_lists::handle_frame(context, link, frame),
@@ -188,7 +192,7 @@ impl Components {
             Command::GetStatus => Reply::Status(HubStatus::collect(context, self).into()),
             Command::RevokeInvitation(id) => {
                 context.revoke_invitation(id);
-                let link_count = self.sessions.revoke_invitation(context, id);
+                let link_count = context.close_invitation_links(context.hub_id, id);
                 return context.io.reply(request, Reply::InvitationRevoked { link_count });
             }
             Command::WaitForFederation { known_version } => {
@@ -227,16 +231,14 @@ impl Components {
         let has_events = !context.events.is_empty();
         while let Some(event) = context.events.pop_front() {
             self.federation.handle_event(&event);
+            if let Event::InvitationRevoked { home, id } = event {
+                context.close_invitation_links(home, id);
+            }
             self.witness.handle_event(context, &event);
             self.broadcast.handle_event(context, &self.witness, &event);
             self.lookup.handle_event(context, &self.witness, &event);
             self.views.handle_event(context, &event);
             self.sessions.handle_event(context, &mut self.witness, &mut self.views, &event);
-            if let Event::InvitationRevoked { home, id } = event
-                && home == context.hub_id
-            {
-                self.sessions.revoke_invitation(context, id);
-            }
             self.relay.handle_event(context, &event);
             self.node_restores.handle_event(context, &self.witness, &event);
             self.duplicates.handle_event(&event);

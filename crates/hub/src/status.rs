@@ -43,6 +43,8 @@ pub struct HubStatus {
     pub spare_cosigner_count: i64,
     pub attached_agent_count: usize,
     pub node_link_count: usize,
+    /// The tunnels that this hub forwards for others.
+    pub forwarded_tunnel_count: usize,
     /// The cosigners, and the hubs that this process has dialed or heard from, by name.
     pub peers: Vec<PeerInfo>,
     pub broadcast: BroadcastStatus,
@@ -70,6 +72,8 @@ pub struct PeerInfo {
     pub is_cosigned: bool,
     /// Whether the link that this hub dials is open.
     pub is_connected: bool,
+    /// The name of the hub through which that link goes, if it is a tunnel.
+    pub transit_hub: Option<String>,
     /// Whether a dial has failed since the link was last open.
     pub is_unreachable: bool,
     /// The peer's clock minus this hub's, when a link last opened.
@@ -128,6 +132,7 @@ impl HubStatus {
             cosigner_threshold: rounds.threshold.into(),
             spare_cosigner_count: rounds.count_spare_cosigners(),
             attached_agent_count: sessions.count_attached_agents(),
+            forwarded_tunnel_count: context.links.count_tunnels(),
             node_link_count: sessions.count_node_links(),
             peers: describe_peers(context, components, known_hubs.into_iter()),
             broadcast: broadcast.get_status(),
@@ -182,6 +187,8 @@ pub(crate) fn describe_peers(
                 cosigner_state,
                 is_cosigned: context.is_member_of(entry.id),
                 is_connected,
+                transit_hub: link
+                    .and_then(|link| Some(context.federation.format_hub_name(link.transit_hub?))),
                 is_unreachable: components.health.is_unreachable(entry.id),
                 clock_offset_ms: link.and_then(|link| link.clock_offset_ms),
                 lag_ms: lag.map(|lag| lag.as_micros() as f64 / 1e3),

@@ -101,10 +101,15 @@ impl Components {
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {
         match input {
-            Input::LinkOpened { link, binding, .. } => self.links.handle_link_opened(link, binding),
-            Input::LinkClosed { link, reason } => {
+            Input::LinkOpened { link, binding, .. } => {
+                self.links.handle_link_opened(context, link, binding)
+            }
+            Input::LinkStatus { link, status } => {
+                self.links.handle_link_status(context, link, status)
+            }
+            Input::LinkClosed { link, reason, is_refused } => {
                 self.federation.handle_link_closed(link);
-                self.links.handle_link_closed(context, link, reason);
+                self.links.handle_link_closed(context, link, reason, is_refused);
                 self.identity.handle_link_closed(context, link);
             }
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
@@ -133,6 +138,7 @@ impl Components {
                 self.messaging.handle_hello(context, hello);
                 self.links.handle_hello(link, hello)
             }
+            Frame::Tunnel(frame) => self.links.handle_tunnel_frame(context, link, frame),
             Frame::Error(error) => self.links.handle_error(link, error),
             Frame::Session(SessionFrame::Joined) => self.links.handle_joined(context, link),
             Frame::Session(SessionFrame::Registrations { owner_tag, agents: page, next }) => {

@@ -7,6 +7,7 @@ zoweave_runtime::define_table_ids! {
     OLD_DECRYPTION_KEYS = 33,
     KEY_EXPIRIES = 34,
     SEARCHED_HUB_COUNT = 35,
+    TICKETS = 36,
     PINS = 50,
     PINS_BY_RECENCY = 51,
     PEER_EVENTS = 52,

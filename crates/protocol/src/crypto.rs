@@ -28,6 +28,7 @@ pub enum Domain {
     Records,
     RollbackCounter,
     Statement,
+    Ticket,
 }
 
 impl Domain {
@@ -46,6 +47,7 @@ impl Domain {
             Self::Records => "records",
             Self::RollbackCounter => "rollback-counter",
             Self::Statement => "statement",
+            Self::Ticket => "ticket",
         }
     }
 

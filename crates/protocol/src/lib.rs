@@ -19,6 +19,7 @@ pub mod record_proof;
 pub mod sealing;
 pub mod session_log;
 pub mod settings;
+pub mod ticket;
 pub mod wire;
 
 pub use credentials::Credentials;
@@ -33,6 +34,7 @@ pub use key_log::{
 pub use notice::{ExpectedNotice, Notice, NoticeError, NoticeVerifier, VerifiedNotice};
 pub use record::{AgentRecord, Attachment, Registration};
 pub use settings::Settings;
+pub use ticket::Ticket;
 pub use wire::Frame;
 pub use wire::view::View;
 pub use zoweave_types::*;

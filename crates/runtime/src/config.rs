@@ -12,8 +12,8 @@ use zoweave_protocol::settings::{SettingError, SettingOverrides};
 use zoweave_protocol::{Federation, HubId, Settings};
 
 use crate::files;
+use crate::logging::LogFormat;
 use crate::monitoring::WebhookUrl;
-use crate::process::LogFormat;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {

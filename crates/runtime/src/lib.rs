@@ -3,12 +3,14 @@
 pub mod alerts;
 pub mod config;
 pub mod descriptors;
+pub mod dialer;
 pub mod driver;
 pub mod expiry_clock;
 pub mod federation;
 pub mod files;
 pub mod flow_control;
 pub mod http;
+pub mod logging;
 pub mod machine;
 pub mod monitoring;
 pub mod network;

@@ -1,40 +1,9 @@
-//! Process-wide setup: logging, descriptor limits, the async runtime and stop signals.
+//! Process-wide setup: descriptor limits, the async runtime and stop signals.
 
-use std::io::{self, IsTerminal};
+use std::io;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
-
-#[derive(Debug, Clone, Copy, serde::Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum LogFormat {
-    #[serde(alias = "TEXT")]
-    Text,
-    #[serde(alias = "JSON")]
-    Json,
-}
-
-/// Logs to stderr. `filter` is a level, or a list such as `warn,zoweave_hub=debug`.
-pub fn initialize_logging(filter: &str, format: LogFormat) -> io::Result<()> {
-    // A mistyped level such as `warning` parses as a module name, and would disable all logs.
-    let targets =
-        filter.parse::<Targets>().ok().filter(|targets| targets.default_level().is_some());
-    let targets = targets.ok_or_else(|| {
-        io::Error::other(format!(
-            "log = {filter:?} must be off, error, warn, info, debug or trace, optionally followed by \
-             ,MODULE=LEVEL"
-        ))
-    })?;
-    // A full disk or a closed pipe must not stop the process.
-    let layer = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
-    let layer = match format {
-        LogFormat::Json => layer.json().boxed(),
-        LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
-    };
-    tracing_subscriber::registry().with(layer).with(targets).try_init().map_err(io::Error::other)
-}
 
 /// Raises the soft limit on open files, which is often 1,024, to the hard limit.
 pub fn raise_descriptor_limit() {

@@ -18,7 +18,7 @@ mod world;
 pub use application::{ConsumerMode, MessageRequest};
 pub use disk::{Disk, FreeSpace};
 pub use history::{MessageIndex, Observation, OperatorAction};
-pub use network::FrameAction;
+pub use network::{FrameAction, PathFault};
 pub use process::{Backup, StopKind};
 pub use simulation::{Agent, Options, Simulation, StrangerLink};
 pub use world::{Host, Timing};

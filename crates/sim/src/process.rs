@@ -167,8 +167,12 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
     fn perform_outputs(&mut self, world: &mut World, outputs: Vec<Output<M::Reply>>) {
         for output in outputs {
             match output {
-                Output::Dial { link, server_key, .. } => {
-                    world.dial_hub(self.host, link, server_key, self.key);
+                Output::Dial { link, server_key, transit, .. } => {
+                    world.dial_hub((self.host, link), server_key, self.key, transit);
+                }
+                Output::Forward { link, .. } => {
+                    let latency = world.draw_latency();
+                    world.network.forward_link(self.host, link, world.now, latency);
                 }
                 Output::Send { link, frame } => world.send_frame(self.host, link, frame),
                 Output::MarkAuthenticated { .. } => {}
@@ -312,9 +316,15 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Control for Process<M> {
         let input = match packet {
             Packet::Open { peer_key, binding } => Input::LinkOpened { link, peer_key, binding },
             Packet::Frame(frame) => Input::Frame { link, frame },
-            Packet::Close => {
+            Packet::Status(status) => Input::LinkStatus { link, status },
+            Packet::Close | Packet::Refusal => {
+                let is_refused = matches!(packet, Packet::Refusal);
                 world.print_trace(format_args!("{:?} link {link} closed", self.host));
-                Input::LinkClosed { link, reason: "the simulated link closed".to_owned() }
+                Input::LinkClosed {
+                    link,
+                    reason: "the simulated link closed".to_owned(),
+                    is_refused,
+                }
             }
         };
         self.push_input(world, input);

@@ -8,6 +8,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zoweave_protocol::{Frame, Instant, PublicKey, Timestamp};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::machine::Transit;
 use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::Cost;
 
@@ -96,9 +97,22 @@ impl World {
         self.now + self.rng.random_range(select(&self.timing).clone())
     }
 
-    pub fn dial_hub(&mut self, host: Host, link: LinkId, hub: PublicKey, key: Option<PublicKey>) {
-        let arrival = self.draw_deadline(|timing| &timing.link_latency);
-        self.network.dial_hub(host, link, hub, key, arrival);
+    pub fn draw_latency(&mut self) -> Duration {
+        self.rng.random_range(self.timing.link_latency.clone())
+    }
+
+    pub fn dial_hub(
+        &mut self,
+        dialer: (Host, LinkId),
+        hub: PublicKey,
+        key: Option<PublicKey>,
+        transit: Option<Box<Transit>>,
+    ) {
+        let timing = (self.now, self.draw_latency());
+        match transit {
+            Some(transit) => self.network.dial_tunnel(dialer, hub, key, *transit, timing),
+            None => _ = self.network.dial_hub(dialer, hub, key, timing),
+        }
     }
 
     pub fn send_frame(&mut self, host: Host, link: LinkId, frame: Frame) {
@@ -107,7 +121,7 @@ impl World {
         let mut observations = Vec::new();
         self.monitor.inspect_frame(path, &frame, |observation| observations.push(observation));
         observations.into_iter().for_each(|observation| self.record_observation(observation));
-        let latency = self.rng.random_range(self.timing.link_latency.clone());
+        let latency = self.draw_latency() * (1 + u32::from(path.transit_hub.is_some()));
         let bulk_delay = self.rng.random_range(self.timing.bulk_delay.clone());
         self.network.send_frame(host, link, frame, self.now, latency, bulk_delay);
     }

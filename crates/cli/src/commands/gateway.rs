@@ -3,7 +3,8 @@
 use anyhow::Result;
 use zoweave_client::Agent;
 use zoweave_client::types::Name;
-use zoweave_runtime::process::{self, LogFormat};
+use zoweave_runtime::logging::{LogFormat, initialize_logging};
+use zoweave_runtime::process;
 
 use super::connection::NodeArguments;
 
@@ -21,7 +22,7 @@ pub struct GatewayArguments {
 impl GatewayArguments {
     /// Sets up logging and limits, and returns the gateway's agent.
     pub async fn set_up_process(&self) -> Result<Agent> {
-        process::initialize_logging(&self.log, LogFormat::Text)?;
+        initialize_logging(&self.log, LogFormat::Text)?;
         process::raise_descriptor_limit();
         let client = self.node.create_client()?;
         let info = client.get_agent(&self.agent).await?;

@@ -205,7 +205,7 @@ fn format_status(status: &HubStatus) -> String {
         [
             peer.name.clone(),
             if peer.is_cosigner { "yes" } else { "no" }.to_owned(),
-            if peer.is_connected { "connected" } else { "not connected" }.to_owned(),
+            crate::output::format_link_state(peer.is_connected, peer.transit_hub.as_deref()),
             peer.clock_offset_ms.map(|offset| format!("{offset} ms")).unwrap_or_default(),
         ]
     });

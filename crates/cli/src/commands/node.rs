@@ -138,7 +138,8 @@ async fn print_status(directory: &NodeDirectory, should_wait: bool, output: Outp
 }
 
 fn format_status(status: &NodeStatus) -> String {
-    let link_state = if status.hub_connected { "connected" } else { "not connected" };
+    let link_state =
+        crate::output::format_link_state(status.hub_connected, status.transit_hub.as_deref());
     let summary = [
         ("hub", format!("{} ({link_state})", status.hub)),
         ("version", status.version.clone()),

@@ -21,7 +21,7 @@ impl RunArguments {
         &self,
         config: &CommonConfig,
     ) -> Result<impl Future<Output = ()> + use<'_>> {
-        process::initialize_logging(&config.log_filter, config.log_format)?;
+        zoweave_runtime::logging::initialize_logging(&config.log_filter, config.log_format)?;
         process::raise_descriptor_limit();
         let stop_signal = process::listen_for_stop_signal()?;
         Ok(async {

@@ -17,6 +17,8 @@ pub struct NodeStatus {
     /// The home hub's name.
     pub hub: String,
     pub hub_connected: bool,
+    /// The name of the hub through which the node is connected, while the direct path fails.
+    pub transit_hub: Option<String>,
     /// The node is connected, and no agent is still `attaching` or `recovering`.
     pub ready: bool,
     /// The node refuses new messages and agents until its disk has free space.

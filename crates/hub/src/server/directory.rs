@@ -36,6 +36,7 @@ pub struct HubDirectory {
     pub listen: SocketAddr,
     pub admin_listen: SocketAddr,
     pub quotas: Quotas,
+    pub tunnel_bytes_per_second: u64,
     pub rate_limits: SessionLimits,
     pub common: CommonConfig,
 }
@@ -75,6 +76,10 @@ impl HubDirectory {
             listen: file.take_required("listen")?,
             admin_listen: file.take_required("admin_listen")?,
             quotas: file.take_optional("quotas")?.unwrap_or_default(),
+            tunnel_bytes_per_second: (file.take_optional("tunnel_bytes_per_second")?)
+                .map_or(HubConfig::DEFAULT_TUNNEL_BYTES_PER_SECOND, |size: bytesize::ByteSize| {
+                    size.0
+                }),
             rate_limits: file.take_optional("rate_limits")?.unwrap_or_default(),
             common: CommonConfig::take_from(&mut file)?,
         };
@@ -97,6 +102,10 @@ impl HubDirectory {
             settings: self.common.settings,
             peer_addresses: self.common.peer_addresses.clone(),
             quotas: self.quotas,
+            tunnel_bytes_per_second: self.tunnel_bytes_per_second,
+            // Each takes two descriptors, and all at most a quarter of those for links.
+            max_tunnel_count: HubConfig::MAX_TUNNEL_COUNT
+                .min(DescriptorBudget::for_hub().link_count / 8),
             session_limits: self.rate_limits.limit_to_descriptors(DescriptorBudget::for_hub()),
             revoked_invitations: invitations
                 .filter_map(|record| record.revoked_at.map(|_| record.id))

@@ -18,6 +18,9 @@ pub(super) fn build_metrics(config: &CommonConfig, status: &HubStatus) -> Metric
         "check",
         severities,
     );
+    let tunnel_count = status.peers.iter().filter(|peer| peer.transit_hub.is_some()).count();
+    metrics.add_gauge("tunneled_hubs", "Hubs reached by a tunnel", tunnel_count);
+    metrics.add_gauge("hub_forwarded_tunnels", "Tunnels of others", status.forwarded_tunnel_count);
     let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
     metrics.add_gauge("hub_connected_peers", "Open links to other hubs", connected_count);
     metrics.add_gauge("hub_node_links", "Open links from nodes", status.node_link_count);

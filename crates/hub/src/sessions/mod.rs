@@ -126,7 +126,12 @@ impl Sessions {
     ) {
         match frame {
             SessionFrame::Join { invitation, process_id } => {
-                self.handle_join(context, views, link, invitation, process_id)
+                let credential = self.admission.check_invitation(context, invitation);
+                self.handle_join(context, views, link, credential, process_id)
+            }
+            SessionFrame::JoinWithTicket { ticket, process_id } => {
+                let credential = context.check_ticket(&ticket);
+                self.handle_join(context, views, link, credential, process_id)
             }
             _ if !self.nodes.contains_key(&link) => {
                 context.reject_link(link, "a node must present an invitation first")

@@ -5,15 +5,15 @@ use std::time::Duration;
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::{AgentId, Digest, HubId, Invitation, InvitationId, ProcessId};
-use zoweave_runtime::{LinkId, Table};
+use zoweave_runtime::LinkId;
 
 use super::limits::{Charge, MAX_PENDING_ENTRY_COUNT};
 use super::{Sessions, Timer};
+use crate::Context;
 use crate::limits::Limit;
 use crate::links::LinkRole;
 use crate::views::Views;
 use crate::witness::Witness;
-use crate::{Context, table_ids};
 
 /// A node with one link per agent presents one invitation thousands of times.
 const VERIFIED_INVITATION_CAPACITY: usize = 4096;
@@ -22,9 +22,6 @@ const JOINED_PROCESS_CAPACITY: usize = 65_536;
 
 /// Lets one pass over the waiting logins serve all links that close together.
 const DISCARD_DELAY: Duration = Duration::from_secs(1);
-
-/// Revocations since the configuration was read. The configuration is what survives a restore.
-const REVOKED_INVITATIONS: Table<[u8; 8], ()> = Table::new(table_ids::REVOKED_INVITATIONS);
 
 pub(super) struct Admission {
     /// The TLS exporter values of the links that have not joined.
@@ -62,18 +59,16 @@ impl Default for Admission {
 }
 
 impl Admission {
-    fn check_invitation(
+    pub fn check_invitation(
         &mut self,
         context: &Context,
         invitation: Invitation,
-    ) -> Result<(), String> {
+    ) -> Result<(HubId, InvitationId), String> {
         let Invitation { hub, id, .. } = invitation;
         if hub != context.hub_id {
             return Err(format!("invitation {id} is for hub {hub}, not for {}", context.hub_id));
         }
-        if context.config.revoked_invitations.contains(&id)
-            || context.io.store.contains(&REVOKED_INVITATIONS, &id.0)
-        {
+        if context.is_invitation_revoked(hub, id) {
             return Err(format!(
                 "invitation {id} is revoked; ask the hub's operator for a new one"
             ));
@@ -82,25 +77,18 @@ impl Admission {
             invitation.verify_signature().map_err(|error| error.to_string())?;
             self.verified_invitations.insert(invitation, ());
         }
-        Ok(())
+        Ok((hub, id))
     }
 }
 
 impl Sessions {
-    /// Refuses the invitation from now on, closes its links and returns their number.
-    pub(crate) fn revoke_invitation(&mut self, context: &mut Context, id: InvitationId) -> usize {
-        context.io.store.put(&REVOKED_INVITATIONS, &id.0, &());
-        let links: Vec<_> = self.nodes.iter().filter(|(_, node)| node.invitation == id).collect();
-        links.iter().for_each(|(link, _)| context.close_link(**link));
-        links.len()
-    }
-
+    /// `credential` is the result of checking the invitation or the ticket.
     pub(super) fn handle_join(
         &mut self,
         context: &mut Context,
         views: &Views,
         link: LinkId,
-        invitation: Invitation,
+        credential: Result<(HubId, InvitationId), String>,
         process_id: ProcessId,
     ) {
         let (Some(binding), Some(LinkRole::Stranger)) =
@@ -111,10 +99,11 @@ impl Sessions {
         if self.is_stopping {
             return context.close_link(link);
         }
-        let (home, id, limits) = (invitation.hub, invitation.id, context.config.session_limits);
-        if let Err(message) = self.admission.check_invitation(context, invitation) {
-            return context.reject_link(link, message);
-        }
+        let (home, id) = match credential {
+            Ok(credential) => credential,
+            Err(error) => return context.reject_link(link, error),
+        };
+        let limits = context.config.session_limits;
         let Some(charge) = self.limiter.admit_link(limits, id) else {
             let detail = format!("invitation {id} is at the hub's limit of {} links", limits.links);
             return context.reject_for_limit(link, Limit::Links, detail);
@@ -134,7 +123,7 @@ impl Sessions {
             leaving_agent_count: None,
             _charge: charge,
         };
-        context.admit_node(link, node.invitation);
+        context.admit_node(link, home, id);
         self.nodes.insert(link, node);
         self.admission.latest_links.insert(process_id, link);
         context.io.send_early(link, SessionFrame::Joined);

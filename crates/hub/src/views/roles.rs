@@ -264,7 +264,7 @@ impl Member {
         purpose: Purpose,
         timeout: Duration,
     ) -> Option<Cause> {
-        if context.links.estimate_dial_cost(peer) > 2 {
+        if context.links.is_refused(peer) {
             return Some(Cause::FailedPeer);
         }
         let deadline = self.requests.get_oldest_time(purpose)? + timeout;

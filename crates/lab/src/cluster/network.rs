@@ -99,7 +99,9 @@ impl Network {
 fn list_directions(plan: &Plan, keys: &Keys, step: &Step) -> BTreeSet<(ProcessKey, ProcessKey)> {
     let action = plan.get_action(step);
     let list_peer_hubs = |process| match (action, process) {
-        (Action::Partition { .. }, _) => step.other_hubs.clone(),
+        (Action::Partition { .. } | Action::Disconnect { from: Some(_), .. }, _) => {
+            step.other_hubs.clone()
+        }
         (Action::Delay { .. } | Action::LimitBandwidth { .. }, ProcessKey::Hub(_)) => {
             (0..plan.topology.hub_count).collect()
         }

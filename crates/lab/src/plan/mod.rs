@@ -179,7 +179,7 @@ fn resolve_targets<'a>(
             let clones = nodes.iter().map(|&node| resolver.add_clone(node, clone_group.as_deref()));
             step.processes = clones.map(ProcessKey::Node).collect();
         }
-        Action::Partition { from, .. } => {
+        Action::Partition { from, .. } | Action::Disconnect { from: from @ Some(_), .. } => {
             let is_other_hub = |hub: u32| !hubs.contains(&hub);
             step.other_hubs = match from {
                 Some(selector) => resolver.select_hubs(&location, selector, rng, is_other_hub)?,

@@ -58,6 +58,7 @@ pub enum Action {
     },
     Disconnect {
         nodes: Selector,
+        from: Option<HubSelector>,
         #[serde(default, with = "humantime_serde")]
         heal_after: Option<Duration>,
     },

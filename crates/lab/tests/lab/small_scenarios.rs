@@ -19,6 +19,7 @@ macro_rules! define_scenario_tests {
 
 define_scenario_tests!(
     all_actions,
+    broken_paths,
     cloned_identity,
     clones,
     emergency_rotations,

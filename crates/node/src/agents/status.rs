@@ -36,6 +36,10 @@ impl Services<'_, '_> {
             process_id: self.context.process_id,
             hub: self.context.federation.format_hub_name(default_hub),
             hub_connected: self.links.get_first_link(default_hub).is_some(),
+            transit_hub: self
+                .links
+                .get_transit_hub(default_hub)
+                .map(|hub| self.context.federation.format_hub_name(hub)),
             ready,
             is_disk_full: self.context.io.store.is_disk_full(),
             has_rotation_secret: !self.identity.keys.secrets.is_empty(),

@@ -12,6 +12,7 @@ pub mod lane;
 pub mod lookup;
 pub mod relay;
 pub mod session;
+pub mod tunnel;
 pub mod view;
 
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ pub use self::lane::Lane;
 pub use self::lookup::LookupFrame;
 pub use self::relay::RelayFrame;
 pub use self::session::SessionFrame;
+pub use self::tunnel::TunnelFrame;
 pub use self::view::ViewFrame;
 use crate::limits::{MAX_ENVELOPE_BYTES, TARGET_BATCH_BYTES};
 use crate::{ProcessId, Timestamp, codec};
@@ -36,6 +38,8 @@ macro_rules! define_frame {
         pub enum Frame {
             $($(#[$attribute])* $variant($payload),)*
         }
+
+        const VARIANT_COUNT: usize = [$(stringify!($variant)),*].len();
 
         $(impl From<$payload> for Frame {
             fn from(payload: $payload) -> Self {
@@ -58,9 +62,24 @@ define_frame! {
     DuplicateHub(DuplicateHub),
     View(ViewFrame),
     Access(AccessFrame),
+    Tunnel(TunnelFrame),
 }
 
 impl Frame {
+    /// Ignores what a later release may add: bytes after the known fields, and a whole frame with an
+    /// unknown index, for which it returns `None`.
+    pub fn decode(bytes: &bytes::Bytes) -> Result<Option<Self>, codec::DecodeError> {
+        if postcard::take_from_bytes::<u32>(bytes)?.0 as usize >= VARIANT_COUNT {
+            return Ok(None);
+        }
+        match codec::decode_shared(bytes) {
+            Err(codec::DecodeError::TrailingBytes { byte_count }) => {
+                codec::decode_shared(&bytes.slice(..bytes.len() - byte_count)).map(Some)
+            }
+            result => result.map(Some),
+        }
+    }
+
     /// A batch ends after a large envelope, so that envelope is not copied.
     pub fn encode_split(&self) -> codec::SplitEncoding {
         if let Self::Relay(RelayFrame::BackgroundTransfer(transfers)) = self

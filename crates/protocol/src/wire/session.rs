@@ -9,7 +9,7 @@ use crate::crypto::Verify;
 use crate::session_log::{SessionEntry, SessionReport};
 use crate::{
     AgentId, Digest, Domain, Epoch, Evidence, Invitation, KeyEvent, Notice, OwnerTag, ProcessId,
-    PublicKey, Registration, Signature, SigningKey, StateVersion, Tip, View,
+    PublicKey, Registration, Signature, SigningKey, StateVersion, Ticket, Tip, View,
 };
 
 /// The most entries in one frame. At about 1 KiB per notice or event, a frame then stays near the
@@ -82,6 +82,11 @@ pub enum SessionFrame {
     },
     /// Hub to node, after the join and after each change: the latest installed view.
     View(View),
+    /// Takes the place of `Join` at the other members of the group.
+    JoinWithTicket {
+        ticket: Ticket,
+        process_id: ProcessId,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

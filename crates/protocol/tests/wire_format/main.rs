@@ -99,6 +99,16 @@ define_codec_tests!(
 
 /// Sealing is randomized, so this snapshot is opened instead of compared.
 #[test]
+fn frame_decoder_ignores_the_additions_of_a_later_release() {
+    let frame = Frame::from(zoweave_protocol::wire::TunnelFrame::Unreachable { is_refused: true });
+    let bytes = codec::encode(&frame);
+    let decode_frame = |bytes: &[u8]| Frame::decode(&bytes.to_vec().into());
+    assert_eq!(decode_frame(&[&bytes[..], b"a new field"].concat()), Ok(Some(frame)));
+    assert_eq!(decode_frame(&codec::encode(&(1000u32, "a new frame"))), Ok(None));
+    assert!(decode_frame(&bytes[..bytes.len() - 1]).is_err());
+}
+
+#[test]
 fn sealed_envelopes_of_the_snapshot_open() {
     let signing_key = SigningKey::from_seed([1; 32]);
     let decryption_key = DecryptionKey::from_seed([2; 32]);

@@ -333,8 +333,11 @@ impl<M: Machine> Driver<M> {
     fn perform_outputs(&mut self, outputs: Vec<Output<M::Reply>>) {
         for output in outputs {
             match output {
-                Output::Dial { link, address, server_key } => {
-                    self.network.dial(link, address, server_key)
+                Output::Dial { link, address, server_key, transit } => {
+                    self.network.dial(link, address, server_key, transit)
+                }
+                Output::Forward { link, address, account, rate } => {
+                    self.network.forward(link, address, account, rate)
                 }
                 Output::Send { link, frame } => self.network.send(link, &frame),
                 Output::MarkAuthenticated { link, invitation } => {

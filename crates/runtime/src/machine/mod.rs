@@ -7,7 +7,7 @@ mod workers;
 
 use std::collections::VecDeque;
 
-use zoweave_protocol::{Digest, Frame, Instant, InvitationId, Now, PublicKey};
+use zoweave_protocol::{Digest, Frame, HubId, Instant, InvitationId, Now, PublicKey, Ticket};
 
 pub use self::runner::{Runner, Step};
 pub use self::step_tracker::StepTracker;
@@ -17,6 +17,7 @@ use crate::monitoring::DriverStatistics;
 use crate::random::Generator;
 use crate::scheduling::StepBudget;
 use crate::store::{CommitNumber, Store};
+use crate::token_bucket::Rate;
 
 /// A deterministic state machine: it takes time from `io.now` and randomness from `io.rng`.
 ///
@@ -71,6 +72,13 @@ pub enum Input<C> {
     LinkClosed {
         link: LinkId,
         reason: String,
+        /// Whether a dial found no process at the hub's address.
+        is_refused: bool,
+    },
+    /// Follows each keepalive and each change, on the links that this process dialed.
+    LinkStatus {
+        link: LinkId,
+        status: LinkStatus,
     },
     Frame {
         link: LinkId,
@@ -91,7 +99,8 @@ pub enum Input<C> {
 #[derive(Debug, Clone, PartialEq)]
 #[allow(clippy::large_enum_variant, reason = "frames are the most frequent variant")]
 pub enum Output<R> {
-    Dial { link: LinkId, address: String, server_key: PublicKey },
+    Dial { link: LinkId, address: String, server_key: PublicKey, transit: Option<Box<Transit>> },
+    Forward { link: LinkId, address: String, account: HubId, rate: Rate },
     Send { link: LinkId, frame: Frame },
     MarkAuthenticated { link: LinkId, invitation: Option<InvitationId> },
     SetLiveness { link: LinkId, liveness: Liveness },
@@ -99,14 +108,31 @@ pub enum Output<R> {
     Reply { request: RequestId, reply: R },
 }
 
+/// The hub through which a dial goes.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Transit {
+    pub address: String,
+    pub key: PublicKey,
+    pub ticket: Option<Ticket>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LinkStatus {
+    Responsive {
+        round_trip: std::time::Duration,
+    },
+    /// An answer is overdue, in either direction. The link stays open until its timeout.
+    Stalled,
+}
+
 /// How one end of a link finds out that its peer has failed.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Liveness {
-    /// It sends keepalives, and drops the link when the peer's process is silent for 20 s.
+    /// The dialer sends a keepalive every 5 s. The link is dropped after 20 s of silence.
     #[default]
     Active,
-    /// It only answers keepalives, so an unused link costs no CPU. TCP drops the link when the
-    /// peer's host acknowledges no data for 20 s, or no probe after a minute without traffic.
+    /// The dialer sends one per minute, so an unused link costs almost nothing. The link is dropped
+    /// when an answer is 20 s overdue.
     Passive,
 }
 
@@ -149,10 +175,26 @@ impl<R> Io<R> {
     }
 
     /// Connects to the holder of `server_key`. Frames sent before [`Input::LinkOpened`] are queued.
-    pub fn dial(&mut self, address: &str, server_key: PublicKey) -> LinkId {
+    pub fn dial(
+        &mut self,
+        address: &str,
+        server_key: PublicKey,
+        transit: Option<Box<Transit>>,
+    ) -> LinkId {
         let link = self.allocate_link_id();
-        self.early_outputs.push(Output::Dial { link, address: address.to_owned(), server_key });
+        self.early_outputs.push(Output::Dial {
+            link,
+            address: address.to_owned(),
+            server_key,
+            transit,
+        });
         link
+    }
+
+    /// Makes the accepted `link` a tunnel to `address`. All tunnels of one `account` share `rate`,
+    /// which counts bytes.
+    pub fn forward(&mut self, link: LinkId, address: String, account: HubId, rate: Rate) {
+        self.early_outputs.push(Output::Forward { link, address, account, rate });
     }
 
     /// Raises the inbound frame size limit of an accepted link, which starts small so that

@@ -87,7 +87,9 @@ impl<M: Machine> Runner<M> {
         self.io.budget.begin_step();
         for input in inputs {
             match &input {
-                Input::LinkOpened { link, .. } | Input::Frame { link, .. }
+                Input::LinkOpened { link, .. }
+                | Input::LinkStatus { link, .. }
+                | Input::Frame { link, .. }
                     if self.closing_links.contains(link) =>
                 {
                     continue;

@@ -29,6 +29,12 @@ impl Metrics {
         metrics.add_gauges("build_info", "The running version", "version", version);
         metrics.add_histogram("commit", "Time to make a commit durable", driver.commit_latency);
         metrics.add_histogram("step", "Time of one state machine step", driver.step_duration);
+        let dropped_count = crate::logging::count_dropped_lines();
+        metrics.add_counter(
+            "dropped_log_lines",
+            "Log lines that stderr did not accept",
+            dropped_count,
+        );
         let raised = alerts.raised_counts.iter().map(|(kind, count)| (kind.as_str(), *count));
         metrics.add_counters("alerts", "Alerts raised", "kind", raised);
         metrics.add_gauges(

@@ -92,7 +92,7 @@ mod tests {
     fn take_evicted_link(network: &mut Network) -> LinkId {
         let mut inputs = Vec::<Input<()>>::new();
         network.take_inputs(&mut inputs);
-        let [Input::LinkClosed { link, reason }] = &inputs[..] else { panic!("{inputs:?}") };
+        let [Input::LinkClosed { link, reason, .. }] = &inputs[..] else { panic!("{inputs:?}") };
         assert!(reason.contains("buffer"), "{link}: {reason}");
         *link
     }

@@ -1,24 +1,60 @@
 //! Splits frames into chunks, so that a frame can pass between two chunks of a frame in a later lane.
 //!
 //! A chunk is a flags byte, a 16-bit big-endian length, and that many bytes of one lane's current
-//! frame. An empty chunk that does not end a frame changes nothing, and serves as the keepalive.
+//! frame. A header with the lane index 3 has no body, and holds signals instead of a length.
 
 use std::collections::VecDeque;
 
 use bytes::buf::Chain;
 use bytes::{Buf, BufMut, Bytes};
+use zoweave_protocol::Frame;
 use zoweave_protocol::codec::SplitEncoding;
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 
 use super::error::ConnectionError;
-
-pub const KEEPALIVE_CHUNK: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 
 const HEADER_BYTES: usize = 3;
 /// A full chunk fills one TLS record.
 pub const MAX_CHUNK_BYTES: usize = (16 << 10) - HEADER_BYTES;
 /// The lower two bits hold the index of the lane.
 const FINAL_FLAG: u8 = 4;
+const SIGNAL_FLAGS: u8 = 3;
+
+/// What the ends of a link exchange to detect its failure. The value is the index of a bit.
+#[derive(Debug, Clone, Copy)]
+pub enum Signal {
+    /// Asks for an immediate `Echo`.
+    Keepalive,
+    Echo,
+    /// Asks for any bytes soon.
+    AckRequest,
+    Ack,
+    /// The sender's `AckRequest` is overdue.
+    Stall,
+}
+
+/// Unknown bits are ignored, so a later version can add signals.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SignalSet(u16);
+
+impl SignalSet {
+    pub fn insert(&mut self, signal: Signal) {
+        self.0 |= 1 << signal as u16;
+    }
+
+    pub fn contains(self, signal: Signal) -> bool {
+        self.0 & (1 << signal as u16) != 0
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn encode(self) -> [u8; HEADER_BYTES] {
+        let [high, low] = self.0.to_be_bytes();
+        [SIGNAL_FLAGS, high, low]
+    }
+}
 
 /// Encoded frames that wait for the socket.
 #[derive(Default)]
@@ -31,6 +67,10 @@ pub struct SendQueue {
 }
 
 impl SendQueue {
+    pub fn push_frame(&mut self, frame: &Frame) {
+        self.push(frame.lane(), frame.encode_split());
+    }
+
     pub fn push(&mut self, lane: Lane, encoded_frame: SplitEncoding) {
         self.byte_count += encoded_frame.size_bytes();
         self.frame_count += 1;
@@ -86,8 +126,8 @@ pub struct Reassembler {
     /// How much of the current chunk's body has arrived.
     body_length: usize,
     partial_frames: [Vec<u8>; 3],
-    /// Set by each keepalive, and cleared by whoever answers it.
-    pub has_keepalive: bool,
+    /// The received signals, until the caller takes them.
+    pub signals: SignalSet,
 }
 
 impl Reassembler {
@@ -99,8 +139,12 @@ impl Reassembler {
                 self.header[self.header_length] = *byte;
                 self.header_length += 1;
             }
-            self.has_keepalive |= self.header == KEEPALIVE_CHUNK;
             let [flags, length @ ..] = self.header;
+            if flags == SIGNAL_FLAGS {
+                self.signals.0 |= u16::from_be_bytes(length);
+                self.header_length = 0;
+                continue;
+            }
             let Some(frame) = self.partial_frames.get_mut(usize::from(flags & !FINAL_FLAG)) else {
                 return Err(ConnectionError::UnknownChunkFlags { flags });
             };
@@ -168,7 +212,7 @@ mod tests {
             let mut queue = SendQueue::default();
             queue.push(Lane::Bulk, bulk.clone().into());
             let mut stream = queue.take_chunks(1);
-            stream.extend(KEEPALIVE_CHUNK);
+            stream.extend(SignalSet(u16::MAX).encode());
             queue.push(Lane::Control, control.clone().into());
             stream.extend(queue.take_chunks(usize::MAX));
 

@@ -42,7 +42,7 @@ impl ClientLink {
         client_key: Option<SigningKey>,
     ) -> Result<Self, LinkClosed> {
         let mut network = Network::new(client_key);
-        network.dial(LINK, address.to_owned(), server_key);
+        network.dial(LINK, address.to_owned(), server_key, None);
         let mut link = Self { network, binding: None, frames: VecDeque::new(), error: None };
         while link.binding.is_none() {
             link.receive_events().await?;

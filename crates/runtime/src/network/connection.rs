@@ -8,36 +8,32 @@ use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
+use futures_util::future::OptionFuture;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
+use zoweave_protocol::Frame;
 use zoweave_protocol::limits::MAX_FRAME_BYTES;
-use zoweave_protocol::wire::{Lane, LinkError};
-use zoweave_protocol::{Frame, codec};
+use zoweave_protocol::wire::{Lane, LinkError, TunnelFrame};
 
-use super::chunk::{KEEPALIVE_CHUNK, Reassembler};
+use super::chunk::Reassembler;
+use super::connector::connect_socket;
 use super::error::ConnectionError;
 use super::handshake::{Origin, establish_session};
+use super::liveness::{KEEPALIVE_INTERVAL, LivenessMonitor};
 use super::queue::{EventQueue, LinkEvent, LinkEventKind, SharedLink};
+use super::tunnel::{Forwarding, splice_sockets};
 use super::{MAX_UNAUTHENTICATED_FRAME_BYTES, tls};
 use crate::LinkId;
-use crate::machine::Liveness;
 
-/// An active end sends one keepalive per interval, and a passive end at most one.
-pub const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 /// The keepalives of this many links take under a millisecond.
 const KEEPALIVE_GROUP_SIZE: u64 = 32;
 /// Spreads the groups of 8,000 links over the interval.
 const KEEPALIVE_GROUP_SPACING: Duration = Duration::from_millis(20);
-/// Intervals are counted, not timed, so that a pause of this process does not count against a peer.
-pub const MAX_SILENT_INTERVALS: u32 = 4;
-/// How long a passive link is unused before the kernel probes it. It also keeps NAT mappings alive.
-pub const TCP_PROBE_DELAY: Duration = Duration::from_mins(1);
 /// How long a closing link may take to deliver its queued frames.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The size of one socket read or write.
-const IO_BYTES: usize = 64 << 10;
+pub const IO_BYTES: usize = 64 << 10;
 /// An authenticated link stops reading when this much of its input waits for the machine.
 const MAX_UNHANDLED_BYTES: usize = 1 << 20;
 /// A link lets the machine and other links run after this much, which takes about a millisecond.
@@ -57,19 +53,27 @@ pub async fn run_link(
     events: Arc<EventQueue>,
 ) {
     let sink = EventSink { link, shared, events };
-    // Boxed so that the handshake's large state is freed when it completes.
-    let mut connection = match Box::pin(establish_session(origin)).await {
-        Ok((socket, session)) => Connection::new(socket, session, sink),
-        Err(error) => return sink.push_closed(&error),
+    let monitor = LivenessMonitor::new(matches!(origin, Origin::Dialed { .. }));
+    // A dial that lost a race must not load the server with the rest of its handshake.
+    let is_abandoned =
+        sink.shared.wait_until(|state| state.is_closing && state.send_queue.byte_count() == 0);
+    let result = tokio::select! {
+        // Boxed so that the handshake's large state is freed when it completes.
+        result = Box::pin(establish_session(origin)) => result,
+        () = is_abandoned => return,
+    };
+    let mut connection = match result {
+        Ok((socket, session)) => Connection::new(socket, session, sink, monitor),
+        Err(error) => return sink.push_closed(&error, error.is_refusal()),
     };
     if let Err(error) = connection.exchange_frames().await {
-        connection.sink.push_closed(&error);
+        connection.sink.push_closed(&error, false);
         use ConnectionError::{FrameTooLarge, InvalidFrame, UnknownChunkFlags};
         if !matches!(error, FrameTooLarge { .. } | InvalidFrame(_) | UnknownChunkFlags { .. }) {
             return;
         }
         let frame = Frame::Error(LinkError { message: error.to_string() });
-        connection.sink.shared.lock().send_queue.push(frame.lane(), codec::encode(&frame).into());
+        connection.sink.shared.lock().send_queue.push_frame(&frame);
     }
     // The machine already considers the link closed, so it is not told of a failure here.
     let _ = tokio::time::timeout(CLOSE_TIMEOUT, connection.close_gracefully()).await;
@@ -103,9 +107,9 @@ impl EventSink {
     }
 
     /// Uses the bulk lane if needed to follow the link's frames in all lanes.
-    fn push_closed(&self, error: &ConnectionError) {
+    fn push_closed(&self, error: &ConnectionError, is_refused: bool) {
         let lane = if self.shared.lock().unhandled_bytes == 0 { Lane::Control } else { Lane::Bulk };
-        self.push(lane, LinkEventKind::Closed { reason: error.to_string() }, 0);
+        self.push(lane, LinkEventKind::Closed { reason: error.to_string(), is_refused }, 0);
     }
 }
 
@@ -114,26 +118,22 @@ struct Connection {
     session: rustls::Connection,
     reassembler: Reassembler,
     sink: EventSink,
-    liveness: Liveness,
-    silent_interval_count: u32,
+    monitor: LivenessMonitor,
     /// Read and written since the task last yielded.
     turn_bytes: usize,
 }
 
 impl Connection {
-    fn new(socket: TcpStream, mut session: rustls::Connection, sink: EventSink) -> Self {
+    fn new(
+        socket: TcpStream,
+        mut session: rustls::Connection,
+        sink: EventSink,
+        monitor: LivenessMonitor,
+    ) -> Self {
         // `write_chunks` bounds what it hands to rustls.
         session.set_buffer_limit(None);
         let reassembler = Reassembler::default();
-        Self {
-            socket,
-            session,
-            reassembler,
-            sink,
-            liveness: Liveness::Active,
-            silent_interval_count: 0,
-            turn_bytes: 0,
-        }
+        Self { socket, session, reassembler, sink, monitor, turn_bytes: 0 }
     }
 
     /// Returns `Ok` when the machine closes the link.
@@ -143,16 +143,18 @@ impl Connection {
         self.sink.push(Lane::Control, LinkEventKind::Opened { peer_key, binding }, 0);
         // The handshake's last read can include the first frames.
         self.process_plaintext()?;
+        self.report_read(false);
 
         let mut interval = create_keepalive_timer(self.sink.link);
         while !self.sink.shared.lock().is_closing {
+            let forwarding = self.sink.shared.lock().forwarding.take();
+            if let Some(forwarding) = forwarding {
+                return Err(Box::pin(self.run_tunnel(&forwarding)).await);
+            }
             let has_unsent_data =
                 self.write_chunks().or_else(|error| self.read_after_error(error))?;
             let may_read = self.check_read_allowed()?;
-            self.update_liveness()?;
-            // A peer's keepalives may be among the input that is not being read.
-            let is_keepalive_due =
-                self.liveness == Liveness::Active || self.reassembler.has_keepalive || !may_read;
+            let timer = self.monitor.next_timeout().map(tokio::time::sleep_until);
             tokio::select! {
                 () = self.sink.shared.changed.notified() => {}
                 result = self.socket.writable(), if has_unsent_data => result?,
@@ -160,7 +162,17 @@ impl Connection {
                     result?;
                     self.read_frames()?;
                 }
-                _ = interval.tick(), if is_keepalive_due => self.handle_interval(may_read)?,
+                _ = interval.tick() => self.monitor.handle_interval()?,
+                Some(()) = OptionFuture::from(timer) => {
+                    // If this thread was busy, the answer may have arrived meanwhile.
+                    if may_read {
+                        self.read_frames()?;
+                    }
+                    self.monitor.handle_timeout(Instant::now());
+                }
+            }
+            if let Some(status) = self.monitor.take_status() {
+                self.sink.push(Lane::Control, LinkEventKind::Status(status), 0);
             }
             if self.turn_bytes >= MAX_TURN_BYTES {
                 self.turn_bytes = 0;
@@ -177,52 +189,50 @@ impl Connection {
         Err(error.into())
     }
 
-    fn update_liveness(&mut self) -> io::Result<()> {
-        let previous = std::mem::replace(&mut self.liveness, self.sink.shared.lock().liveness);
-        if (previous, self.liveness) == (Liveness::Active, Liveness::Passive) {
-            let socket = SockRef::from(&self.socket);
-            let probes = TcpKeepalive::new().with_time(TCP_PROBE_DELAY);
-            socket.set_tcp_keepalive(&probes.with_interval(KEEPALIVE_INTERVAL))?;
-            #[cfg(target_os = "linux")]
-            socket.set_tcp_user_timeout(Some(KEEPALIVE_INTERVAL * MAX_SILENT_INTERVALS))?;
+    /// Forwards the connection as a transit hub, and returns why that ended.
+    async fn run_tunnel(&mut self, forwarding: &Forwarding) -> ConnectionError {
+        let shared = self.sink.shared.clone();
+        let forward_bytes = async {
+            let target = connect_socket(&forwarding.address).await;
+            let answer = match &target {
+                Ok(_) => TunnelFrame::Opened,
+                Err(error) => TunnelFrame::Unreachable { is_refused: error.is_refusal() },
+            };
+            shared.lock().send_queue.push_frame(&answer.into());
+            tokio::time::timeout(CLOSE_TIMEOUT, self.flush_queue())
+                .await
+                .map_err(io::Error::from)??;
+            Ok(splice_sockets(&mut self.socket, &mut target?, &forwarding.limiter).await?)
+        };
+        tokio::select! {
+            result = forward_bytes => result.err().unwrap_or(ConnectionError::ClosedByPeer),
+            () = shared.wait_until(|state| state.is_closing) => ConnectionError::ClosedLocally,
         }
-        Ok(())
-    }
-
-    fn handle_interval(&mut self, is_reading: bool) -> Result<(), ConnectionError> {
-        self.reassembler.has_keepalive = false;
-        if !self.session.wants_write() {
-            self.session.writer().write_all(&KEEPALIVE_CHUNK)?;
-        }
-        self.silent_interval_count += u32::from(is_reading && self.liveness == Liveness::Active);
-        if self.silent_interval_count > MAX_SILENT_INTERVALS {
-            return Err(ConnectionError::IdleTimeout(KEEPALIVE_INTERVAL * MAX_SILENT_INTERVALS));
-        }
-        Ok(())
     }
 
     /// Makes at most one write, and returns whether data remains.
     fn write_chunks(&mut self) -> io::Result<bool> {
         if !self.session.wants_write() {
             let chunks = self.sink.shared.lock().send_queue.take_chunks(IO_BYTES);
-            if chunks.is_empty() {
+            if chunks.is_empty() && !self.monitor.has_unsent_signals() {
                 return Ok(false);
             }
-            self.turn_bytes += chunks.len();
-            self.session.writer().write_all(&chunks)?;
+            let signals = self.monitor.start_write(Instant::now(), !chunks.is_empty()).encode();
+            // Without a buffer limit, rustls takes all bytes.
+            self.turn_bytes +=
+                self.session.writer().write_vectored(&[&signals[..], &chunks].map(IoSlice::new))?;
         }
         match self.session.write_tls(&mut SocketWriter(&self.socket)) {
             Err(error) if error.kind() != ErrorKind::WouldBlock => Err(error),
-            _ => {
-                Ok(self.session.wants_write()
-                    || self.sink.shared.lock().send_queue.byte_count() > 0)
-            }
+            _ => Ok(self.session.wants_write()
+                || self.monitor.has_unsent_signals()
+                || self.sink.shared.lock().send_queue.byte_count() > 0),
         }
     }
 
     /// Applies backpressure and the frame size limit. A frame that is too large for an
     /// unauthenticated link waits for the earlier events, which may authenticate the link.
-    fn check_read_allowed(&self) -> Result<bool, ConnectionError> {
+    fn check_read_allowed(&mut self) -> Result<bool, ConnectionError> {
         let mut state = self.sink.shared.lock();
         let (limit, max_unhandled_bytes) = if state.is_authenticated {
             (MAX_FRAME_BYTES, MAX_UNHANDLED_BYTES)
@@ -241,6 +251,10 @@ impl Connection {
         state.is_read_paused = is_oversized
             || state.unhandled_bytes >= max_unhandled_bytes
             || state.has_throttled_events();
+        self.monitor.liveness = state.liveness;
+        if state.is_read_paused {
+            self.monitor.handle_read_pause(state.is_authenticated);
+        }
         Ok(!state.is_read_paused)
     }
 
@@ -249,14 +263,24 @@ impl Connection {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut ciphertext = read_socket(&self.socket, buffer)?;
             self.turn_bytes += ciphertext.len();
+            if ciphertext.is_empty() {
+                return Ok(());
+            }
+            let mut has_plaintext = false;
             while !ciphertext.is_empty() {
-                self.silent_interval_count = 0;
                 self.session.read_tls(&mut ciphertext)?;
-                self.session.process_new_packets()?;
+                has_plaintext |= self.session.process_new_packets()?.plaintext_bytes_to_read() > 0;
                 self.process_plaintext()?;
             }
+            self.report_read(!has_plaintext);
             Ok(())
         })
+    }
+
+    fn report_read(&mut self, is_within_record: bool) {
+        let is_incomplete = is_within_record || self.reassembler.partial_frame_bytes() > 0;
+        let signals = std::mem::take(&mut self.reassembler.signals);
+        self.monitor.handle_read(Instant::now(), signals, is_incomplete);
     }
 
     fn process_plaintext(&mut self) -> Result<(), ConnectionError> {
@@ -269,8 +293,9 @@ impl Connection {
             };
             let length = plaintext.len();
             while let Some(bytes) = self.reassembler.read_frame(&mut plaintext)?.map(Into::into) {
-                let frame: Frame = codec::decode_shared(&bytes)?;
-                self.sink.push(frame.lane(), LinkEventKind::Frame(frame), bytes.len());
+                if let Some(frame) = Frame::decode(&bytes)? {
+                    self.sink.push(frame.lane(), LinkEventKind::Frame(frame), bytes.len());
+                }
             }
             reader.consume(length);
         }

@@ -1,11 +1,12 @@
 //! Why a link ended.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use zoweave_protocol::InvitationId;
 use zoweave_protocol::codec::DecodeError;
 
-use super::tls::WIRE_PROTOCOLS;
+use super::tls::{UPGRADE_STEP, WIRE_PROTOCOLS};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConnectionError {
@@ -17,10 +18,14 @@ pub enum ConnectionError {
     Connect { address: String, error: std::io::Error },
     #[error("the TLS handshake did not complete within {0:?}")]
     HandshakeTimeout(Duration),
-    #[error(
-        "the peer supports none of the wire versions {WIRE_PROTOCOLS:?}; upgrade the older side"
-    )]
+    #[error("the peer supports none of the wire versions {WIRE_PROTOCOLS:?}; {UPGRADE_STEP}")]
     NoCommonWireVersion,
+    #[error("transit hub {address}: {error}")]
+    Transit { address: String, error: Box<Self> },
+    #[error("it cannot connect to the target either")]
+    TargetUnreachable { is_refused: bool },
+    #[error("rejected: {0:?}")]
+    Rejected(String),
     #[error("the peer sent nothing for {0:?}")]
     IdleTimeout(Duration),
     #[error("closed by the peer")]
@@ -45,4 +50,21 @@ pub enum ConnectionError {
         "invitation {invitation} buffers over {limit} bytes, and this link was among its largest"
     )]
     InvitationBuffersFull { invitation: InvitationId, limit: usize },
+}
+
+impl ConnectionError {
+    /// Whether a dial that failed with this error found no process at the address. A TCP proxy in
+    /// front of a stopped hub accepts the connection, and then closes it.
+    pub fn is_refusal(&self) -> bool {
+        use ErrorKind::{ConnectionRefused, ConnectionReset, UnexpectedEof};
+        match self {
+            Self::Connect { error, .. } | Self::Io(error) => {
+                matches!(error.kind(), ConnectionRefused | ConnectionReset | UnexpectedEof)
+            }
+            Self::Transit { error, .. } => {
+                matches!(**error, Self::TargetUnreachable { is_refused: true })
+            }
+            _ => false,
+        }
+    }
 }

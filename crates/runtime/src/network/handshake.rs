@@ -8,15 +8,21 @@ use std::time::Duration;
 use rustls::AlertDescription;
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use zoweave_protocol::wire::{Lane, TunnelFrame};
+use zoweave_protocol::{PublicKey, SigningKey, codec};
 
+use super::chunk::SendQueue;
+use super::connector::{configure_socket, connect_socket, parse_host};
 use super::error::ConnectionError;
+use super::tls::{self, RETIRED_WIRE_PROTOCOL, UPGRADE_STEP};
+use super::tunnel::request_tunnel;
+use crate::machine::Transit;
 
-/// Allows for two lost SYN packets. The machine decides when to dial again.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Several times what one core needs for 8,000 queued handshakes.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client sends nothing while it awaits the server's handshake. If the server died and its reset
@@ -27,28 +33,34 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 static RUNNABLE_HANDSHAKES: Semaphore = Semaphore::const_new(32);
 
 pub enum Origin {
-    Dialed { address: String, config: Arc<rustls::ClientConfig> },
-    Accepted { socket: std::net::TcpStream, config: Arc<rustls::ServerConfig> },
+    Dialed {
+        address: String,
+        server_key: PublicKey,
+        client_key: Option<SigningKey>,
+        transit: Option<Box<Transit>>,
+    },
+    Accepted {
+        socket: std::net::TcpStream,
+        config: Arc<rustls::ServerConfig>,
+    },
 }
 
 pub async fn establish_session(
     origin: Origin,
 ) -> Result<(TcpStream, rustls::Connection), ConnectionError> {
     let (socket, session): (_, rustls::Connection) = match origin {
-        Origin::Dialed { address, config } => {
-            let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&address))
-                .await
-                .unwrap_or_else(|elapsed| Err(elapsed.into()))
-                .map_err(|error| ConnectionError::Connect { address, error })?;
-            configure_socket(&socket)?;
-            let probes =
-                TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
-            SockRef::from(&socket).set_tcp_keepalive(&probes)?;
-            // The pinned key identifies the server. An IP address keeps the name off the wire.
-            let server_name = ServerName::from(Ipv4Addr::UNSPECIFIED);
-            let handshake = async { TlsConnector::from(config).connect(server_name, socket).await };
-            let (socket, session) = run_handshake(handshake).await?.into_inner();
-            SockRef::from(&socket).set_keepalive(false)?;
+        Origin::Dialed { address, server_key, client_key, transit } => {
+            let socket = match transit {
+                None => connect_socket(&address).await?,
+                Some(transit) => (open_tunnel(&transit, server_key, client_key.as_ref()).await)
+                    .map_err(|error| ConnectionError::Transit {
+                        address: transit.address,
+                        error: error.into(),
+                    })?,
+            };
+            let config = tls::build_client_config(server_key, client_key.as_ref());
+            let (socket, session) =
+                start_client_session(socket, &address, config).await?.into_inner();
             (socket, session.into())
         }
         Origin::Accepted { socket, config } => {
@@ -56,7 +68,13 @@ pub async fn establish_session(
             let socket = TcpStream::from_std(socket)?;
             configure_socket(&socket)?;
             let handshake = TlsAcceptor::from(config).accept(socket);
-            let (socket, session) = run_handshake(handshake).await?.into_inner();
+            let stream = run_handshake(handshake).await?;
+            if stream.get_ref().1.alpn_protocol() == Some(RETIRED_WIRE_PROTOCOL.as_bytes()) {
+                // The link ends with the same error whether or not the peer reads the frame.
+                let _ = timeout(HANDSHAKE_TIMEOUT, send_upgrade_step(stream)).await;
+                return Err(ConnectionError::NoCommonWireVersion);
+            }
+            let (socket, session) = stream.into_inner();
             (socket, session.into())
         }
     };
@@ -64,12 +82,49 @@ pub async fn establish_session(
     Ok((socket, session))
 }
 
-fn configure_socket(socket: &TcpStream) -> std::io::Result<()> {
-    // Bulk data waits in the send queue, where control frames overtake it, and not in the kernel.
-    // This only affects latency, so a kernel that lacks the option is no error.
-    #[cfg(target_os = "linux")]
-    let _ = SockRef::from(socket).set_tcp_notsent_lowat(128 << 10);
-    socket.set_nodelay(true)
+/// Returns a socket whose bytes the transit hub forwards to `target`.
+async fn open_tunnel(
+    transit: &Transit,
+    target: PublicKey,
+    client_key: Option<&SigningKey>,
+) -> Result<TcpStream, ConnectionError> {
+    let socket = connect_socket(&transit.address).await?;
+    let config = tls::build_client_config(transit.key, client_key);
+    let mut stream = start_client_session(socket, &transit.address, config).await?;
+    let request = TunnelFrame::Open { target: target.into(), ticket: transit.ticket.clone() };
+    let result = timeout(HANDSHAKE_TIMEOUT, request_tunnel(&mut stream, request)).await;
+    result.map_err(|_| ConnectionError::IdleTimeout(HANDSHAKE_TIMEOUT))??;
+    Ok(stream.into_inner().0)
+}
+
+async fn start_client_session(
+    socket: TcpStream,
+    address: &str,
+    config: rustls::ClientConfig,
+) -> Result<client::TlsStream<TcpStream>, ConnectionError> {
+    let probes = TcpKeepalive::new().with_time(PROBE_INTERVAL).with_interval(PROBE_INTERVAL);
+    SockRef::from(&socket).set_tcp_keepalive(&probes)?;
+    // The pinned key identifies the server. The name is for firewalls and load balancers, and
+    // rustls sends none for an IP address.
+    let server_name = ServerName::try_from(parse_host(address).to_owned())
+        .unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+    let handshake =
+        async { TlsConnector::from(Arc::new(config)).connect(server_name, socket).await };
+    let stream = run_handshake(handshake).await?;
+    SockRef::from(stream.get_ref().0).set_keepalive(false)?;
+    Ok(stream)
+}
+
+/// Sends the `Error` frame of the retired wire version, which its peers log and show in their status.
+async fn send_upgrade_step(mut stream: server::TlsStream<TcpStream>) -> std::io::Result<u64> {
+    const ERROR_FRAME_INDEX: u8 = 1;
+    let message =
+        format!("this hub no longer supports wire version {RETIRED_WIRE_PROTOCOL}; {UPGRADE_STEP}");
+    let mut queue = SendQueue::default();
+    queue.push(Lane::Control, codec::encode(&(ERROR_FRAME_INDEX, message)).into());
+    stream.write_all(&queue.take_chunks(usize::MAX)).await?;
+    stream.shutdown().await?;
+    tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
 }
 
 /// Polls `handshake` only with a permit, so that a burst of them waits outside the run queue.
@@ -103,52 +158,78 @@ async fn run_handshake<T>(
 
 #[cfg(test)]
 mod tests {
-    use zoweave_protocol::SigningKey;
+    use rustls::NamedGroup;
+    use tokio::io::AsyncReadExt;
 
     use super::*;
-    use crate::network::tls;
+    use crate::network::WIRE_PROTOCOLS;
 
-    /// Returns the version that the server and the client each selected.
-    async fn negotiate_version(
-        server_versions: &[&str],
+    /// Returns the server's session, and the bytes that the client received before the close.
+    async fn connect_pair(
+        server_versions: Option<&[&str]>,
         client_versions: &[&str],
-    ) -> [Option<Vec<u8>>; 2] {
+    ) -> (Result<rustls::Connection, ConnectionError>, Result<Vec<u8>, ConnectionError>) {
         let key = SigningKey::from_seed([1; 32]);
         let mut server = tls::build_server_config(&key);
         let mut client = tls::build_client_config(key.public_key(), None);
-        server.alpn_protocols = server_versions.iter().map(|name| Vec::from(*name)).collect();
-        client.alpn_protocols = client_versions.iter().map(|name| Vec::from(*name)).collect();
+        let encode_versions = |names: &[&str]| names.iter().map(|name| Vec::from(*name)).collect();
+        server.alpn_protocols = server_versions.map_or(server.alpn_protocols, encode_versions);
+        client.alpn_protocols = encode_versions(client_versions);
 
         let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
         let accept = async {
             let socket = listener.accept().await?.0.into_std()?;
-            establish_session(Origin::Accepted { socket, config: server.into() }).await
+            Ok(establish_session(Origin::Accepted { socket, config: server.into() }).await?.1)
         };
-        let dial = establish_session(Origin::Dialed { address, config: client.into() });
-        <[_; 2]>::from(tokio::join!(accept, dial)).map(|result| match result {
-            Err(ConnectionError::NoCommonWireVersion) => None,
-            result => Some(result.unwrap().1.alpn_protocol().unwrap().to_vec()),
-        })
+        let dial = async {
+            let socket = TcpStream::connect(listener.local_addr()?).await?;
+            let mut stream = start_client_session(socket, "hub.example:7410", client).await?;
+            let mut bytes = Vec::new();
+            // An accepted link is dropped without a TLS close.
+            let _ = stream.read_to_end(&mut bytes).await;
+            Ok(bytes)
+        };
+        tokio::join!(accept, dial)
     }
 
     #[tokio::test]
     async fn peers_select_the_highest_common_wire_version() {
         let (old, both, new) =
-            (&["zoweave/1"][..], &["zoweave/2", "zoweave/1"][..], &["zoweave/2"][..]);
+            (&["zoweave/2"][..], &["zoweave/3", "zoweave/2"][..], &["zoweave/3"][..]);
         for (server, client, expected) in [
-            (old, both, Some("zoweave/1")),
-            (both, old, Some("zoweave/1")),
-            (both, both, Some("zoweave/2")),
+            (old, both, Some("zoweave/2")),
+            (both, old, Some("zoweave/2")),
+            (both, both, Some("zoweave/3")),
             (old, new, None),
             (old, &[], None),
         ] {
-            let actual = negotiate_version(server, client).await;
-            assert_eq!(
-                actual,
-                [expected; 2].map(|name| name.map(Vec::from)),
-                "{server:?} {client:?}"
-            );
+            let actual = match connect_pair(Some(server), client).await.0 {
+                Err(ConnectionError::NoCommonWireVersion) => None,
+                result => Some(result.unwrap().alpn_protocol().unwrap().to_vec()),
+            };
+            assert_eq!(actual, expected.map(Vec::from), "{server:?} {client:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn dialer_of_either_wire_version_gets_the_upgrade_step() {
+        let (session, bytes) = connect_pair(None, &[RETIRED_WIRE_PROTOCOL]).await;
+        assert!(matches!(session, Err(ConnectionError::NoCommonWireVersion)));
+        let (frame_index, message): (u8, String) = codec::decode(&bytes.unwrap()[3..]).unwrap();
+        assert!(frame_index == 1 && message.ends_with(UPGRADE_STEP), "{message}");
+
+        let (_, result) = connect_pair(Some(&[RETIRED_WIRE_PROTOCOL]), WIRE_PROTOCOLS).await;
+        assert!(result.unwrap_err().to_string().ends_with(UPGRADE_STEP));
+    }
+
+    #[tokio::test]
+    async fn client_sends_the_server_name_and_a_post_quantum_key_share() {
+        let (Ok(rustls::Connection::Server(session)), _) = connect_pair(None, WIRE_PROTOCOLS).await
+        else {
+            panic!("the handshake failed");
+        };
+        assert_eq!(session.server_name(), Some("hub.example"));
+        let group = session.negotiated_key_exchange_group().map(|group| group.name());
+        assert_eq!(group, Some(NamedGroup::X25519MLKEM768));
     }
 }

@@ -7,11 +7,14 @@ mod buffer_limits;
 pub mod chunk;
 mod client;
 mod connection;
+mod connector;
 mod error;
 mod handshake;
 mod listener;
+mod liveness;
 mod queue;
 mod tls;
+mod tunnel;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
@@ -20,19 +23,23 @@ use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES};
-use zoweave_protocol::{Frame, InvitationId, PublicKey, SigningKey};
+use zoweave_protocol::{Frame, HubId, InvitationId, PublicKey, SigningKey};
 
 pub(crate) use self::buffer_limits::MAX_INVITATION_BUFFER_BYTES;
 pub use self::client::{ClientLink, LinkClosed, ReplyError};
-pub use self::connection::{KEEPALIVE_INTERVAL, MAX_SILENT_INTERVALS, TCP_PROBE_DELAY};
 use self::error::ConnectionError;
 use self::handshake::Origin;
 pub(crate) use self::listener::LinkListener;
 pub use self::listener::bind_listener;
+pub use self::liveness::{
+    KEEPALIVE_INTERVAL, MAX_SILENT_INTERVALS, PASSIVE_KEEPALIVE_INTERVALS, STALL_MARGIN,
+};
 use self::queue::{EventQueue, LinkEvent, LinkEventKind, Priority, SharedLink};
 pub use self::tls::WIRE_PROTOCOLS;
+use self::tunnel::{ByteLimiter, Forwarding};
 use crate::descriptors::DescriptorBudget;
-use crate::machine::Liveness;
+use crate::machine::{Liveness, Transit};
+use crate::token_bucket::Rate;
 use crate::{Input, LinkId};
 
 /// The frame size limit of an accepted link until the machine marks it as authenticated. It fits
@@ -70,6 +77,7 @@ pub(crate) struct Network {
     evicted_tasks: Vec<AbortHandle>,
     /// The last unauthenticated links that closed. Their tasks may still wait for their peers.
     closing_tasks: VecDeque<AbortHandle>,
+    tunnel_limiters: HashMap<HubId, Arc<ByteLimiter>>,
     events: Arc<EventQueue>,
     /// The links and costs of the events that the current step handles.
     taken_events: Vec<(Arc<SharedLink>, usize)>,
@@ -102,15 +110,35 @@ impl Network {
             max_links,
             evicted_tasks: Vec::new(),
             closing_tasks: VecDeque::new(),
+            tunnel_limiters: HashMap::default(),
             events: Arc::default(),
             taken_events: Vec::new(),
             task_tracker: watch::Sender::new(()),
         }
     }
 
-    pub fn dial(&mut self, link: LinkId, address: String, server_key: PublicKey) {
-        let config = Arc::new(tls::build_client_config(server_key, self.client_key.as_ref()));
-        self.spawn_link(link, Origin::Dialed { address, config });
+    pub fn dial(
+        &mut self,
+        link: LinkId,
+        address: String,
+        server_key: PublicKey,
+        transit: Option<Box<Transit>>,
+    ) {
+        let client_key = self.client_key.clone();
+        self.spawn_link(link, Origin::Dialed { address, server_key, client_key, transit });
+        self.enforce_link_limit(link);
+    }
+
+    pub fn forward(&mut self, link: LinkId, address: String, account: HubId, rate: Rate) {
+        let Some(Link { shared, .. }) = self.links.get(&link) else { return };
+        let limiter =
+            self.tunnel_limiters.entry(account).or_insert_with(|| ByteLimiter::new(rate).into());
+        shared.lock().forwarding = Some(Forwarding {
+            address,
+            limiter: limiter.clone(),
+            _registration: self.task_tracker.subscribe(),
+        });
+        shared.changed.notify_one();
         self.enforce_link_limit(link);
     }
 
@@ -198,15 +226,16 @@ impl Network {
             let Some(Link { shared, is_closed, .. }) = self.links.get(&link) else { continue };
             self.taken_events.push((shared.clone(), cost));
             inputs.push(match kind {
-                LinkEventKind::Closed { reason } => {
+                LinkEventKind::Closed { reason, is_refused } => {
                     tracing::debug!(%link, reason, "link closed");
                     self.remove_link(link);
-                    Input::LinkClosed { link, reason }
+                    Input::LinkClosed { link, reason, is_refused }
                 }
                 _ if *is_closed => continue,
                 LinkEventKind::Opened { peer_key, binding } => {
                     Input::LinkOpened { link, peer_key, binding }
                 }
+                LinkEventKind::Status(status) => Input::LinkStatus { link, status },
                 LinkEventKind::Frame(frame) => Input::Frame { link, frame },
             });
         }
@@ -296,7 +325,7 @@ impl Network {
     fn mark_closed(&mut self, link: LinkId, error: &ConnectionError) -> Option<&Link> {
         let entry = self.links.get_mut(&link).filter(|entry| !entry.is_closed)?;
         entry.is_closed = true;
-        let kind = LinkEventKind::Closed { reason: error.to_string() };
+        let kind = LinkEventKind::Closed { reason: error.to_string(), is_refused: false };
         self.events.push(Priority::Control, LinkEvent { link, kind, cost: 0 });
         Some(entry)
     }

@@ -8,8 +8,9 @@ use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{Digest, Frame, PublicKey};
 
 use super::chunk::SendQueue;
+use super::tunnel::Forwarding;
 use crate::LinkId;
-use crate::machine::Liveness;
+use crate::machine::{LinkStatus, Liveness};
 
 /// Bounds the control work of one step, and so the delay of the inputs behind it.
 const MAX_CONTROL_BYTES_PER_STEP: usize = 4 << 20;
@@ -41,6 +42,8 @@ pub struct LinkState {
     pub is_authenticated: bool,
     pub liveness: Liveness,
     pub is_closing: bool,
+    /// Set by the machine, and taken by the task.
+    pub forwarding: Option<Forwarding>,
     /// The memory of the link's incomplete frames.
     pub partial_bytes: usize,
     /// The cost of all events from before the link was authenticated.
@@ -86,6 +89,13 @@ impl LinkState {
 }
 
 impl SharedLink {
+    /// Only the link's task may call it.
+    pub async fn wait_until(&self, condition: impl Fn(&LinkState) -> bool) {
+        while !condition(&self.lock()) {
+            self.changed.notified().await;
+        }
+    }
+
     pub fn lock(&self) -> MutexGuard<'_, LinkState> {
         self.state.lock().expect("no holder of the link state panics")
     }
@@ -102,7 +112,8 @@ pub struct LinkEvent {
 pub enum LinkEventKind {
     Opened { peer_key: Option<PublicKey>, binding: Digest },
     Frame(Frame),
-    Closed { reason: String },
+    Status(LinkStatus),
+    Closed { reason: String, is_refused: bool },
 }
 
 /// The events of all links, by lane. Each link bounds its own share through `unhandled_bytes`.
@@ -205,7 +216,7 @@ mod tests {
         let queue = EventQueue::default();
         use Priority::{Bulk, Control, Throttled};
         for (number, priority) in (0..).zip([Bulk, Bulk, Control, Control, Throttled, Throttled]) {
-            let kind = LinkEventKind::Closed { reason: String::new() };
+            let kind = LinkEventKind::Closed { reason: String::new(), is_refused: false };
             queue.push(
                 priority,
                 LinkEvent { link: LinkId(number), kind, cost: MAX_CONTROL_BYTES_PER_STEP },

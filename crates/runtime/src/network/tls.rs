@@ -20,7 +20,11 @@ use zoweave_protocol::crypto::Verify;
 use zoweave_protocol::{Digest, PublicKey, Signature, SigningKey};
 
 /// The supported wire versions, highest first. The server picks the first that the client offers.
-pub const WIRE_PROTOCOLS: &[&str] = &["zoweave/1"];
+pub const WIRE_PROTOCOLS: &[&str] = &["zoweave/2"];
+/// A server completes a handshake for this version only to send [`UPGRADE_STEP`].
+pub const RETIRED_WIRE_PROTOCOL: &str = "zoweave/1";
+pub const UPGRADE_STEP: &str = "remove dead hubs from the federation, then upgrade every hub and node \
+    within message_ttl, as docs/runbooks/upgrade.md describes; mail waits meanwhile";
 
 /// The DER encoding of an Ed25519 SubjectPublicKeyInfo up to the key itself (RFC 8410).
 const SUBJECT_PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -28,8 +32,7 @@ const SUBJECT_PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\
 const EXPORTER_LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    // Processors have instructions for SHA-256 but not for SHA-384, which rustls prefers. AES-128
-    // matches the security level of X25519.
+    // Processors have instructions for SHA-256 but not for SHA-384, which rustls prefers.
     let cipher_suites = vec![
         provider::cipher_suite::TLS13_AES_128_GCM_SHA256,
         provider::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
@@ -44,6 +47,7 @@ pub fn build_server_config(key: &SigningKey) -> ServerConfig {
         .with_client_cert_verifier(Arc::new(AnyClientKey))
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(certify_key(key))));
     config.alpn_protocols = build_alpn_protocols();
+    config.alpn_protocols.push(RETIRED_WIRE_PROTOCOL.into());
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
     config

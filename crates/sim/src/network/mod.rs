@@ -3,7 +3,9 @@
 //! A link delivers each lane in order and loses frames only by closing. A partition or a pause
 //! stalls it, and an end that hears nothing for long enough times out.
 
+mod liveness;
 mod transmitter;
+mod tunnels;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
@@ -13,10 +15,12 @@ use std::time::Duration;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{Digest, Frame, Instant, PublicKey};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::machine::Liveness;
-use zoweave_runtime::network::{KEEPALIVE_INTERVAL, MAX_SILENT_INTERVALS, TCP_PROBE_DELAY};
+use zoweave_runtime::machine::{LinkStatus, Liveness};
+use zoweave_runtime::network::KEEPALIVE_INTERVAL;
 
 use self::transmitter::Transmitter;
+pub use self::tunnels::PathFault;
+use self::tunnels::{Tunnel, TunnelRequest};
 use crate::Host;
 
 /// Background frames are delayed this many times as long as bulk frames, which thus overtake them.
@@ -47,9 +51,15 @@ pub(crate) enum FilterKey {
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "frames are the most frequent variant")]
 pub(crate) enum Packet {
-    Open { peer_key: Option<PublicKey>, binding: Digest },
+    Open {
+        peer_key: Option<PublicKey>,
+        binding: Digest,
+    },
     Frame(Frame),
+    Status(LinkStatus),
     Close,
+    /// Ends a dial that found no process.
+    Refusal,
 }
 
 /// The two ends of a connection are numbered `2n`, which dialed, and `2n + 1`.
@@ -63,10 +73,24 @@ struct End {
     transmitter: Transmitter,
     /// Ordered by arrival time.
     inbound: VecDeque<(Instant, Packet)>,
-    silent_interval_count: u32,
+    tunnel_request: Option<TunnelRequest>,
+    /// Whether the end's process has seen the link open.
+    is_established: bool,
     is_reset: bool,
     liveness: Liveness,
-    last_received_at: Instant,
+    round_trip: Duration,
+    interval_count: u32,
+    silent_interval_count: u32,
+    is_timed_out: bool,
+    is_stalled: bool,
+    has_status_timer: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    /// The end's transmitter completes its chunk.
+    Chunk,
+    Status,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -82,6 +106,7 @@ pub(crate) struct Path {
     pub sender: Host,
     pub receiver: Host,
     pub connection: u64,
+    pub transit_hub: Option<Host>,
     /// Clear once the receiver has closed its end, or has stopped.
     pub is_open: bool,
 }
@@ -102,12 +127,16 @@ pub(crate) struct Network {
     connection_count: u64,
     /// When to look at an end's inbound queue.
     arrivals: BinaryHeap<Reverse<(Instant, EndId)>>,
-    /// When the transmitter of an end completes its chunk.
-    chunk_ends: BinaryHeap<Reverse<(Instant, EndId)>>,
+    /// These cross no path, so they are due at once.
+    local_arrivals: VecDeque<Arrival>,
+    timers: BinaryHeap<Reverse<(Instant, EndId, Timer)>>,
     next_keepalive: Instant,
     /// Bytes per second of each link, by sender and receiver.
     bandwidths: BTreeMap<(Host, Host), NonZeroU64>,
-    /// Pairs of sender and receiver.
+    /// By connection.
+    tunnels: BTreeMap<u64, Tunnel>,
+    path_faults: BTreeMap<(Host, Host), PathFault>,
+    /// Pairs of sender and receiver that no route connects.
     blocked_paths: BTreeSet<(Host, Host)>,
     /// Hosts that are paused or without power.
     silent_hosts: BTreeSet<Host>,
@@ -119,8 +148,16 @@ impl EndId {
         Self(self.0 ^ 1)
     }
 
+    fn connection(self) -> u64 {
+        self.0 / 2
+    }
+
+    fn is_dialer(self) -> bool {
+        self.0.is_multiple_of(2)
+    }
+
     fn compute_binding(self) -> Digest {
-        Digest::hash_bytes(&(self.0 / 2).to_be_bytes())
+        Digest::hash_bytes(&self.connection().to_be_bytes())
     }
 }
 
@@ -128,9 +165,9 @@ impl Packet {
     /// A close follows the frames of all lanes.
     fn lane(&self) -> Lane {
         match self {
-            Self::Open { .. } => Lane::Control,
+            Self::Open { .. } | Self::Status(_) => Lane::Control,
             Self::Frame(frame) => frame.lane(),
-            Self::Close => Lane::Background,
+            Self::Close | Self::Refusal => Lane::Background,
         }
     }
 }
@@ -144,7 +181,13 @@ impl Network {
     pub fn get_path(&self, sender: Host, link: LinkId) -> Option<Path> {
         let end = self.open_ends.get(&(sender, link))?;
         let End { host: receiver, state, .. } = self.ends[&end.peer()];
-        Some(Path { sender, receiver, connection: end.0 / 2, is_open: state != EndState::Closed })
+        Some(Path {
+            sender,
+            receiver,
+            connection: end.connection(),
+            transit_hub: self.get_transit_hub(*end),
+            is_open: state != EndState::Closed,
+        })
     }
 
     pub fn list_links(&self, host: Host, peer: Host) -> Vec<LinkId> {
@@ -156,12 +199,11 @@ impl Network {
 
     pub fn dial_hub(
         &mut self,
-        host: Host,
-        link: LinkId,
+        (host, link): (Host, LinkId),
         hub_key: PublicKey,
         own_key: Option<PublicKey>,
-        arrival: Instant,
-    ) {
+        (now, latency): (Instant, Duration),
+    ) -> EndId {
         let hub = self.hub_keys.iter().position(|key| *key == hub_key);
         let hub = Host::Hub(hub.expect("a process dials only hubs of the federation"));
         let end = EndId(self.connection_count * 2);
@@ -177,22 +219,30 @@ impl Network {
                     state,
                     transmitter: Transmitter::default(),
                     inbound,
-                    silent_interval_count: 0,
+                    tunnel_request: None,
+                    is_established: false,
                     is_reset: false,
                     liveness: Liveness::Active,
-                    last_received_at: arrival,
+                    round_trip: 2 * latency,
+                    interval_count: 0,
+                    silent_interval_count: 0,
+                    is_timed_out: false,
+                    is_stalled: false,
+                    has_status_timer: false,
                 },
             );
         }
         self.open_ends.insert((host, link), end);
         let packet = Packet::Open { peer_key: own_key, binding: end.compute_binding() };
-        self.enqueue_packet(end.peer(), packet, arrival);
+        self.enqueue_packet(end.peer(), packet, now + latency);
+        end
     }
 
     /// Accepts a dial as `link`, or refuses it.
     pub fn answer_dial(&mut self, id: EndId, link: Option<LinkId>, arrival: Instant) {
         let (Some(link), Some(end)) = (link, self.ends.get_mut(&id)) else {
-            return self.close_end(id, Some(arrival));
+            self.close_end(id, None);
+            return self.enqueue_packet(id.peer(), Packet::Refusal, arrival);
         };
         let Host::Hub(hub) = end.host else { unreachable!("only hubs are dialed") };
         end.state = EndState::Open(link);
@@ -216,6 +266,7 @@ impl Network {
             Lane::Bulk => latency + bulk_delay,
             Lane::Background => latency + BACKGROUND_DELAY_FACTOR * bulk_delay,
         };
+        self.expect_answer(end, now);
         let (id, packet) = (end.peer(), Packet::Frame(frame));
         let is_busy = self.ends[&id].transmitter.is_busy();
         if !is_busy && self.get_bandwidth(id).is_none() {
@@ -237,10 +288,13 @@ impl Network {
     pub fn close_link(&mut self, host: Host, link: LinkId, arrival: Instant) -> bool {
         let end = self.open_ends.get(&(host, link)).copied();
         end.inspect(|&end| self.close_end(end, Some(arrival))).is_some()
+            || self.stop_forwarding(host, |other| other == link, Some(arrival))
     }
 
     /// Without an `arrival` time the peers are not told, as after a power loss.
     pub fn close_all_links(&mut self, host: Host, arrival: Option<Instant>) {
+        self.stop_forwarding(host, |_| true, arrival);
+        self.local_arrivals.retain(|arrival| arrival.host != host);
         for end in self.find_ends(|own, _| own == host) {
             if self.ends.get(&end).is_some_and(|end| matches!(end.state, EndState::Open(_))) {
                 self.close_end(end, arrival);
@@ -251,13 +305,7 @@ impl Network {
     /// Closes the ends at `host` of its links with `peer`, and discards the frames towards them.
     pub fn reset_links(&mut self, host: Host, peer: Host, now: Instant) {
         for id in self.find_ends(|own, other| (own, other) == (host, peer)) {
-            self.ends.entry(id).and_modify(|end| {
-                end.inbound.clear();
-                end.transmitter = Transmitter::default();
-                // The host notices this even behind a partition.
-                end.is_reset = true;
-            });
-            self.enqueue_packet(id, Packet::Close, now);
+            self.reset_end(id, now);
         }
     }
 
@@ -282,6 +330,7 @@ impl Network {
 
     pub fn unblock_all_paths(&mut self, now: Instant) {
         self.blocked_paths.clear();
+        self.path_faults.clear();
         self.retry_stalled_packets(now);
     }
 
@@ -314,33 +363,47 @@ impl Network {
     }
 
     pub fn next_event_time(&self) -> Instant {
-        let events = [&self.arrivals, &self.chunk_ends].into_iter().filter_map(BinaryHeap::peek);
-        events.map(|Reverse((time, _))| *time).fold(self.next_keepalive, Instant::min)
+        let times = [
+            self.local_arrivals.front().map(|_| Instant(0)),
+            self.arrivals.peek().map(|Reverse((time, _))| *time),
+            self.timers.peek().map(|Reverse((time, ..))| *time),
+        ];
+        times.into_iter().flatten().fold(self.next_keepalive, Instant::min)
     }
 
     /// Handles the event at [`Self::next_event_time`], and returns the packet that it delivers.
     pub fn handle_event(&mut self, now: Instant) -> Option<Arrival> {
+        if let Some(arrival) = self.local_arrivals.pop_front() {
+            return Some(arrival);
+        }
         if self.next_keepalive <= now {
             self.next_keepalive = now + KEEPALIVE_INTERVAL;
             self.check_keepalives(now);
             return None;
         }
-        if let Some(&Reverse((time, id))) = self.chunk_ends.peek()
+        if let Some(&Reverse((time, id, timer))) = self.timers.peek()
             && time <= now
         {
-            self.chunk_ends.pop();
+            self.timers.pop();
+            if timer == Timer::Status {
+                return self.report_status(id);
+            }
             self.transmit_chunk(id, now);
             return None;
         }
         let Reverse((_, id)) = self.arrivals.pop()?;
         let packet = self.take_due_packet(id, now)?;
-        let End { host, state, ref inbound, .. } = self.ends[&id];
+        let End { host, state, ref inbound, tunnel_request, .. } = self.ends[&id];
         if inbound.front().is_some_and(|(arrival, _)| *arrival <= now) {
             self.arrivals.push(Reverse((now, id)));
         }
-        if matches!(packet, Packet::Close) {
-            self.close_end(id, None);
+        match packet {
+            Packet::Close | Packet::Refusal => self.close_end(id, None),
+            // The process sees nothing of the handshake with a transit hub.
+            _ if tunnel_request.is_some() => return None,
+            _ => self.get_end_mut(id).is_established = true,
         }
+        let packet = if tunnel_request.is_some() { Packet::Close } else { packet };
         match (state, &packet) {
             (EndState::Open(link), _) => Some(Arrival { end: id, host, link: Some(link), packet }),
             (EndState::Unaccepted, Packet::Open { .. }) => {
@@ -357,17 +420,23 @@ impl Network {
 
     fn take_due_packet(&mut self, id: EndId, now: Instant) -> Option<Packet> {
         let sender = self.ends.get(&id.peer())?.host;
-        let end = self.ends.get_mut(&id)?;
-        if self.silent_hosts.contains(&end.host) {
+        if self.is_dial_refused(id) {
+            self.get_end_mut(id.peer()).is_reset = true;
+            self.answer_dial(id, None, now);
             return None;
         }
-        if end.silent_interval_count > MAX_SILENT_INTERVALS {
-            end.silent_interval_count = 0;
+        if self.silent_hosts.contains(&self.ends[&id].host) {
+            self.expect_answer(id.peer(), now);
+            return None;
+        }
+        if std::mem::take(&mut self.get_end_mut(id).is_timed_out) {
             return Some(Packet::Close);
         }
-        if self.blocked_paths.contains(&(sender, end.host)) && !end.is_reset {
+        if self.is_blocked(id) && !self.ends[&id].is_reset {
+            self.expect_answer(id.peer(), now);
             return None;
         }
+        let end = self.ends.get_mut(&id)?;
         let (mut index, mut held_lane) = (0, None);
         while let Some((_, packet)) = end.inbound.get_mut(index).filter(|(time, _)| *time <= now) {
             let lane = packet.lane();
@@ -381,7 +450,7 @@ impl Network {
             };
             match action {
                 FrameAction::Deliver => {
-                    (end.silent_interval_count, end.last_received_at) = (0, now);
+                    end.silent_interval_count = 0;
                     return end.inbound.remove(index).map(|(_, packet)| packet);
                 }
                 FrameAction::Drop => drop(end.inbound.remove(index)),
@@ -392,38 +461,21 @@ impl Network {
         None
     }
 
-    fn check_keepalives(&mut self, now: Instant) {
-        for id in self.open_ends.values().copied().collect::<Vec<_>>() {
-            let End { host: peer, state: peer_state, ref inbound, .. } = self.ends[&id.peer()];
-            let has_unacknowledged_data = !inbound.is_empty();
-            let end = self.ends.get_mut(&id).expect("an open end exists");
-            let is_passive = end.liveness == Liveness::Passive;
-            let is_probing = !is_passive
-                || has_unacknowledged_data
-                || end.last_received_at + TCP_PROBE_DELAY <= now;
-            if self.silent_hosts.contains(&end.host) || !is_probing {
-                continue;
-            }
-            // The kernel of a paused process still acknowledges.
-            let is_acknowledged = is_passive && peer_state != EndState::Closed;
-            // A hub that has not seen the dial sends nothing.
-            let is_silent = peer_state == EndState::Unaccepted
-                || (self.silent_hosts.contains(&peer) && !is_acknowledged)
-                || self.blocked_paths.contains(&(peer, end.host));
-            end.silent_interval_count = if is_silent { end.silent_interval_count + 1 } else { 0 };
-            if end.silent_interval_count > MAX_SILENT_INTERVALS {
-                self.arrivals.push(Reverse((now, id)));
-            } else if !is_silent
-                && peer_state == EndState::Closed
-                && end.inbound.is_empty()
-                && !end.transmitter.is_busy()
-            {
-                self.enqueue_packet(id, Packet::Close, now);
-            }
-        }
+    fn get_end_mut(&mut self, id: EndId) -> &mut End {
+        self.ends.get_mut(&id).expect("the caller has seen the end")
+    }
+
+    fn reset_end(&mut self, id: EndId, arrival: Instant) {
+        let end = self.get_end_mut(id);
+        end.inbound.clear();
+        end.transmitter = Transmitter::default();
+        // The host notices this even behind a partition.
+        end.is_reset = true;
+        self.enqueue_packet(id, Packet::Close, arrival);
     }
 
     fn retry_stalled_packets(&mut self, now: Instant) {
+        self.report_recoveries(now);
         let stalled_ends = self.ends.iter().filter(|(_, end)| !end.inbound.is_empty());
         self.arrivals.extend(stalled_ends.map(|(id, _)| Reverse((now, *id))));
     }
@@ -443,7 +495,7 @@ impl Network {
         let Some(End { transmitter, .. }) = self.ends.get_mut(&id) else { return };
         let sent = transmitter.finish_chunk();
         if let Some(duration) = transmitter.start_chunk(bytes_per_second) {
-            self.chunk_ends.push(Reverse((now + duration, id)));
+            self.timers.push(Reverse((now + duration, id, Timer::Chunk)));
         }
         if let Some((packet, latency)) = sent {
             self.schedule_arrival(id, packet, now + latency);
@@ -472,6 +524,7 @@ impl Network {
         if self.ends[&id.peer()].state == EndState::Closed {
             self.ends.remove(&id);
             self.ends.remove(&id.peer());
+            self.remove_tunnel(id);
         } else if let Some(arrival) = peer_arrival {
             self.enqueue_packet(id.peer(), Packet::Close, arrival);
         }

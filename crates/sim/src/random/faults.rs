@@ -9,7 +9,7 @@ use zoweave_protocol::{AgentId, RotationSecret};
 use super::Driver;
 use super::profile::choose_weighted;
 use crate::network::FilterKey;
-use crate::{Backup, ConsumerMode, FreeSpace, Host, Observation, StopKind};
+use crate::{Backup, ConsumerMode, FreeSpace, Host, Observation, PathFault, StopKind};
 
 const MAX_CLONE_COUNT: usize = 2;
 
@@ -24,6 +24,8 @@ pub(super) enum Repair {
     ReturnSecrets(usize, Vec<RotationSecret>),
     ResumeConsumer(usize),
     RemoveFilter(FilterKey),
+    RemoveBandwidthLimit(Host, Host),
+    RemovePathFault(Host, Host),
 }
 
 impl Driver {
@@ -123,6 +125,29 @@ impl Driver {
         let (sender, receiver) = self.choose_path();
         let reverse_path = self.rng.random_ratio(2, 3).then_some((receiver, sender));
         self.block_paths([(sender, receiver)].into_iter().chain(reverse_path).collect());
+    }
+
+    /// Leaves a tunnel as the only route between two hosts, in half of the cases for the whole run.
+    pub(super) fn break_direct_path(&mut self) {
+        let (sender, receiver) = self.choose_path();
+        let fault = self.choose_item(&[PathFault::Drop, PathFault::Refuse]);
+        let reverse_path = self.rng.random_ratio(2, 3).then_some((receiver, sender));
+        let min_length = self.choose_item(&[Some(1), None]);
+        for (sender, receiver) in [(sender, receiver)].into_iter().chain(reverse_path) {
+            self.simulation.set_path_fault(sender, receiver, Some(fault));
+            let repair = Repair::RemovePathFault(sender, receiver);
+            match min_length {
+                Some(min_length) => self.schedule_repair(min_length, repair),
+                None => self.repairs.push((u32::MAX, repair)),
+            }
+        }
+    }
+
+    /// A frame of 1 KiB takes from 1 ms to 0.5 s.
+    pub(super) fn limit_bandwidth(&mut self) {
+        let (sender, receiver) = self.choose_path();
+        self.simulation.set_bandwidth(sender, receiver, 1 << self.rng.random_range(11..=20));
+        self.schedule_repair(1, Repair::RemoveBandwidthLimit(sender, receiver));
     }
 
     pub(super) fn isolate_hub(&mut self) {
@@ -259,6 +284,12 @@ impl Driver {
             }
             Repair::ResumeConsumer(node) => {
                 simulation.set_consumer_mode(node, ConsumerMode::Acknowledge);
+            }
+            Repair::RemoveBandwidthLimit(sender, receiver) => {
+                simulation.set_bandwidth(sender, receiver, 0);
+            }
+            Repair::RemovePathFault(sender, receiver) => {
+                simulation.set_path_fault(sender, receiver, None)
             }
             Repair::RemoveFilter(key) => {
                 simulation.world.network.set_filter(key, None, simulation.world.now);

@@ -10,6 +10,7 @@ use zoweave_protocol::wire::lookup::{AnswerStatus, Submission};
 use zoweave_protocol::{AgentId, FailureReason, TaskId};
 
 use super::Driver;
+use super::faults::Repair;
 use crate::checker::{Model, Property, ensure};
 use crate::{Agent, Host, Observation, StopKind};
 
@@ -22,6 +23,7 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 impl Driver {
     pub(super) fn heal_and_require_progress(&mut self) -> Result<(), (Property, String)> {
         self.simulation.world.print_trace(format_args!("## healing"));
+        self.keep_one_broken_path();
         for (_, repair) in std::mem::take(&mut self.repairs) {
             self.apply_repair(repair);
         }
@@ -40,6 +42,18 @@ impl Driver {
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
         self.exchange_new_messages(timeout)?;
         self.require_within(timeout, Property::P3, Self::check_tasks)
+    }
+
+    /// Progress must not depend on the direct path between two hubs, if there is a third.
+    fn keep_one_broken_path(&mut self) {
+        let is_between_hubs = |(_, repair): &(u32, Repair)| {
+            matches!(repair, Repair::RemovePathFault(Host::Hub(_), Host::Hub(_)))
+        };
+        if self.simulation.hub_count() > 2 + self.federations.len()
+            && let Some(index) = self.repairs.iter().position(is_between_hubs)
+        {
+            self.repairs.remove(index);
+        }
     }
 
     fn forget_unprotected_agents(&mut self) {

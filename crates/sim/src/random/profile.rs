@@ -71,6 +71,8 @@ define_actions! {
     undo_restore              [ 10,  20,  20,   0, 100,  20,  20,  30],
     clone_node                [  2,  20,  20,   0,  20,  55,  10,   0],
     block_path                [ 50,  25,  40,  50,   0,  40,   0,  20],
+    break_direct_path         [ 40,  30,  60,  20,   0,  40,  20,  10],
+    limit_bandwidth           [ 10,  30,  40,  10,   0,  10,  10,   0],
     isolate_hub               [ 30,  10,  20,  30,   0,  30,   0,   0],
     isolate_node              [ 30,  10,  10,   0,  80,   0,   0,  55],
     cut_links                 [ 15,  35,  40,  20,   0,   0,  20,   0],

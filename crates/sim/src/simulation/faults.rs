@@ -11,7 +11,9 @@ use super::{NodeHost, Simulation};
 use crate::application::Call;
 use crate::network::FilterKey;
 use crate::process::Control;
-use crate::{Backup, ConsumerMode, Disk, FrameAction, FreeSpace, Host, Observation, StopKind};
+use crate::{
+    Backup, ConsumerMode, Disk, FrameAction, FreeSpace, Host, Observation, PathFault, StopKind,
+};
 
 impl Simulation {
     /// A paused process counts as running.
@@ -121,9 +123,20 @@ impl Simulation {
         }
     }
 
-    /// Stalls or releases what `sender` sends to `receiver`. A stalled link times out after 20 s.
+    /// Stalls or releases what `sender` sends to `receiver`, on any route. A stalled link times out
+    /// after 20 s.
     pub fn set_path_blocked(&mut self, sender: Host, receiver: Host, is_blocked: bool) {
         self.world.network.set_blocked(sender, receiver, is_blocked, self.world.now);
+    }
+
+    /// Breaks or repairs only the direct path from `sender` to `receiver`.
+    pub fn set_path_fault(&mut self, sender: Host, receiver: Host, fault: Option<PathFault>) {
+        self.world.network.set_path_fault((sender, receiver), fault, self.world.now);
+    }
+
+    /// Lists the open links that `host` has dialed to `hub`, each as its transit hub or `None`.
+    pub fn list_routes(&self, host: Host, hub: usize) -> Vec<Option<Host>> {
+        self.world.network.list_routes(host, Host::Hub(hub))
     }
 
     /// Blocks both directions between each host of `left` and each host of `right`.

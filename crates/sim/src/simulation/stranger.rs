@@ -24,7 +24,8 @@ impl StrangerLink {
         match packet {
             Packet::Open { binding, .. } => self.binding = Some(binding),
             Packet::Frame(frame) => self.frames.push(frame),
-            Packet::Close => self.is_closed = true,
+            Packet::Status(_) => {}
+            Packet::Close | Packet::Refusal => self.is_closed = true,
         }
     }
 }
@@ -34,7 +35,7 @@ impl Simulation {
     pub fn connect(&mut self, hub: usize, own_key: Option<PublicKey>) -> LinkId {
         let link = LinkId(self.stranger_links.len() as u64);
         self.stranger_links.insert(link, StrangerLink::default());
-        self.world.dial_hub(Host::Stranger, link, self.hub_key(hub).public_key(), own_key);
+        self.world.dial_hub((Host::Stranger, link), self.hub_key(hub).public_key(), own_key, None);
         link
     }
 

@@ -15,3 +15,4 @@ mod relay;
 mod session_log;
 mod steady_state;
 mod store;
+mod tunnels;

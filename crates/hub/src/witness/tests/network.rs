@@ -230,7 +230,7 @@ impl Network {
                 updates.handle_link_opened(context, link, Some(peer.public_key()));
                 context.handle_link_opened(link, Some(peer.public_key()));
             }
-            Delivery::Closed => context.handle_link_closed(link),
+            Delivery::Closed => context.handle_link_closed(link, false),
             Delivery::Frame(_) if context.links.get_role(link).is_none() => {}
             Delivery::Frame(frame) => match *frame {
                 Frame::Hello(hello) => {
@@ -254,6 +254,8 @@ impl Network {
 
     fn perform_output(&mut self, hub: usize, output: Output<Reply>) {
         match output {
+            // No tunnel opens, so that a test can separate two hubs.
+            Output::Dial { transit: Some(_), .. } => {}
             Output::Dial { link, server_key, .. } => self.open_link((hub, link), server_key.into()),
             Output::Close { link } => self.close_link((hub, link)),
             Output::Send { link, frame } => {
@@ -272,6 +274,7 @@ impl Network {
                 }
             }
             Output::MarkAuthenticated { .. }
+            | Output::Forward { .. }
             | Output::SetLiveness { .. }
             | Output::Reply { .. } => {}
         }

@@ -4,16 +4,22 @@
 //! after [`Event::PeerDisconnected`]; the request then waits for the next dial, so retries are
 //! paced by this module's backoff. Any contact from the peer ends that backoff.
 
+mod transit;
+
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rand::RngExt;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::{Hello, LinkError};
 use zoweave_protocol::{Frame, HubId, Instant, InvitationId, ProcessId, PublicKey, codec};
-use zoweave_runtime::machine::{LinkId, Liveness};
+use zoweave_runtime::Io;
+use zoweave_runtime::dialer::{Destination, Dialer, Route};
+use zoweave_runtime::machine::{LinkId, LinkStatus, Liveness};
+use zoweave_runtime::scheduling::Backoff;
 use zoweave_runtime::timers::Timers;
 
-use crate::{Context, Event};
+use self::transit::Tunnels;
+use crate::{Context, Event, Reply};
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(50);
 /// A restarted peer dials the hubs that have mail for it, so mail waits this long only after a partition.
@@ -22,8 +28,6 @@ const MAX_REDIAL_DELAY: Duration = Duration::from_secs(2);
 /// per failure, which makes it 3 s after a minute and 9 s after ten.
 const OUTAGE_DELAY_STEP: Duration = Duration::from_millis(60);
 const MAX_OUTAGE_DELAY: Duration = Duration::from_secs(30);
-/// A rejected link counts as this many failures, which raise the delay to [`MAX_REDIAL_DELAY`].
-const REJECTION_FAILURE_COUNT: u32 = 6;
 /// A handshake costs as much CPU as about 100 envelopes, so a link outlives short gaps in traffic.
 const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 /// Bounds the frames that wait for one dial. Beyond it the dial is reported as failed.
@@ -33,7 +37,7 @@ const MAX_PENDING_BYTES: usize = 32 << 20;
 pub enum LinkRole {
     /// Anyone. It may query and show key logs.
     Stranger,
-    /// A node that presented this hub's invitation.
+    /// A node that presented this hub's invitation, or a ticket.
     Node,
     /// A hub of the federation that dialed this one. It sends requests and envelopes.
     InboundHub(HubId),
@@ -44,21 +48,35 @@ pub enum LinkRole {
 #[derive(Default)]
 pub struct Links {
     roles: HashMap<LinkId, LinkRole>,
-    invitations: HashMap<LinkId, InvitationId>,
+    /// With the home hub that issued each.
+    invitations: HashMap<LinkId, (HubId, InvitationId)>,
     peers: HashMap<HubId, Peer>,
+    /// The dialed links that have not opened, or have lost to another.
+    attempts: HashMap<LinkId, HubId>,
+    tunnels: Tunnels,
+    /// The federation version for which each link last got tickets.
+    ticket_versions: HashMap<LinkId, u32>,
+    timers: Timers<(HubId, Timer)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Timer {
     /// For a connected peer, the next idle check. Otherwise the end of its backoff.
-    timers: Timers<HubId>,
+    State,
+    Dialer,
 }
 
 #[derive(Default)]
 struct Peer {
     state: DialState,
+    dialer: Dialer,
     /// Frames that wait for the link to open.
     pending_frames: Vec<Frame>,
     pending_bytes: usize,
     is_dial_requested: bool,
     is_persistent: bool,
-    failure_count: u32,
+    backoff: Backoff,
+    opened_at: Instant,
     last_used_at: Instant,
     /// From the hello on the outbound link.
     connected_process: Option<ProcessId>,
@@ -70,7 +88,7 @@ struct Peer {
 enum DialState {
     #[default]
     Idle,
-    Dialing(LinkId),
+    Dialing,
     Connected(LinkId),
     Backoff,
 }
@@ -82,16 +100,16 @@ pub struct PeerStatus {
     pub is_connected: bool,
     /// Failed dials and lost links since the peer's last hello.
     pub failure_count: u32,
+    /// Present while the link is a tunnel.
+    pub transit_hub: Option<HubId>,
     pub clock_offset_ms: Option<i64>,
 }
 
 impl Peer {
-    fn compute_redial_delay(&self) -> Duration {
-        let delay = (MIN_REDIAL_DELAY * (1 << self.failure_count.min(16))).min(MAX_REDIAL_DELAY);
-        if self.is_persistent {
-            return delay;
-        }
-        (OUTAGE_DELAY_STEP * self.failure_count).clamp(delay, MAX_OUTAGE_DELAY)
+    fn compute_redial_delays(&self) -> RangeInclusive<Duration> {
+        let failure_count = if self.is_persistent { 0 } else { self.backoff.failure_count() };
+        MIN_REDIAL_DELAY
+            ..=(OUTAGE_DELAY_STEP * failure_count).clamp(MAX_REDIAL_DELAY, MAX_OUTAGE_DELAY)
     }
 }
 
@@ -103,7 +121,7 @@ impl Links {
 
     /// Returns what the node on `link` presented, while that link is open.
     pub fn get_invitation(&self, link: LinkId) -> Option<InvitationId> {
-        self.invitations.get(&link).copied()
+        self.invitations.get(&link).map(|(_, id)| *id)
     }
 
     pub(crate) fn list_links(&self) -> Vec<(LinkId, LinkRole)> {
@@ -123,11 +141,35 @@ impl Links {
         self.peers.get(&hub).is_some_and(|peer| peer.state == DialState::Backoff)
     }
 
-    /// Ranks `hub` among alternatives: 0 if it is connected, and otherwise more for each failure.
+    /// Returns the smoothed round trip of the latest link to `hub`.
+    pub fn get_round_trip(&self, hub: HubId) -> Option<Duration> {
+        self.peers.get(&hub)?.dialer.round_trip()
+    }
+
+    /// Returns whether the last direct dial to `hub` found no process, and no hello has followed.
+    pub fn is_refused(&self, hub: HubId) -> bool {
+        self.peers
+            .get(&hub)
+            .is_some_and(|peer| peer.dialer.is_refused() && peer.backoff.failure_count() > 0)
+    }
+
+    /// Returns whether an answer is overdue on the open link to `hub`.
+    pub fn is_stalled(&self, hub: HubId) -> bool {
+        self.peers.get(&hub).is_some_and(|peer| peer.dialer.is_stalled())
+    }
+
+    /// Counts the tunnels that this hub forwards for others.
+    pub fn count_tunnels(&self) -> usize {
+        self.tunnels.len()
+    }
+
+    /// Ranks `hub` among alternatives: 0 if it has a working direct link, and otherwise more for each failure.
     pub fn estimate_dial_cost(&self, hub: HubId) -> u32 {
         self.peers.get(&hub).map_or(1, |peer| match peer.state {
-            DialState::Connected(_) => 0,
-            _ => peer.failure_count.saturating_add(1),
+            DialState::Connected(_) => {
+                u32::from(peer.dialer.is_stalled() || peer.dialer.route() != Some(Route::Direct))
+            }
+            _ => peer.backoff.failure_count().saturating_add(1),
         })
     }
 
@@ -136,7 +178,8 @@ impl Links {
         self.peers.iter().map(|(&hub, peer)| PeerStatus {
             hub,
             is_connected: matches!(peer.state, DialState::Connected(_)),
-            failure_count: peer.failure_count,
+            failure_count: peer.backoff.failure_count(),
+            transit_hub: peer.dialer.route().and_then(Route::transit_hub),
             clock_offset_ms: peer.clock_offset_ms,
         })
     }
@@ -178,7 +221,7 @@ impl Context<'_> {
         peer.last_used_at = self.io.now.monotonic;
         match peer.state {
             DialState::Connected(link) => return Some(link),
-            DialState::Dialing(_) => {}
+            DialState::Dialing => {}
             DialState::Backoff => peer.is_dial_requested = true,
             DialState::Idle => self.dial_hub(hub),
         }
@@ -196,21 +239,37 @@ impl Context<'_> {
     }
 
     /// Records that the stranger on `link` has presented a valid invitation.
-    pub fn admit_node(&mut self, link: LinkId, invitation: InvitationId) {
+    pub fn admit_node(&mut self, link: LinkId, home: HubId, invitation: InvitationId) {
         if let Some(role @ LinkRole::Stranger) = self.links.roles.get_mut(&link) {
             *role = LinkRole::Node;
-            self.links.invitations.insert(link, invitation);
+            self.links.invitations.insert(link, (home, invitation));
             self.io.mark_authenticated(link, Some(invitation));
         }
+    }
+
+    /// Closes the links and the tunnels of an invitation that `home` has revoked, and counts them.
+    pub(crate) fn close_invitation_links(&mut self, home: HubId, id: InvitationId) -> usize {
+        let Links { invitations, tunnels, .. } = &*self.links;
+        let links = invitations.keys().filter(|link| invitations[*link] == (home, id));
+        let links = links.chain(tunnels.keys().filter(|link| tunnels[*link] == (home, Some(id))));
+        let links = Vec::from_iter(links.copied());
+        links.iter().for_each(|&link| self.close_link(link));
+        links.len()
     }
 
     /// Closes `link`. No component sees a further frame from it.
     pub fn close_link(&mut self, link: LinkId) {
         self.io.close(link);
-        self.handle_link_closed(link);
+        self.remove_link(link);
     }
 
     pub(crate) fn handle_link_opened(&mut self, link: LinkId, peer_key: Option<PublicKey>) {
+        if let Some(&hub) = self.links.attempts.get(&link) {
+            if self.links.peers[&hub].dialer.get_attempt_route(link).is_none() {
+                return;
+            }
+            self.replace_outbound_link(hub, link);
+        }
         let hello = Hello {
             process_id: self.process_id,
             federation_version: self.federation.version(),
@@ -238,12 +297,12 @@ impl Context<'_> {
         if peer.pending_bytes > MAX_PENDING_BYTES {
             return self.close_link(link);
         }
-        peer.state = DialState::Connected(link);
+        (peer.state, peer.opened_at) = (DialState::Connected(link), self.io.now.monotonic);
         peer.pending_bytes = 0;
         for frame in std::mem::take(&mut peer.pending_frames) {
             self.io.send(link, frame);
         }
-        self.links.timers.set(hub, self.io.now.monotonic + IDLE_TIMEOUT);
+        self.links.timers.set((hub, Timer::State), self.io.now.monotonic + IDLE_TIMEOUT);
         self.emit(Event::PeerConnected { hub });
     }
 
@@ -254,7 +313,7 @@ impl Context<'_> {
             return;
         };
         let peer = self.links.peers.entry(hub).or_default();
-        peer.failure_count = 0;
+        peer.backoff.reset();
         peer.clock_offset_ms = hello.sent_at.0.checked_signed_diff(self.io.now.wall.0);
         if peer.state == DialState::Connected(link) {
             peer.connected_process = Some(hello.process_id);
@@ -266,7 +325,7 @@ impl Context<'_> {
             self.close_link(outbound);
         }
         if self.links.peers[&hub].state == DialState::Backoff {
-            self.links.timers.set(hub, self.io.now.monotonic);
+            self.links.timers.set((hub, Timer::State), self.io.now.monotonic);
         }
         self.emit(Event::PeerIdentified { hub, process_id: hello.process_id, link });
     }
@@ -277,56 +336,118 @@ impl Context<'_> {
         error.truncate_message();
         if let Some(LinkRole::OutboundHub(hub)) = self.links.get_role(link) {
             tracing::warn!(%hub, error = ?error.message, "a peer rejected this hub's link");
-            self.links.peers[&hub].failure_count = REJECTION_FAILURE_COUNT;
+            let backoff = &mut self.links.peers[&hub].backoff;
+            while backoff.record_failure(MIN_REDIAL_DELAY..=MAX_REDIAL_DELAY) < MAX_REDIAL_DELAY {}
         }
     }
 
-    pub(crate) fn handle_link_closed(&mut self, link: LinkId) {
-        let Some(role) = self.links.roles.swap_remove(&link) else { return };
-        self.links.invitations.swap_remove(&link);
-        self.emit(Event::LinkClosed { link });
-        let LinkRole::OutboundHub(hub) = role else { return };
-        let peer = &mut self.links.peers[&hub];
-        let delay = peer.compute_redial_delay();
-        peer.state = DialState::Backoff;
-        peer.failure_count = peer.failure_count.saturating_add(1);
-        peer.connected_process = None;
-        peer.pending_frames = Vec::new();
-        peer.pending_bytes = 0;
-        self.links
-            .timers
-            .set(hub, self.io.now.monotonic + self.io.rng.random_range(delay / 2..=delay));
-        self.emit(Event::PeerDisconnected { hub });
+    pub(crate) fn handle_link_status(&mut self, link: LinkId, status: LinkStatus) {
+        if let Some(LinkRole::OutboundHub(hub)) = self.links.get_role(link) {
+            self.update_dialer(hub, |dialer, io, _| dialer.handle_status(io, status));
+        }
+    }
+
+    pub(crate) fn handle_link_closed(&mut self, link: LinkId, is_refused: bool) {
+        self.links.tunnels.swap_remove(&link);
+        self.remove_link(link);
+        if let Some(hub) = self.links.attempts.swap_remove(&link)
+            && self.links.peers[&hub].dialer.handle_attempt_failure(link, is_refused)
+            && self.links.peers[&hub].state == DialState::Dialing
+        {
+            self.start_backoff(hub);
+        }
     }
 
     pub(crate) fn handle_link_timeouts(&mut self) {
         let now = self.io.now.monotonic;
-        while let Some(hub) = self.links.timers.pop_due(now) {
+        while let Some(key @ (hub, timer)) = self.links.timers.pop_due(now) {
             let peer = &mut self.links.peers[&hub];
             let idle_at = peer.last_used_at + IDLE_TIMEOUT;
             match peer.state {
+                _ if timer == Timer::Dialer => self.try_other_routes(hub),
                 DialState::Backoff if peer.is_dial_requested || peer.is_persistent => {
                     self.dial_hub(hub)
                 }
                 DialState::Backoff => peer.state = DialState::Idle,
                 DialState::Connected(_) if peer.is_persistent => {}
                 DialState::Connected(link) if idle_at <= now => self.close_link(link),
-                DialState::Connected(_) => self.links.timers.set(hub, idle_at),
-                DialState::Idle | DialState::Dialing(_) => {}
+                DialState::Connected(_) => self.links.timers.set(key, idle_at),
+                DialState::Idle | DialState::Dialing => {}
             }
         }
     }
 
+    fn remove_link(&mut self, link: LinkId) {
+        let Some(role) = self.links.roles.swap_remove(&link) else { return };
+        self.links.invitations.swap_remove(&link);
+        self.links.ticket_versions.swap_remove(&link);
+        self.emit(Event::LinkClosed { link });
+        if let LinkRole::OutboundHub(hub) = role {
+            self.update_dialer(hub, |dialer, _, _| dialer.handle_link_loss());
+            self.start_backoff(hub);
+        }
+    }
+
+    fn start_backoff(&mut self, hub: HubId) {
+        let peer = &mut self.links.peers[&hub];
+        let delay =
+            peer.backoff.record_failure_with_jitter(peer.compute_redial_delays(), &mut self.io.rng);
+        // So a link that has lasted is dialed again at once, which shows whether the peer is down.
+        let start =
+            if peer.state == DialState::Dialing { self.io.now.monotonic } else { peer.opened_at };
+        peer.state = DialState::Backoff;
+        peer.connected_process = None;
+        peer.pending_frames = Vec::new();
+        peer.pending_bytes = 0;
+        self.links.timers.set((hub, Timer::State), start + delay);
+        self.emit(Event::PeerDisconnected { hub });
+    }
+
+    fn replace_outbound_link(&mut self, hub: HubId, link: LinkId) {
+        if let Some(previous_link) = self.links.get_outbound_link(hub) {
+            self.close_link(previous_link);
+        }
+        self.update_dialer(hub, |dialer, io, destination| {
+            dialer.handle_link_opened(io, destination, link)
+        });
+        self.links.attempts.swap_remove(&link);
+        self.links.roles.insert(link, LinkRole::OutboundHub(hub));
+    }
+
     fn dial_hub(&mut self, hub: HubId) {
         let peer = &mut self.links.peers[&hub];
-        let Some(entry) = self.federation.get_hub(hub) else {
-            *peer = Peer::default();
+        if self.federation.get_hub(hub).is_none() {
+            *peer = Peer { dialer: std::mem::take(&mut peer.dialer), ..Peer::default() };
             return;
-        };
-        let address = entry.select_address(&self.config.peer_addresses);
-        let link = self.io.dial(address, hub.public_key());
-        peer.state = DialState::Dialing(link);
-        peer.is_dial_requested = false;
-        self.links.roles.insert(link, LinkRole::OutboundHub(hub));
+        }
+        (peer.state, peer.is_dial_requested) = (DialState::Dialing, false);
+        let link = self.update_dialer(hub, Dialer::dial);
+        self.links.attempts.extend(link.map(|link| (link, hub)));
+    }
+
+    fn try_other_routes(&mut self, hub: HubId) {
+        let others = self.federation.hubs().iter().filter(|other| other.id != self.hub_id);
+        let transit_hubs: Vec<_> =
+            others.map(|other| (other.id, self.links.estimate_dial_cost(other.id))).collect();
+        let links = self.update_dialer(hub, |dialer, io, destination| {
+            dialer.handle_timeout(io, destination, transit_hubs)
+        });
+        self.links.attempts.extend(links.into_iter().map(|link| (link, hub)));
+    }
+
+    fn update_dialer<T>(
+        &mut self,
+        hub: HubId,
+        update: impl FnOnce(&mut Dialer, &mut Io<Reply>, &Destination) -> T,
+    ) -> T {
+        let (federation, peer_addresses) = (&*self.federation, &self.config.peer_addresses);
+        let dialer = &mut self.links.peers[&hub].dialer;
+        let result =
+            update(dialer, self.io, &Destination { hub, federation, peer_addresses, tickets: &[] });
+        match dialer.next_timeout() {
+            Some(deadline) => self.links.timers.set((hub, Timer::Dialer), deadline),
+            None => self.links.timers.cancel(&(hub, Timer::Dialer)),
+        }
+        result
     }
 }

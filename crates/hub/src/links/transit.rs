@@ -1,0 +1,131 @@
+//! Forwards the tunnels of other hubs and of nodes, and issues the tickets that nodes need for them.
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::TunnelFrame;
+use zoweave_protocol::{HubId, InvitationId, Ticket};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::token_bucket::Rate;
+
+use super::LinkRole;
+use crate::Context;
+use crate::limits::Limit;
+
+/// By link, the hub that is charged for a tunnel, and the invitation if its node opened it.
+pub(super) type Tunnels = HashMap<LinkId, (HubId, Option<InvitationId>)>;
+
+impl Context<'_> {
+    pub(crate) fn handle_tunnel_frame(&mut self, link: LinkId, frame: TunnelFrame) {
+        let result =
+            match (frame, self.links.get_role(link), self.links.invitations.get(&link).copied()) {
+                (TunnelFrame::Open { target, .. }, Some(LinkRole::InboundHub(hub)), _) => {
+                    self.open_tunnel(link, target, (hub, None))
+                }
+                (
+                    TunnelFrame::Open { target, ticket: Some(ticket) },
+                    Some(LinkRole::Stranger),
+                    _,
+                ) => self
+                    .check_ticket(&ticket)
+                    .and_then(|(home, id)| self.open_tunnel(link, target, (home, Some(id)))),
+                (TunnelFrame::RequestTickets, _, Some((home, invitation)))
+                    if home == self.hub_id =>
+                {
+                    return self.issue_tickets(link, invitation);
+                }
+                _ => Err("a tunnel needs a hub's key or a ticket".to_owned()),
+            };
+        if let Err(error) = result {
+            self.reject_link(link, error);
+        }
+    }
+
+    /// Checks that `ticket` admits a node to this hub now.
+    pub(crate) fn check_ticket(&self, ticket: &Ticket) -> Result<(HubId, InvitationId), String> {
+        let Ticket { home, invitation, member, .. } = *ticket;
+        if member != self.hub_id || !self.is_member_of(home) || !ticket.has_valid_signature() {
+            return Err(format!("{ticket:?} is not valid at hub {}", self.hub_id));
+        }
+        if self.is_invitation_revoked(home, invitation) {
+            return Err(format!("invitation {invitation} is revoked"));
+        }
+        Ok((home, invitation))
+    }
+
+    fn open_tunnel(
+        &mut self,
+        link: LinkId,
+        target: HubId,
+        owner @ (hub, invitation): (HubId, Option<InvitationId>),
+    ) -> Result<(), String> {
+        let bytes_per_second = self.config.tunnel_bytes_per_second;
+        if bytes_per_second == 0 {
+            return Err("this hub has tunnel_bytes_per_second = 0".to_owned());
+        }
+        // A node has links only to the members of its group.
+        let is_permitted = target != self.hub_id
+            && (invitation.is_none()
+                || self.federation.get_group(hub).is_some_and(|group| group.contains(target)));
+        let Some(entry) = self.federation.get_hub(target).filter(|_| is_permitted) else {
+            return Err(format!("this link may open no tunnel to {target}"));
+        };
+        let address = entry.select_address(&self.config.peer_addresses).to_owned();
+        let max_count = self.config.max_tunnel_count;
+        if !has_capacity(&self.links.tunnels, max_count, owner) {
+            let detail = format!("hub {hub} has its share of {max_count} tunnels");
+            self.report_limit(Limit::Links, &detail);
+            return Err(detail);
+        }
+        // For all other components the link ends here.
+        self.remove_link(link);
+        self.links.tunnels.insert(link, owner);
+        let rate = Rate { tokens_per_second: bytes_per_second, burst_tokens: bytes_per_second };
+        self.io.mark_authenticated(link, None);
+        self.io.forward(link, address, hub, rate);
+        Ok(())
+    }
+
+    /// Answers once per link and federation version, which costs less than the link's handshake.
+    fn issue_tickets(&mut self, link: LinkId, invitation: InvitationId) {
+        let version = self.federation.version();
+        if self.links.ticket_versions.insert(link, version) == Some(version) {
+            return;
+        }
+        let cosigners =
+            self.federation.get_group(self.hub_id).into_iter().flat_map(|group| &group.cosigners);
+        let tickets: Vec<_> =
+            cosigners.map(|&member| Ticket::new(&self.config.key, invitation, member)).collect();
+        self.io.send(link, TunnelFrame::Tickets(tickets));
+    }
+}
+
+/// A hub with its nodes gets at most half of what the others leave, and one invitation a fifth. So
+/// no few of them can exclude the rest.
+fn has_capacity(tunnels: &Tunnels, max_count: usize, owner: (HubId, Option<InvitationId>)) -> bool {
+    let free_count = max_count - tunnels.len();
+    let hub_tunnels = tunnels.values().filter(|(hub, _)| *hub == owner.0);
+    hub_tunnels.clone().count() < free_count
+        && 4 * hub_tunnels.filter(|other| **other == owner).count() < free_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_invitation_or_hub_takes_all_tunnels() {
+        let mut tunnels = Tunnels::default();
+        let mut fill_share = |hub, get_invitation: fn(u64) -> u64| {
+            let first_number = tunnels.len() as u64;
+            (first_number..)
+                .take_while(|&number| {
+                    let owner = (hub, Some(InvitationId(get_invitation(number).to_be_bytes())));
+                    has_capacity(&tunnels, 4096, owner)
+                        && tunnels.insert(LinkId(number), owner).is_none()
+                })
+                .count()
+        };
+        assert_eq!(fill_share(HubId::MIN, |_| 0), 820);
+        assert_eq!(fill_share(HubId::MIN, |number| number), 2048 - 820);
+        assert_eq!(fill_share(HubId::MAX, |number| number), 1024);
+    }
+}

@@ -1,0 +1,225 @@
+//! Hubs and nodes route around a broken path, and transit hubs forward only what they should.
+
+use std::time::Duration;
+
+use zoweave_protocol::wire::TunnelFrame;
+use zoweave_protocol::{Frame, HubId, InvitationId, Ticket};
+use zoweave_sim::{Agent, Host, Options, PathFault, Simulation, StopKind};
+
+const SECOND: Duration = Duration::from_secs(1);
+const HUB_COUNT: usize = 12;
+/// Each link that a message from node 0 to node 1 crosses, as its dialer and its hub.
+const LINKS: [(Host, usize); 3] = [(Host::Node(0), 0), (Host::Hub(0), 1), (Host::Node(1), 1)];
+
+struct Fixture {
+    simulation: Simulation,
+    alice: Agent,
+    bob: Agent,
+}
+
+impl Fixture {
+    fn start(seed: u64) -> Self {
+        let options =
+            Options { seed, hub_count: HUB_COUNT, node_hubs: vec![0, 1], ..Options::default() };
+        let mut simulation = Simulation::start(options);
+        let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+        let mut fixture = Self { simulation, alice, bob };
+        fixture.measure_delivery();
+        fixture.simulation.run_for(2 * SECOND);
+        fixture
+    }
+
+    fn measure_delivery(&mut self) -> Duration {
+        let start = self.simulation.now();
+        let message = self.simulation.send_message(&self.alice, &self.bob, "hello");
+        self.simulation.assert_delivered(message);
+        self.simulation.check_promises().unwrap();
+        self.simulation.now().duration_since(start)
+    }
+
+    fn break_path(&mut self, host: Host, hub: usize) {
+        for (sender, receiver) in [(host, Host::Hub(hub)), (Host::Hub(hub), host)] {
+            self.simulation.set_path_fault(sender, receiver, Some(PathFault::Drop));
+        }
+    }
+
+    #[track_caller]
+    fn get_transit_hub(&self, host: Host, hub: usize) -> Option<Host> {
+        let routes = self.simulation.list_routes(host, hub);
+        assert_eq!(routes.len(), 1, "{host:?} to hub {hub}: {routes:?}");
+        routes[0]
+    }
+
+    fn is_member(&self, home: usize, hub: usize) -> bool {
+        let group = self.simulation.federation().get_group(self.simulation.hub_id(home));
+        group.unwrap().contains(self.simulation.hub_id(hub))
+    }
+}
+
+#[test]
+fn each_link_avoids_each_kind_of_broken_path_until_it_is_repaired() {
+    use PathFault::{Drop, Refuse};
+    let faults = [[Some(Drop); 2], [Some(Refuse); 2], [Some(Drop), None], [None, Some(Drop)]];
+    for (host, hub) in LINKS {
+        for (seed, [outbound, inbound]) in (0..).zip(faults) {
+            let mut fixture = Fixture::start(seed);
+            fixture.simulation.set_path_fault(host, Host::Hub(hub), outbound);
+            fixture.simulation.set_path_fault(Host::Hub(hub), host, inbound);
+            let elapsed = fixture.measure_delivery();
+            // A node that sends nothing notices the fault at its next keepalive.
+            let limit = if host == Host::Node(1) { 6 * SECOND } else { 2 * SECOND };
+            assert!(elapsed < limit, "{host:?} {outbound:?} {inbound:?}: {elapsed:?}");
+            assert_ne!(fixture.get_transit_hub(host, hub), None);
+
+            fixture.simulation.heal_partitions();
+            fixture.simulation.run_for(11 * SECOND);
+            assert_eq!(fixture.get_transit_hub(host, hub), None);
+            assert!(fixture.measure_delivery() < SECOND / 10);
+            assert!(
+                (0..HUB_COUNT).all(|hub| fixture
+                    .simulation
+                    .get_hub_status(hub)
+                    .forwarded_tunnel_count
+                    == 0)
+            );
+        }
+    }
+}
+
+#[test]
+fn tunnel_moves_when_its_transit_hub_fails() {
+    for (host, hub) in &LINKS[..2] {
+        for kind in [StopKind::Kill, StopKind::PowerLoss] {
+            let mut fixture = Fixture::start(1);
+            fixture.break_path(*host, *hub);
+            // The recipient's hub must not become the transit hub that fails.
+            fixture.break_path(*host, 1);
+            fixture.measure_delivery();
+            fixture.simulation.stop_host(fixture.get_transit_hub(*host, *hub).unwrap(), kind);
+            let elapsed = fixture.measure_delivery();
+            assert!(elapsed < 3 * SECOND, "{host:?} {kind:?}: {elapsed:?}");
+        }
+    }
+}
+
+#[test]
+fn restarted_node_finds_the_only_member_that_reaches_its_hub() {
+    let mut fixture = Fixture::start(2);
+    let cosigners: Vec<_> = (1..HUB_COUNT).filter(|&hub| fixture.is_member(0, hub)).collect();
+    let [unreachable, separated, working, unwilling, dead] = cosigners[..] else {
+        panic!("{cosigners:?}")
+    };
+    fixture.simulation.stop_host(Host::Node(0), StopKind::PowerLoss);
+    fixture.simulation.hub_config_mut(unwilling).tunnel_bytes_per_second = 0;
+    fixture.simulation.restart_host(Host::Hub(unwilling), StopKind::Graceful);
+    fixture.simulation.run_for(SECOND);
+    fixture.simulation.stop_host(Host::Hub(dead), StopKind::PowerLoss);
+    fixture.break_path(Host::Node(0), 0);
+    fixture.break_path(Host::Node(0), unreachable);
+    fixture.break_path(Host::Hub(separated), 0);
+    fixture.simulation.start_host(Host::Node(0));
+
+    // The delays before the five attempts add up to at most 8.9 s.
+    fixture.simulation.run_for(9 * SECOND);
+    assert_eq!(fixture.get_transit_hub(Host::Node(0), 0), Some(Host::Hub(working)));
+    fixture.measure_delivery();
+}
+
+#[test]
+fn all_links_of_a_node_follow_its_route() {
+    let mut fixture = Fixture::start(3);
+    fixture.simulation.node_config_mut(0).agents_per_link = std::num::NonZeroUsize::MIN;
+    fixture.simulation.restart_host(Host::Node(0), StopKind::Graceful);
+    fixture.simulation.create_agent(0, "carol");
+    fixture.simulation.create_agent(0, "dave");
+    fixture.break_path(Host::Node(0), 0);
+    fixture.measure_delivery();
+    fixture.simulation.run_for(7 * SECOND);
+    assert!(matches!(
+        fixture.simulation.list_routes(Host::Node(0), 0)[..],
+        [Some(_), Some(_), Some(_)]
+    ));
+
+    fixture.simulation.heal_partitions();
+    fixture.simulation.run_for(11 * SECOND);
+    assert_eq!(fixture.simulation.list_routes(Host::Node(0), 0), [None; 3]);
+}
+
+#[test]
+fn hub_that_is_down_causes_few_tunnel_requests() {
+    for kind in [StopKind::Kill, StopKind::PowerLoss] {
+        let Fixture { mut simulation, alice, bob } = Fixture::start(4);
+        let (requester_sender, requesters) = std::sync::mpsc::channel();
+        simulation.set_frame_filter(move |sender, _, frame| {
+            if matches!(frame, Frame::Tunnel(TunnelFrame::Open { .. })) {
+                requester_sender.send(sender).unwrap();
+            }
+            zoweave_sim::FrameAction::Deliver
+        });
+        simulation.stop_host(Host::Hub(1), kind);
+        simulation.send_message(&alice, &bob, "waits");
+        for max_count in [12, 4] {
+            simulation.run_for(60 * SECOND);
+            let requesters = Vec::from_iter(requesters.try_iter());
+            let counts = simulation
+                .hosts()
+                .map(|host| requesters.iter().filter(|other| **other == host).count());
+            let count = counts.max().unwrap();
+            assert!((1..=max_count).contains(&count), "{kind:?}: {count} requests in a minute");
+        }
+    }
+}
+
+#[test]
+fn revocation_ends_a_tunnel_and_its_ticket() {
+    let mut fixture = Fixture::start(5);
+    let member = (1..HUB_COUNT).find(|&hub| fixture.is_member(0, hub)).unwrap();
+    let simulation = &mut fixture.simulation;
+    let ticket = Ticket::new(simulation.hub_key(0), InvitationId::MIN, simulation.hub_id(member));
+    let link = request_tunnel(simulation, member, ticket.home, Some(ticket.clone())).unwrap();
+
+    simulation.call_hub(0, zoweave_hub::Command::RevokeInvitation(ticket.invitation));
+    assert!(simulation.run_until(SECOND, |simulation| simulation.get_link(link).is_closed));
+    let message = request_tunnel(simulation, member, ticket.home, Some(ticket)).unwrap_err();
+    assert!(message.contains("revoked"), "{message}");
+}
+
+#[test]
+fn transit_hub_needs_its_own_ticket_and_a_target_in_the_group() {
+    let mut fixture = Fixture::start(6);
+    let (members, others): (Vec<_>, Vec<_>) =
+        (1..HUB_COUNT).partition(|&hub| fixture.is_member(0, hub));
+    let simulation = &mut fixture.simulation;
+    let create_ticket =
+        |hub| Ticket::new(simulation.hub_key(0), InvitationId::MIN, simulation.hub_id(hub));
+    let [ticket, other_ticket] = [members[0], others[0]].map(create_ticket);
+    let mut changed_ticket = ticket.clone();
+    changed_ticket.invitation = InvitationId::MAX;
+    for (hub, target, ticket, expected) in [
+        (members[0], ticket.home, None, "needs a hub's key or a ticket"),
+        (members[0], ticket.home, Some(&changed_ticket), "not valid"),
+        (members[1], ticket.home, Some(&ticket), "not valid"),
+        (others[0], ticket.home, Some(&other_ticket), "not valid"),
+        (members[0], other_ticket.member, Some(&ticket), "no tunnel to"),
+        (members[0], ticket.member, Some(&ticket), "no tunnel to"),
+        (members[0], HubId::MAX, Some(&ticket), "no tunnel to"),
+    ] {
+        let message = request_tunnel(simulation, hub, target, ticket.cloned()).unwrap_err();
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+fn request_tunnel(
+    simulation: &mut Simulation,
+    transit_hub: usize,
+    target: HubId,
+    ticket: Option<Ticket>,
+) -> Result<zoweave_runtime::LinkId, String> {
+    let link = simulation.connect(transit_hub, None);
+    simulation.send_frame(link, TunnelFrame::Open { target, ticket });
+    simulation.wait_for_frame(link, |frame| match frame {
+        Frame::Tunnel(TunnelFrame::Opened) => Some(Ok(link)),
+        Frame::Error(error) => Some(Err(error.message.clone())),
+        _ => None,
+    })
+}
