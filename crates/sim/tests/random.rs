@@ -51,7 +51,7 @@ fn frequent_counterexamples_are_found() {
         Rule::ReadQuorumExcludesRecoveringMembers,
         Rule::LoginAfterColdStart,
         Rule::HubConfirmsClaim,
-        Rule::FenceRejectsRedelivery,
+        Rule::RecoveryImportsEntry,
         Rule::RecipientSequenceNumberIsFixed,
         Rule::RoundWritesRecordAtAttach,
         Rule::SameProcessAttaches,

@@ -43,7 +43,7 @@ pub struct PollRequest {
     /// this node process issued to the consumer, all unsettled claims are offered again, in order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
-    /// The node claims a message only while the consumer has fewer unsettled claims than this.
+    /// The node offers a message only while the consumer has fewer unsettled ones than this.
     /// With 0, the poll claims nothing new.
     #[serde(default = "get_default_max_in_flight")]
     pub max_in_flight: usize,

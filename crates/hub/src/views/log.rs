@@ -22,7 +22,7 @@ pub(super) const LOG_JOB: Job = Job("session log");
 pub(super) const MAX_PAGE_LENGTH: usize = 4096;
 /// Claims are dropped a row at a time, so a row has a small part of the limit.
 const MAX_ROW_LENGTH: usize = MAX_CLAIM_COUNT / 128;
-const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_mins(10);
+const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_mins(1);
 const SESSION_LOG: AccountKind = AccountKind("session log");
 
 const TAGS: Table<HubId, Tag> = Table::new(table_ids::SESSION_LOG_TAGS);

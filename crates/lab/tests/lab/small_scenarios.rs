@@ -26,6 +26,8 @@ define_scenario_tests!(
     expiring_notices,
     federation_restart,
     hub_restore,
+    node_restore,
     partitioned_restore,
+    site_crash,
     rolling_restart
 );

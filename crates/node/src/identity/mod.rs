@@ -97,14 +97,6 @@ impl Identity {
         keys::read_log(store, id, first, limit)
     }
 
-    /// Whether an event after `sequence_number` moved the agent to another hub.
-    pub fn has_moved_since(&self, store: &Store, id: AgentId, sequence_number: u32) -> bool {
-        self.keys.get(id).is_some_and(|controller| controller.key_state().move_count > 0)
-            && keys::read_log(store, id, sequence_number.saturating_add(1), usize::MAX)
-                .iter()
-                .any(|event| event.previous_hub().is_some())
-    }
-
     /// See [`Sessions::prioritize_attach`].
     pub fn prioritize_attach(&mut self, id: AgentId) {
         self.sessions.prioritize_attach(id);
@@ -121,7 +113,6 @@ impl Identity {
     }
 
     /// Adds a message to the attached agent's entry, and returns the version that confirms it.
-    #[expect(dead_code)]
     pub fn report_claim(
         &mut self,
         context: &mut Context,
@@ -137,7 +128,6 @@ impl Identity {
     }
 
     /// See [`Sessions::may_have_lost_claim`].
-    #[expect(dead_code)]
     pub fn may_have_lost_claim(
         &self,
         context: &Context,
@@ -205,9 +195,6 @@ impl Identity {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, links: &mut Links, event: &Event) {
         match *event {
-            Event::ClaimsRequired { agent } => {
-                self.supply_claims(context, agent, SessionEntry::default())
-            }
             Event::StopRequested => self.sessions.begin_stop(context, links),
             Event::LinkUp { slot, is_hub_restarted } => {
                 self.sessions.handle_link_up(links, slot, is_hub_restarted)

@@ -233,6 +233,7 @@ impl Pipeline {
                 if services.tasks.list_open_tasks(agent).next().is_some() {
                     services.identity.prioritize_attach(agent);
                 }
+                services.receipts.handle_detach(agent);
                 self.inbox.handle_detach(services, agent);
             }
             Event::VersionConfirmed { agent } => {
@@ -242,11 +243,12 @@ impl Pipeline {
             Event::AgentRecovered { agent } => {
                 self.outbox.record_recovery(services, agent);
                 self.end_tasks(services, agent, FailureReason::Restored);
-                self.inbox.abandon_messages(services, agent);
+                self.inbox.fail_claimed_messages(services, agent);
             }
+            Event::ClaimsRequired { agent } => self.inbox.claim_collections.start_collection(agent),
             Event::AgentBlocked { agent } => self.handle_blocked_agent(services, agent),
             Event::AccessRuleChanged { agent, sender } => {
-                self.inbox.handle_access_change(agent, sender)
+                self.inbox.handle_access_change(services, agent, sender)
             }
             Event::NoticeRenewed { agent } => self.outbox.renew_notices(services, agent),
             Event::LookupFinished { agent } => {
@@ -278,9 +280,10 @@ impl Pipeline {
         self.end_tasks(services, agent, reason.unwrap_or(FailureReason::Restored));
         let Some(reason) = reason else { return };
         services.receipts.resume_agent(agent);
-        self.inbox.abandon_messages(services, agent);
-        // An operator can end a conflict, and the outbox is then resent.
+        self.inbox.fail_claimed_messages(services, agent);
+        // An operator can end a conflict, and the remaining mail then continues.
         if services.get_agent_state(agent) != Some(AgentState::Conflict) {
+            self.inbox.abandon_messages(services, agent);
             self.outbox.fail_all_messages(services, agent, reason);
         }
     }

@@ -4,7 +4,8 @@ use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::str::FromStr;
 
 use zoweave_client::types::{AgentState, ApiError, ListQuery};
-use zoweave_protocol::{AgentId, FailureReason, Name, Now, Timestamp};
+use zoweave_protocol::session_log::LoggedClaim;
+use zoweave_protocol::{AgentId, FailureReason, MessageId, Name, Now, Timestamp};
 use zoweave_runtime::{LinkId, Store};
 
 use super::tasks::Tasks;
@@ -67,6 +68,18 @@ impl Services<'_, '_> {
 
     pub fn get_agent_name(&self, agent: AgentId) -> Option<Name> {
         self.identity.get_agent(agent).map(|agent| agent.name().clone())
+    }
+
+    /// Returns the session log's form of the message `id` from `sender` to the local `agent`.
+    pub fn build_claim(
+        &self,
+        agent: AgentId,
+        sender: AgentId,
+        id: MessageId,
+        expires_at: Timestamp,
+    ) -> LoggedClaim {
+        let agent = self.identity.get_agent(agent).expect("the agent has a session");
+        LoggedClaim { expires_at, digest: LoggedClaim::compute_digest(agent.name(), sender, id) }
     }
 
     pub fn get_agent_state(&self, agent: AgentId) -> Option<AgentState> {

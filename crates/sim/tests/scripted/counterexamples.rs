@@ -5,16 +5,20 @@
 
 use std::time::Duration;
 
-use zoweave_client::types::RotateRequest;
+use zoweave_client::types::{RotateRequest, SendRequest};
 use zoweave_protocol::Frame;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT};
+use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::Intent;
-use zoweave_protocol::wire::{RelayFrame, SessionFrame};
-use zoweave_sim::{Agent, Backup, ConsumerMode, FrameAction, Host, Options, Simulation, StopKind};
+use zoweave_sim::{
+    Agent, Backup, ConsumerMode, FrameAction, Host, MessageRequest, Options, Simulation, StopKind,
+};
 
 /// The node and the home hub of the recipient, which all faults concern.
 const NODE: Host = Host::Node(1);
 const HUB: Host = Host::Hub(1);
+const SENDER_NODE: Host = Host::Node(0);
 
 /// Each method runs until its effects, including a recovery or a resend, are complete.
 struct Script {
@@ -101,11 +105,17 @@ fn is_recovery_attach(intent: &Intent) -> bool {
     matches!(intent, Intent::Attach { state, .. } if state.fence > 0)
 }
 
-fn restore_during_a_handler(script: &mut Script) {
+/// Starts a handler whose consumer then dies. Returns a backup from before its message.
+fn start_handler(script: &mut Script) -> Backup {
     let backup = script.take_backup();
     script.set_consumer_mode(ConsumerMode::Hold);
     script.send_message();
     script.simulation.restart_consumer(script.recipient.node);
+    backup
+}
+
+fn restore_during_a_handler(script: &mut Script) {
+    let backup = start_handler(script);
     script.restore_node(&backup);
 }
 
@@ -118,33 +128,125 @@ fn unconfirmed_claim_is_not_offered() {
 }
 
 #[test]
-fn resend_to_a_recovered_node_is_fenced() {
-    assert_counterexample(Rule::FenceRejectsRedelivery, restore_during_a_handler);
+fn resend_of_an_imported_claim_is_not_processed() {
+    assert_counterexample(Rule::RecoveryImportsEntry, restore_during_a_handler);
+}
+
+fn restore_without_a_session_log(script: &mut Script) {
+    let backup = start_handler(script);
+    script.simulation.restore_disk(NODE, &backup);
+    lose_session_log(script);
+}
+
+#[test]
+fn resend_to_a_node_that_recovered_without_an_entry_is_fenced() {
+    assert_counterexample(Rule::MailFenceRejectsMessages, restore_without_a_session_log);
 }
 
 #[test]
 fn resend_keeps_the_recipients_first_sequence_number() {
-    assert_counterexample(Rule::RecipientSequenceNumberIsFixed, restore_during_a_handler);
+    assert_counterexample(Rule::RecipientSequenceNumberIsFixed, |script| {
+        script.simulation.pause_host(SENDER_NODE);
+        restore_without_a_session_log(script);
+        script.restart_host(SENDER_NODE, StopKind::Kill);
+    });
 }
 
 #[test]
-fn clear_copy_that_a_resend_overtook_is_fenced() {
-    assert_counterexample(Rule::ClearCopyNeverFollowsAnother, |script| {
+fn message_that_a_backup_holds_as_unclaimed_is_checked_at_its_claim() {
+    assert_counterexample(Rule::ClaimChecksImports, |script| {
+        script.set_consumer_mode(ConsumerMode::Idle);
+        script.send_message();
         let backup = script.take_backup();
-        script.simulation.set_frame_filter(|_, receiver, frame| match frame {
-            Frame::Relay(RelayFrame::Transfer(transfers))
-                if receiver == HUB && !transfers[0].redelivered =>
+        script.set_consumer_mode(ConsumerMode::Acknowledge);
+        script.restore_node(&backup);
+    });
+}
+
+#[test]
+fn claim_whose_report_was_lost_is_reported_before_its_offer() {
+    assert_counterexample(Rule::StoredClaimIsReportedAgain, |script| {
+        let backup = script.take_backup();
+        script.set_consumer_mode(ConsumerMode::Hold);
+        script
+            .drop_node_frames(|frame| matches!(frame, Frame::Session(SessionFrame::Report { .. })));
+        script.simulation.send_message(&script.sender, &script.recipient, "payload");
+        script.simulation.run_for(Duration::from_millis(200));
+        script.simulation.stop_host(NODE, StopKind::Kill);
+        script.simulation.clear_frame_filter();
+        script.restart_host(NODE, StopKind::Kill);
+        script.simulation.restart_consumer(script.recipient.node);
+        script.restore_node(&backup);
+    });
+}
+
+#[test]
+fn new_entry_keeps_the_imported_claims() {
+    assert_counterexample(Rule::CompleteReportHasImports, |script| {
+        let backup = start_handler(script);
+        script.simulation.pause_host(SENDER_NODE);
+        script.restore_node(&backup);
+        lose_session_log(script);
+        script.restore_node(&backup);
+        script.restart_host(SENDER_NODE, StopKind::Kill);
+    });
+}
+
+#[test]
+fn claim_that_a_full_log_dropped_is_covered_by_the_horizon() {
+    assert_counterexample(Rule::HorizonCoversDroppedClaims, |script| {
+        let backup = start_handler(script);
+        // Stands for as many messages that expire later.
+        script.simulation.set_frame_filter(|sender, _, frame| {
+            if let (NODE, Frame::Session(SessionFrame::Report { reports, .. })) = (sender, frame)
+                && let [claim] = reports[0].entry.claims[..]
             {
-                FrameAction::Hold
+                let digests = (0..MAX_CLAIM_COUNT as u128).map(u128::to_be_bytes);
+                reports[0].entry.claims =
+                    digests.map(|digest| LoggedClaim { digest, ..claim }).collect();
             }
-            _ => FrameAction::Deliver,
+            FrameAction::Deliver
         });
         script.send_message();
-        script.simulation.reset_links(Host::Hub(0), HUB);
-        script.run_until_idle();
-        script.simulation.restore_host(NODE, &backup);
-        script.run_until_idle();
-        script.simulation.clear_frame_filter();
+        script.restore_node(&backup);
+    });
+}
+
+#[test]
+fn message_that_was_answered_as_unprocessed_stays_unprocessed() {
+    assert_counterexample(Rule::UnprocessedOutcomeIsLogged, |script| {
+        script.set_consumer_mode(ConsumerMode::Idle);
+        let request = SendRequest {
+            ttl_ms: Some(40_000),
+            ..SendRequest::new(script.recipient.address.clone(), "payload")
+        };
+        script.simulation.send_request(&script.sender, MessageRequest::Send(request));
+        script.simulation.set_clock_offset(NODE, 20_000);
+        script.simulation.run_for(Duration::from_secs(25));
+        let backup = script.take_backup();
+        script.set_consumer_mode(ConsumerMode::Acknowledge);
+        script.simulation.set_clock_offset(NODE, 0);
+        script.restore_node(&backup);
+    });
+}
+
+#[test]
+fn retry_that_outlives_its_first_message_is_logged_before_its_answer() {
+    assert_counterexample(Rule::ExtendedRecordIsLogged, |script| {
+        let backups = [NODE, SENDER_NODE].map(|host| script.simulation.take_backup(host));
+        let request = SendRequest {
+            ttl_ms: Some(3_600_000),
+            ..SendRequest::new(script.recipient.address.clone(), "payload")
+        };
+        let message = script.simulation.send_request(&script.sender, MessageRequest::Send(request));
+        script.simulation.run_for(Duration::from_mins(55));
+        script.simulation.restore_host(SENDER_NODE, &backups[1]);
+        script.simulation.repeat_request(message);
+        script.simulation.run_for(Duration::from_mins(45));
+        script.send_message();
+        script.restore_node(&backups[0]);
+        script.simulation.restore_host(SENDER_NODE, &backups[1]);
+        script.simulation.repeat_request(message);
         script.run_until_idle();
     });
 }
@@ -154,9 +256,8 @@ fn final_version_of_an_earlier_epoch_admits_no_restored_node() {
     assert_counterexample(Rule::RoundWritesRecordAtAttach, |script| {
         script.restart_host(NODE, StopKind::Graceful);
         let backup = script.take_stale_backup();
-        script.simulation.stop_host(NODE, StopKind::Kill);
+        script.simulation.restore_disk(NODE, &backup);
         lose_session_log(script);
-        script.restore_node(&backup);
     });
 }
 

@@ -1,13 +1,13 @@
 //! Records an accepted copy: as a new message, as a duplicate, or as a failure.
 //!
 //! A message is new only if the inbox would still have a record of it. Pruning limits the records by
-//! `expires_at`, and a restore limits them by the fence.
+//! `expires_at`, and the session log stands in for those that a restore erased.
 
 use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart};
-use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{Failure, FailureReason, Timestamp};
 
 use super::backpressure::exceeds_finished_share;
+use super::logged_claims::may_have_lost_claim;
 use super::pruning::delete_record;
 use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, Link, State,
@@ -16,7 +16,6 @@ use super::tables::{
 use super::task_effects::apply_cancellation;
 use super::validity::is_blocked;
 use super::{Inbox, queue_outcome, queue_receipt, store_outcome};
-use crate::identity::Agent;
 use crate::messaging::services::Services;
 use crate::messaging::transport::AcceptedMessage;
 
@@ -56,6 +55,7 @@ impl Inbox {
             let link = build_link(&accepted.content);
             let predecessor = self.find_skipped_predecessor(services, key, link);
             finished.link = Link { predecessor, ..link };
+            finished.is_extended |= accepted.header.expires_at > finished.expires_at;
             finished.expires_at = finished.expires_at.max(accepted.header.expires_at);
             let deadline =
                 services.context.io.clock.compute_retention_deadline(finished.expires_at);
@@ -72,12 +72,14 @@ impl Inbox {
         expired_record: Option<FinishedMessage>,
         accepted: AcceptedMessage,
     ) -> Option<Disposition> {
-        let fence = services.identity.get_agent(key.agent).map_or(0, Agent::fence);
         let recipient_sequence_number = accepted.content.recipient_sequence_number;
-        let is_fenced = recipient_sequence_number < fence
-            && may_follow_another_copy(services, &accepted)
-            && !mutation::is_removed(Rule::FenceRejectsRedelivery);
-        let reason = if is_fenced {
+        let may_have_been_processed = may_have_lost_claim(
+            services,
+            key,
+            recipient_sequence_number,
+            accepted.header.expires_at,
+        );
+        let reason = if may_have_been_processed {
             Some(FailureReason::OutcomeUnknown)
         } else {
             find_arrival_failure(services, key, &accepted)
@@ -96,12 +98,13 @@ impl Inbox {
         let (expires_at, io) = (accepted.header.expires_at, &mut services.context.io);
         self.expiry.insert(&mut io.store, io.clock.convert_to_run_time(expires_at), key);
         if let Some(reason) = reason {
-            let result = Err(Failure { reason, may_have_been_processed: is_fenced });
+            let result = Err(Failure { reason, may_have_been_processed });
             let finished = FinishedMessage {
                 result,
                 expires_at,
                 retained_until: io.clock.compute_retention_deadline(expires_at),
                 recipient_sequence_number,
+                is_extended: false,
                 link: build_link(&accepted.content),
                 sender_hub: accepted.sender.home,
             };
@@ -132,6 +135,7 @@ impl Inbox {
             successors: Vec::new(),
             task_context: None,
             recipient_sequence_number,
+            is_extended: false,
             failed_attempt_count: 0,
             dead_letter_reason: None,
         };
@@ -191,6 +195,7 @@ impl Inbox {
         }
         if is_replaced {
             self.accounts.release_message(services.store_mut(), key, &message.copy);
+            message.is_extended |= copy.expires_at > message.copy.expires_at;
             message.copy = copy;
             self.accounts.charge_message(services.store_mut(), key, &message.copy);
             services.store_mut().put(&BODIES, &message.body_number, &body);
@@ -224,14 +229,6 @@ fn may_have_moved(accepted: &AcceptedMessage, stored: Link, expires_at: Timestam
     accepted.content.sender_fence > stored.sender_fence
         || accepted.header.expires_at > expires_at
         || stored.predecessor.is_some()
-}
-
-/// Hubs keep a clear copy ahead of all others only along one path. After a move, later copies take
-/// another path, while the clear one can wait at the former hub until the recipient returns.
-fn may_follow_another_copy(services: &Services, accepted: &AcceptedMessage) -> bool {
-    let (agent, sealed_for) =
-        (accepted.header.recipient, accepted.header.encryption_sequence_number);
-    accepted.redelivered || services.identity.has_moved_since(services.store(), agent, sealed_for)
 }
 
 /// Returns why the message must never be offered, if that is so.

@@ -8,6 +8,7 @@ use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::consumers::Offer;
+use super::logged_claims::report_claim;
 use super::tables::{InboxKey, InboxMessage, State, UNFINISHED};
 use super::validity::has_revoked_key;
 use super::{Inbox, queue_receipt};
@@ -16,24 +17,34 @@ use crate::messaging::services::Services;
 const CLAIM_JOB: Job = Job("claims");
 
 impl Inbox {
-    /// Claims up to the consumer's demand. Returns whether it stopped at the step's budget.
-    pub(super) fn claim_messages(&mut self, services: &mut Services, name: &Name) -> bool {
+    /// Claims up to the consumer's demand.
+    pub(super) fn claim_messages(&mut self, services: &mut Services, name: &Name) {
         if !services.pins.is_synchronized() {
-            return false;
+            return;
         }
         self.claim_task_updates(services, name, false);
-        self.claim_ready_messages(services, name);
+        self.claim_ready_messages(services, name, Duration::ZERO);
         self.claim_task_updates(services, name, true);
-        services.context.io.budget.is_exhausted(CLAIM_JOB)
+        self.consumers.unschedule(name);
     }
 
-    fn claim_ready_messages(&mut self, services: &mut Services, name: &Name) {
-        let Some(consumer) = self.consumers.get(name) else { return };
+    /// Claims what the consumer will have asked for after `lookahead`.
+    pub(super) fn claim_ready_messages(
+        &mut self,
+        services: &mut Services,
+        name: &Name,
+        lookahead: Duration,
+    ) {
+        let Some(consumer) = self.consumers.get(name).filter(|_| services.pins.is_synchronized())
+        else {
+            return;
+        };
+        let mut postponed_agents = Vec::new();
         let queue =
             consumer.subscription.as_ref().and_then(|subscription| subscription.queue.clone());
-        while !services.context.io.budget.is_exhausted(CLAIM_JOB)
+        'agents: while !services.context.io.budget.is_exhausted(CLAIM_JOB)
             && let Some(consumer) = self.consumers.get_mut(name)
-            && let Some((agent, share)) = consumer.pop_candidate()
+            && let Some((agent, share)) = consumer.pop_candidate(lookahead)
         {
             if !services.is_attached(agent) {
                 services.identity.prioritize_attach(agent);
@@ -44,13 +55,19 @@ impl Inbox {
             }
             self.release_claims_of_absent_consumers(services, agent, &queue);
             for _ in 0..share {
-                let has_demand =
-                    self.consumers.get(name).is_some_and(|consumer| consumer.compute_demand() > 0);
+                let has_demand = self
+                    .consumers
+                    .get(name)
+                    .is_some_and(|consumer| consumer.compute_demand(lookahead) > 0);
                 let key = self.get_first_ready(agent, &queue);
                 let Some(key) = key.filter(|_| has_demand && try_charge_claim(services)) else {
                     break;
                 };
                 let Some(mut message) = self.get_unfinished(services.store(), key) else { break };
+                if !(lookahead.is_zero() || message.may_be_claimed_ahead()) {
+                    postponed_agents.push(agent);
+                    continue 'agents;
+                }
                 if message.dead_letter_reason.is_none()
                     && self.wait_for_released_predecessor(services, key, &mut message)
                 {
@@ -65,6 +82,9 @@ impl Inbox {
             {
                 consumer.add_candidate(agent);
             }
+        }
+        if let Some(consumer) = self.consumers.get_mut(name) {
+            postponed_agents.into_iter().for_each(|agent| _ = consumer.add_candidate(agent));
         }
     }
 
@@ -162,8 +182,11 @@ impl Inbox {
         let state = State::Claimed { consumer: name.clone(), lease };
         self.unlink_message(services, key, &mut message, state);
         self.acquire_task(services, key, &message, name, lease);
-        let version = services.identity.request_confirmation(services.context, key.agent);
+        let version = report_claim(services, key, expires_at);
+        let now = services.now().monotonic;
+        self.confirmation_timer.record_claim(key.agent, version, now);
         if let (Some(consumer), Some(position)) = (self.consumers.get_mut(name), message.position) {
+            consumer.claims.entry(position).and_modify(|claim| claim.since = Some(now));
             consumer.offers.insert(position, Offer { key, unseen_version: Some(version) });
         }
     }
@@ -174,6 +197,10 @@ pub fn read_claims(store: &Store) -> Vec<(AgentId, MessageId)> {
     let messages = store.scan(&UNFINISHED, .., usize::MAX).into_iter();
     let claims = messages.filter(|(_, message)| message.is_claimed());
     claims.map(|(key, _)| (key.sender, key.id)).collect()
+}
+
+pub(super) fn is_claim_budget_exhausted(services: &Services) -> bool {
+    services.context.io.budget.is_exhausted(CLAIM_JOB)
 }
 
 pub(super) fn try_charge_claim(services: &mut Services) -> bool {

@@ -6,8 +6,10 @@ use std::time::Duration;
 use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::{AgentId, Instant, Name, StateVersion};
+use zoweave_runtime::scheduling::RoundTripEstimator;
 use zoweave_runtime::{RequestId, Timers};
 
+use super::claim_ahead::extend_limit;
 use super::settle::CONFIRMATION_TIMEOUT;
 use super::tables::{InboxKey, Lease, TaskStream};
 
@@ -15,7 +17,7 @@ use super::tables::{InboxKey, Lease, TaskStream};
 const MAX_CONSUMER_COUNT: usize = 131_072;
 /// A consumer that has not polled for this long loses the claims that it has not seen. If it has no
 /// others and owns no task, it is removed.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The node must run this long past a lease's end, so that a call which arrived while the node was
 /// paused is read before the consumer counts as dead.
 const LEASE_GRACE_PERIOD: Duration = Duration::from_millis(500);
@@ -25,6 +27,8 @@ pub(super) struct Consumers {
     consumers: HashMap<Name, Consumer>,
     /// Each subscribed consumer and its queue, by agent. `None` stands for all agents.
     subscribers: HashMap<Option<AgentId>, VecDeque<(Name, Option<Name>)>>,
+    /// The consumers that have claims, by agent.
+    claimants: HashMap<AgentId, Vec<Name>>,
     /// The consumer of each open poll.
     polls: HashMap<RequestId, Name>,
     /// The consumers that the next flush serves.
@@ -41,13 +45,19 @@ pub(super) struct Consumer {
     /// The cursor of the latest poll response.
     pub cursor: Option<String>,
     /// By the message's position.
-    pub claims: BTreeMap<u64, InboxKey>,
-    /// The claims that the next response will hold, by position.
+    pub claims: BTreeMap<u64, Claim>,
+    /// The claims that later responses will hold, by position.
     pub offers: BTreeMap<u64, Offer>,
     claim_counts: HashMap<AgentId, usize>,
     /// The position of a claim that is a redelivered message's last attempt. The consumer gets no
     /// further message meanwhile, so that no other message's failure can use up that attempt.
     exclusive_claim: Option<u64>,
+    /// From an offer to its settlement.
+    pub handler_time: Option<RoundTripEstimator>,
+    /// An offer that has a free slot waits for its confirmation.
+    pub awaits_confirmation: bool,
+    /// When the oldest claim that was made ahead returns to its queue, unless a slot is free by then.
+    pub release_at: Option<Instant>,
     pub tasks: HashSet<TaskStream>,
     /// The owned tasks that may have unclaimed updates.
     pub notified_tasks: HashSet<TaskStream>,
@@ -73,6 +83,15 @@ pub(super) struct OpenPoll {
     pub request: RequestId,
     pub max_in_flight: usize,
     pub deadline: Instant,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Claim {
+    pub key: InboxKey,
+    /// See [`super::tables::InboxMessage::may_be_claimed_ahead`].
+    pub may_be_ahead: bool,
+    /// When this process made the claim, and later when it offered it.
+    pub since: Option<Instant>,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -170,43 +189,53 @@ impl Consumers {
         &mut self,
         name: &Name,
         lease: Lease,
-        key: InboxKey,
+        claim: Claim,
         position: u64,
         is_exclusive: bool,
     ) {
         let consumer = self.consumers.entry(name.clone()).or_default();
         consumer.lease = lease;
-        consumer.claims.insert(position, key);
+        consumer.claims.insert(position, claim);
         if is_exclusive {
             consumer.exclusive_claim.get_or_insert(position);
         }
-        *consumer.claim_counts.entry(key.agent).or_default() += 1;
+        *consumer.claim_counts.entry(claim.key.agent).or_insert_with(|| {
+            self.claimants.entry(claim.key.agent).or_default().push(name.clone());
+            0
+        }) += 1;
     }
 
     pub fn remove_claim(&mut self, name: &Name, position: u64) {
         let Some(consumer) = self.consumers.get_mut(name) else { return };
-        let Some(key) = consumer.claims.remove(&position) else { return };
+        let Some(Claim { key, .. }) = consumer.claims.remove(&position) else { return };
         consumer.offers.remove(&position);
         consumer.exclusive_claim.take_if(|exclusive| *exclusive == position);
-        if consumer.compute_agent_demand(key.agent) == 0 && consumer.covers(key.agent) {
+        if consumer.compute_agent_demand(key.agent, Duration::ZERO) == 0
+            && consumer.covers(key.agent)
+        {
             consumer.add_candidate(key.agent);
         }
         if let Entry::Occupied(mut count) = consumer.claim_counts.entry(key.agent) {
             *count.get_mut() -= 1;
             if *count.get() == 0 {
                 count.swap_remove();
+                self.claimants[&key.agent].retain(|claimant| claimant != name);
+                if self.claimants[&key.agent].is_empty() {
+                    self.claimants.swap_remove(&key.agent);
+                }
             }
         }
         self.scheduled.insert(name.clone());
     }
 
     pub fn list_claims(&self, agent: AgentId) -> Vec<InboxKey> {
-        let consumers =
-            self.consumers.values().filter(|consumer| consumer.claim_counts.contains_key(&agent));
-        consumers
-            .flat_map(|consumer| consumer.claims.values().copied())
-            .filter(|key| key.agent == agent)
-            .collect()
+        let claimants = self.claimants.get(&agent).into_iter().flatten();
+        let claims = claimants.flat_map(|name| self.consumers[name].claims.values());
+        claims.map(|claim| claim.key).filter(|key| key.agent == agent).collect()
+    }
+
+    pub fn list_names(&self) -> Vec<Name> {
+        self.consumers.keys().cloned().collect()
     }
 
     /// `lease` applies to a consumer that has not called this process yet.
@@ -294,9 +323,13 @@ impl Consumers {
         self.scheduled.drain(..).collect()
     }
 
+    /// Records that the consumer has claimed all that it can.
+    pub fn unschedule(&mut self, name: &Name) {
+        self.scheduled.swap_remove(name);
+    }
+
     /// Sets when a consumer that was just served is served again if nothing else happens.
     pub fn set_timer(&mut self, name: &Name, deadline: Instant) {
-        self.scheduled.swap_remove(name);
         self.timers.set(name.clone(), deadline);
     }
 
@@ -316,23 +349,43 @@ impl Consumer {
         self.subscription.as_ref().is_some_and(|subscription| subscription.covers(agent))
     }
 
-    /// Returns how many more messages the consumer asks for now.
-    pub fn compute_demand(&self) -> usize {
+    /// Returns how many more messages the consumer will have asked for after `lookahead`.
+    pub fn compute_demand(&self, lookahead: Duration) -> usize {
         let poll = self.poll.filter(|_| self.exclusive_claim.is_none());
-        poll.map_or(0, |poll| poll.max_in_flight.saturating_sub(self.claims.len()))
+        poll.map_or(0, |poll| {
+            self.extend_limit(poll.max_in_flight, lookahead).saturating_sub(self.claims.len())
+        })
     }
 
     pub fn has_demand_for(&self, agent: AgentId) -> bool {
-        self.compute_demand().min(self.compute_agent_demand(agent)) > 0
+        self.compute_demand(Duration::ZERO).min(self.compute_agent_demand(agent, Duration::ZERO))
+            > 0
     }
 
-    fn compute_agent_demand(&self, agent: AgentId) -> usize {
-        let limit = self
-            .subscription
-            .as_ref()
-            .and_then(|subscription| subscription.max_in_flight_per_agent);
-        let Some(limit) = limit else { return usize::MAX };
-        limit.saturating_sub(self.claim_counts.get(&agent).copied().unwrap_or(0))
+    pub fn max_in_flight_per_agent(&self) -> Option<usize> {
+        self.subscription.as_ref()?.max_in_flight_per_agent
+    }
+
+    pub fn count_claims(&self, agent: AgentId) -> usize {
+        self.claim_counts.get(&agent).copied().unwrap_or(0)
+    }
+
+    pub fn record_settlement(&mut self, position: u64, now: Instant) {
+        if let Some(since) = self.claims.get(&position).and_then(|claim| claim.since) {
+            self.handler_time.get_or_insert_default().add_sample(now.duration_since(since));
+        }
+    }
+
+    fn compute_agent_demand(&self, agent: AgentId, lookahead: Duration) -> usize {
+        let Some(limit) = self.max_in_flight_per_agent() else { return usize::MAX };
+        self.extend_limit(limit, lookahead).saturating_sub(self.count_claims(agent))
+    }
+
+    fn extend_limit(&self, limit: usize, lookahead: Duration) -> usize {
+        match self.handler_time {
+            Some(time) if !lookahead.is_zero() => extend_limit(limit, lookahead, time.smoothed()),
+            _ => limit,
+        }
     }
 
     /// Returns whether `agent` was not yet a candidate.
@@ -345,17 +398,17 @@ impl Consumer {
     }
 
     /// Returns the agent whose turn it is, and its share of the demand.
-    pub fn pop_candidate(&mut self) -> Option<(AgentId, usize)> {
-        let demand = Some(self.compute_demand()).filter(|demand| *demand > 0)?;
+    pub fn pop_candidate(&mut self, lookahead: Duration) -> Option<(AgentId, usize)> {
+        let demand = Some(self.compute_demand(lookahead)).filter(|demand| *demand > 0)?;
         let agent = self.candidates.pop_front()?;
         self.candidate_set.swap_remove(&agent);
         let share = demand.div_ceil(self.candidates.len() + 1);
-        Some((agent, share.min(self.compute_agent_demand(agent))))
+        Some((agent, share.min(self.compute_agent_demand(agent, lookahead))))
     }
 
     /// Offers every claim again. A poll's token may cover only the agents that it subscribes to.
     pub fn repeat_offers(&mut self) {
-        for (&position, &key) in &self.claims {
+        for (&position, &Claim { key, .. }) in &self.claims {
             if self.covers(key.agent) {
                 self.offers.entry(position).or_insert(Offer { key, unseen_version: None });
             }
@@ -388,7 +441,7 @@ impl Consumer {
 
     pub fn compute_deadline(&self, now: Instant) -> Instant {
         match self.poll {
-            Some(poll) if self.offers.is_empty() => poll.deadline,
+            Some(poll) if !self.awaits_confirmation => poll.deadline,
             Some(poll) => poll.deadline + CONFIRMATION_TIMEOUT,
             None if self.is_idle(now) => self.lease_deadline,
             None => self.last_call_at + IDLE_TIMEOUT,

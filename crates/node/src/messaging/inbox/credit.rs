@@ -54,6 +54,7 @@ struct SpaceCheck {
     time: Instant,
     available_bytes: u64,
     message_count: u64,
+    finished_count: u64,
 }
 
 impl Inbox {
@@ -78,12 +79,10 @@ impl Inbox {
     ) -> TransferAnswer {
         let queue = (accepted.header.recipient, accepted.content.queue.clone());
         if self.exceeds_limit(services, &accepted) && !self.has_record(services, &accepted) {
-            if self.has_ready_message(&queue) {
+            if self.has_ready_message(&queue) || self.is_fully_claimed(&queue) {
                 self.withhold_credit(queue.clone(), stream);
                 self.withheld_credit.refused.insert(stream);
-            } else if self.get_queue_usage(&queue).message_count
-                == self.accounts.claims.get_usage(&queue).message_count
-            {
+            } else if self.get_queue_usage(&queue).message_count == 0 {
                 self.await_space(services, stream);
             }
         }
@@ -107,10 +106,12 @@ impl Inbox {
 
     pub(super) fn grant_credit(&mut self, services: &mut Services) {
         let mut full_queues = std::mem::take(&mut self.withheld_credit.full_queues);
-        let drained_queues = full_queues.extract_if(.., |queue, FullQueue { resume_usage, .. }| {
-            !self.has_ready_message(queue)
-                || !self.get_queue_usage(queue).has_reached(*resume_usage)
-        });
+        let drained_queues =
+            full_queues.extract_if(.., |queue, FullQueue { resume_usage, streams }| {
+                let has_refusal = || !streams.is_disjoint(&self.withheld_credit.refused);
+                !(self.has_ready_message(queue) || (self.is_fully_claimed(queue) && has_refusal()))
+                    || !self.get_queue_usage(queue).has_reached(*resume_usage)
+            });
         let mut streams: Vec<_> = drained_queues.flat_map(|(_, queue)| queue.streams).collect();
         self.withheld_credit.full_queues = full_queues;
 
@@ -120,6 +121,7 @@ impl Inbox {
                 &mut self.withheld_credit;
             if check.available_bytes > last.available_bytes
                 || check.message_count < last.message_count
+                || check.finished_count < last.finished_count
             {
                 streams.extend(awaiting_space.drain(..));
             }
@@ -187,8 +189,8 @@ impl Inbox {
         SpaceCheck {
             time: services.now().monotonic,
             available_bytes: services.store().available_bytes(),
-            message_count: self.total_usage().message_count
-                + services.store().get_usage(&build_finished_root()).item_count,
+            message_count: self.total_usage().message_count,
+            finished_count: services.store().get_usage(&build_finished_root()).item_count,
         }
     }
 
@@ -201,6 +203,11 @@ impl Inbox {
             InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
         self.get_unfinished(services.store(), key).is_some()
             || services.store().contains(&FINISHED, &key)
+    }
+
+    fn is_fully_claimed(&self, queue: &QueueKey) -> bool {
+        let claimed_count = self.accounts.claims.get_usage(queue).message_count;
+        claimed_count > 0 && claimed_count == self.get_queue_usage(queue).message_count
     }
 
     fn has_ready_message(&self, (agent, name): &QueueKey) -> bool {

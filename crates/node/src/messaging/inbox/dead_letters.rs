@@ -90,7 +90,7 @@ impl Inbox {
         }
         if self.sweeps.is_abandoned(key, &message) {
             let message = format!(
-                "the recovery of agent {} is still creating dead letters",
+                "the messages of agent {} are still becoming dead letters",
                 delivery_key.agent
             );
             return Err(ApiError::new(ErrorCode::Unavailable, message));
@@ -100,6 +100,7 @@ impl Inbox {
         message.failed_attempt_count += 1;
         message.dead_letter_reason.get_or_insert(reason);
         remove_dead_letter(services.store_mut(), key, &dead_letter);
+        self.retried_messages.insert(key);
         self.accounts.charge_message(services.store_mut(), key, &message.copy);
         self.set_state(services.store_mut(), key, &mut message, State::Ready);
         Ok(())

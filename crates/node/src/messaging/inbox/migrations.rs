@@ -45,6 +45,7 @@ pub const CONVERT_FINISHED: Migration = Migration {
                 expires_at: old.expires_at,
                 retained_until: old.expires_at,
                 recipient_sequence_number: old.recipient_sequence_number,
+                is_extended: false,
                 link: Link { predecessor: old.awaited_predecessor, sender_fence: 0 },
                 // Format 1 did not record the hub.
                 sender_hub: HubId::MIN,
@@ -130,6 +131,7 @@ impl From<OldMessage> for InboxMessage {
                 deadline,
             }),
             recipient_sequence_number: old.recipient_sequence_number,
+            is_extended: false,
             failed_attempt_count: old.is_redelivered.into(),
             dead_letter_reason: old.dead_letter_reason,
         }

@@ -7,10 +7,12 @@
 mod accounts;
 mod arrival;
 mod backpressure;
+mod claim_ahead;
 mod claims;
 mod consumers;
 mod credit;
 mod dead_letters;
+mod logged_claims;
 pub mod migrations;
 mod order;
 mod poll;
@@ -28,13 +30,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, TaskPart};
+use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, Failure, Instant, MessageId, Name, StateVersion, Timestamp};
 use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::accounts::{Accounts, build_finished_account};
+use self::claim_ahead::ConfirmationTimer;
 pub use self::claims::read_claims;
-use self::consumers::Consumers;
+use self::consumers::{Claim, Consumers};
 use self::credit::WithheldCredit;
+use self::logged_claims::ClaimCollections;
 use self::settle::Settlements;
 pub(super) use self::tables::TaskStream;
 use self::tables::{
@@ -63,10 +68,12 @@ pub(super) struct Inbox {
     /// Each unknown predecessor's key, with a message that waits for it.
     unknown_predecessors: BTreeSet<(InboxKey, MessageId)>,
     withheld_credit: WithheldCredit,
-    /// The agents with claims from the store, and the version that must be confirmed before those
-    /// are offered. A release does not advance the version, so the presented one can also belong to
-    /// a backup without the claims.
-    loaded_claim_versions: HashMap<AgentId, Option<StateVersion>>,
+    /// For each agent that had claims at its latest attach, the version that reports them again.
+    reported_claim_versions: HashMap<AgentId, StateVersion>,
+    pub claim_collections: ClaimCollections,
+    confirmation_timer: ConfirmationTimer,
+    /// The unfinished messages that were dead letters.
+    retried_messages: BTreeSet<InboxKey>,
     consumers: Consumers,
     settlements: Settlements,
     next_body_number: u64,
@@ -99,7 +106,10 @@ impl Inbox {
             sweeps,
             unknown_predecessors: BTreeSet::new(),
             withheld_credit: WithheldCredit::default(),
-            loaded_claim_versions: HashMap::default(),
+            reported_claim_versions: HashMap::default(),
+            claim_collections: ClaimCollections::default(),
+            confirmation_timer: ConfirmationTimer::default(),
+            retried_messages: BTreeSet::new(),
             consumers: Consumers::default(),
             settlements: Settlements::default(),
             next_body_number,
@@ -120,8 +130,8 @@ impl Inbox {
                     inbox.add_ordinal_candidate(key);
                 }
                 inbox.add_to_indexes(key, &message);
-                if message.is_claimed() {
-                    inbox.loaded_claim_versions.insert(key.agent, None);
+                if message.dead_letter_reason.is_some() {
+                    inbox.retried_messages.insert(key);
                 }
             }
         }
@@ -156,8 +166,15 @@ impl Inbox {
     }
 
     pub fn handle_attach(&mut self, services: &mut Services, agent: AgentId) {
-        if let Some(version @ None) = self.loaded_claim_versions.get_mut(&agent) {
-            *version = Some(services.identity.request_confirmation(services.context, agent));
+        // A report of an earlier epoch may have been lost, although a later version is confirmed.
+        for key in self.consumers.list_claims(agent) {
+            if let Some(message) = self.get_unfinished(services.store(), key) {
+                let version = match mutation::is_removed(Rule::StoredClaimIsReportedAgain) {
+                    true => services.identity.request_confirmation(services.context, agent),
+                    false => logged_claims::report_claim(services, key, message.copy.expires_at),
+                };
+                self.reported_claim_versions.insert(agent, version);
+            }
         }
         if self.accounts.recipients.has_messages(&agent) {
             self.consumers.notify_subscribers(agent, |_| true);
@@ -167,12 +184,19 @@ impl Inbox {
 
     /// Undoes the claims that no consumer has seen, so that they pass the checks again later.
     pub fn handle_detach(&mut self, services: &mut Services, agent: AgentId) {
+        self.confirmation_timer.discard_sample(agent);
         for consumer in self.consumers.list_subscribers(agent) {
             self.release_unseen_claims(services, &consumer, Some(agent));
         }
     }
 
     pub fn handle_confirmation(&mut self, services: &mut Services, agent: AgentId) {
+        if let Some(version) =
+            services.identity.get_agent(agent).map(|agent| agent.confirmed_version())
+        {
+            self.confirmation_timer.record_confirmation(agent, version, services.now().monotonic);
+            services.receipts.handle_confirmation(agent, version);
+        }
         self.consumers.schedule_subscribers(agent);
         self.advance_settlements(services, agent);
     }
@@ -194,6 +218,7 @@ impl Inbox {
         self.propagate_ordinals(services);
         self.settlements.answer_timed_out(services.context);
         self.serve_consumers(services);
+        self.claim_collections.flush(services, self.pruned_until);
         self.grant_credit(services);
     }
 
@@ -270,7 +295,13 @@ impl Inbox {
                 let is_exclusive = lease.redeliver
                     && message.failed_attempt_count > 0
                     && message.is_last_attempt(*lease);
-                self.consumers.add_claim(consumer, *lease, key, position, is_exclusive);
+                self.consumers.add_claim(
+                    consumer,
+                    *lease,
+                    Claim { key, may_be_ahead: message.may_be_claimed_ahead(), since: None },
+                    position,
+                    is_exclusive,
+                );
             }
         }
     }
@@ -319,7 +350,9 @@ impl Inbox {
         self.remove_from_indexes(key, message);
         self.accounts.release_message(services.store_mut(), key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
-        if message.dead_letter_reason.is_none() {
+        if message.dead_letter_reason.is_some() {
+            self.retried_messages.remove(&key);
+        } else {
             let finished = FinishedMessage {
                 result,
                 expires_at: message.copy.expires_at,
@@ -329,6 +362,7 @@ impl Inbox {
                     .clock
                     .compute_retention_deadline(message.copy.expires_at),
                 recipient_sequence_number: message.recipient_sequence_number,
+                is_extended: message.is_extended,
                 link: Link { predecessor: awaited_predecessor, ..message.link },
                 sender_hub: message.copy.sender_hub,
             };
@@ -370,7 +404,11 @@ fn store_outcome(
 fn queue_outcome(services: &mut Services, key: InboxKey, finished: FinishedMessage) {
     let receipt = build_receipt(key, finished.expires_at, Disposition::Finished(finished.result));
     let recipient_sequence_number = finished.recipient_sequence_number;
-    services.receipts.push(Receipt { recipient_sequence_number, ..receipt });
+    let is_unprocessed = finished.result.is_err_and(|failure| !failure.may_have_been_processed);
+    let needs_logged_claim = (is_unprocessed
+        && !mutation::is_removed(Rule::UnprocessedOutcomeIsLogged))
+        || (finished.is_extended && !mutation::is_removed(Rule::ExtendedRecordIsLogged));
+    services.receipts.push(Receipt { recipient_sequence_number, needs_logged_claim, ..receipt });
 }
 
 fn queue_receipt(
@@ -394,6 +432,7 @@ fn build_receipt(
         message_id,
         message_expires_at,
         recipient_sequence_number: 0,
+        needs_logged_claim: false,
         disposition,
     }
 }

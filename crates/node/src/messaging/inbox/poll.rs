@@ -1,12 +1,12 @@
 //! Serves consumers' polls. A message is offered once the hub has confirmed its claim.
 //!
-//! A node that is restored to before a confirmed claim presents a lower state version than its hub
-//! has seen, and so recovers. A node that is restored to after it offers the message only to the
-//! same consumer, which remembers it. Either way no handler runs twice.
+//! A node that is restored to before a confirmed claim imports that claim from the session log. A node
+//! that is restored to after it offers the message only to the same consumer, which has a record of
+//! it. Either way no handler runs twice.
 
 use std::time::Duration;
 
-use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
+use zoweave_client::types::limits::{MAX_BATCH_ITEMS, TARGET_RESPONSE_BYTES};
 use zoweave_client::types::{ApiError, NoticeInfo, PollRequest, PollResponse, ReceivedMessage};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
@@ -14,7 +14,9 @@ use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion};
 use zoweave_runtime::RequestId;
 
 use super::Inbox;
-use super::consumers::{OpenPoll, Subscription};
+use super::claim_ahead::FreeSlots;
+use super::claims::is_claim_budget_exhausted;
+use super::consumers::{IDLE_TIMEOUT, OpenPoll, Subscription};
 use super::tables::{InboxKey, InboxMessage, Lease, StoredBody, read_body};
 use super::task_effects::is_obsolete;
 use super::validity::has_revoked_key;
@@ -34,6 +36,9 @@ impl Inbox {
             && consumer.is_some_and(|consumer| consumer.cursor == poll.cursor);
         self.update_subscription(services, &poll)?;
         self.answer_poll(services, name, Vec::new());
+        if poll.max_in_flight == 0 {
+            self.release_unseen_claims(services, name, None);
+        }
 
         let deadline = services.now().monotonic + Duration::from_millis(poll.wait_ms);
         let open_poll = OpenPoll { request, max_in_flight: poll.max_in_flight, deadline };
@@ -59,8 +64,12 @@ impl Inbox {
     }
 
     pub(super) fn serve_consumers(&mut self, services: &mut Services) {
-        for name in self.consumers.take_scheduled(services.now().monotonic) {
-            self.serve_consumer(services, &name);
+        let names = self.consumers.take_scheduled(services.now().monotonic);
+        // No consumer claims ahead what another could take now.
+        names.iter().for_each(|name| self.claim_messages(services, name));
+        for name in &names {
+            self.claim_ready_messages(services, name, self.confirmation_timer.smoothed());
+            self.serve_consumer(services, name);
         }
     }
 
@@ -70,7 +79,8 @@ impl Inbox {
         poll: &PollRequest,
     ) -> Result<(), ApiError> {
         let PollRequest { consumer: name, agents: agent_names, queue, .. } = poll;
-        let max_in_flight_per_agent = poll.max_in_flight_per_agent;
+        let max_in_flight_per_agent =
+            poll.max_in_flight_per_agent.map(|limit| limit.min(MAX_BATCH_ITEMS));
         if let Some(current) =
             self.consumers.get(name).and_then(|consumer| consumer.subscription.as_ref())
             && (&current.agent_names, &current.queue) == (agent_names, queue)
@@ -104,12 +114,13 @@ impl Inbox {
         let Some(consumer) = self.consumers.get(name) else { return };
         let mut has_more_work = false;
         if consumer.poll.is_some() {
-            has_more_work = self.claim_messages(services, name);
+            has_more_work = is_claim_budget_exhausted(services);
             let (messages, has_rejections) = self.take_confirmed_offers(services, name);
             has_more_work |= has_rejections;
             let deadline = self.consumers.get(name).map(|consumer| consumer.compute_deadline(now));
             if !messages.is_empty() || (deadline <= Some(now) && !has_more_work) {
                 self.answer_poll(services, name, messages);
+                self.consumers.unschedule(name);
                 has_more_work = false;
             }
         } else if consumer.is_idle(now) {
@@ -118,7 +129,8 @@ impl Inbox {
         }
         if let Some(consumer) = self.consumers.get(name) {
             let deadline = if has_more_work { now } else { consumer.compute_deadline(now) };
-            self.consumers.set_timer(name, deadline);
+            let release_at = consumer.release_at.filter(|_| consumer.poll.is_some());
+            self.consumers.set_timer(name, release_at.map_or(deadline, |time| time.min(deadline)));
         }
     }
 
@@ -152,13 +164,24 @@ impl Inbox {
         let (mut messages, mut rejected, mut byte_count) = (Vec::new(), Vec::new(), 0);
         let Some(consumer) = self.consumers.get_mut(name) else { return (messages, false) };
         let (mut waiting_agents, mut agents_with_revoked_claims) = (HashSet::default(), Vec::new());
-        consumer.offers.retain(|_, offer| {
+        let (now, mut free_slots) = (services.now().monotonic, FreeSlots::new(consumer));
+        let max_slot_wait = IDLE_TIMEOUT + 2 * self.confirmation_timer.smoothed();
+        consumer.release_at = None;
+        consumer.offers.retain(|position, offer| {
             let key = offer.key;
             if byte_count >= TARGET_RESPONSE_BYTES || waiting_agents.contains(&key.agent) {
                 return true;
             }
-            let version =
-                offer.unseen_version.or_else(|| *self.loaded_claim_versions.get(&key.agent)?);
+            let claim = consumer.claims.get_mut(position).expect("each offer has a claim");
+            if !free_slots.try_take(key.agent) && claim.may_be_ahead {
+                let claimed_at = offer.unseen_version.and(claim.since);
+                consumer.release_at =
+                    consumer.release_at.or(claimed_at.map(|time| time + max_slot_wait));
+                return true;
+            }
+            let version = offer
+                .unseen_version
+                .or_else(|| self.reported_claim_versions.get(&key.agent).copied());
             if !is_confirmed(services, key.agent, version) {
                 waiting_agents.insert(key.agent);
                 return true;
@@ -182,13 +205,21 @@ impl Inbox {
                 && let Some(message) = build_received_message(services, key, &message, body)
             {
                 byte_count += message.payload.bytes.len() + message.headers.size_bytes();
+                claim.since = Some(now);
                 messages.push(message);
             } else {
                 rejected.push((*offer, FailureReason::Rejected));
             }
             false
         });
-        let has_rejections = !rejected.is_empty() || !agents_with_revoked_claims.is_empty();
+        consumer.awaits_confirmation = !waiting_agents.is_empty();
+        let is_stalled = consumer.release_at.take_if(|time| *time <= now).is_some();
+        if is_stalled {
+            consumer.handler_time = None;
+            self.release_unseen_claims(services, name, None);
+        }
+        let has_rejections =
+            is_stalled || !rejected.is_empty() || !agents_with_revoked_claims.is_empty();
         for agent in agents_with_revoked_claims {
             self.release_unseen_claims(services, name, Some(agent));
         }

@@ -160,7 +160,7 @@ impl Inbox {
         if needs_lease && !consumer.check_lease_expired(services.now().monotonic) {
             return;
         }
-        for key in consumer.claims.values().copied().collect::<Vec<_>>() {
+        for key in consumer.claims.values().map(|claim| claim.key).collect::<Vec<_>>() {
             self.end_expired_claim(services, key);
         }
         for stream in
@@ -212,6 +212,9 @@ impl Inbox {
         };
         if !matches!(&message.state, State::Claimed { consumer, .. } if consumer == name) {
             return SettleStatus::NotClaimed;
+        }
+        if let Some((consumer, position)) = self.consumers.get_mut(name).zip(message.position) {
+            consumer.record_settlement(position, services.now().monotonic);
         }
         match settlement {
             Settlement::Acknowledge => self.finish_message(services, key, message, Ok(())),

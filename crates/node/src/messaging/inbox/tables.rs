@@ -92,6 +92,8 @@ pub(super) struct InboxMessage {
     /// Present once the message has had its effect on its task.
     pub task_context: Option<TaskContext>,
     pub recipient_sequence_number: u32,
+    /// A later copy has extended its expiry, which the session log must have before any outcome.
+    pub is_extended: bool,
     /// How many consumers may have acted on the message without acknowledging it.
     pub failed_attempt_count: u32,
     /// Present for a retried dead letter. Its sender was already told this reason.
@@ -155,6 +157,8 @@ pub(super) struct FinishedMessage {
     /// In run time.
     pub retained_until: Timestamp,
     pub recipient_sequence_number: u32,
+    /// As [`InboxMessage::is_extended`].
+    pub is_extended: bool,
     /// Names the message for which its successors must wait.
     pub link: Link,
     /// The hub whose account is charged.
@@ -249,6 +253,11 @@ impl InboxMessage {
 
     pub fn may_get_ordinal(&self) -> bool {
         self.ordinal.is_none() && matches!(self.state, State::Ready | State::AwaitingPredecessor(_))
+    }
+
+    /// The claim of a task's message changes the task, and that of a redelivered one can be exclusive.
+    pub fn may_be_claimed_ahead(&self) -> bool {
+        self.copy.task.is_none() && self.failed_attempt_count == 0
     }
 
     pub fn is_cancellation(&self) -> bool {

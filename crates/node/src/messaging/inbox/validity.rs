@@ -1,18 +1,20 @@
 //! Decides whether a recorded message may still be offered, and fails those that may not.
 //!
-//! A recovery or an access rule takes effect at once, because each claim repeats these checks. A
-//! sweep over several steps then finishes the messages that no consumer reaches.
+//! A recovery, a retirement or an access rule takes effect at once, because each claim repeats these
+//! checks. After the last two, a sweep over several steps finishes the messages that no consumer reaches.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{AgentId, FailureReason};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Inbox;
+use super::logged_claims::may_have_lost_claim;
 use super::tables::{ABANDONED_BELOW, InboxKey, InboxMessage, UNFINISHED};
 use crate::contacts;
 use crate::messaging::services::Services;
@@ -49,8 +51,21 @@ impl Sweeps {
 }
 
 impl Inbox {
-    /// Makes dead letters of all the agent's unfinished messages. Another state of the node, of which
-    /// this one has no record, may have processed them.
+    /// Makes dead letters of the agent's claimed and retried messages. Another state of the node, of
+    /// which this one has no record, may have finished them.
+    pub fn fail_claimed_messages(&mut self, services: &mut Services, agent: AgentId) {
+        let mut keys = self.consumers.list_claims(agent);
+        keys.extend(
+            self.retried_messages.range(InboxKey::first_of(agent)..=InboxKey::last_of(agent)),
+        );
+        for key in keys {
+            if let Some(message) = self.get_unfinished(services.store(), key) {
+                self.fail_message(services, key, message, FailureReason::OutcomeUnknown);
+            }
+        }
+    }
+
+    /// Makes dead letters of the unclaimed messages of an agent that will not attach again.
     pub fn abandon_messages(&mut self, services: &mut Services, agent: AgentId) {
         if !self.accounts.recipients.has_messages(&agent) {
             return;
@@ -58,16 +73,19 @@ impl Inbox {
         services.store_mut().put(&ABANDONED_BELOW, &agent, &self.next_body_number);
         self.sweeps.abandoned_below.insert(agent, self.next_body_number);
         self.sweeps.start_sweep(agent);
-        for key in self.consumers.list_claims(agent) {
-            if let Some(message) = self.get_unfinished(services.store(), key) {
-                self.fail_message(services, key, message, FailureReason::OutcomeUnknown);
-            }
-        }
     }
 
     /// `None` stands for all agents or all senders.
-    pub fn handle_access_change(&mut self, agent: Option<AgentId>, sender: Option<AgentId>) {
+    pub fn handle_access_change(
+        &mut self,
+        services: &mut Services,
+        agent: Option<AgentId>,
+        sender: Option<AgentId>,
+    ) {
         if sender.is_none_or(|sender| self.accounts.senders.has_messages(&sender)) {
+            for name in self.consumers.list_names() {
+                self.release_unseen_claims(services, &name, agent);
+            }
             match agent {
                 Some(agent) => self.sweeps.start_sweep(agent),
                 None => self.accounts.recipients.keys().for_each(|id| self.sweeps.start_sweep(*id)),
@@ -87,8 +105,20 @@ impl Inbox {
             Some(FailureReason::Expired)
         } else if self.sweeps.is_abandoned(key, message) {
             Some(FailureReason::OutcomeUnknown)
+        } else if is_retried {
+            None
+        } else if may_have_lost_claim(
+            services,
+            key,
+            message.recipient_sequence_number,
+            message.copy.expires_at,
+        ) && !mutation::is_removed(Rule::ClaimChecksImports)
+        {
+            Some(FailureReason::OutcomeUnknown)
+        } else if is_blocked(services, key) {
+            Some(FailureReason::Blocked)
         } else {
-            (!is_retried && is_blocked(services, key)).then_some(FailureReason::Blocked)
+            find_fenced_task_reason(services, key, message)
         }
     }
 
@@ -132,6 +162,23 @@ impl Inbox {
                 }
             }
         }
+    }
+}
+
+/// Returns why the message fails if its task is older than the agent's latest recovery.
+fn find_fenced_task_reason(
+    services: &Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> Option<FailureReason> {
+    let (part, fence) = (message.copy.task?, services.identity.get_agent(key.agent)?.fence());
+    match part {
+        TaskPart::Request { worker_sequence_number, .. } => {
+            (worker_sequence_number < fence).then_some(FailureReason::PeerRestored)
+        }
+        // The state of its task decides for an update that has not had its effect.
+        _ => (message.task_context.is_some() && message.recipient_sequence_number < fence)
+            .then_some(FailureReason::TaskEnded),
     }
 }
 

@@ -1,20 +1,23 @@
-//! Receipts that wait for their agent's attach or for capacity in the link's window.
+//! Receipts that wait for their agent's attach, for the session log, or for capacity in the link's window.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
+use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::CUT_THROUGH_TIMEOUT;
-use zoweave_protocol::{AgentId, EnvelopeKey, EnvelopeKind, MessageId, Timestamp, codec};
+use zoweave_protocol::{
+    AgentId, EnvelopeKey, EnvelopeKind, MessageId, StateVersion, Timestamp, codec,
+};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::{Transmission, Transmitter};
 use crate::messaging::services::Services;
 
-/// About 16 MiB, for each of the scheduled, deferred and blocked receipts. Beyond it receipts are
+/// About 16 MiB, for each kind of waiting receipts. Beyond it receipts are
 /// dropped, and the senders' probes ask for them again.
 const MAX_RECEIPT_COUNT: usize = 131_072;
 const RECEIPTS: Job = Job("receipts");
@@ -29,16 +32,24 @@ pub struct Receipt {
     pub message_expires_at: Timestamp,
     /// The message's number, or 0 if it is not known.
     pub recipient_sequence_number: u32,
+    /// The receipt waits for the confirmation of a report that lists its message.
+    pub needs_logged_claim: bool,
     pub disposition: Disposition,
 }
 
 impl Receipt {
-    /// Applies the fence at the transmission, because the node may have decided the outcome before
-    /// it learned of its restore.
-    fn to_content(self, sender_fence: u32) -> ReceiptContent {
-        let mut disposition = self.disposition;
+    fn build_claim(&self, services: &Services) -> LoggedClaim {
+        services.build_claim(self.agent, self.peer, self.message_id, self.message_expires_at)
+    }
+
+    /// The node may have decided the outcome before it imported the claims that a restore erased.
+    fn to_content(self, services: &Services, sender_fence: u32) -> ReceiptContent {
+        let Self { agent, recipient_sequence_number: number, mut disposition, .. } = self;
         if let Disposition::Finished(Err(failure)) = &mut disposition {
-            failure.may_have_been_processed |= self.recipient_sequence_number < sender_fence;
+            failure.may_have_been_processed |=
+                services.identity.may_have_lost_claim(services.context, agent, number, || {
+                    self.build_claim(services)
+                });
         }
         ReceiptContent { sender_fence, disposition }
     }
@@ -53,6 +64,9 @@ pub struct ReceiptQueue {
     /// The receipts that wait for each link's window. No list is empty.
     blocked: HashMap<LinkId, VecDeque<Receipt>>,
     blocked_count: usize,
+    /// By agent, in the order of the versions that they wait for.
+    unconfirmed: HashMap<AgentId, VecDeque<(StateVersion, Receipt)>>,
+    unconfirmed_count: usize,
     /// Receipts of closed links whose acknowledgement the hub was probably only deferring.
     probably_forwarded: Vec<Receipt>,
 }
@@ -100,6 +114,32 @@ impl ReceiptQueue {
         self.scheduled.extend(std::mem::take(&mut self.deferred).into_values().flatten());
     }
 
+    pub fn handle_confirmation(&mut self, agent: AgentId, confirmed: StateVersion) {
+        let Some(receipts) = self.unconfirmed.get_mut(&agent) else { return };
+        while let Some((_, receipt)) = receipts.pop_front_if(|(version, _)| *version <= confirmed) {
+            self.unconfirmed_count -= 1;
+            self.scheduled.push_back(Receipt { needs_logged_claim: false, ..receipt });
+        }
+        if receipts.is_empty() {
+            self.unconfirmed.swap_remove(&agent);
+        }
+    }
+
+    /// The next epoch would confirm their versions, but not their claims.
+    pub fn handle_detach(&mut self, agent: AgentId) {
+        for (_, receipt) in self.unconfirmed.swap_remove(&agent).unwrap_or_default() {
+            self.unconfirmed_count -= 1;
+            self.push(receipt);
+        }
+    }
+
+    fn await_confirmation(&mut self, version: StateVersion, receipt: Receipt) {
+        if self.unconfirmed_count < MAX_RECEIPT_COUNT {
+            self.unconfirmed_count += 1;
+            self.unconfirmed.entry(receipt.agent).or_default().push_back((version, receipt));
+        }
+    }
+
     fn await_window(&mut self, link: LinkId, receipt: Receipt) {
         if self.blocked_count < MAX_RECEIPT_COUNT {
             self.blocked_count += 1;
@@ -142,6 +182,12 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             }
             continue;
         };
+        if receipt.needs_logged_claim {
+            let claim = receipt.build_claim(services);
+            let version = services.identity.report_claim(services.context, agent, claim);
+            services.receipts.await_confirmation(version, receipt);
+            continue;
+        }
         if !transmitter.has_capacity((attached.link, Lane::Bulk)) {
             services.receipts.await_window(attached.link, receipt);
             continue;
@@ -161,7 +207,7 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             expires_at,
             // Receipts are idempotent, so no rule depends on their flag.
             redelivered: true,
-            content: codec::encode(&receipt.to_content(attached.fence)).into(),
+            content: codec::encode(&receipt.to_content(services, attached.fence)).into(),
             receipt: Some(receipt),
         };
         transmitter.queue_transmission(services, transmission);

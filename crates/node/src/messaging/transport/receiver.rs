@@ -1,8 +1,7 @@
 //! Checks and opens arriving envelopes, and answers the hub once their effects are durable.
 //!
-//! A copy whose `redelivered` flag is clear never takes effect after another copy: an envelope is
-//! accepted only on the link where its recipient is attached now, and the envelopes of one sender
-//! stay in order while its log is looked up.
+//! An envelope is accepted only on the link where its recipient is attached now, and the envelopes of
+//! one sender stay in order while its log is looked up.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -45,7 +44,6 @@ const ARRIVALS: Job = Job("arrivals");
 /// A copy of a message that passed every key, notice and signature check.
 pub struct AcceptedMessage {
     pub header: EnvelopeHeader,
-    pub redelivered: bool,
     pub sender: VerifiedSender,
     pub content: MessageContent,
 }
@@ -335,13 +333,13 @@ fn dispatch_content(
     sender: VerifiedSender,
     content: &Bytes,
 ) -> Result<TransferAnswer, Box<dyn std::error::Error>> {
-    let (header, redelivered) = (arrival.transfer.envelope.header, arrival.transfer.redelivered);
+    let header = arrival.transfer.envelope.header;
     match header.kind {
         EnvelopeKind::Message => {
             let content: MessageContent = codec::decode_shared(content)?;
             content.check_limits(header.expires_at, services.now().wall)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
-            let accepted = AcceptedMessage { header, redelivered, sender, content };
+            let accepted = AcceptedMessage { header, sender, content };
             Ok(inbox.receive_message(services, arrival.stream(), accepted))
         }
         EnvelopeKind::Receipt => {
@@ -369,6 +367,7 @@ fn request_new_copy(
             message_id,
             message_expires_at: header.expires_at,
             recipient_sequence_number: 0,
+            needs_logged_claim: false,
             disposition: Disposition::Rejected {
                 sender_sequence_number: header.sender_tip.sequence_number,
                 rejection,

@@ -309,3 +309,35 @@ fn unseen_claim_is_not_offered_under_a_key_that_was_revoked_since() {
     simulation.clear_frame_filter();
     assert_eq!(poll_inbox(&mut simulation, consumer)[0].sender_tip.sequence_number, 1);
 }
+
+/// Handles `count` messages one at a time, without waiting for the answers to its settlements.
+fn handle_one_at_a_time(simulation: &mut Simulation, consumer: &mut PollRequest, count: usize) {
+    for number in 0..count {
+        let [message] = &poll_inbox(simulation, consumer)[..] else { panic!("max_in_flight is 1") };
+        assert_eq!(message.payload, number.to_string().into());
+        simulation.run_for(Duration::from_millis(1));
+        let request =
+            SettleRequest { consumer: consumer.consumer.clone(), messages: vec![message.key()] };
+        simulation.submit_command(
+            1,
+            InboxCommand::Settle { settlement: Settlement::Acknowledge, request },
+        );
+    }
+}
+
+#[test]
+fn claims_ahead_hide_the_confirmation_and_return_when_a_handler_stalls() {
+    let (mut simulation, _) = start_with_backlog(600);
+    simulation.timing_mut().link_latency = Duration::from_millis(20)..=Duration::from_millis(20);
+    let consumer = &mut PollRequest { wait_ms: 10_000, ..create_consumer("serial", 1) };
+    let start = simulation.now();
+    handle_one_at_a_time(&mut simulation, consumer, 500);
+    // Each confirmation takes 80 ms.
+    let elapsed = simulation.now().duration_since(start);
+    assert!(elapsed < Duration::from_secs(2), "500 messages took {elapsed:?}");
+
+    assert_eq!(poll_payloads(&mut simulation, consumer), "500");
+    assert_eq!(poll_payloads(&mut simulation, consumer), "");
+    simulation.submit_command(1, InboxCommand::Poll(consumer.clone()));
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("other", 1)), "501");
+}

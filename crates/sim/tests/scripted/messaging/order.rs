@@ -133,13 +133,19 @@ fn senders_take_turns_in_a_queue() {
 #[test]
 fn fenced_retry_does_not_let_its_successor_overtake_earlier_messages() {
     let (mut simulation, alice, bob) = start_pair();
+    let first = SendRequest {
+        idempotency_key: Some("key".into()),
+        ..SendRequest::new(bob.address.clone(), "retry")
+    };
+    call_send(&mut simulation, &alice, first.clone()).unwrap();
+    simulation.run_for(SETTLE_TIME);
     for agent in [&alice, &bob] {
         simulation.restore_host(Host::Node(agent.node), &Default::default());
     }
     simulation.run_for(SETTLE_TIME);
     simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
     send_numbered(&mut simulation, &alice, &bob, 2);
-    let retry = SendRequest { retry: true, ..SendRequest::new(bob.address.clone(), "retry") };
+    let retry = SendRequest { retry: true, ..first };
     let retry = simulation.send_request(&alice, MessageRequest::Send(retry));
     let last = simulation.send_message(&alice, &bob, "last");
     assert_failed(&mut simulation, retry, FailureReason::OutcomeUnknown, true);
@@ -147,7 +153,7 @@ fn fenced_retry_does_not_let_its_successor_overtake_earlier_messages() {
     simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
 
     simulation.assert_delivered(last);
-    assert_eq!(list_handled_payloads(&simulation, bob.node), ["0", "1", "last"]);
+    assert_eq!(list_handled_payloads(&simulation, bob.node), ["retry", "0", "1", "last"]);
 }
 
 #[test]

@@ -63,11 +63,10 @@ fn mail_behind_a_silent_link_survives_the_recipients_restore() {
         simulation.run_for(Duration::from_secs(30));
 
         simulation.restore_host(BOB_NODE, &backup);
-        // Otherwise the first copy can still arrive, with its flag clear, and be delivered.
         simulation.cut_links(Host::Hub(0), BOB_HUB);
         simulation.heal_partitions();
 
-        assert_failed(&mut simulation, in_transit, FailureReason::OutcomeUnknown, true);
+        simulation.assert_delivered(in_transit);
         queued.into_iter().for_each(|message| simulation.assert_delivered(message));
     }
 }

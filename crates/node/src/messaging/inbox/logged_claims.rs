@@ -1,0 +1,99 @@
+//! The inbox's part of the session log: the claims that it reports, and those that a restore lost.
+
+use std::ops::Bound;
+
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry};
+use zoweave_protocol::{AgentId, StateVersion, Timestamp};
+use zoweave_runtime::scheduling::{Cost, Job};
+
+use super::tables::{FINISHED, InboxKey, UNFINISHED};
+use crate::messaging::services::Services;
+
+const COLLECTION: Job = Job("claim collection");
+const PAGE_LENGTH: usize = 256;
+
+/// The scans that collect the whole entries which the session log lacks.
+#[derive(Default)]
+pub struct ClaimCollections(HashMap<AgentId, Collection>);
+
+struct Collection {
+    entry: SessionEntry,
+    /// Rows move from the unfinished to the finished ones, so a scan in that order misses none.
+    has_unfinished_rows: bool,
+    start: Bound<InboxKey>,
+}
+
+impl ClaimCollections {
+    pub fn start_collection(&mut self, agent: AgentId) {
+        let (entry, start) = (SessionEntry::default(), Bound::Included(InboxKey::first_of(agent)));
+        self.0.insert(agent, Collection { entry, has_unfinished_rows: true, start });
+    }
+
+    /// `pruned_until` is the latest expiry of any deleted record.
+    pub(super) fn flush(&mut self, services: &mut Services, pruned_until: Timestamp) {
+        while let Some((&agent, collection)) = self.0.last_mut()
+            && services.context.io.budget.try_charge(COLLECTION, Cost::of_rows(1))
+        {
+            if !collection.read_page(services, agent)
+                && let Some((_, Collection { mut entry, .. })) = self.0.pop()
+            {
+                entry.horizon = entry.horizon.max(pruned_until);
+                services.identity.supply_claims(services.context, agent, entry);
+            }
+        }
+    }
+}
+
+impl Collection {
+    /// Returns whether another page follows.
+    fn read_page(&mut self, services: &mut Services, agent: AgentId) -> bool {
+        let range = (self.start, Bound::Included(InboxKey::last_of(agent)));
+        let rows: Vec<_> = if self.has_unfinished_rows {
+            (services.store().scan(&UNFINISHED, range, PAGE_LENGTH).into_iter())
+                .map(|(key, row)| {
+                    (key, row.copy.expires_at, row.is_claimed() || row.failed_attempt_count > 0)
+                })
+                .collect()
+        } else {
+            let rows = services.store().scan(&FINISHED, range, PAGE_LENGTH).into_iter();
+            rows.map(|(key, row)| (key, row.expires_at, true)).collect()
+        };
+        services.context.io.budget.charge(COLLECTION, Cost::of_rows(rows.len()));
+        for &(key, expires_at, _) in rows.iter().filter(|(_, _, was_claimed)| *was_claimed) {
+            self.entry.claims.push(services.build_claim(agent, key.sender, key.id, expires_at));
+        }
+        if self.entry.claims.len() > 2 * MAX_CLAIM_COUNT {
+            self.entry.normalize_claims();
+        }
+        let last_key = rows.get(PAGE_LENGTH - 1).map(|&(key, ..)| key);
+        self.start = last_key.map_or(Bound::Included(InboxKey::first_of(agent)), Bound::Excluded);
+        last_key.is_some() || std::mem::take(&mut self.has_unfinished_rows)
+    }
+}
+
+/// Returns the version whose confirmation lets the message be offered.
+pub(super) fn report_claim(
+    services: &mut Services,
+    key: InboxKey,
+    expires_at: Timestamp,
+) -> StateVersion {
+    let claim = services.build_claim(key.agent, key.sender, key.id, expires_at);
+    services.identity.report_claim(services.context, key.agent, claim)
+}
+
+/// Whether a state of the node that a restore erased may have processed the message.
+pub(super) fn may_have_lost_claim(
+    services: &Services,
+    key: InboxKey,
+    recipient_sequence_number: u32,
+    expires_at: Timestamp,
+) -> bool {
+    let build_claim = || services.build_claim(key.agent, key.sender, key.id, expires_at);
+    (services.identity).may_have_lost_claim(
+        services.context,
+        key.agent,
+        recipient_sequence_number,
+        build_claim,
+    )
+}
