@@ -86,6 +86,9 @@ async fn message_is_offered_until_it_is_acknowledged() {
     };
     let id = MessageId::from_idempotency_key("order-1");
     assert_eq!(send_message(), json!({"agent": "alice", "id": id, "state": "pending"}));
+    let (header, body) =
+        ("Idempotency-Key: \"order-1\"\r\n", r#"{"to":"bob","payload":{"json":[1, null]}}"#);
+    assert_eq!(client.send_text("POST /v1/agents/alice/messages", header, body)["id"], json!(id));
 
     let poll_inbox = |consumer, cursor: &Value, wait_ms| {
         client.send_json(

@@ -2,29 +2,22 @@
 
 use std::time::Duration;
 
-use axum::body::HttpBody;
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
-use http_body_util::{LengthLimitError, Limited};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use utoipa::IntoParams;
-use zoweave_client::collect_body;
-use zoweave_client::types::limits::{
-    MAX_BATCH_ITEMS, MAX_BODY_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_WAIT_MS,
-};
+use zoweave_client::types::limits::{MAX_BATCH_ITEMS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_WAIT_MS};
 use zoweave_client::types::{
     ApiError, Batch, BatchResults, ErrorCode, Payload, Submission, SubmissionBatch,
 };
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 
-use super::large_bodies::convert_body;
+use super::large_bodies::{convert_body, read_body};
 use super::response::{HttpError, Json};
 
-/// A largest body arrives within this time at 5 Mbit/s.
-const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub(super) struct Path<T>(pub T);
@@ -129,25 +122,6 @@ fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     })
 }
 
-async fn read_body(request: Request) -> Result<bytes::Bytes, ApiError> {
-    let build_size_error =
-        || ApiError::new(ErrorCode::TooLarge, format!("the body exceeds {MAX_BODY_BYTES} bytes"));
-    let body = request.into_body();
-    if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
-        return Err(build_size_error());
-    }
-    match tokio::time::timeout(BODY_TIMEOUT, collect_body(Limited::new(body, MAX_BODY_BYTES))).await
-    {
-        Ok(Ok(body)) => Ok(body),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => Err(build_size_error()),
-        Ok(Err(error)) => Err(ApiError::invalid_request(format!("cannot read the body: {error}"))),
-        Err(_) => Err(ApiError::new(
-            ErrorCode::Timeout,
-            format!("the body did not arrive within {BODY_TIMEOUT:?}"),
-        )),
-    }
-}
-
 impl<S: Send + Sync, T: DeserializeOwned + Send> FromRequestParts<S> for Path<T> {
     type Rejection = HttpError;
 
@@ -179,8 +153,19 @@ impl<S: Send + Sync> FromRequestParts<S> for IdempotencyHeader {
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, HttpError> {
         let header = parts.headers.get("idempotency-key");
         let key = header.map(|value| String::from_utf8(value.as_bytes().to_vec())).transpose();
-        Ok(Self(key.map_err(|_| ApiError::invalid_request("Idempotency-Key is not UTF-8"))?))
+        let key = key.map_err(|_| ApiError::invalid_request("Idempotency-Key is not UTF-8"))?;
+        Ok(Self(key.map(unquote_key).transpose()?))
     }
+}
+
+/// The header's standard form is a string of RFC 8941, whose syntax is a subset of JSON's.
+fn unquote_key(header: String) -> Result<String, ApiError> {
+    if !header.starts_with('"') {
+        return Ok(header);
+    }
+    serde_json::from_str(&header).map_err(|error| {
+        ApiError::invalid_request(format!("Idempotency-Key is not a valid quoted string: {error}"))
+    })
 }
 
 impl IdempotencyHeader {

@@ -1,21 +1,50 @@
 //! Keeps large requests and responses from blocking the machine's thread or exhausting memory.
+//!
+//! A handler reads its body after it has authenticated the caller. A large body first reserves its
+//! length from the node's budget, or the largest length if it states none, and meanwhile waits in
+//! its socket.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::HttpBody;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
-use tokio::sync::Semaphore;
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use tokio::sync::{Mutex, mpsc, watch};
+use tokio::time::{Instant, timeout_at};
 use zoweave_client::types::limits::MAX_BODY_BYTES;
+use zoweave_client::types::{ApiError, ErrorCode};
 
 /// Converting this much JSON takes several times as long as waking another thread.
 const MIN_LARGE_BODY_BYTES: usize = 128 << 10;
-/// Further large requests wait in their sockets.
 pub(super) const MAX_ADMITTED_BYTES: usize = 2 * MAX_BODY_BYTES;
-/// A request that takes longer has a slow client or awaits an outcome, and must not block others.
-const MAX_ADMISSION_DURATION: Duration = Duration::from_secs(2);
+/// How long a request keeps budget that it does not use: for bytes that a slow client has not
+/// sent, or for a stored body while the request awaits an outcome.
+const MAX_UNUSED_DURATION: Duration = Duration::from_secs(2);
+/// A largest body arrives within this time at 5 Mbit/s. Waits for the budget do not count.
+const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub(super) struct BodyBudget {
+    free_bytes: watch::Sender<usize>,
+    /// Admits new bodies in order, so that smaller ones cannot starve a large one.
+    admission_order: Mutex<()>,
+}
+
+/// The extension of a request whose body may be large.
+#[derive(Clone)]
+struct Admission {
+    budget: Arc<BodyBudget>,
+    /// Takes the reservation of the complete body.
+    holder: mpsc::Sender<Reservation>,
+}
+
+struct Reservation {
+    budget: Arc<BodyBudget>,
+    byte_count: usize,
+}
 
 /// Runs the conversion of a body of about `byte_count` bytes, on another thread if that is large.
 pub(super) async fn convert_body<T: Send + 'static>(
@@ -28,23 +57,126 @@ pub(super) async fn convert_body<T: Send + 'static>(
     tokio::task::spawn_blocking(convert).await.expect("a JSON conversion does not panic")
 }
 
-/// `budget` has one permit per byte.
-pub(super) async fn admit_request(
-    State(budget): State<Arc<Semaphore>>,
-    request: Request,
+/// Keeps the reservation that [`read_body`] makes until the handler has responded.
+pub(super) async fn hold_reservation(
+    State(budget): State<Arc<BodyBudget>>,
+    mut request: Request,
     next: Next,
 ) -> Response {
-    let byte_count = request.body().size_hint().lower() as usize;
-    if !(MIN_LARGE_BODY_BYTES..=MAX_BODY_BYTES).contains(&byte_count) {
+    if request.body().size_hint().upper().is_some_and(|size| size < MIN_LARGE_BODY_BYTES as u64) {
         return next.run(request).await;
     }
-    let permits = budget.acquire_many(byte_count as u32).await;
+    let (holder, mut reservations) = mpsc::channel(1);
+    request.extensions_mut().insert(Admission { budget, holder });
+    let hold = async {
+        let _reservation = reservations.recv().await;
+        tokio::time::sleep(MAX_UNUSED_DURATION).await;
+    };
     let mut response = std::pin::pin!(next.run(request));
-    if let Ok(response) = tokio::time::timeout(MAX_ADMISSION_DURATION, &mut response).await {
-        return response;
+    tokio::select! {
+        response = &mut response => return response,
+        () = hold => {}
     }
-    drop(permits);
     response.await
+}
+
+pub(super) async fn read_body(mut request: Request) -> Result<Bytes, ApiError> {
+    let admission = request.extensions_mut().remove::<Admission>();
+    let mut body = request.into_body();
+    let max_size = body.size_hint().upper().map_or(MAX_BODY_BYTES, |size| size as usize);
+    check_body_size(max_size)?;
+    let (mut buffer, mut deadline) = (Vec::new(), Instant::now() + BODY_TIMEOUT);
+    while buffer.len() < MIN_LARGE_BODY_BYTES {
+        if !read_chunk(&mut body, &mut buffer, deadline).await? {
+            return Ok(buffer.into());
+        }
+    }
+    let Admission { budget, holder } = admission.expect("hold_reservation precedes each handler");
+    let mut reservation = Reservation { budget, byte_count: 0 };
+    loop {
+        let wait_start = Instant::now();
+        reservation.grow_to(max_size).await;
+        deadline += wait_start.elapsed();
+        buffer.reserve_exact(max_size - buffer.len());
+        let read_to_end = async {
+            while read_chunk(&mut body, &mut buffer, deadline).await? {}
+            Ok::<_, ApiError>(())
+        };
+        let end = tokio::time::timeout(MAX_UNUSED_DURATION, read_to_end).await.ok().transpose()?;
+        reservation.shrink_to(buffer.len());
+        if end.is_some() || !read_chunk(&mut body, &mut buffer, deadline).await? {
+            let _ = holder.try_send(reservation);
+            buffer.shrink_to_fit();
+            return Ok(buffer.into());
+        }
+    }
+}
+
+/// Returns false at the end of `body`. Copying the chunk lets the connection reuse its buffer.
+async fn read_chunk(
+    body: &mut Body,
+    buffer: &mut Vec<u8>,
+    deadline: Instant,
+) -> Result<bool, ApiError> {
+    let frame = timeout_at(deadline, body.frame()).await.map_err(|_| {
+        ApiError::new(
+            ErrorCode::Timeout,
+            format!("the body did not arrive within {BODY_TIMEOUT:?}"),
+        )
+    })?;
+    let Some(frame) = frame else { return Ok(false) };
+    let frame = frame
+        .map_err(|error| ApiError::invalid_request(format!("cannot read the body: {error}")))?;
+    let chunk = frame.into_data().unwrap_or_default();
+    check_body_size(buffer.len() + chunk.len())?;
+    buffer.extend_from_slice(&chunk);
+    Ok(true)
+}
+
+fn check_body_size(byte_count: usize) -> Result<(), ApiError> {
+    if byte_count > MAX_BODY_BYTES {
+        return Err(ApiError::new(
+            ErrorCode::TooLarge,
+            format!("the body exceeds {MAX_BODY_BYTES} bytes"),
+        ));
+    }
+    Ok(())
+}
+
+impl BodyBudget {
+    pub(super) fn new(byte_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            free_bytes: watch::Sender::new(byte_count),
+            admission_order: Mutex::new(()),
+        })
+    }
+}
+
+impl Reservation {
+    /// A partly read body does not wait for its turn. So there is no deadlock: of the unfinished
+    /// bodies, the one that grew last can always get back the bytes that it returned.
+    async fn grow_to(&mut self, byte_count: usize) {
+        let BodyBudget { free_bytes, admission_order } = &*self.budget;
+        let _turn = if self.byte_count == 0 { Some(admission_order.lock().await) } else { None };
+        let (missing_count, mut changes) = (byte_count - self.byte_count, free_bytes.subscribe());
+        let take_bytes =
+            |free: &mut usize| free.checked_sub(missing_count).map(|rest| *free = rest).is_some();
+        while !free_bytes.send_if_modified(take_bytes) {
+            changes.changed().await.expect("the budget holds the sender");
+        }
+        self.byte_count = byte_count;
+    }
+
+    fn shrink_to(&mut self, byte_count: usize) {
+        self.budget.free_bytes.send_modify(|free| *free += self.byte_count - byte_count);
+        self.byte_count = byte_count;
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.shrink_to(0);
+    }
 }
 
 #[cfg(test)]
@@ -53,32 +185,46 @@ mod tests {
     use axum::routing::post;
     use tokio::io::AsyncWriteExt;
     use tokio::net::{TcpListener, TcpStream};
-    use tokio::time::Instant;
 
     use super::*;
 
-    #[tokio::test]
-    async fn large_request_waits_for_the_budget_but_not_for_an_earlier_response() {
-        let (sender, mut admission_times) = tokio::sync::mpsc::unbounded_channel();
-        let handler = async move || {
-            sender.send(Instant::now()).unwrap();
+    /// Starts two chunked uploads on a budget for one, and returns when `read_count` are complete.
+    async fn measure_uploads(first_trailer: &str, read_count: usize) -> Duration {
+        let (sender, mut body_sizes) = mpsc::unbounded_channel();
+        let handler = async move |request: Request| {
+            sender.send(read_body(request).await.unwrap().len()).unwrap();
             std::future::pending::<()>().await;
         };
-        let budget = Arc::new(Semaphore::new(MIN_LARGE_BODY_BYTES));
-        let layer = axum::middleware::from_fn_with_state(budget, admit_request);
-        let router = Router::new().route("/", post(handler)).layer(layer);
+        let budget = BodyBudget::new(MAX_BODY_BYTES + (2 - read_count) * MIN_LARGE_BODY_BYTES);
+        let layer = axum::middleware::from_fn_with_state(budget.clone(), hold_reservation);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, started_at) = (listener.local_addr().unwrap(), Instant::now());
+        let router = Router::new().route("/", post(handler)).layer(layer);
         tokio::spawn(axum::serve(listener, router).into_future());
 
-        let head = format!("POST / HTTP/1.1\r\nContent-Length: {MIN_LARGE_BODY_BYTES}\r\n\r\n");
-        let mut sockets = Vec::new();
-        for _ in 0..2 {
-            let mut socket = TcpStream::connect(address).await.unwrap();
-            socket.write_all(head.as_bytes()).await.unwrap();
+        let (chunk, mut sockets) = ("x".repeat(MIN_LARGE_BODY_BYTES), Vec::new());
+        for trailer in [first_trailer, "0\r\n\r\n"] {
+            let head = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+            let request = format!("{head}{:x}\r\n{chunk}\r\n{trailer}", chunk.len());
+            let (mut socket, mut budget_changes) =
+                (TcpStream::connect(address).await.unwrap(), budget.free_bytes.subscribe());
+            socket.write_all(request.as_bytes()).await.unwrap();
             sockets.push(socket);
+            budget_changes.changed().await.unwrap();
         }
-        admission_times.recv().await.unwrap();
-        assert!(admission_times.recv().await.unwrap() >= started_at + MAX_ADMISSION_DURATION);
+        for _ in 0..read_count {
+            assert_eq!(body_sizes.recv().await, Some(chunk.len()));
+        }
+        started_at.elapsed()
+    }
+
+    #[tokio::test]
+    async fn chunked_body_waits_for_the_budget_but_not_for_an_earlier_response() {
+        assert!(measure_uploads("0\r\n\r\n", 2).await >= MAX_UNUSED_DURATION);
+    }
+
+    #[tokio::test]
+    async fn stalled_upload_returns_its_unused_budget() {
+        assert!((MAX_UNUSED_DURATION..BODY_TIMEOUT).contains(&measure_uploads("", 1).await));
     }
 }

@@ -18,7 +18,6 @@ use axum::http::{Method, Uri};
 use axum::middleware::from_fn_with_state;
 use axum::routing::get;
 use futures_util::future::BoxFuture;
-use tokio::sync::Semaphore;
 use zoweave_client::types::{ApiError, ErrorCode};
 
 use self::response::{HttpError, Json};
@@ -44,7 +43,7 @@ where
 {
     let state =
         ApiState { call_machine: Box::new(move |command| Box::pin(call_machine(command))), tokens };
-    let body_budget = Arc::new(Semaphore::new(large_bodies::MAX_ADMITTED_BYTES));
+    let body_budget = large_bodies::BodyBudget::new(large_bodies::MAX_ADMITTED_BYTES);
     Router::from(routes::build_routes())
         .route("/openapi.json", get(async || Json(build_openapi())))
         .fallback(async |uri: Uri| {
@@ -55,6 +54,6 @@ where
             let message = format!("{} does not accept the method {method}", uri.path());
             HttpError(ApiError::new(ErrorCode::MethodNotAllowed, message))
         })
-        .layer(from_fn_with_state(body_budget, large_bodies::admit_request))
+        .layer(from_fn_with_state(body_budget, large_bodies::hold_reservation))
         .with_state(Arc::new(state))
 }

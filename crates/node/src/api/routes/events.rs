@@ -87,7 +87,9 @@ async fn stream_events(
         Some((response, (caller, request)))
     });
     let responses = stream::iter([first_response]).chain(later_responses);
-    let headers = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache")];
+    let nginx_buffering = (axum::http::HeaderName::from_static("x-accel-buffering"), "no");
+    let headers =
+        [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-cache"), nginx_buffering];
     Ok((headers, Body::from_stream(responses.map(encode_response))))
 }
 
