@@ -83,11 +83,19 @@ class Driver(RecordingProcess):
         return self.take_result()
 
     def start_server(
-        self, concurrency: int = 1, lease_ms: int = 60_000, redeliver: bool = False
+        self,
+        concurrency: int = 1,
+        lease_ms: int = 60_000,
+        redeliver: bool = False,
+        max_attempts: int = 5,
     ) -> None:
         assert (
             self.run_command(
-                "serve", concurrency=concurrency, lease_ms=lease_ms, redeliver=redeliver
+                "serve",
+                concurrency=concurrency,
+                lease_ms=lease_ms,
+                redeliver=redeliver,
+                max_attempts=max_attempts,
             )
             is None
         )
@@ -103,12 +111,26 @@ class Driver(RecordingProcess):
         self.start_sends(to, texts, key)
         return self.take_result()
 
+    def start_task(self, to: str, text: str, **options: object) -> None:
+        defaults = {"key": None, "task_id": None, "cancel": False, "awaits_resume": False}
+        self.start_command("run_task", to=to, text=text, **defaults | options)
+
+    def run_task(self, to: str, text: str, **options: object) -> Any:
+        self.start_task(to, text, **options)
+        return self.take_result()
+
+    def list_started_texts(self) -> list[str]:
+        return [record["text"] for record in self.records["started"]]
+
     def list_handled_texts(self) -> list[str]:
         return [payload["text"] for payload in self.records["handled"]]
 
-    def close(self) -> None:
-        """Closes the client. The records are complete afterwards."""
+    def start_closing(self) -> None:
         assert self.process.stdin
         self.process.stdin.close()
+
+    def close(self) -> None:
+        """Closes the client. The records are complete afterwards."""
+        self.start_closing()
         assert self.process.wait(TIMEOUT) == 0
         self._reader.join()

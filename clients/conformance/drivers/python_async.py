@@ -49,16 +49,38 @@ async def run_command(
             )
             return [records.encode_payload(reply.payload) for reply in replies]
         case "run_task":
-            task = await agent.open_task(command["to"], command["text"])
+            if command["task_id"]:
+                task = await agent.resume_task(command["task_id"])
+            else:
+                task = await agent.open_task(
+                    command["to"], command["text"], **records.build_task_options(command)
+                )
+            records.print_record("task", task.id)
             updates = []
             async for update in task:
                 updates.append([update.task_state, update.payload])
-                records.print_record("update", update.task_state)
+                records.record_update(update)
                 if command["cancel"]:
                     await task.cancel()
                 elif update.task_state == "input_required":
-                    await task.send_update("input")
+                    if command["awaits_resume"]:
+                        await resumed.wait()
+                    await task.send_update("input", headers={"step": "answer"})
             return updates
+        case "submit":
+            await asyncio.gather(
+                *(
+                    (agent.open_task if call["is_task"] else agent.submit)(
+                        call["to"], call["text"], headers=call.get("headers", {})
+                    )
+                    for call in command["calls"]
+                )
+            )
+        case "cancel_tasks":
+            for index in range(command["count"]):
+                await (await agent.open_task(command["to"], str(index))).cancel()
+        case "list_queues":
+            return await agent.list_queues()
         case "follow_events":
             stream = await client.follow_events(types=command["types"])
             records.print_record("result", None)
@@ -80,22 +102,31 @@ async def measure_lane(agent: zoweave.AsyncAgent, command: dict[str, Any]) -> li
 
 
 async def handle_message(message: zoweave.Message) -> object:
-    records.record_handler_run(message.payload)
+    records.record_handler_run(message)
     if message.payload == "block":
         await resumed.wait()
     return message.payload
 
 
 async def handle_task(request: zoweave.Message, task: zoweave.AsyncTask) -> object:
+    records.record_start(request)
     match request.payload:
+        case str(text) if text.isdigit():
+            return text
+        case "oversized":
+            return "x" * ((16 << 20) + 1)
         case "stream":
             await asyncio.gather(
                 *(task.send_update(str(index), state="working") for index in range(50))
             )
             return "done"
-        case "ask":
-            await task.send_update("question", state="input_required")
-            return (await anext(task)).payload
+        case "ask" | "listen":
+            await task.send_update(
+                "question", state="input_required" if request.payload == "ask" else "working"
+            )
+            answer = await anext(task)
+            records.print_record("input_headers", answer.headers)
+            return answer.payload
         case "block":
             try:
                 await task.send_update("started", state="working")

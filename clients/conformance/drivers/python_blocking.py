@@ -45,16 +45,33 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
                 replies = pool.map(lambda payload: agent.request(command["to"], payload), payloads)
             return [records.encode_payload(reply.payload) for reply in replies]
         case "run_task":
-            task = agent.open_task(command["to"], command["text"])
+            if command["task_id"]:
+                task = agent.resume_task(command["task_id"])
+            else:
+                task = agent.open_task(
+                    command["to"], command["text"], **records.build_task_options(command)
+                )
+            records.print_record("task", task.id)
             updates = []
             for update in task:
                 updates.append([update.task_state, update.payload])
-                records.print_record("update", update.task_state)
+                records.record_update(update)
                 if command["cancel"]:
                     task.cancel()
                 elif update.task_state == "input_required":
-                    task.send_update("input")
+                    if command["awaits_resume"]:
+                        resumed.wait()
+                    task.send_update("input", headers={"step": "answer"})
             return updates
+        case "submit":
+            for call in command["calls"]:
+                start_call = agent.open_task if call["is_task"] else agent.submit
+                start_call(call["to"], call["text"], headers=call.get("headers", {}))
+        case "cancel_tasks":
+            for index in range(command["count"]):
+                (agent.open_task(command["to"], str(index))).cancel()
+        case "list_queues":
+            return agent.list_queues()
         case "follow_events":
             stream = client.follow_events(types=command["types"])
             records.print_record("result", None)
@@ -81,21 +98,30 @@ def measure_sends(agent: zoweave.Agent, command: dict[str, Any]) -> list[float]:
 
 
 def handle_message(message: zoweave.Message) -> object:
-    records.record_handler_run(message.payload)
+    records.record_handler_run(message)
     if message.payload == "block":
         resumed.wait()
     return message.payload
 
 
 def handle_task(request: zoweave.Message, task: zoweave.Task) -> object:
+    records.record_start(request)
     match request.payload:
+        case str(text) if text.isdigit():
+            return text
+        case "oversized":
+            return "x" * ((16 << 20) + 1)
         case "stream":
             for index in range(50):
                 task.send_update(str(index), state="working")
             return "done"
-        case "ask":
-            task.send_update("question", state="input_required")
-            return next(iter(task)).payload
+        case "ask" | "listen":
+            task.send_update(
+                "question", state="input_required" if request.payload == "ask" else "working"
+            )
+            answer = next(iter(task))
+            records.print_record("input_headers", answer.headers)
+            return answer.payload
         case "block":
             task.send_update("started", state="working")
             records.print_record("interrupted", task.interrupted.wait())

@@ -3,6 +3,7 @@
 import base64
 import json
 import threading
+import time
 from typing import Any
 
 import zoweave
@@ -28,11 +29,16 @@ def build_send_options(command: dict[str, Any]) -> zoweave.SendOptions:
     return options
 
 
+def build_task_options(command: dict[str, Any]) -> zoweave.TaskOptions:
+    return {"idempotency_key": command["key"]} if command["key"] else {}
+
+
 def build_serve_options(command: dict[str, Any]) -> zoweave.ServeOptions:
     return {
         "concurrency": command["concurrency"],
         "lease": command["lease_ms"] / 1000,
         "redeliver": command["redeliver"],
+        "max_attempts": command["max_attempts"],
     }
 
 
@@ -46,9 +52,27 @@ def describe_send(result: object) -> object:
     return describe_error(result) if isinstance(result, BaseException) else "delivered"
 
 
-def record_handler_run(payload: object) -> None:
+def record_start(message: zoweave.Message) -> None:
+    if isinstance(message.payload, str) and not message.payload.startswith("x"):
+        print_record(
+            "started",
+            {"text": message.payload, "headers": message.headers, "attempt": message.attempt},
+        )
+
+
+def record_update(update: zoweave.Message) -> None:
+    if update.task and update.task["reason"]:
+        print_record("reason", update.task["reason"])
+    print_record("update", update.task_state)
+
+
+def record_handler_run(message: zoweave.Message) -> None:
+    record_start(message)
+    payload = message.payload
     if not (isinstance(payload, str) and payload.startswith("x")):
         print_record("handled", encode_payload(payload))
+    if payload == "stall":
+        time.sleep(5)
     if payload == "fail":
         raise RuntimeError("requested failure")
 

@@ -6,12 +6,30 @@ import { createInterface } from "node:readline";
 import { ApiError, Client, DeliveryError, type Message, type Task, TaskError } from "zoweave";
 
 type Payload = { text?: string; json?: unknown; base64?: string };
+type Call = { to: string; text: string; is_task: boolean; headers?: Record<string, string> };
 type Command =
-  | { command: "serve"; concurrency: number; lease_ms: number; redeliver: boolean }
+  | {
+      command: "serve";
+      concurrency: number;
+      lease_ms: number;
+      redeliver: boolean;
+      max_attempts: number;
+    }
   | { command: "resume" }
   | { command: "send"; to: string; payloads: Payload[]; key: string | null; ttl_ms: number }
   | { command: "request"; to: string; payloads: Payload[] }
-  | { command: "run_task"; to: string; text: string; cancel: boolean }
+  | {
+      command: "run_task";
+      to: string;
+      text: string;
+      key: string | null;
+      task_id: string | null;
+      cancel: boolean;
+      awaits_resume: boolean;
+    }
+  | { command: "submit"; calls: Call[] }
+  | { command: "cancel_tasks"; to: string; count: number }
+  | { command: "list_queues" }
   | { command: "follow_events"; types: string[] }
   | { command: "measure"; to: string; lane_count: number; message_count: number; size: number };
 
@@ -37,6 +55,7 @@ async function runCommand(command: Command): Promise<unknown> {
         concurrency,
         leaseMs,
         redeliver,
+        maxAttempts: command.max_attempts,
       });
       return null;
     }
@@ -56,16 +75,45 @@ async function runCommand(command: Command): Promise<unknown> {
       return (await Promise.all(replies)).map(encodePayload);
     }
     case "run_task": {
-      const task = await agent.openTask(command.to, command.text);
+      const task = command.task_id
+        ? await agent.resumeTask(command.task_id)
+        : await agent.openTask(command.to, command.text, {
+            idempotencyKey: command.key ?? undefined,
+          });
+      printRecord("task", task.id);
       const updates = [];
       for await (const update of task) {
         updates.push([update.task?.state, update.payload]);
+        if (update.task?.reason) printRecord("reason", update.task.reason);
         printRecord("update", update.task?.state);
         if (command.cancel) await task.cancel();
-        else if (update.task?.state === "input_required") await task.sendUpdate("input");
+        else if (update.task?.state === "input_required") {
+          if (command.awaits_resume) await resumed;
+          await task.sendUpdate("input", undefined, { headers: { step: "answer" } });
+        }
       }
       return updates;
     }
+    case "submit":
+      await Promise.all(
+        command.calls.map(({ to, text, is_task, headers }) =>
+          is_task ? agent.openTask(to, text, { headers }) : agent.submit(to, text, { headers }),
+        ),
+      );
+      return null;
+    case "cancel_tasks":
+      for (let index = 0; index < command.count; index++) {
+        await (await agent.openTask(command.to, `${index}`)).cancel();
+      }
+      return null;
+    case "list_queues":
+      return (await agent.listQueues()).map((queue) => ({
+        waiting_count: queue.waitingCount,
+        claimed_count: queue.claimedCount,
+        byte_count: queue.byteCount,
+        oldest_age_ms: queue.oldestAgeMs,
+        consumer_count: queue.consumerCount,
+      }));
     case "follow_events": {
       const stream = await client.followEvents({ types: command.types });
       printRecord("result", null);
@@ -87,25 +135,40 @@ async function runCommand(command: Command): Promise<unknown> {
   }
 }
 
+function recordStart({ payload: text, headers, attempt }: Message): void {
+  if (typeof text === "string" && !text.startsWith("x"))
+    printRecord("started", { text, headers, attempt });
+}
+
 async function handleMessage(message: Message): Promise<unknown> {
+  recordStart(message);
   const { payload } = message;
   if (!(typeof payload === "string" && payload.startsWith("x")))
     printRecord("handled", encodePayload(message));
+  if (payload === "stall") Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 5000);
   if (payload === "fail") throw new Error("requested failure");
   if (payload === "block") await resumed;
   return payload;
 }
 
 async function handleTask(request: Message, task: Task): Promise<unknown> {
+  recordStart(request);
+  if (Number.isInteger(Number(request.payload))) return request.payload;
   switch (request.payload) {
+    case "oversized":
+      return "x".repeat((16 << 20) + 1);
     case "stream":
       await Promise.all(
         Array.from({ length: 50 }, (_, index) => task.sendUpdate(`${index}`, "working")),
       );
       return "done";
     case "ask":
-      await task.sendUpdate("question", "input_required");
-      return (await task.receiveUpdate())?.payload;
+    case "listen": {
+      await task.sendUpdate("question", request.payload === "ask" ? "input_required" : "working");
+      const answer = await task.receiveUpdate();
+      printRecord("input_headers", answer?.headers);
+      return answer?.payload;
+    }
     case "block":
       await Promise.all([once(task.signal, "abort"), task.sendUpdate("started", "working")]);
       return printRecord("interrupted", true);

@@ -1,12 +1,21 @@
 /** Acting as one agent: messages, requests, tasks and handlers. */
 
+import { Consumer, type ConsumerOptions } from "./consumer.js";
 import { ReplyTimeoutError } from "./errors.js";
+import type { LeaseKeeper } from "./lease.js";
 import { ReplyQueue } from "./router.js";
 import { Sender } from "./sender.js";
 import { type ServeOptions, Server } from "./server.js";
 import { Task } from "./task.js";
 import type { Transport } from "./transport.js";
-import type { Message, SendOptions, TaskOptions } from "./types.js";
+import {
+  decodeQueue,
+  type Message,
+  type QueueInfo,
+  type QueueJson,
+  type SendOptions,
+  type TaskOptions,
+} from "./types.js";
 
 const DEFAULT_REQUEST_TTL_MS = 60_000;
 
@@ -19,13 +28,15 @@ export class Agent {
   readonly address: string;
   readonly #sender: Sender;
   readonly #replies: ReplyQueue;
+  readonly #createConsumer: (options: ConsumerOptions) => Consumer;
   readonly #servers: Server[] = [];
 
   /** @internal */
-  constructor(transport: Transport, info: AgentJson) {
+  constructor(transport: Transport, leases: LeaseKeeper, info: AgentJson) {
     ({ name: this.name, id: this.id, address: this.address } = info);
     this.#sender = new Sender(transport, info.name);
-    this.#replies = new ReplyQueue(transport, info.name);
+    this.#createConsumer = (options) => new Consumer(transport, leases, info.name, options);
+    this.#replies = new ReplyQueue(this.#createConsumer);
   }
 
   /** Returns the message's id once it is delivered. Throws `DeliveryError` if it fails. */
@@ -49,23 +60,57 @@ export class Agent {
   /** Returns the recipient's reply. Throws `ReplyTimeoutError` after `ttlMs`, by default 60 s. */
   request(to: string, payload: unknown, options: SendOptions = {}): Promise<Message> {
     const { ttlMs = DEFAULT_REQUEST_TTL_MS } = options;
-    let timer: NodeJS.Timeout;
-    const timeout = new Promise<never>((_, reject) => {
-      timer = setTimeout(() => reject(new ReplyTimeoutError(ttlMs)), ttlMs);
-    });
-    const reply = this.#fetchReply(to, payload, { ...options, ttlMs }, timeout);
-    return Promise.race([reply, timeout]).finally(() => clearTimeout(timer));
+    const timeout = new AbortController();
+    const timer = setTimeout(() => timeout.abort(new ReplyTimeoutError(ttlMs)), ttlMs);
+    const reply = this.#fetchReply(to, payload, { ...options, ttlMs }, timeout.signal);
+    return Promise.race([reply, rejectOnAbort(timeout.signal)]).finally(() => clearTimeout(timer));
   }
 
-  async openTask(to: string, payload: unknown, options: TaskOptions = {}): Promise<Task> {
-    const submit = (queue: string) => this.#sender.submitTask(to, payload, options, queue);
-    const { id, route } = await this.#replies.openRoute("task", submit);
-    return new Task(this.#sender, id, route);
+  /** With the `idempotencyKey` of an earlier call, it resumes that call's task. */
+  openTask(to: string, payload: unknown, options: TaskOptions = {}): Promise<Task> {
+    return this.#replies.expectRoute(async () => {
+      const { id, state, queue } = await this.#sender.submitTask(
+        to,
+        payload,
+        options,
+        this.#replies.name,
+      );
+      const isNew = state === "submitted" && queue === this.#replies.name;
+      if (options.idempotencyKey && !isNew) return this.resumeTask(id);
+      return new Task(this.#sender, id, this.#replies.addRoute(`task/${id}`));
+    });
+  }
+
+  /**
+   * Takes over a task that another handle or an earlier process opened. The handle yields the
+   * unread updates, and the open question or the result even if it was read before.
+   */
+  resumeTask(taskId: string): Promise<Task> {
+    return this.#replies.expectRoute(async () => {
+      const id = taskId.trim().toLowerCase();
+      const route = this.#replies.addRoute(`task/${id}`);
+      const path = `/v1/agents/${this.name}/tasks/${encodeURIComponent(id)}/owner`;
+      try {
+        const body = { consumer: this.#replies.consumer.id };
+        route.setReplay(await this.#sender.transport.retryRequest("POST", path, body));
+      } catch (error) {
+        route.close();
+        throw error;
+      }
+      return new Task(this.#sender, id, route);
+    });
+  }
+
+  /** Returns the backlog of this agent's queues, the one with the oldest message first. */
+  async listQueues(): Promise<QueueInfo[]> {
+    const path = `/v1/inbox/queues?agent=${this.name}`;
+    const page = await this.#sender.transport.retryRequest<{ items: QueueJson[] }>("GET", path);
+    return page.items.map(decodeQueue);
   }
 
   /** Starts running handlers in the background. */
   serve(options: ServeOptions): Server {
-    const server = new Server(this.#sender, options);
+    const server = new Server(this.#sender, this.#createConsumer(options), options);
     this.#servers.push(server);
     return server;
   }
@@ -85,11 +130,21 @@ export class Agent {
     to: string,
     payload: unknown,
     options: SendOptions,
-    timeout: Promise<never>,
+    timeout: AbortSignal,
   ): Promise<Message> {
-    const submit = (queue: string) => this.#sender.submitMessage(to, payload, options, queue);
-    const { id, route } = await this.#replies.openRoute("message", submit);
-    Promise.all([timeout, this.waitForOutcome(id)]).catch((error: Error) => route.close(error));
+    const { id, route } = await this.#replies.expectRoute(async () => {
+      const id = await this.#sender.submitMessage(
+        to,
+        payload,
+        options,
+        this.#replies.name,
+        timeout,
+      );
+      return { id, route: this.#replies.addRoute(`message/${id}`) };
+    });
+    Promise.all([rejectOnAbort(timeout), this.waitForOutcome(id)]).catch((error: Error) =>
+      route.close(error),
+    );
     try {
       const recipient = await this.#getRecipient(to, id);
       for (;;) {
@@ -107,4 +162,11 @@ export class Agent {
     return (await this.#sender.transport.retryRequest<{ recipient: string }>("GET", path))
       .recipient;
   }
+}
+
+function rejectOnAbort(signal: AbortSignal): Promise<never> {
+  return new Promise((_, reject) => {
+    signal.throwIfAborted();
+    signal.addEventListener("abort", () => reject(signal.reason as Error));
+  });
 }

@@ -3,6 +3,7 @@
 import { Agent, type AgentJson } from "./agent.js";
 import { ApiError } from "./errors.js";
 import { type EventFilter, type NodeEvent, openEventStream } from "./events.js";
+import { LeaseKeeper } from "./lease.js";
 import { Transport } from "./transport.js";
 
 export interface ClientOptions {
@@ -15,10 +16,13 @@ export interface ClientOptions {
 /** Close it, so that its last acknowledgements are sent and the process can exit. */
 export class Client {
   readonly #transport: Transport;
+  readonly #leases: LeaseKeeper;
   readonly #agents = new Map<string, Agent>();
 
   constructor(options: ClientOptions = {}) {
-    this.#transport = new Transport(getSetting(options, "url"), getSetting(options, "token"));
+    const [url, token] = [getSetting(options, "url"), getSetting(options, "token")];
+    this.#transport = new Transport(url, token);
+    this.#leases = new LeaseKeeper({ url, token });
   }
 
   /** Returns the agent with this name, and creates it if the node has none. */
@@ -30,7 +34,7 @@ export class Client {
       if (!(error instanceof ApiError && error.code === "not_found")) throw error;
       info = await this.callApi("POST", "/v1/agents", { name });
     }
-    const agent = this.#agents.get(info.name) ?? new Agent(this.#transport, info);
+    const agent = this.#agents.get(info.name) ?? new Agent(this.#transport, this.#leases, info);
     this.#agents.set(agent.name, agent);
     return agent;
   }
@@ -55,6 +59,7 @@ export class Client {
     const results = await Promise.allSettled(agents.flatMap((agent) => agent.closeServers()));
     results.push(...(await Promise.allSettled(agents.map((agent) => agent.close()))));
     this.#transport.close();
+    await this.#leases.close();
     for (const result of results) if (result.status === "rejected") throw result.reason;
   }
 }

@@ -7,15 +7,20 @@
  * moment has returned, since no later poll can offer the message.
  */
 
-import { randomUUID } from "node:crypto";
-
 import { ZoweaveError } from "./errors.js";
+import { generateName } from "./names.js";
+import type { LeaseKeeper } from "./lease.js";
 import { Backoff, MAX_BATCH_ITEMS, POLL_WAIT_MS, type Transport } from "./transport.js";
 import { decodeMessage, type Message, type MessageJson } from "./types.js";
 
 const DEFAULT_LEASE_MS = 15_000;
 /** How long `close` waits for an unreachable node. */
 const CLOSE_TIMEOUT_MS = 30_000;
+/**
+ * A settlement frees its slot when the node receives it, so it does not wait for the answers to
+ * earlier ones. Only beyond this many do settlements wait, and form one batch.
+ */
+const MAX_POSTED_SETTLEMENTS = 64;
 
 export interface ConsumerOptions {
   /** The queue to read. By default, the unnamed queue. */
@@ -26,33 +31,44 @@ export interface ConsumerOptions {
   leaseMs?: number;
   /** For idempotent handlers: if this process dies, another one gets its unfinished messages. */
   redeliver?: boolean;
+  /** With `redeliver`, a message fails once this many consumers have died with it. By default, 5. */
+  maxAttempts?: number;
+  /** The delay before a message's third attempt, doubled for each later one. By default, 1 second. */
+  redeliverDelayMs?: number;
 }
 
 type Settlement = "acknowledge" | "release" | "reject";
 type Key = Pick<Message, "agent" | "sender" | "id">;
 
 export class Consumer {
-  readonly #id = randomUUID();
+  readonly id = generateName();
+  readonly #leaseMs: number;
+  #stopRenewals?: () => void;
   #cursor?: string;
   readonly #seenKeys = new Set<string>();
   /** The seen keys whose settlement was answered while the current poll was open. */
   readonly #settledKeys = new Set<string>();
   readonly #queuedKeys: Record<Settlement, Key[]> = { acknowledge: [], release: [], reject: [] };
-  readonly #settling = new Map<Settlement, Promise<void>>();
+  readonly #settling = new Set<Promise<void>>();
+  readonly #postedCounts: Record<Settlement, number> = { acknowledge: 0, release: 0, reject: 0 };
   /** Aborted if a settlement fails. The consumer then releases nothing, since a handler has run. */
   readonly #failure = new AbortController();
 
   constructor(
     private readonly transport: Transport,
+    private readonly leases: LeaseKeeper,
     private readonly agent: string,
     private readonly options: ConsumerOptions,
-  ) {}
+  ) {
+    this.#leaseMs = options.leaseMs ?? DEFAULT_LEASE_MS;
+  }
 
   /** Yields the new messages of each poll, until `signal` is aborted. */
   async *pollMessages(
     signal: AbortSignal,
     maxInFlight = this.options.concurrency ?? 1,
   ): AsyncGenerator<Message[]> {
+    this.#stopRenewals ??= this.leases.startRenewals(this.id, this.#leaseMs);
     try {
       while (!signal.aborted) {
         const fields = { cursor: this.#cursor, max_in_flight: maxInFlight, wait_ms: POLL_WAIT_MS };
@@ -62,22 +78,18 @@ export class Consumer {
         yield this.#selectNewMessages(response.messages);
       }
     } catch (error) {
-      if (error !== signal.reason) throw error;
+      if (error === signal.reason) return;
+      this.#stopRenewals();
+      throw error;
     }
-  }
-
-  /** Keeps the unsettled claims and makes no new one, until `signal` is aborted. */
-  async renewLease(signal: AbortSignal): Promise<void> {
-    const polls = this.pollMessages(signal, 0);
-    while (!(await polls.next()).done);
   }
 
   /** Repeats the settlement in the background until the hub has confirmed it. */
   settleMessage({ agent, sender, id }: Key, settlement: Settlement): void {
-    this.#queuedKeys[settlement].push({ agent, sender, id });
-    if (this.#settling.has(settlement)) return;
+    if (this.#queuedKeys[settlement].push({ agent, sender, id }) > 1) return;
     const posting = this.#postSettlements(settlement).catch((error) => this.#failure.abort(error));
-    this.#settling.set(settlement, posting);
+    this.#settling.add(posting);
+    void posting.then(() => this.#settling.delete(posting));
   }
 
   /** Waits until each settlement is confirmed, and releases the other claims. */
@@ -91,12 +103,16 @@ export class Consumer {
       for (;;) {
         await Promise.all(this.#settling.values());
         // Without a cursor, the node also lists the claims of a response that never arrived.
-        const { messages } = await this.#postPoll({ max_in_flight: 0 }, this.#failure.signal);
+        const { messages } = await this.#postPoll(
+          { max_in_flight: 0, own_tasks: false },
+          this.#failure.signal,
+        );
         if (messages.length === 0) return;
         for (const key of messages) this.settleMessage(key, "release");
       }
     } finally {
       clearTimeout(timer);
+      this.#stopRenewals?.();
     }
   }
 
@@ -104,13 +120,15 @@ export class Consumer {
     fields: object,
     signal: AbortSignal,
   ): Promise<{ messages: MessageJson[]; cursor: string }> {
-    const { queue, redeliver, leaseMs = DEFAULT_LEASE_MS } = this.options;
+    const { queue, redeliver, maxAttempts, redeliverDelayMs } = this.options;
     const request = {
-      consumer: this.#id,
+      consumer: this.id,
       agents: [this.agent],
       queue,
       redeliver,
-      lease_ms: leaseMs,
+      max_attempts: maxAttempts,
+      redeliver_delay_ms: redeliverDelayMs,
+      lease_ms: this.#leaseMs,
       ...fields,
     };
     return this.transport.retryRequest("POST", "/v1/inbox", request, signal);
@@ -137,23 +155,24 @@ export class Consumer {
     const [queuedKeys, backoff] = [this.#queuedKeys[settlement], new Backoff()];
     // Handlers that finish in this turn of the event loop share one call.
     await new Promise(setImmediate);
-    while (queuedKeys.length > 0) {
-      const request = { consumer: this.#id, messages: queuedKeys.splice(0, MAX_BATCH_ITEMS) };
+    while (queuedKeys.length > 0 && this.#postedCounts[settlement] < MAX_POSTED_SETTLEMENTS) {
+      const request = { consumer: this.id, messages: queuedKeys.splice(0, MAX_BATCH_ITEMS) };
+      this.#postedCounts[settlement] += request.messages.length;
       const { items } = await this.transport.retryRequest<{ items: string[] }>(
         "POST",
         `/v1/inbox/${settlement}`,
         request,
         this.#failure.signal,
       );
+      this.#postedCounts[settlement] -= request.messages.length;
       request.messages.forEach((key, index) => {
         if (items[index] === "unconfirmed") queuedKeys.push(key);
         else this.#settledKeys.add(formatKey(key));
       });
       if (items.includes("unconfirmed")) {
-        await backoff.sleep("its hub has not confirmed a settlement");
+        await backoff.sleep(new ZoweaveError("its hub has not confirmed a settlement"));
       }
     }
-    this.#settling.delete(settlement);
   }
 }
 

@@ -1,6 +1,6 @@
 /** The ways in which a call can fail. */
 
-import type { TaskState } from "./types.js";
+import type { ErrorJson, TaskState } from "./types.js";
 
 export class ZoweaveError extends Error {
   override name = this.constructor.name;
@@ -8,6 +8,8 @@ export class ZoweaveError extends Error {
   isTransient = false;
   /** The call may have had its effect, so a repeated send needs `retry`. */
   mayHaveBeenApplied = true;
+  /** The delay of the response's `Retry-After` header. */
+  retryAfterMs = 0;
 }
 
 /** The node refused the request. */
@@ -20,9 +22,14 @@ export class ApiError extends ZoweaveError {
     this.isTransient = ["backpressure", "unavailable", "timeout"].includes(code);
     this.mayHaveBeenApplied = ["unavailable", "timeout", "internal"].includes(code);
   }
+
+  /** @internal */
+  static fromJson({ error }: ErrorJson): ApiError {
+    return new ApiError(error.code, error.message);
+  }
 }
 
-/** The node sent no response. */
+/** The node sent no response, or a proxy answered that it cannot reach the node now. */
 export class NodeConnectionError extends ZoweaveError {
   constructor(url: string, cause: Error) {
     super(`no response from the node at ${url}: ${cause.message}`, { cause });
@@ -64,7 +71,7 @@ export class DeliveryError extends ZoweaveError {
   }
 }
 
-/** The task did not complete. It has a `reason` if a node ended it, else the peer's `payload`. */
+/** The task did not complete. A failed task has a `reason`. `payload` is the peer's, if any. */
 export class TaskError extends ZoweaveError {
   readonly mayHaveBeenProcessed = true;
 

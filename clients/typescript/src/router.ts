@@ -5,14 +5,13 @@
  * consumer's claims and stall the others.
  */
 
-import { randomUUID } from "node:crypto";
+import type { Consumer, ConsumerOptions } from "./consumer.js";
+import { ApiError, ClosedError, TaskError } from "./errors.js";
+import { generateName } from "./names.js";
+import { MAX_BATCH_ITEMS } from "./transport.js";
+import { decodeMessage, isTerminal, type Message, type Subject, type TaskJson } from "./types.js";
 
-import { Consumer } from "./consumer.js";
-import { ClosedError } from "./errors.js";
-import { MAX_BATCH_ITEMS, type Transport } from "./transport.js";
-import { isTerminal, type Message, type Subject } from "./types.js";
-
-/** The unread bytes of one route. A message beyond them is rejected, which fails its task. */
+/** The unread bytes of one route. A message beyond them is rejected, and ends the route. */
 const MAX_BUFFERED_BYTES = 256 << 20;
 /** What a message costs in addition to its payload. */
 const MESSAGE_OVERHEAD_BYTES = 4096;
@@ -23,15 +22,32 @@ export class Route {
   readonly #readers: (() => void)[] = [];
   #byteCount = 0;
   #closure?: { error?: Error };
+  /** It is returned after `#unreadCount` messages, unless it is among them. */
+  #replay?: Message | TaskError;
+  #unreadCount = 0;
+  #replayedId?: string;
 
   constructor(private readonly handleClose: () => void) {}
+
+  /** Adds a resumed task's question or end, which an earlier reader may have consumed. */
+  setReplay(task: TaskJson): void {
+    this.#unreadCount = task.unread_count ?? 0;
+    const fields = isTerminal(task.state) ? task.result : task.question;
+    if (fields) this.#replay = decodeMessage(fields);
+    else if (isTerminal(task.state)) this.#replay = new TaskError(task.id, task.state, task.reason);
+  }
 
   /** Returns false if the buffer is full. */
   addMessage(message: Message): boolean {
     const { payload } = message;
     const hasLength = typeof payload === "string" || payload instanceof Uint8Array;
     const size = (hasLength ? payload : JSON.stringify(payload)).length + MESSAGE_OVERHEAD_BYTES;
-    if (this.#byteCount + size > MAX_BUFFERED_BYTES) return false;
+    if (this.#byteCount + size > MAX_BUFFERED_BYTES) {
+      this.close(
+        new ApiError("too_large", `the unread messages exceed ${MAX_BUFFERED_BYTES} bytes`),
+      );
+      return false;
+    }
     this.#buffered.push({ message, size });
     this.#byteCount += size;
     this.#readers.shift()?.();
@@ -47,6 +63,19 @@ export class Route {
   }
 
   async receiveMessage(): Promise<Message | undefined> {
+    const replay = this.#replay;
+    if (replay && this.#unreadCount <= 0) {
+      if (replay instanceof TaskError) throw replay;
+      [this.#replay, this.#replayedId] = [undefined, replay.id];
+      return replay;
+    }
+    const message = await this.#takeBufferedMessage();
+    this.#unreadCount--;
+    if (!(replay instanceof TaskError) && replay?.id === message?.id) this.#replay = undefined;
+    return message && message.id === this.#replayedId ? this.receiveMessage() : message;
+  }
+
+  async #takeBufferedMessage(): Promise<Message | undefined> {
     while (this.#buffered.length === 0 && !this.#closure) {
       await new Promise<void>((resolve) => this.#readers.push(resolve));
     }
@@ -71,10 +100,7 @@ export class Router {
 
   /** Returns whether a route took the message. */
   routeMessage(message: Message): boolean {
-    const route = this.#routes.get(
-      message.task ? `task/${message.task.id}` : `message/${message.replyTo}`,
-    );
-    return route?.addMessage(message) ?? false;
+    return this.#routes.get(getSubject(message))?.addMessage(message) ?? false;
   }
 
   closeRoutes(error: Error): void {
@@ -82,61 +108,93 @@ export class Router {
   }
 }
 
-/** A queue that only one agent handle reads, for its requests' replies and its tasks' updates. */
+/**
+ * A queue that only one agent handle reads, for its requests' replies and its tasks' updates.
+ *
+ * A reply can overtake the response that tells its call the id to await. A message with no route
+ * is therefore kept until the calls that were open at its arrival have ended. Others pass it.
+ */
 export class ReplyQueue {
-  readonly #name = randomUUID();
+  readonly name = generateName();
+  readonly consumer: Consumer;
   readonly #router = new Router();
-  readonly #consumer: Consumer;
   readonly #stop = new AbortController();
-  /** A reply can overtake the response with its id, so a message with no route awaits these. */
-  readonly #unroutedCalls = new Set<Promise<unknown>>();
+  #callCount = 0;
+  readonly #openCalls = new Set<number>();
+  /** Each subject has `#callCount` at its first message's arrival. */
+  readonly #unrouted = new Map<Subject, { callCount: number; messages: Message[] }>();
   #polling?: Promise<void>;
 
-  constructor(transport: Transport, agent: string) {
-    this.#consumer = new Consumer(transport, agent, {
-      queue: this.#name,
-      concurrency: MAX_BATCH_ITEMS,
-    });
+  constructor(createConsumer: (options: ConsumerOptions) => Consumer) {
+    this.consumer = createConsumer({ queue: this.name, concurrency: MAX_BATCH_ITEMS });
   }
 
-  /** Returns the id that `submit` yields, and the route of the answers. */
-  openRoute(
-    kind: "message" | "task",
-    submit: (replyQueue: string) => Promise<string>,
-  ): Promise<{ id: string; route: Route }> {
+  /** Runs a call that may add a route. */
+  async expectRoute<T>(call: () => T | Promise<T>): Promise<T> {
     this.#stop.signal.throwIfAborted();
     this.#polling ??= this.#routeReplies().catch((error: Error) => this.#stopRouting(error));
-    const call = submit(this.#name).then((id) => ({
-      id,
-      route: this.#router.addRoute(`${kind}/${id}`),
-    }));
-    this.#unroutedCalls.add(call);
-    return call.finally(() => this.#unroutedCalls.delete(call));
+    const number = ++this.#callCount;
+    this.#openCalls.add(number);
+    try {
+      return await call();
+    } finally {
+      this.#openCalls.delete(number);
+      this.#settleUnexpectedMessages();
+    }
+  }
+
+  addRoute(subject: Subject): Route {
+    const route = this.#router.addRoute(subject);
+    const messages = this.#unrouted.get(subject)?.messages ?? [];
+    this.#unrouted.delete(subject);
+    for (const message of messages) this.#handleMessage(message);
+    return route;
   }
 
   async close(): Promise<void> {
     const isRunning = this.#polling !== undefined && !this.#stop.signal.aborted;
     this.#stopRouting(new ClosedError());
     await this.#polling;
-    if (isRunning) await this.#consumer.close();
+    if (isRunning) await this.consumer.close();
   }
 
   async #routeReplies(): Promise<void> {
-    for await (const messages of this.#consumer.pollMessages(this.#stop.signal)) {
+    for await (const messages of this.consumer.pollMessages(this.#stop.signal)) {
+      for (const message of messages) this.#handleMessage(message);
+      this.#settleUnexpectedMessages();
+    }
+  }
+
+  #handleMessage(message: Message): void {
+    if (this.#router.routeMessage(message))
+      return this.consumer.settleMessage(message, "acknowledge");
+    const entry = this.#unrouted.get(getSubject(message)) ?? {
+      callCount: this.#callCount,
+      messages: [],
+    };
+    entry.messages.push(message);
+    this.#unrouted.set(getSubject(message), entry);
+  }
+
+  #settleUnexpectedMessages(): void {
+    for (const [subject, { callCount, messages }] of this.#unrouted) {
+      const [oldestCall = Infinity] = this.#openCalls;
+      if (callCount >= oldestCall) return;
+      this.#unrouted.delete(subject);
       for (const message of messages) {
-        const isRouted = this.#router.routeMessage(message) || (await this.#routeLater(message));
-        this.#consumer.settleMessage(message, isRouted ? "acknowledge" : "reject");
+        // The node keeps a task's question and result for `resumeTask`.
+        this.consumer.settleMessage(message, message.task ? "acknowledge" : "reject");
       }
     }
   }
 
-  async #routeLater(message: Message): Promise<boolean> {
-    await Promise.allSettled(this.#unroutedCalls);
-    return this.#router.routeMessage(message);
-  }
-
   #stopRouting(error: Error): void {
     this.#stop.abort(error);
+    this.#unrouted.clear();
     this.#router.closeRoutes(error);
   }
+}
+
+function getSubject(message: Message): Subject {
+  return message.task ? `task/${message.task.id}` : `message/${message.replyTo}`;
 }

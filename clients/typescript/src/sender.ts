@@ -5,28 +5,23 @@ import { Tracker } from "./tracker.js";
 import type { Transport } from "./transport.js";
 import {
   encodePayload,
-  type OutcomeJson,
   type SendOptions,
+  type SubmitOptions,
   type TaskJson,
   type TaskOptions,
-  type TaskState,
 } from "./types.js";
 
 /** Each submit method resolves once the node has stored the item durably. */
 export class Sender {
   readonly tracker: Tracker;
-  readonly #messages: Batcher<OutcomeJson>;
-  readonly #taskRequests: Batcher<{ task: TaskJson }>;
-  readonly #taskUpdates: Batcher<{ task: TaskJson }>;
+  readonly #batcher: Batcher;
 
   constructor(
     readonly transport: Transport,
     readonly agent: string,
   ) {
     this.tracker = new Tracker(transport, agent);
-    this.#messages = new Batcher(transport, "/v1/batch/messages");
-    this.#taskRequests = new Batcher(transport, "/v1/batch/tasks");
-    this.#taskUpdates = new Batcher(transport, "/v1/batch/task-updates");
+    this.#batcher = new Batcher(transport, agent);
   }
 
   async submitMessage(
@@ -34,6 +29,7 @@ export class Sender {
     payload: unknown,
     options: SendOptions,
     replyQueue?: string,
+    signal?: AbortSignal,
   ): Promise<string> {
     const request = {
       to,
@@ -43,7 +39,9 @@ export class Sender {
       reply_queue: replyQueue,
       reply_to: options.replyTo,
     };
-    const { id } = await this.#messages.submitItem({ agent: this.agent }, request, options);
+    const wrapRequest = (encoded: string) => `{"message":${encoded}}`;
+    const submission = { request, wrapRequest, target: formatTarget(to, options) };
+    const { id } = await this.#batcher.submitItem(submission, options, signal);
     if (options.idempotencyKey) this.tracker.forgetEnding(`message/${id}`);
     return id;
   }
@@ -53,7 +51,7 @@ export class Sender {
     payload: unknown,
     options: TaskOptions,
     replyQueue: string,
-  ): Promise<string> {
+  ): Promise<TaskJson> {
     const request = {
       to,
       payload: encodePayload(payload),
@@ -61,18 +59,24 @@ export class Sender {
       queue: options.queue,
       reply_queue: replyQueue,
     };
-    const { task } = await this.#taskRequests.submitItem({ agent: this.agent }, request, options);
+    const wrapRequest = (encoded: string) => `{"task":${encoded}}`;
+    const submission = { request, wrapRequest, target: formatTarget(to, options) };
+    const task = (await this.#batcher.submitItem(submission, options)) as TaskJson;
     if (options.idempotencyKey) this.tracker.forgetEnding(`task/${task.id}`);
-    return task.id;
+    return task;
   }
 
-  async submitTaskUpdate(task: string, payload: unknown, state?: TaskState): Promise<void> {
-    const request = { state, payload: encodePayload(payload) };
-    await this.#taskUpdates.submitItem({ agent: this.agent, task }, request, {});
+  async submitTaskUpdate(taskId: string, request: object, options: SubmitOptions): Promise<void> {
+    const wrapRequest = (encoded: string) =>
+      `{"task_update":{"task":"${taskId}","request":${encoded}}}`;
+    await this.#batcher.submitItem({ request, wrapRequest, target: taskId }, options);
   }
 
-  async waitUntilEmpty(): Promise<void> {
-    const batchers = [this.#messages, this.#taskRequests, this.#taskUpdates];
-    await Promise.all(batchers.map((batcher) => batcher.waitUntilEmpty()));
+  waitUntilEmpty(): Promise<void> {
+    return this.#batcher.waitUntilEmpty();
   }
+}
+
+function formatTarget(to: string, { queue = "" }: SubmitOptions): string {
+  return `${to}/${queue}`;
 }

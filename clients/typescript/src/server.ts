@@ -1,6 +1,6 @@
 /** Runs an application's handlers, once per message and once per task. */
 
-import { Consumer, type ConsumerOptions } from "./consumer.js";
+import type { Consumer, ConsumerOptions } from "./consumer.js";
 import { ApiError } from "./errors.js";
 import { Router } from "./router.js";
 import type { Sender } from "./sender.js";
@@ -32,10 +32,10 @@ export class Server {
   readonly #stop = new AbortController();
 
   /** @internal */
-  constructor(sender: Sender, options: ServeOptions) {
+  constructor(sender: Sender, consumer: Consumer, options: ServeOptions) {
     this.#sender = sender;
     this.#options = options;
-    this.#consumer = new Consumer(sender.transport, sender.agent, options);
+    this.#consumer = consumer;
     this.closed = this.#runUntilClosed();
   }
 
@@ -46,30 +46,36 @@ export class Server {
   }
 
   async #runUntilClosed(): Promise<void> {
-    for await (const messages of this.#consumer.pollMessages(this.#stop.signal)) {
-      for (const message of messages) this.#dispatchMessage(message);
-    }
+    await this.#dispatchMessages(this.#stop.signal);
     if (this.#handlers.size > 0) {
-      const renewal = new AbortController();
-      const handlers = Promise.allSettled(this.#handlers).then(() => renewal.abort());
-      await Promise.all([this.#consumer.renewLease(renewal.signal), handlers]);
+      // With a limit of 0, the running handlers still get their tasks' messages.
+      const draining = new AbortController();
+      const handlers = Promise.allSettled(this.#handlers).then(() => draining.abort());
+      await Promise.all([this.#dispatchMessages(draining.signal, 0), handlers]);
     }
     await this.#consumer.close();
   }
 
+  async #dispatchMessages(signal: AbortSignal, maxInFlight?: number): Promise<void> {
+    for await (const messages of this.#consumer.pollMessages(signal, maxInFlight)) {
+      for (const message of messages) this.#dispatchMessage(message);
+    }
+  }
+
   #dispatchMessage(message: Message): void {
-    const context = message.task;
-    if (context?.role !== "worker") {
-      this.#trackHandler(this.#runMessageHandler(message));
-    } else if (context.state === "submitted") {
-      const route = this.#router.addRoute(`task/${context.id}`);
-      const acknowledgeRequest = () => this.#consumer.settleMessage(message, "acknowledge");
-      const task = new Task(this.#sender, context.id, route, acknowledgeRequest);
-      this.#trackHandler(this.#runTaskHandler(message, task));
-    } else {
+    const context = message.task?.role === "worker" ? message.task : undefined;
+    if (context && context.state !== "submitted") {
       // Input for a handler that no longer runs is rejected, which fails the task.
       const isHandled = this.#router.routeMessage(message) || context.state === "canceled";
       this.#consumer.settleMessage(message, isHandled ? "acknowledge" : "reject");
+    } else if (this.#stop.signal.aborted) {
+      this.#consumer.settleMessage(message, "release");
+    } else if (context) {
+      const route = this.#router.addRoute(`task/${context.id}`);
+      const task = new Task(this.#sender, context.id, route, true);
+      this.#trackHandler(this.#runTaskHandler(message, task));
+    } else {
+      this.#trackHandler(this.#runMessageHandler(message));
     }
   }
 
@@ -95,17 +101,20 @@ export class Server {
     }
   }
 
+  /** Holds the claim of the request, so that the task stays with this consumer and fails with it. */
   async #runTaskHandler(request: Message, task: Task): Promise<void> {
     const { onTask, onError = console.error } = this.#options;
     try {
       const result = onTask ? await onTask(request, task) : "";
       if (!task.isFinished) await task.sendUpdate(result, onTask ? "completed" : "rejected");
     } catch (error) {
-      if (task.signal.aborted || (error instanceof ApiError && error.code === "task_ended")) return;
-      if (!task.isFinished) await task.sendUpdate("", "failed").catch(onError);
+      const code = error instanceof ApiError ? error.code : undefined;
+      if (task.signal.aborted || code === "task_ended") return;
+      const reason = code === "too_large" ? code : "handler_error";
+      if (!task.isFinished) await task.submitUpdate({ state: "failed", reason }).catch(onError);
       onError(error);
     } finally {
-      task.acknowledgeRequest();
+      this.#consumer.settleMessage(request, "acknowledge");
     }
   }
 }

@@ -3,11 +3,17 @@
 import { ApiError, TaskError } from "./errors.js";
 import type { Route } from "./router.js";
 import type { Sender } from "./sender.js";
-import { isTerminal, type Message, type TaskState } from "./types.js";
+import {
+  encodePayload,
+  isTerminal,
+  type Message,
+  type SubmitOptions,
+  type TaskState,
+} from "./types.js";
 
 /**
- * A task ends when its last message is claimed. If the node is restored before it hands that
- * message over, the message never arrives.
+ * A task ends when its last message arrives. If the node is restored before it hands that
+ * message over, the message is never offered.
  */
 const LAST_MESSAGE_TIMEOUT_MS = 60_000;
 
@@ -16,20 +22,17 @@ export class Task {
   readonly #sender: Sender;
   readonly #route: Route;
   readonly #interruption = new AbortController();
-  /** A worker holds the claim of the request while it works, so that its death fails the task. */
-  #pendingAcknowledgement?: () => void;
   /** Set before this side submits a terminal state, whose event can overtake the response. */
   #isFinishing = false;
   #isFinished = false;
   readonly id: string;
 
   /** @internal */
-  constructor(sender: Sender, id: string, route: Route, acknowledgeRequest?: () => void) {
+  constructor(sender: Sender, id: string, route: Route, isWorker = false) {
     this.id = id;
     this.#sender = sender;
     this.#route = route;
-    this.#pendingAcknowledgement = acknowledgeRequest;
-    void this.#watchEnd(acknowledgeRequest !== undefined);
+    void this.#watchEnd(isWorker);
   }
 
   /** Aborted for a worker when the requester or a node ends the task. Its handler should return. */
@@ -43,10 +46,12 @@ export class Task {
   }
 
   /** Sends the peer a message, sets the task's state if given, and waits until it is durable. */
-  async sendUpdate(payload: unknown, state?: TaskState): Promise<void> {
-    this.#isFinishing ||= isTerminal(state);
-    await this.#sender.submitTaskUpdate(this.id, payload, state);
-    this.#recordState(state);
+  async sendUpdate(
+    payload: unknown,
+    state?: TaskState,
+    options: Pick<SubmitOptions, "headers"> = {},
+  ): Promise<void> {
+    await this.submitUpdate({ state, payload: encodePayload(payload) }, options);
   }
 
   cancel(): Promise<void> {
@@ -58,8 +63,6 @@ export class Task {
    * Throws `TaskError` if a node ended the task.
    */
   async receiveUpdate(): Promise<Message | undefined> {
-    // The peer's message needs a free claim, and the request may hold the server's only one.
-    this.acknowledgeRequest();
     if (this.#isFinished) return undefined;
     const message = await this.#route.receiveMessage();
     this.#recordState(message?.task?.state);
@@ -72,7 +75,7 @@ export class Task {
       const state = message.task?.state;
       if (state === "completed") return message;
       if (state && isTerminal(state))
-        throw new TaskError(this.id, state, undefined, message.payload);
+        throw new TaskError(this.id, state, message.task?.reason ?? undefined, message.payload);
     }
     throw new ApiError("task_ended", `task ${this.id} has already ended`);
   }
@@ -82,9 +85,13 @@ export class Task {
   }
 
   /** @internal */
-  acknowledgeRequest(): void {
-    this.#pendingAcknowledgement?.();
-    this.#pendingAcknowledgement = undefined;
+  async submitUpdate(
+    request: { state?: TaskState; payload?: object; reason?: string },
+    options: SubmitOptions = {},
+  ): Promise<void> {
+    this.#isFinishing ||= isTerminal(request.state);
+    await this.#sender.submitTaskUpdate(this.id, request, options);
+    this.#recordState(request.state);
   }
 
   #recordState(state?: TaskState | null): void {

@@ -16,6 +16,8 @@ import { isTerminal, type OutcomeJson, type Subject, type TaskJson } from "./typ
 const QUERY_DELAY_MS = 100;
 /** Recent endings, for waiters that come late. A miss costs only the time until the query. */
 const RECENT_ENDING_CAPACITY = 8192;
+/** Any other reason means that a node ended the task. */
+const WORKER_REASONS = ["handler_error", "too_large"];
 
 type TrackedEvent =
   ({ type: "outcome" } & OutcomeJson) | ({ type: "task" } & TaskJson) | { type: "gap" };
@@ -115,7 +117,8 @@ export class Tracker {
   }
 
   #recordTask({ id, state, reason }: TaskJson): void {
-    const error = reason ? new TaskError(id, state, reason) : undefined;
+    const error =
+      reason && !WORKER_REASONS.includes(reason) ? new TaskError(id, state, reason) : undefined;
     if (isTerminal(state)) this.#recordEnd(`task/${id}`, error);
   }
 

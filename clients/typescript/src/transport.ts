@@ -16,17 +16,26 @@ const IDLE_CONNECTION_TIMEOUT_MS = 20_000;
 const MIN_RETRY_DELAY_MS = 10;
 /** The node is local, so attempts are cheap and a restarted node is noticed quickly. */
 const MAX_RETRY_DELAY_MS = 200;
+/** Bounds the effect of a wrong `Retry-After` header or clock. */
+const MAX_RETRY_AFTER_MS = 60_000;
+
+interface Response {
+  status: number;
+  retryAfter: string;
+  content: string;
+}
 
 export class Backoff {
   #delayMs = 0;
 
   /** Emits a warning with the cause once, when the delay reaches its maximum. */
-  async sleep(cause: string): Promise<void> {
+  async sleep(cause: ZoweaveError, signal?: AbortSignal): Promise<void> {
     if (this.#delayMs < MAX_RETRY_DELAY_MS && 2 * this.#delayMs >= MAX_RETRY_DELAY_MS) {
-      process.emitWarning(`retrying a call to the node: ${cause}`, "ZoweaveWarning");
+      process.emitWarning(`retrying a call to the node: ${cause.message}`, "ZoweaveWarning");
     }
     this.#delayMs = Math.min(Math.max(2 * this.#delayMs, MIN_RETRY_DELAY_MS), MAX_RETRY_DELAY_MS);
-    await sleep(this.#delayMs);
+    const delayMs = Math.max(this.#delayMs, Math.min(cause.retryAfterMs, MAX_RETRY_AFTER_MS));
+    await sleep(delayMs, undefined, { signal }).catch(() => signal?.throwIfAborted());
   }
 }
 
@@ -39,8 +48,8 @@ export class Transport {
 
   constructor(url: string, token: string) {
     this.#url = url.trim().replace(/\/$/, "");
-    if (!this.#url.startsWith("http://")) {
-      throw new TypeError(`url ${JSON.stringify(url)} is not of the form http://HOST:PORT`);
+    if (!/^https?:\/\//i.test(this.#url)) {
+      throw new TypeError(`url ${JSON.stringify(url)} is not of the form http[s]://HOST[:PORT]`);
     }
     const { origin, pathname } = new URL(this.#url);
     this.#basePath = pathname.replace(/\/$/, "");
@@ -62,17 +71,16 @@ export class Transport {
     if (this.#isClosed) throw new ClosedError();
     signal?.throwIfAborted();
     const text = typeof body === "object" ? JSON.stringify(body) : body;
-    const { status, content } = await this.#fetchResponse(method, path, text, signal);
-    let refusal: ApiError;
+    const { status, retryAfter, content } = await this.#fetchResponse(method, path, text, signal);
+    let refusal: ZoweaveError;
     try {
       if (status < 300) return JSON.parse(content) as T;
-      const { error } = JSON.parse(content) as ErrorJson;
-      refusal = new ApiError(error.code, error.message);
-    } catch (cause) {
-      throw new ZoweaveError(`the response with status ${status} is not from a Zoweave node`, {
-        cause,
-      });
+      const fields = JSON.parse(content) as ErrorJson;
+      refusal = fields.error.code ? ApiError.fromJson(fields) : this.#buildProxyError(status);
+    } catch {
+      refusal = this.#buildProxyError(status);
     }
+    refusal.retryAfterMs = parseRetryAfter(retryAfter);
     throw refusal;
   }
 
@@ -90,7 +98,7 @@ export class Transport {
       } catch (error) {
         signal?.throwIfAborted();
         if (!(error instanceof ZoweaveError && error.isTransient)) throw error;
-        await backoff.sleep(error.message);
+        await backoff.sleep(error, signal);
       }
     }
   }
@@ -100,10 +108,20 @@ export class Transport {
     this.#pool.destroy(() => {});
   }
 
+  #buildProxyError(status: number): ZoweaveError {
+    if (status === 413)
+      return new ApiError("too_large", "the request exceeds a proxy's limit for the body size");
+    const cause = new ZoweaveError(`the response with status ${status} is not from a Zoweave node`);
+    if (status < 500 && status !== 408 && status !== 429) return cause;
+    const error = new NodeConnectionError(this.#url, cause);
+    error.mayHaveBeenApplied = status >= 500;
+    return error;
+  }
+
   #fetchResponse(method: string, path: string, body?: string, signal?: AbortSignal) {
-    return new Promise<{ status: number; content: string }>((resolve, reject) => {
+    return new Promise<Response>((resolve, reject) => {
       const chunks: Buffer[] = [];
-      let status = 0;
+      let [status, retryAfter] = [0, ""];
       let controller: Dispatcher.DispatchController | undefined;
       const abortRequest = () => controller?.abort(signal?.reason as Error);
       signal?.addEventListener("abort", abortRequest);
@@ -112,11 +130,13 @@ export class Transport {
           controller = startedController;
           if (signal?.aborted) abortRequest();
         },
-        onResponseStart: (_, statusCode) => (status = statusCode),
+        onResponseStart(_, statusCode, headers) {
+          [status, retryAfter] = [statusCode, String(headers["retry-after"])];
+        },
         onResponseData: (_, chunk) => chunks.push(chunk),
         onResponseEnd() {
           signal?.removeEventListener("abort", abortRequest);
-          resolve({ status, content: Buffer.concat(chunks).toString() });
+          resolve({ status, retryAfter, content: Buffer.concat(chunks).toString() });
         },
         onResponseError: (_, error) => {
           signal?.removeEventListener("abort", abortRequest);
@@ -127,4 +147,9 @@ export class Transport {
       this.#pool.dispatch(request, handler);
     });
   }
+}
+
+/** The header has either seconds or a date. Returns milliseconds, or 0 if it is absent or invalid. */
+function parseRetryAfter(text: string): number {
+  return /^\d+$/.test(text) ? Number(text) * 1000 : Math.max(Date.parse(text) - Date.now(), 0) || 0;
 }

@@ -16,6 +16,8 @@ export type Subject = `${"message" | "task"}/${string}`;
 export interface SubmitOptions {
   /** The recipient's queue. By default, its unnamed queue. */
   queue?: string;
+  /** Sealed with the payload, such as `traceparent`. Names are lowercased. At most 8 KiB. */
+  headers?: Record<string, string>;
   /** By default, a random key. Set it to repeat a call safely after this process restarts. */
   idempotencyKey?: string;
   /** Must be true if an earlier call with this `idempotencyKey` may have reached the node. */
@@ -54,6 +56,18 @@ export interface TaskContext {
   /** The state that the message sets, if any. */
   state: TaskState | null;
   deadline: number;
+  /** Present if `state` is `failed`. */
+  reason: string | null;
+}
+
+export interface QueueInfo {
+  /** Absent for the unnamed queue. */
+  queue?: string;
+  waitingCount: number;
+  claimedCount: number;
+  byteCount: number;
+  oldestAgeMs: number;
+  consumerCount: number;
 }
 
 /** A received message and what the node verified. Times are milliseconds since the epoch. */
@@ -65,6 +79,7 @@ export interface Message {
   /** A string for text, a `Uint8Array` for binary data, or a JSON value. */
   payload: unknown;
   contentType?: string;
+  headers: Record<string, string>;
   senderTip: Tip;
   notice: Notice;
   acceptedAt: number;
@@ -73,6 +88,8 @@ export interface Message {
   replyTo?: string;
   task?: TaskContext;
   redelivered: boolean;
+  /** Counts from 1, and increases when a consumer with `redeliver` dies with the message. */
+  attempt: number;
 }
 
 interface PayloadJson {
@@ -101,6 +118,8 @@ export interface MessageJson {
   reply_to?: string;
   task?: TaskContext;
   redelivered?: boolean;
+  headers?: Record<string, string>;
+  attempt?: number;
 }
 
 export interface OutcomeJson {
@@ -113,6 +132,19 @@ export interface TaskJson {
   id: string;
   state: TaskState;
   reason?: string;
+  queue?: string;
+  unread_count?: number;
+  question?: MessageJson;
+  result?: MessageJson;
+}
+
+export interface QueueJson {
+  queue?: string | null;
+  waiting_count: number;
+  claimed_count: number;
+  byte_count: number;
+  oldest_age_ms: number;
+  consumer_count: number;
 }
 
 export interface ErrorJson {
@@ -145,6 +177,7 @@ export function decodeMessage(fields: MessageJson): Message {
         ? (payload.text ?? payload.json)
         : Buffer.from(payload.base64, "base64"),
     contentType: payload.content_type,
+    headers: fields.headers ?? {},
     senderTip: decodeTip(fields.sender_tip),
     notice: {
       tip: decodeTip(notice.tip),
@@ -158,6 +191,18 @@ export function decodeMessage(fields: MessageJson): Message {
     replyTo: fields.reply_to,
     task: fields.task,
     redelivered: fields.redelivered ?? false,
+    attempt: fields.attempt ?? 1,
+  };
+}
+
+export function decodeQueue(fields: QueueJson): QueueInfo {
+  return {
+    queue: fields.queue ?? undefined,
+    waitingCount: fields.waiting_count,
+    claimedCount: fields.claimed_count,
+    byteCount: fields.byte_count,
+    oldestAgeMs: fields.oldest_age_ms,
+    consumerCount: fields.consumer_count,
   };
 }
 

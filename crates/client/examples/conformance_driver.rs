@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::future::{join_all, try_join_all};
+use futures_util::{FutureExt, TryFutureExt};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -16,13 +17,57 @@ static SERVER: Mutex<Option<Server>> = Mutex::const_new(None);
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Command {
-    Serve { concurrency: usize, lease_ms: u64, redeliver: bool },
+    Serve {
+        concurrency: usize,
+        lease_ms: u64,
+        redeliver: bool,
+        max_attempts: u32,
+    },
     Resume {},
-    Send { to: Address, payloads: Vec<Payload>, key: Option<String>, ttl_ms: u64 },
-    Request { to: Address, payloads: Vec<Payload> },
-    RunTask { to: Address, text: String, cancel: bool },
-    FollowEvents { types: Vec<EventType> },
-    Measure { to: Address, lane_count: usize, message_count: usize, size: usize },
+    Send {
+        to: Address,
+        payloads: Vec<Payload>,
+        key: Option<String>,
+        ttl_ms: u64,
+    },
+    Request {
+        to: Address,
+        payloads: Vec<Payload>,
+    },
+    RunTask {
+        to: Address,
+        text: String,
+        key: Option<String>,
+        task_id: Option<TaskId>,
+        cancel: bool,
+        awaits_resume: bool,
+    },
+    Submit {
+        calls: Vec<Call>,
+    },
+    CancelTasks {
+        to: Address,
+        count: usize,
+    },
+    ListQueues {},
+    FollowEvents {
+        types: Vec<EventType>,
+    },
+    Measure {
+        to: Address,
+        lane_count: usize,
+        message_count: usize,
+        size: usize,
+    },
+}
+
+#[derive(Deserialize)]
+struct Call {
+    to: Address,
+    text: String,
+    is_task: bool,
+    #[serde(default)]
+    headers: Headers,
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -51,12 +96,13 @@ fn parse_command(line: &str) -> serde_json::Result<Command> {
 
 async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
     match command {
-        Command::Serve { concurrency, lease_ms, redeliver } => {
+        Command::Serve { concurrency, lease_ms, redeliver, max_attempts } => {
             let lease = Duration::from_millis(lease_ms);
             let options = ConsumerOptions {
                 max_in_flight: concurrency,
                 lease,
                 redeliver,
+                max_attempts,
                 ..Default::default()
             };
             let builder = agent.build_server().with_options(options);
@@ -88,20 +134,62 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
                 .map(|reply| json!(reply.payload))
                 .collect());
         }
-        Command::RunTask { to, text, cancel } => {
-            let task = agent.open_task(OpenTaskRequest::new(to, text)).await?;
+        Command::RunTask { to, text, key, task_id, cancel, awaits_resume } => {
+            let request =
+                OpenTaskRequest { idempotency_key: key, ..OpenTaskRequest::new(to, text) };
+            let task = match task_id {
+                Some(id) => agent.resume_task(id).await?,
+                None => agent.open_task(request).await?,
+            };
+            print_record("task", json!(task.id()));
             let mut updates = Vec::new();
             while let Some(update) = task.receive_update().await? {
                 updates.push(json!([update.task_state(), update.payload.as_text()]));
+                if let Some(reason) = update.task.and_then(|task| task.reason) {
+                    print_record("reason", json!(reason));
+                }
                 print_record("update", json!(update.task_state()));
                 if cancel {
                     task.cancel().await?;
                 } else if update.task_state() == Some(TaskState::InputRequired) {
-                    task.send_update(None, "input".into()).await?;
+                    if awaits_resume {
+                        drop(RESUMED.acquire().await);
+                    }
+                    let headers = Headers::new([("step".into(), "answer".into())]).unwrap();
+                    task.submit_update(UpdateTaskRequest {
+                        payload: "input".into(),
+                        headers,
+                        ..Default::default()
+                    })
+                    .await?;
                 }
             }
             return Ok(updates.into());
         }
+        Command::Submit { calls } => {
+            let start_call = |Call { to, text, is_task, headers }| {
+                if is_task {
+                    let request = OpenTaskRequest { headers, ..OpenTaskRequest::new(to, text) };
+                    agent.open_task(request).map_ok(drop).boxed()
+                } else {
+                    agent
+                        .submit(SendRequest { headers, ..SendRequest::new(to, text) })
+                        .map_ok(drop)
+                        .boxed()
+                }
+            };
+            try_join_all(calls.into_iter().map(start_call)).await?;
+        }
+        Command::CancelTasks { to, count } => {
+            for index in 0..count {
+                agent
+                    .open_task(OpenTaskRequest::new(to.clone(), index.to_string()))
+                    .await?
+                    .cancel()
+                    .await?;
+            }
+        }
+        Command::ListQueues {} => return Ok(json!(agent.list_queues().await?)),
         Command::FollowEvents { types } => {
             let mut stream =
                 agent.client().follow_events(EventsRequest { types, ..Default::default() }).await?;
@@ -129,12 +217,20 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
     Ok(Value::Null)
 }
 
+fn record_start(ReceivedMessage { payload, headers, attempt, .. }: &ReceivedMessage) {
+    if let Some(text) = payload.as_text().filter(|text| !text.starts_with('x')) {
+        print_record("started", json!({ "text": text, "headers": headers, "attempt": attempt }));
+    }
+}
+
 async fn handle_message(message: ReceivedMessage) -> Result<Option<Payload>, HandlerError> {
+    record_start(&message);
     let text = message.payload.as_text().unwrap_or_default();
     if !text.starts_with('x') {
         print_record("handled", json!(message.payload));
     }
     match text {
+        "stall" => std::thread::sleep(Duration::from_secs(5)),
         "fail" => return Err("requested failure".into()),
         "block" => drop(RESUMED.acquire().await?),
         _ => {}
@@ -150,16 +246,22 @@ async fn handle_task(request: ReceivedMessage, task: Task) -> Result<Payload, Ha
         }
     }
 
+    record_start(&request);
     match request.payload.as_text().unwrap_or_default() {
+        text if text.parse::<u32>().is_ok() => Ok(request.payload),
+        "oversized" => Ok("x".repeat((16 << 20) + 1).into()),
         "stream" => {
             let send_update =
                 |index: u32| task.send_update(Some(TaskState::Working), index.to_string().into());
             try_join_all((0..50).map(send_update)).await?;
             Ok("done".into())
         }
-        "ask" => {
-            task.send_update(Some(TaskState::InputRequired), "question".into()).await?;
-            Ok(task.receive_update().await?.ok_or("no input")?.payload)
+        text @ ("ask" | "listen") => {
+            let state = if text == "ask" { TaskState::InputRequired } else { TaskState::Working };
+            task.send_update(Some(state), "question".into()).await?;
+            let answer = task.receive_update().await?.ok_or("no input")?;
+            print_record("input_headers", json!(answer.headers));
+            Ok(answer.payload)
         }
         "block" => {
             let _report = InterruptionReport;

@@ -1,16 +1,15 @@
 //! Sending as one agent: messages, requests and tasks.
 
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::sync::{RwLock, oneshot};
-
-use crate::batcher::Batcher;
+use crate::batcher::{Batcher, build_result_error};
+use crate::replies::{OpenCall, ReplyQueue};
 use crate::retry::retry_call;
-use crate::router::Router;
 use crate::tracker::{Subject, Tracker};
+use crate::transport::apply_timeout;
 use crate::types::*;
-use crate::{Client, Consumer, ConsumerOptions, Error, Result, Server, Task, lock_mutex};
+use crate::{Client, Delivery, Error, Result, Task};
 
 const CREATION_WAIT: Duration = Duration::from_secs(30);
 /// The lifetime of a request whose `ttl_ms` is absent.
@@ -19,28 +18,18 @@ const DEFAULT_REQUEST_TTL_MS: u64 = 60_000;
 /// One agent of a node. Clones share their batches and connections.
 ///
 /// Calls continue across restarts of the node. A send is repeated for up to five minutes.
+///
+/// Messages, requests and tasks keep the order of the calls, however their futures are polled.
+/// Dropping a future after it was polled cancels the call, unless the node already has it.
 #[derive(Clone)]
 pub struct Agent(Arc<Shared>);
 
 struct Shared {
     client: Client,
     info: AgentInfo,
-    messages: Batcher<ForAgent<SendRequest>>,
-    task_requests: Batcher<ForAgent<OpenTaskRequest>>,
-    task_updates: Batcher<TaskUpdate>,
+    batcher: Batcher,
     tracker: OnceLock<Tracker>,
-    replies: Replies,
-    reply_consumer: Mutex<Option<Server>>,
-}
-
-/// A queue that only this handle reads, for its requests' replies and its tasks' updates.
-#[derive(Clone)]
-struct Replies {
-    queue: Name,
-    router: Router,
-    /// A call holds a read guard until it has added its route. A reply can overtake the response
-    /// that tells the call its id, so a message with no route first waits for these calls.
-    unrouted_calls: Arc<RwLock<()>>,
+    replies: ReplyQueue,
 }
 
 impl Client {
@@ -61,16 +50,9 @@ impl Agent {
     /// Must be called within a Tokio runtime.
     pub fn new(client: Client, info: AgentInfo) -> Self {
         Self(Arc::new(Shared {
-            messages: Batcher::start(client.clone()),
-            task_requests: Batcher::start(client.clone()),
-            task_updates: Batcher::start(client.clone()),
+            batcher: Batcher::start(client.clone(), info.name.clone()),
             tracker: OnceLock::new(),
-            replies: Replies {
-                queue: crate::generate_name(),
-                router: Router::default(),
-                unrouted_calls: Arc::default(),
-            },
-            reply_consumer: Mutex::default(),
+            replies: ReplyQueue::new(),
             client,
             info,
         }))
@@ -93,8 +75,6 @@ impl Agent {
     }
 
     /// Sends a message and waits until it is delivered. A failed one yields [`Error::Failed`].
-    ///
-    /// Messages keep the order of these calls, however their futures are polled.
     pub fn send(&self, request: SendRequest) -> impl Future<Output = Result<MessageId>> + use<> {
         let (agent, submission) = (self.clone(), self.submit(request));
         async move {
@@ -106,10 +86,11 @@ impl Agent {
     /// Sends a message and waits only until it is durable in the node's outbox.
     pub fn submit(&self, request: SendRequest) -> impl Future<Output = Result<MessageId>> + use<> {
         let keyed_agent = request.idempotency_key.is_some().then(|| self.clone());
-        let submission =
-            self.0.messages.submit_item(ForAgent { agent: self.name().clone(), request });
+        let submission = self.0.batcher.submit_item(Submission::Message(request));
         async move {
-            let id = submission.await?.id;
+            let SubmissionResult::Message(Outcome { id, .. }) = submission.await? else {
+                return Err(build_result_error());
+            };
             if let Some(agent) = keyed_agent {
                 agent.forget_ending(Subject::Message(id));
             }
@@ -123,29 +104,70 @@ impl Agent {
     }
 
     /// Sends a message and waits for the recipient's reply, for `request.ttl_ms` or 60 seconds.
-    pub async fn request(&self, mut request: SendRequest) -> Result<ReceivedMessage> {
+    pub fn request(
+        &self,
+        mut request: SendRequest,
+    ) -> impl Future<Output = Result<ReceivedMessage>> + use<> {
         let timeout = Duration::from_millis(*request.ttl_ms.get_or_insert(DEFAULT_REQUEST_TTL_MS));
-        request.reply_queue = Some(self.start_reply_consumer());
-        let reply = tokio::time::timeout(timeout, self.fetch_reply(request)).await;
-        reply.map_err(|_| Error::Timeout { timeout })?
+        request.reply_queue = Some(self.0.replies.name.clone());
+        let (agent, call, address) = (self.clone(), self.open_call(), request.to.clone());
+        let submission = self.submit(request);
+        async move {
+            let reply = async { agent.receive_reply(call, address, submission.await?).await };
+            apply_timeout(timeout, reply).await
+        }
+    }
+
+    /// Passes `handler` the messages of the reply queue that no request awaits any more, instead
+    /// of rejecting them. Their senders are not checked. `handler` must not call this agent.
+    pub fn set_late_reply_handler(&self, handler: impl Fn(Delivery) + Send + 'static) {
+        self.0.replies.set_late_reply_handler(Box::new(handler));
     }
 
     /// Opens a task. Its updates go to the returned handle, whatever `request.reply_queue` is.
-    pub async fn open_task(&self, mut request: OpenTaskRequest) -> Result<Task> {
-        request.reply_queue = Some(self.start_reply_consumer());
-        let _guard = self.0.replies.unrouted_calls.read().await;
-        let id = self.submit_task(request).await?.task.id;
-        self.forget_ending(Subject::Task(id));
-        Ok(Task::new(self.clone(), id, self.0.replies.router.add_route(Subject::Task(id)), None))
+    /// With the `idempotency_key` of an earlier call, it resumes that call's task.
+    pub fn open_task(
+        &self,
+        mut request: OpenTaskRequest,
+    ) -> impl Future<Output = Result<Task>> + use<> {
+        request.reply_queue = Some(self.0.replies.name.clone());
+        let (agent, call, has_key) =
+            (self.clone(), self.open_call(), request.idempotency_key.is_some());
+        let submission = self.submit_task(request);
+        async move {
+            let TaskInfo { id, state, queue, .. } = submission.await?.task;
+            agent.forget_ending(Subject::Task(id));
+            let is_new =
+                state == TaskState::Submitted && queue.as_ref() == Some(&agent.0.replies.name);
+            if has_key && !is_new {
+                return agent.resume_task(id).await;
+            }
+            Ok(Task::new(agent, id, call.add_route(Subject::Task(id))))
+        }
+    }
+
+    /// Takes over a task that another handle or an earlier process opened. The handle yields the
+    /// unread updates, and the open question or the result even if it was read before.
+    pub async fn resume_task(&self, id: TaskId) -> Result<Task> {
+        let call = self.open_call();
+        let consumer = call.consumer.clone();
+        let mut route = call.add_route(Subject::Task(id));
+        let details =
+            retry_call(|| self.client().set_task_owner(self.name(), id, &consumer)).await?;
+        route.set_replay(details);
+        Ok(Task::new(self.clone(), id, route))
+    }
+
+    /// Returns the backlog of this agent's queues, the one with the oldest message first.
+    pub async fn list_queues(&self) -> Result<Vec<QueueInfo>> {
+        let query = ListQuery { agent: Some(self.name().clone()), ..ListQuery::default() };
+        Ok(retry_call(|| self.client().list_queues(&query)).await?.items)
     }
 
     /// Waits until all sends are durable and all received replies are acknowledged.
     pub async fn close(&self) -> Result<()> {
-        self.0.messages.wait_until_empty().await;
-        self.0.task_requests.wait_until_empty().await;
-        self.0.task_updates.wait_until_empty().await;
-        let Some(consumer) = lock_mutex(&self.0.reply_consumer).take() else { return Ok(()) };
-        consumer.close().await
+        self.0.batcher.wait_until_empty().await;
+        self.0.replies.close().await
     }
 
     /// Opens a task with no handle. Its updates go to `request.reply_queue`.
@@ -153,7 +175,7 @@ impl Agent {
         &self,
         request: OpenTaskRequest,
     ) -> impl Future<Output = Result<TaskChange>> + use<> {
-        self.0.task_requests.submit_item(ForAgent { agent: self.name().clone(), request })
+        self.submit_task_change(Submission::Task(request))
     }
 
     /// Updates a task by its id, and waits until the update is durable.
@@ -162,7 +184,7 @@ impl Agent {
         task: TaskId,
         request: UpdateTaskRequest,
     ) -> impl Future<Output = Result<TaskChange>> + use<> {
-        self.0.task_updates.submit_item(TaskUpdate { agent: self.name().clone(), task, request })
+        self.submit_task_change(Submission::TaskUpdate { task, request })
     }
 
     pub(crate) async fn wait_for_end(&self, subject: Subject) -> Result<()> {
@@ -177,12 +199,30 @@ impl Agent {
         }
     }
 
-    async fn fetch_reply(&self, request: SendRequest) -> Result<ReceivedMessage> {
-        let address = request.to.clone();
-        let guard = self.0.replies.unrouted_calls.read().await;
-        let id = self.submit(request).await?;
-        let mut route = self.0.replies.router.add_route(Subject::Message(id));
-        drop(guard);
+    fn submit_task_change(
+        &self,
+        submission: Submission,
+    ) -> impl Future<Output = Result<TaskChange>> + use<> {
+        let submission = self.0.batcher.submit_item(submission);
+        async {
+            match submission.await? {
+                SubmissionResult::Task(change) => Ok(change),
+                _ => Err(build_result_error()),
+            }
+        }
+    }
+
+    fn open_call(&self) -> OpenCall {
+        self.0.replies.open_call(self.client(), self.name())
+    }
+
+    async fn receive_reply(
+        &self,
+        call: OpenCall,
+        address: Address,
+        id: MessageId,
+    ) -> Result<ReceivedMessage> {
+        let mut route = call.add_route(Subject::Message(id));
         let receive_reply = async {
             let recipient = match address {
                 Address::Identifier { id, .. } => id,
@@ -201,43 +241,6 @@ impl Agent {
             biased;
             reply = receive_reply => reply,
             Err(error) = self.wait_for_outcome(id) => Err(error),
-        }
-    }
-
-    /// Returns the name of the reply queue.
-    fn start_reply_consumer(&self) -> Name {
-        let replies = &self.0.replies;
-        lock_mutex(&self.0.reply_consumer).get_or_insert_with(|| {
-            let options = ConsumerOptions {
-                agents: Some(vec![self.name().clone()]),
-                queue: Some(replies.queue.clone()),
-                max_in_flight: limits::MAX_BATCH_ITEMS,
-                ..ConsumerOptions::default()
-            };
-            let consumer = Consumer::start(self.client().clone(), options);
-            Server::spawn(|stopped| replies.clone().route_replies(consumer, stopped))
-        });
-        replies.queue.clone()
-    }
-}
-
-impl Replies {
-    async fn route_replies(
-        self,
-        mut consumer: Consumer,
-        mut stopped: oneshot::Receiver<()>,
-    ) -> Result<()> {
-        loop {
-            let delivery = tokio::select! {
-                delivery = consumer.receive_delivery() => delivery?,
-                _ = &mut stopped => return consumer.close().await,
-            };
-            if let Some(delivery) = self.router.route_delivery(delivery) {
-                drop(self.unrouted_calls.write().await);
-                if let Some(unexpected) = self.router.route_delivery(delivery) {
-                    unexpected.reject();
-                }
-            }
         }
     }
 }

@@ -136,6 +136,15 @@ impl Client {
         self.post_batch("/v1/batch/messages", items).await
     }
 
+    /// Queues messages, task requests and task updates durably, in order.
+    pub async fn submit_batch(
+        &self,
+        batch: &SubmissionBatch<&Submission>,
+    ) -> Result<Vec<SubmissionResult>> {
+        let Batch { items } = self.post("/v1/batch/submissions", batch, 0).await?;
+        Ok(items)
+    }
+
     pub async fn wait_for_outcomes(&self, request: &OutcomesRequest) -> Result<Vec<Outcome>> {
         let Batch { items } = self.post("/v1/batch/outcomes", request, request.wait_ms).await?;
         Ok(items)

@@ -13,6 +13,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::calls::to_milliseconds;
+use crate::lease::start_renewals;
 use crate::retry::{Backoff, POLL_WAIT_MS, retry_call};
 use crate::types::limits::MAX_BATCH_ITEMS;
 use crate::types::*;
@@ -20,8 +21,10 @@ use crate::{Client, Error, Result, lock_mutex};
 
 /// How long [`Consumer::close`] waits for an unreachable node.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Settlements that arrive while this many calls are open form one batch.
+/// A settlement frees its slot when the node receives it, so it does not wait for the answers to
+/// earlier ones. Only beyond both of these limits do settlements wait, and form one batch.
 const MAX_OPEN_SETTLE_CALLS: usize = 4;
+const MAX_POSTED_SETTLEMENTS: usize = 64;
 
 #[derive(Debug, Clone)]
 pub struct ConsumerOptions {
@@ -36,6 +39,12 @@ pub struct ConsumerOptions {
     pub lease: Duration,
     /// For idempotent handlers: if this process dies, another consumer gets its unsettled messages.
     pub redeliver: bool,
+    /// With `redeliver`, a message fails once this many consumers have died with it.
+    pub max_attempts: u32,
+    /// The delay before a message's third attempt, doubled for each later one.
+    pub redeliver_delay: Duration,
+    /// Whether a task's later messages go only to the consumer that claimed its request.
+    pub own_tasks: bool,
 }
 
 impl Default for ConsumerOptions {
@@ -47,6 +56,9 @@ impl Default for ConsumerOptions {
             max_in_flight_per_agent: None,
             lease: Duration::from_secs(15),
             redeliver: false,
+            max_attempts: DEFAULT_MAX_ATTEMPTS,
+            redeliver_delay: Duration::from_millis(DEFAULT_REDELIVER_DELAY_MS),
+            own_tasks: true,
         }
     }
 }
@@ -62,6 +74,7 @@ pub struct Consumer {
     unsettled: watch::Sender<()>,
     polling: JoinSet<()>,
     _settling: JoinSet<()>,
+    renewals: JoinSet<()>,
 }
 
 /// A claimed message. Dropping it without a settlement rejects it.
@@ -105,6 +118,9 @@ impl Consumer {
             max_in_flight_per_agent,
             lease,
             redeliver,
+            max_attempts,
+            redeliver_delay,
+            own_tasks,
         } = options;
         let request = PollRequest {
             consumer: crate::generate_name(),
@@ -116,10 +132,11 @@ impl Consumer {
             wait_ms: POLL_WAIT_MS,
             lease_ms: to_milliseconds(lease),
             redeliver,
-            max_attempts: DEFAULT_MAX_ATTEMPTS,
-            redeliver_delay_ms: DEFAULT_REDELIVER_DELAY_MS,
-            own_tasks: true,
+            max_attempts,
+            redeliver_delay_ms: to_milliseconds(redeliver_delay),
+            own_tasks,
         };
+        let renewals = start_renewals(&client, request.consumer.clone(), lease);
         let shared = Arc::new(Shared { client, request, keys: Mutex::default() });
         // `max_in_flight` bounds both channels.
         let (message_sender, messages) = mpsc::unbounded_channel();
@@ -130,6 +147,7 @@ impl Consumer {
                 .clone()
                 .poll_messages(max_in_flight, message_sender)]),
             _settling: JoinSet::from_iter([shared.clone().batch_settlements(settlement_receiver)]),
+            renewals,
             shared,
             messages,
             settlements,
@@ -137,9 +155,18 @@ impl Consumer {
         }
     }
 
+    pub fn id(&self) -> &Name {
+        &self.shared.request.consumer
+    }
+
     /// Cancel safe. Fails only permanently, such as after the token's revocation.
     pub async fn receive_delivery(&mut self) -> Result<Delivery> {
-        let message = self.messages.recv().await.ok_or(Error::Closed)??;
+        let message = self
+            .messages
+            .recv()
+            .await
+            .ok_or(Error::Closed)?
+            .inspect_err(|_| self.renewals.abort_all())?;
         Ok(self.create_delivery(message))
     }
 
@@ -149,7 +176,7 @@ impl Consumer {
         result.map_err(|_| Error::Timeout { timeout: CLOSE_TIMEOUT })?
     }
 
-    /// Changes the limit. With 0 the consumer claims nothing more, and keeps its claims' lease.
+    /// Changes the limit. With 0 the consumer claims only the messages of the tasks that it owns.
     pub async fn set_max_in_flight(&mut self, max_in_flight: usize) {
         let Some(messages) = self.message_sender.upgrade() else { return };
         self.polling.shutdown().await;
@@ -159,7 +186,12 @@ impl Consumer {
     async fn release_claims(&mut self) -> Result<()> {
         self.polling.shutdown().await;
         // Without a cursor, the node also lists the claims of a response that never arrived.
-        let request = PollRequest { max_in_flight: 0, wait_ms: 0, ..self.shared.request.clone() };
+        let request = PollRequest {
+            max_in_flight: 0,
+            own_tasks: false,
+            wait_ms: 0,
+            ..self.shared.request.clone()
+        };
         loop {
             self.unsettled.closed().await;
             let response = retry_call(|| self.shared.client.poll_inbox(&request)).await?;
@@ -167,7 +199,7 @@ impl Consumer {
                 return Ok(());
             }
             for message in response.messages {
-                self.create_delivery(message).guard.settle(Settlement::Release);
+                self.create_delivery(message).release();
             }
         }
     }
@@ -188,6 +220,11 @@ impl Delivery {
     pub fn acknowledge(self) -> ReceivedMessage {
         self.guard.settle(Settlement::Acknowledge);
         self.message
+    }
+
+    /// Returns the message to its queue. No handler may have seen it.
+    pub(crate) fn release(self) {
+        self.guard.settle(Settlement::Release);
     }
 
     /// Moves the message to the dead letters. Its sender learns `failed: rejected`.
@@ -242,8 +279,9 @@ impl Shared {
         mut receiver: mpsc::UnboundedReceiver<(Settlement, Claim)>,
     ) {
         let mut calls = JoinSet::new();
-        let mut batch = Vec::new();
+        let (mut batch, mut posted_count) = (Vec::new(), 0);
         while receiver.recv_many(&mut batch, MAX_BATCH_ITEMS).await > 0 {
+            posted_count += batch.len();
             while let Some(&(settlement, _)) = batch.first() {
                 let claims = batch.extract_if(.., |(other, _)| *other == settlement);
                 calls.spawn(
@@ -251,28 +289,34 @@ impl Shared {
                         .settle_claims(settlement, claims.map(|(_, claim)| claim).collect()),
                 );
             }
-            while calls.len() >= MAX_OPEN_SETTLE_CALLS {
-                calls.join_next().await;
+            while calls.len() >= MAX_OPEN_SETTLE_CALLS && posted_count >= MAX_POSTED_SETTLEMENTS {
+                posted_count -= calls.join_next().await.and_then(Result::ok).unwrap_or(0);
             }
         }
     }
 
-    async fn settle_claims(self: Arc<Self>, settlement: Settlement, mut claims: Vec<Claim>) {
+    /// Returns the number of `claims`, once all are answered.
+    async fn settle_claims(
+        self: Arc<Self>,
+        settlement: Settlement,
+        mut claims: Vec<Claim>,
+    ) -> usize {
+        let claim_count = claims.len();
         let mut backoff = Backoff::default();
         loop {
             let messages = claims.iter().map(|claim| claim.key.clone()).collect();
             let request = SettleRequest { consumer: self.request.consumer.clone(), messages };
             // After any error the claims stay unsettled, so that `close` never releases them.
-            let statuses =
-                self.client.settle_messages(settlement, &request).await.unwrap_or_default();
-            let mut is_answered =
-                statuses.into_iter().map(|status| status != SettleStatus::Unconfirmed);
-            let answered = claims.extract_if(.., |_| is_answered.next() == Some(true));
+            let statuses = self.client.settle_messages(settlement, &request).await;
+            let mut remaining = statuses.as_deref().unwrap_or_default().iter();
+            let answered = claims.extract_if(.., |_| {
+                remaining.next().is_some_and(|status| *status != SettleStatus::Unconfirmed)
+            });
             lock_mutex(&self.keys).settled.extend(answered.map(|claim| claim.key));
             if claims.is_empty() {
-                return;
+                return claim_count;
             }
-            backoff.sleep().await;
+            backoff.sleep(statuses.err().as_ref()).await;
         }
     }
 }

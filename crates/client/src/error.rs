@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{ApiError, ErrorCode, Failure, Payload, TaskState};
+use crate::types::{ApiError, ErrorCode, Failure, FailureReason, Payload, TaskState};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -16,8 +16,8 @@ pub enum Error {
     #[error("failed: {0}")]
     Failed(Failure),
     /// The peer's application ended the task in a state other than `completed`.
-    #[error("the task ended as {state}")]
-    TaskNotCompleted { state: TaskState, payload: Payload },
+    #[error("the task ended as {state}{}", .reason.map(|reason| format!(": {reason}")).unwrap_or_default())]
+    TaskNotCompleted { state: TaskState, reason: Option<FailureReason>, payload: Payload },
     /// The last attempt of a send failed with this error, and an earlier one may have been queued.
     #[error("{0}; an earlier attempt may have reached the node")]
     Unconfirmed(Box<Error>),
@@ -33,6 +33,9 @@ pub enum Error {
     /// The request may have reached the node.
     #[error("no response within {timeout:?}")]
     Timeout { timeout: Duration },
+    /// A proxy answered that it cannot reach the node now.
+    #[error("a proxy answered for the node at {url} with status {status}")]
+    Proxy { url: String, status: u16, retry_after: Option<Duration> },
     #[error("the response with status {status} is not from a compatible Zoweave node: {cause}")]
     InvalidResponse { status: u16, cause: String },
     #[error("{0}")]
@@ -51,8 +54,24 @@ impl Error {
 
     /// Returns whether the same call can succeed later with no other action.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Connect { .. } | Self::Transport { .. } | Self::Timeout { .. })
-            || self.code().is_some_and(ErrorCode::is_transient)
+        matches!(
+            self,
+            Self::Connect { .. }
+                | Self::Transport { .. }
+                | Self::Proxy { .. }
+                | Self::Timeout { .. }
+        ) || self.code().is_some_and(ErrorCode::is_transient)
+    }
+
+    /// Returns the delay that the response's `Retry-After` header asked for.
+    pub fn retry_after(&self) -> Option<Duration> {
+        match self {
+            Self::Api(ApiError { retry_after, .. }) | Self::Proxy { retry_after, .. } => {
+                *retry_after
+            }
+            Self::Unconfirmed(error) => error.retry_after(),
+            _ => None,
+        }
     }
 
     /// Returns whether the call may have had its effect. If so, a repeated send needs `retry`.
@@ -65,6 +84,7 @@ impl Error {
                 )
             }
             Self::Failed(failure) => failure.may_have_been_processed,
+            Self::Proxy { status, .. } => *status >= 500,
             Self::Connect { .. } | Self::Configuration(_) => false,
             _ => true,
         }

@@ -78,7 +78,7 @@ impl EventStream {
             }
             Err(error) => {
                 *connection = None;
-                Backoff::default().sleep().await;
+                Backoff::default().sleep(None).await;
                 if error.is_transient() { Ok(false) } else { Err(error) }
             }
         }

@@ -2,11 +2,13 @@
 
 mod agent;
 mod batcher;
-mod body;
 mod calls;
+mod connector;
 mod consumer;
 mod error;
 mod events;
+mod lease;
+mod replies;
 mod retry;
 mod router;
 mod server;
@@ -16,8 +18,6 @@ mod transport;
 pub mod types;
 
 pub use agent::Agent;
-#[doc(hidden)]
-pub use body::collect_body;
 pub use calls::to_milliseconds;
 pub use consumer::{Consumer, ConsumerOptions, Delivery};
 pub use error::{Error, Result};
@@ -27,8 +27,12 @@ pub use task::Task;
 pub use transport::Client;
 
 /// Returns 128 random bits, for a consumer id, a reply queue or an idempotency key.
+/// They come from the kernel, since a resumed memory snapshot repeats a generator in the process.
 pub fn generate_name() -> types::Name {
-    let digits = format!("{:032x}", rand::random::<u128>());
+    let mut bytes = [0; 16];
+    rand::TryRng::try_fill_bytes(&mut rand::rngs::SysRng, &mut bytes)
+        .expect("the kernel has a random generator");
+    let digits = format!("{:032x}", u128::from_le_bytes(bytes));
     digits.parse().expect("32 hexadecimal digits are a valid name")
 }
 

@@ -104,7 +104,17 @@ impl ServerBuilder {
         }
         if !handlers.is_empty() {
             consumer.set_max_in_flight(0).await;
-            handlers.join_all().await;
+        }
+        // The running handlers still get their tasks' messages.
+        while !handlers.is_empty() {
+            tokio::select! {
+                _ = handlers.join_next() => {}
+                delivery = consumer.receive_delivery() => {
+                    if let Some(delivery) = route_task_input(delivery?, &router) {
+                        delivery.release();
+                    }
+                }
+            }
         }
         consumer.close().await
     }
@@ -115,24 +125,14 @@ impl ServerBuilder {
         router: &Router,
         handlers: &mut JoinSet<()>,
     ) {
-        let Some(context) = delivery.message.task.filter(|task| task.role == TaskRole::Worker)
-        else {
-            handlers.spawn(self.clone().run_message_handler(delivery));
-            return;
+        let Some(delivery) = route_task_input(delivery, router) else { return };
+        match delivery.message.task.filter(|task| task.role == TaskRole::Worker) {
+            Some(TaskContext { id, .. }) => {
+                let task = Task::new(self.agent.clone(), id, router.add_route(Subject::Task(id)));
+                handlers.spawn(self.clone().run_task_handler(delivery, task))
+            }
+            None => handlers.spawn(self.clone().run_message_handler(delivery)),
         };
-        if context.state == Some(TaskState::Submitted) {
-            let route = router.add_route(Subject::Task(context.id));
-            let task = Task::new(self.agent.clone(), context.id, route, Some(delivery.guard));
-            handlers.spawn(self.clone().run_task_handler(delivery.message, task));
-        } else if let Some(unrouted) = router.route_delivery(delivery) {
-            // Input for a handler that no longer runs is rejected, which fails the task.
-            let is_cancellation = context.state == Some(TaskState::Canceled);
-            unrouted.guard.settle(if is_cancellation {
-                Settlement::Acknowledge
-            } else {
-                Settlement::Reject
-            });
-        }
     }
 
     async fn run_message_handler(self: Arc<Self>, Delivery { message, guard }: Delivery) {
@@ -153,9 +153,10 @@ impl ServerBuilder {
         }
     }
 
-    async fn run_task_handler(self: Arc<Self>, request: ReceivedMessage, task: Task) {
+    /// Holds the claim of the request, so that the task stays with this consumer and fails with it.
+    async fn run_task_handler(self: Arc<Self>, Delivery { message, guard }: Delivery, task: Task) {
         let last_update = tokio::select! {
-            update = self.compute_last_update(request, &task) => Some(update),
+            update = self.compute_last_update(message, &task) => Some(update),
             () = task.wait_for_interruption() => None,
         };
         if let Some((state, payload)) = last_update.filter(|_| task.needs_last_update())
@@ -163,9 +164,13 @@ impl ServerBuilder {
             && error.code() != Some(ErrorCode::TaskEnded)
         {
             tracing::warn!(task_id = %task.id(), %error, "the node refused the task's result");
-            let _ = task.send_update(Some(TaskState::Failed), Payload::default()).await;
+            let reason =
+                (error.code() == Some(ErrorCode::TooLarge)).then_some(FailureReason::TooLarge);
+            let request =
+                UpdateTaskRequest { state: Some(TaskState::Failed), reason, ..Default::default() };
+            let _ = task.submit_update(request).await;
         }
-        task.acknowledge_request();
+        guard.settle(Settlement::Acknowledge);
     }
 
     async fn compute_last_update(
@@ -210,6 +215,21 @@ impl Server {
         drop(self.stop);
         self.dispatcher.await.unwrap_or(Err(Error::Closed))
     }
+}
+
+/// Returns `delivery` unless it is a requester's update of a task.
+fn route_task_input(delivery: Delivery, router: &Router) -> Option<Delivery> {
+    let is_update = |task: TaskContext| {
+        task.role == TaskRole::Worker && task.state != Some(TaskState::Submitted)
+    };
+    if !delivery.message.task.is_some_and(is_update) {
+        return Some(delivery);
+    }
+    // Input for a handler that no longer runs is rejected, which fails the task.
+    let Delivery { message, guard } = router.route_delivery(delivery)?;
+    let is_input = message.task_state().is_none() && !message.payload.bytes.is_empty();
+    guard.settle(if is_input { Settlement::Reject } else { Settlement::Acknowledge });
+    None
 }
 
 async fn catch_panic<T>(

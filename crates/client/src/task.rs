@@ -1,19 +1,18 @@
 //! One side of a task.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::watch;
 
-use crate::consumer::SettlementGuard;
 use crate::router::Route;
 use crate::tracker::Subject;
 use crate::types::*;
-use crate::{Agent, Error, Result, lock_mutex};
+use crate::{Agent, Error, Result};
 
-/// A task ends when its last message is claimed. If the node is restored before it hands that
-/// message over, the message never arrives.
+/// A task ends when its last message arrives. If the node is restored before it hands that
+/// message over, the message is never offered.
 const LAST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The requester's or the worker's handle of a task. Clones share the received updates.
@@ -29,17 +28,10 @@ struct Shared {
     /// Set before this side submits a terminal state, whose event can overtake the response.
     is_finishing: AtomicBool,
     is_detached: AtomicBool,
-    /// A worker holds the claim of the request while it works, so that its death fails the task.
-    request_claim: Mutex<Option<SettlementGuard>>,
 }
 
 impl Task {
-    pub(crate) fn new(
-        agent: Agent,
-        id: TaskId,
-        route: Route,
-        request_claim: Option<SettlementGuard>,
-    ) -> Self {
+    pub(crate) fn new(agent: Agent, id: TaskId, route: Route) -> Self {
         let is_finished = watch::Sender::new(false);
         Self(Arc::new(Shared {
             agent,
@@ -48,7 +40,6 @@ impl Task {
             is_finished,
             is_finishing: AtomicBool::new(false),
             is_detached: AtomicBool::new(false),
-            request_claim: request_claim.into(),
         }))
     }
 
@@ -64,8 +55,16 @@ impl Task {
         state: Option<TaskState>,
         payload: Payload,
     ) -> impl Future<Output = Result<()>> + use<> {
+        self.submit_update(UpdateTaskRequest { state, payload, ..UpdateTaskRequest::default() })
+    }
+
+    /// As [`Task::send_update`], with headers or an idempotency key.
+    pub fn submit_update(
+        &self,
+        request: UpdateTaskRequest,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let state = request.state;
         self.0.is_finishing.fetch_or(state.is_some_and(TaskState::is_terminal), Ordering::SeqCst);
-        let request = UpdateTaskRequest { state, payload, ..UpdateTaskRequest::default() };
         let (task, submission) =
             (self.clone(), self.0.agent.submit_task_update(self.0.id, request));
         async move {
@@ -87,8 +86,6 @@ impl Task {
     /// Returns the peer's next message, or `None` after a terminal state was sent or returned.
     /// It yields [`Error::Failed`] if a node ended the task. Cancel safe.
     pub async fn receive_update(&self) -> Result<Option<ReceivedMessage>> {
-        // The peer's message needs a free claim, and the request may hold the server's only one.
-        self.acknowledge_request();
         let mut route = self.0.route.lock().await;
         let mut is_finished = self.0.is_finished.subscribe();
         let message = tokio::select! {
@@ -108,7 +105,12 @@ impl Task {
             match message.task_state() {
                 Some(TaskState::Completed) => return Ok(message),
                 Some(state) if state.is_terminal() => {
-                    return Err(Error::TaskNotCompleted { state, payload: message.payload });
+                    let reason = message.task.and_then(|task| task.reason);
+                    return Err(Error::TaskNotCompleted {
+                        state,
+                        reason,
+                        payload: message.payload,
+                    });
                 }
                 _ => {}
             }
@@ -131,12 +133,6 @@ impl Task {
 
     pub(crate) fn needs_last_update(&self) -> bool {
         !(*self.0.is_finished.borrow() || self.0.is_detached.load(Ordering::SeqCst))
-    }
-
-    pub(crate) fn acknowledge_request(&self) {
-        if let Some(claim) = lock_mutex(&self.0.request_claim).take() {
-            claim.settle(Settlement::Acknowledge);
-        }
     }
 
     fn record_state(&self, state: Option<TaskState>) {

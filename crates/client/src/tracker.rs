@@ -168,7 +168,9 @@ impl Shared {
     }
 
     fn record_task_end(&self, id: TaskId, reason: Option<FailureReason>) {
-        let failure = reason.map(|reason| Failure { reason, may_have_been_processed: true });
+        let failure = reason
+            .filter(|reason| !reason.is_set_by_worker())
+            .map(|reason| Failure { reason, may_have_been_processed: true });
         self.record_end(Subject::Task(id), failure);
     }
 

@@ -1,26 +1,29 @@
 //! JSON over pooled HTTP connections, with a timeout on every call.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use http_body_util::Full;
-use hyper::body::Incoming;
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Incoming};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
 use hyper::{Method, Request, Response, StatusCode, Uri};
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zoweave_types::json::encode_json;
 
-use crate::types::{ErrorResponse, ROTATION_SECRET_HEADER};
-use crate::{Error, Result, collect_body};
+use crate::connector::{Connector, build_connector};
+use crate::types::limits::MAX_BODY_BYTES;
+use crate::types::{ApiError, ErrorCode, ErrorResponse, ROTATION_SECRET_HEADER};
+use crate::{Error, Result};
 
 /// How long a call may take beyond its `wait_ms`. It exceeds each wait that the node sets itself.
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Below the node's idle timeout, so that a request rarely meets a connection that is closing.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+
+type Pool = hyper_util::client::legacy::Client<Connector, Full<Bytes>>;
 
 /// A connection pool for one node. Clones share the pool.
 #[derive(Debug, Clone)]
@@ -28,7 +31,9 @@ pub struct Client(Arc<Connection>);
 
 #[derive(Debug, Clone)]
 struct Connection {
-    pool: hyper_util::client::legacy::Client<HttpConnector, Full<Bytes>>,
+    pool: Pool,
+    /// A connection runs on the runtime that opened it, so the lease thread needs its own.
+    lease_pool: Pool,
     url: String,
     authorization: HeaderValue,
     rotation_secrets: Option<HeaderValue>,
@@ -38,21 +43,28 @@ impl Client {
     /// Creates a client for a `url` such as `http://127.0.0.1:7400`. It connects on first use.
     pub fn new(url: &str, token: &str) -> Result<Self> {
         let url = url.trim().trim_end_matches('/').to_owned();
-        if !url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http")) {
-            return Err(Error::Configuration(format!(
-                "url {url:?} is not of the form http://HOST:PORT"
-            )));
-        }
+        let uses_tls = match url.parse::<Uri>().as_ref().map(Uri::scheme_str) {
+            Ok(Some("http")) => false,
+            Ok(Some("https")) => true,
+            _ => {
+                let message = format!("url {url:?} is not of the form http[s]://HOST[:PORT]");
+                return Err(Error::Configuration(message));
+            }
+        };
         let mut authorization = HeaderValue::try_from(format!("Bearer {}", token.trim()))
             .map_err(|_| Error::Configuration("token contains a control character".into()))?;
         authorization.set_sensitive(true);
-        let mut connector = HttpConnector::new();
-        connector.set_nodelay(true);
-        let pool = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
-            .build(connector);
-        Ok(Self(Arc::new(Connection { pool, url, authorization, rotation_secrets: None })))
+        let connector = build_connector(uses_tls)?;
+        let mut builder = hyper_util::client::legacy::Client::builder(TokioExecutor::new());
+        builder.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_CONNECTION_TIMEOUT);
+        let (pool, lease_pool) = (builder.build(connector.clone()), builder.build(connector));
+        Ok(Self(Arc::new(Connection {
+            pool,
+            lease_pool,
+            url,
+            authorization,
+            rotation_secrets: None,
+        })))
     }
 
     /// Creates a client from the environment variables `ZOWEAVE_URL` and `ZOWEAVE_TOKEN`.
@@ -70,6 +82,10 @@ impl Client {
             .map_err(|_| Error::Configuration("secrets contains a control character".into()))?;
         header.set_sensitive(true);
         Ok(Self(Arc::new(Connection { rotation_secrets: Some(header), ..(*self.0).clone() })))
+    }
+
+    pub(crate) fn with_lease_pool(&self) -> Self {
+        Self(Arc::new(Connection { pool: self.0.lease_pool.clone(), ..(*self.0).clone() }))
     }
 
     pub fn url(&self) -> &str {
@@ -131,13 +147,29 @@ impl Client {
         if response.status().is_success() {
             return Ok(response);
         }
-        Err(Error::Api(self.read_json::<ErrorResponse>(response).await?.error))
+        Err(self.read_error(response).await)
+    }
+
+    async fn read_error(&self, response: Response<Incoming>) -> Error {
+        let retry_after = response.headers().get(RETRY_AFTER).and_then(parse_retry_after);
+        match self.read_json(response).await {
+            Ok(ErrorResponse { error }) => ApiError { retry_after, ..error }.into(),
+            Err(Error::InvalidResponse { status: 413, .. }) => {
+                let message = "the request exceeds a proxy's limit for the body size";
+                ApiError::new(ErrorCode::TooLarge, message).into()
+            }
+            Err(Error::InvalidResponse { status: status @ (408 | 429 | 500..), .. }) => {
+                Error::Proxy { url: self.0.url.clone(), status, retry_after }
+            }
+            Err(error) => error,
+        }
     }
 
     async fn read_json<T: DeserializeOwned>(&self, response: Response<Incoming>) -> Result<T> {
         let status = response.status();
-        let body =
-            collect_body(response).await.map_err(|error| self.convert_error(&error, false))?;
+        let body = collect_body(response.into_body())
+            .await
+            .map_err(|error| self.convert_error(&error, false))?;
         parse_json(status, &body)
     }
 
@@ -152,6 +184,24 @@ impl Client {
         let (url, cause) = (self.0.url.clone(), error.to_string());
         if is_connect { Error::Connect { url, cause } } else { Error::Transport { url, cause } }
     }
+}
+
+/// Copies each chunk as it arrives, so that the connection reuses its buffer. `BodyExt::collect`
+/// would hold a large body in memory twice.
+async fn collect_body(mut body: Incoming) -> hyper::Result<Vec<u8>> {
+    let mut buffer = Vec::with_capacity(MAX_BODY_BYTES.min(body.size_hint().lower() as usize));
+    while let Some(frame) = body.frame().await {
+        buffer.extend_from_slice(&frame?.into_data().unwrap_or_default());
+    }
+    Ok(buffer)
+}
+
+/// The header has either seconds or a date.
+fn parse_retry_after(header: &HeaderValue) -> Option<Duration> {
+    let text = header.to_str().ok()?;
+    let parse_date =
+        || httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok();
+    text.parse().ok().map(Duration::from_secs).or_else(parse_date)
 }
 
 pub(crate) async fn apply_timeout<T>(

@@ -18,6 +18,7 @@ from ._task import AsyncTask
 from ._types import (
     Message,
     Notice,
+    QueueInfo,
     SendOptions,
     ServeOptions,
     TaskContext,
@@ -41,6 +42,7 @@ __all__ = [
     "Message",
     "NodeConnectionError",
     "Notice",
+    "QueueInfo",
     "SendOptions",
     "ServeOptions",
     "Server",

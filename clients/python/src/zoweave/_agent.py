@@ -2,27 +2,35 @@
 
 import asyncio
 from contextlib import AsyncExitStack
+from functools import partial
 from typing import Unpack
+from urllib.parse import quote
 
+from ._consumer import Consumer
+from ._lease import LeaseKeeper
 from ._router import ReplyQueue, Route
 from ._sender import Sender
 from ._server import AsyncServer, MessageHandler, TaskHandler
 from ._task import AsyncTask
 from ._transport import Transport
-from ._types import JsonObject, Message, SendOptions, ServeOptions, TaskOptions
+from ._types import JsonObject, Message, QueueInfo, SendOptions, ServeOptions, TaskOptions
 
 _DEFAULT_REQUEST_TTL = 60
 
 
 class AsyncAgent:
-    """Calls continue across restarts of the node. A send is repeated for up to five minutes."""
+    """Calls continue across restarts of the node. A send is repeated for up to five minutes.
 
-    def __init__(self, transport: Transport, info: JsonObject) -> None:
+    Cancelling a call stops its repetition. What the node has already stored is still delivered.
+    """
+
+    def __init__(self, transport: Transport, leases: LeaseKeeper, info: JsonObject) -> None:
         self.name: str = info["name"]
         self.id: str = info["id"]
         self.address: str = info["address"]
         self._sender = Sender(transport, self.name)
-        self._replies = ReplyQueue(transport, self.name)
+        self._create_consumer = partial(Consumer, transport, leases, self.name)
+        self._replies = ReplyQueue(self._create_consumer)
         self._servers: list[AsyncServer] = []
 
     async def send(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
@@ -61,9 +69,34 @@ class AsyncAgent:
     async def open_task(
         self, to: str, payload: object, **options: Unpack[TaskOptions]
     ) -> AsyncTask:
+        """With the idempotency_key of an earlier call, it resumes that call's task."""
         with self._replies.expect_route():
-            task_id = await self._sender.submit_task(to, payload, options, self._replies.name)
-            return AsyncTask(self._sender, task_id, self._replies.add_route(("task", task_id)))
+            task = await self._sender.submit_task(to, payload, options, self._replies.name)
+            is_new = (task["state"], task.get("queue")) == ("submitted", self._replies.name)
+            if "idempotency_key" in options and not is_new:
+                return await self.resume_task(task["id"])
+            return AsyncTask(
+                self._sender, task["id"], self._replies.add_route(("task", task["id"]))
+            )
+
+    async def resume_task(self, task_id: str) -> AsyncTask:
+        """Takes over a task that another handle or an earlier process opened.
+
+        The handle yields the unread updates, and the open question or the result even if it was
+        read before.
+        """
+        task_id = task_id.strip().lower()
+        with self._replies.expect_route():
+            route = self._replies.add_route(("task", task_id))
+        path = f"/v1/agents/{self.name}/tasks/{quote(task_id, safe='')}/owner"
+        body = {"consumer": self._replies.consumer.id}
+        route.set_replay(await self._sender.transport.retry_request("POST", path, body))
+        return AsyncTask(self._sender, task_id, route)
+
+    async def list_queues(self) -> list[QueueInfo]:
+        """Returns the backlog of this agent's queues, the one with the oldest message first."""
+        path = f"/v1/inbox/queues?agent={self.name}"
+        return list((await self._sender.transport.retry_request("GET", path))["items"])
 
     def serve(
         self,
@@ -80,7 +113,8 @@ class AsyncAgent:
         The result of on_task completes the task, and an exception fails it. on_task is cancelled
         if the requester or a node ends the task first. No exception's text is sent to the peer.
         """
-        self._servers.append(AsyncServer(self._sender, on_message, on_task, options))
+        consumer = self._create_consumer(options)
+        self._servers.append(AsyncServer(self._sender, consumer, on_message, on_task))
         return self._servers[-1]
 
     async def _close_servers(self, cancel_handlers: bool) -> None:

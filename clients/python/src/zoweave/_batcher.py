@@ -1,14 +1,17 @@
-"""Combines concurrent sends into batch calls, and repeats a call under the same idempotency keys.
+"""Combines an agent's concurrent calls into batches, and repeats them under their idempotency keys.
 
-One batch is in flight at a time, and items that must be repeated return to the front, so the node
-receives one agent's items in the order submitted. A lone item is sent at once.
+New items form one queue with one batch in flight, so the node gets them in the order of the calls.
+A lone item is sent at once. If the node blocks a stream, its items move to a queue of their own,
+which a second loop repeats, so that they delay no other stream.
 """
 
 import asyncio
 import secrets
 import time
 from collections import deque
-from dataclasses import dataclass
+from collections.abc import Coroutine, Hashable, Iterable
+from dataclasses import dataclass, field
+from typing import Any
 
 from ._errors import ApiError, UnconfirmedError, ZoweaveError
 from ._transport import Backoff, Transport, encode_json
@@ -16,98 +19,172 @@ from ._types import JsonObject, SubmitOptions
 
 _MAX_BATCH_ITEMS = 1000
 _MAX_BATCH_BYTES = 2 << 20
-# Just below the node's limit for a request body.
-_MAX_ITEM_BYTES = (33 << 20) - 1024
+# Leaves room for blocked_streams within the node's limit for a request body.
+_MAX_ITEM_BYTES = (32 << 20) + (64 << 10)
 # Seconds for which an item is repeated while the node is unreachable or busy.
 _RETRY_TIMEOUT = 300
 
 
 @dataclass(slots=True)
 class _Item:
-    encoded: bytes
-    """Ends with the closing braces of the request and the item."""
+    template: bytes
+    request: bytes
+    target: Hashable
     retry: bool
     deadline: float
     response: asyncio.Future[JsonObject]
+    stream: str = ""
+    """The node's name of the item's stream, once that is blocked."""
 
     def encode(self) -> bytes:
-        return self.encoded[:-2] + b',"retry":true}}' if self.retry else self.encoded
+        return self.template % (
+            self.request[:-1] + b',"retry":true}' if self.retry else self.request
+        )
 
-    def finish(self, result: JsonObject | ZoweaveError) -> None:
-        if self.response.cancelled():
-            return
-        if isinstance(result, ZoweaveError):
-            self.response.set_exception(UnconfirmedError(result) if self.retry else result)
-        else:
-            self.response.set_result(result)
+    def handle_error(self, error: ZoweaveError) -> None:
+        """Fails the item, unless it can be repeated."""
+        if not error.is_transient or time.monotonic() >= self.deadline:
+            self.fail(error)
+
+    def fail(self, error: ZoweaveError) -> None:
+        if not self.response.done():
+            self.response.set_exception(UnconfirmedError(error) if self.retry else error)
+
+
+@dataclass(slots=True)
+class _BlockedStream:
+    items: deque[_Item] = field(default_factory=deque)
+    latest_target: Hashable = None
+    """A new item with this target joins the stream without a call."""
 
 
 class Batcher:
-    def __init__(self, transport: Transport, path: str) -> None:
+    def __init__(self, transport: Transport, agent: str) -> None:
         self._transport = transport
-        self._path = path
-        self._queue: deque[_Item] = deque()
-        self._posting: asyncio.Task[None] | None = None
+        self._agent = agent
+        self._new_items: deque[_Item] = deque()
+        self._is_posting = False
+        self._blocked_streams: dict[str, _BlockedStream] = {}
+        self._loops: set[asyncio.Task[None]] = set()
 
     def submit_item(
-        self, target: JsonObject, request: JsonObject, options: SubmitOptions
+        self, template: bytes, target: Hashable, request: JsonObject, options: SubmitOptions
     ) -> asyncio.Future[JsonObject]:
-        """Queues the item now. It is sent even if the returned future is cancelled."""
+        """Queues the item now. Cancelling the returned future prevents any further attempt.
+
+        template is the item's JSON with %b in place of request. Items with an equal target belong
+        to one stream.
+        """
         key = options["idempotency_key"] if "idempotency_key" in options else secrets.token_hex(16)
-        encoded = encode_json(target | {"request": request | {"idempotency_key": key}})
+        if headers := options.get("headers"):
+            request["headers"] = dict(headers)
+        encoded = encode_json(request | {"idempotency_key": key})
         if len(encoded) > _MAX_ITEM_BYTES:
             raise ApiError("too_large", f"the encoded request exceeds {_MAX_ITEM_BYTES} bytes")
         response: asyncio.Future[JsonObject] = asyncio.get_running_loop().create_future()
-        deadline = time.monotonic() + _RETRY_TIMEOUT
-        self._queue.append(_Item(encoded, options.get("retry", False), deadline, response))
-        if self._posting is None:
-            self._posting = asyncio.create_task(self._post_batches())
+        retry, deadline = options.get("retry", False), time.monotonic() + _RETRY_TIMEOUT
+        self._new_items.append(_Item(template, encoded, target, retry, deadline, response))
+        if not self._is_posting:
+            self._is_posting = True
+            self._start_loop(self._post_new_items())
         return response
 
     async def wait_until_empty(self) -> None:
-        if self._posting:
-            await asyncio.shield(self._posting)
+        while self._loops:
+            await asyncio.wait(self._loops)
 
-    async def _post_batches(self) -> None:
+    def _start_loop(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._loops.add(task)
+        task.add_done_callback(self._loops.remove)
+
+    async def _post_new_items(self) -> None:
         backoff = Backoff()
-        while self._queue:
-            items = self._take_batch()
-            repeated_items = []
-            for item, result in zip(items, await self._post_batch(items), strict=True):
-                if (
-                    isinstance(result, ZoweaveError)
-                    and result.is_transient
-                    and time.monotonic() < item.deadline
-                ):
-                    item.retry |= result.may_have_been_applied
-                    repeated_items.append(item)
-                    cause = result
-                else:
-                    item.finish(result)
-            if len(repeated_items) < len(items):
+        while items := _take_batch(self._new_items):
+            names = {stream.latest_target: name for name, stream in self._blocked_streams.items()}
+            for item in items:
+                item.stream = names.get(item.target, "")
+            posted_items = [item for item in items if not item.stream]
+            error = await self._post_batch(posted_items, self._blocked_streams)
+            items = _select_unanswered(items)
+            if error and not all(item.stream for item in items):
+                self._new_items.extendleft(reversed(items))
+                await backoff.sleep(error)
+            else:
                 backoff = Backoff()
-            if repeated_items:
-                self._queue.extendleft(reversed(repeated_items))
-                await backoff.sleep(cause)
-        self._posting = None
+                for item in items:
+                    self._block_item(item)
+        self._is_posting = False
 
-    def _take_batch(self) -> list[_Item]:
-        items = [self._queue.popleft()]
-        byte_count = len(items[0].encoded)
-        while self._queue and len(items) < _MAX_BATCH_ITEMS:
-            byte_count += len(self._queue[0].encoded)
-            if byte_count > _MAX_BATCH_BYTES:
-                break
-            items.append(self._queue.popleft())
-        return items
+    def _block_item(self, item: _Item) -> None:
+        if not self._blocked_streams:
+            self._start_loop(self._post_blocked_items())
+        stream = self._blocked_streams.setdefault(item.stream, _BlockedStream())
+        stream.items.append(item)
+        stream.latest_target = item.target
 
-    async def _post_batch(self, items: list[_Item]) -> list[JsonObject | ZoweaveError]:
-        body = b'{"items":[%b]}' % b",".join(item.encode() for item in items)
+    async def _post_blocked_items(self) -> None:
+        """Each round attempts up to one batch of each blocked stream."""
+        streams, backoff = self._blocked_streams, Backoff()
+        while streams:
+            queue = deque(item for stream in streams.values() for item in _take_batch(stream.items))
+            attempted_count, error = len(queue), None
+            refused: list[_Item] = []
+            while items := _take_batch(queue):
+                error = (
+                    await self._post_batch(items, {item.stream for item in refused[-1:]}) or error
+                )
+                refused += _select_unanswered(items)
+            for item in reversed(refused):
+                streams[item.stream].items.appendleft(item)
+            for name in [name for name, stream in streams.items() if not stream.items]:
+                del streams[name]
+            if len(refused) < attempted_count:
+                backoff = Backoff()
+            if refused and error:
+                await backoff.sleep(error)
+
+    async def _post_batch(
+        self, items: list[_Item], blocked_streams: Iterable[str]
+    ) -> ZoweaveError | None:
+        """Answers the items that need no further attempt. Returns the cause if any item does."""
+        if not items:
+            return None
+        head = encode_json({"agent": self._agent, "blocked_streams": list(blocked_streams)})
+        body = b'%b,"items":[%b]}' % (head[:-1], b",".join(item.encode() for item in items))
         try:
-            response = await self._transport.send_request("POST", self._path, body)
+            response = await self._transport.send_request("POST", "/v1/batch/submissions", body)
         except ZoweaveError as error:
-            return [error] * len(items)
-        return [
-            result.get("ok") or ApiError(result["error"]["code"], result["error"]["message"])
-            for result in response["items"]
-        ]
+            for item in items:
+                item.handle_error(error)
+                item.retry |= error.may_have_been_applied
+            return error
+        refusal = None
+        for item, result in zip(items, response["items"], strict=True):
+            [(kind, fields)] = result.items()
+            if kind == "blocked":
+                item.stream, refusal = fields["stream"], ApiError.from_json(fields["error"])
+                item.handle_error(refusal)
+            elif kind == "error":
+                item.fail(ApiError.from_json(fields))
+            elif not item.response.done():
+                item.response.set_result(fields)
+        return refusal
+
+
+def _select_unanswered(items: list[_Item]) -> list[_Item]:
+    return [item for item in items if not item.response.done()]
+
+
+def _take_batch(queue: deque[_Item]) -> list[_Item]:
+    """Discards cancelled items."""
+    items: list[_Item] = []
+    byte_count = 0
+    while queue and len(items) < _MAX_BATCH_ITEMS:
+        if items and byte_count + len(queue[0].request) > _MAX_BATCH_BYTES:
+            break
+        item = queue.popleft()
+        if not item.response.done():
+            items.append(item)
+            byte_count += len(item.request)
+    return items

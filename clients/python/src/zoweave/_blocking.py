@@ -5,7 +5,7 @@ Each method has the contract of its async namesake, and any thread may call it.
 
 import asyncio
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from typing import Any, Self, Unpack
 
@@ -16,7 +16,15 @@ from ._events import Event
 from ._loop_thread import LoopThread
 from ._server import AsyncServer
 from ._task import AsyncTask
-from ._types import JsonObject, Message, SendOptions, ServeOptions, TaskOptions, TaskState
+from ._types import (
+    JsonObject,
+    Message,
+    QueueInfo,
+    SendOptions,
+    ServeOptions,
+    TaskOptions,
+    TaskState,
+)
 
 
 class Task:
@@ -29,8 +37,14 @@ class Task:
         self._thread = thread
         self._task = task
 
-    def send_update(self, payload: object = "", *, state: TaskState | None = None) -> None:
-        self._thread.run_coroutine(self._task.send_update(payload, state=state))
+    def send_update(
+        self,
+        payload: object = "",
+        *,
+        state: TaskState | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
+        self._thread.run_coroutine(self._task.send_update(payload, state=state, headers=headers))
 
     def cancel(self) -> None:
         self._thread.run_coroutine(self._task.cancel())
@@ -86,6 +100,12 @@ class Agent:
     def open_task(self, to: str, payload: object, **options: Unpack[TaskOptions]) -> Task:
         task = self._thread.run_coroutine(self._agent.open_task(to, payload, **options))
         return Task(self._thread, task)
+
+    def resume_task(self, task_id: str) -> Task:
+        return Task(self._thread, self._thread.run_coroutine(self._agent.resume_task(task_id)))
+
+    def list_queues(self) -> list[QueueInfo]:
+        return self._thread.run_coroutine(self._agent.list_queues())
 
     def serve(
         self,

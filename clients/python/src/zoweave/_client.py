@@ -9,6 +9,7 @@ from urllib.parse import quote
 from ._agent import AsyncAgent
 from ._errors import ApiError
 from ._events import EventStream
+from ._lease import LeaseKeeper
 from ._transport import Transport
 from ._types import JsonObject
 
@@ -18,7 +19,9 @@ class AsyncClient:
 
     def __init__(self, url: str | None = None, token: str | None = None) -> None:
         """url and token default to the environment variables ZOWEAVE_URL and ZOWEAVE_TOKEN."""
-        self._transport = Transport(_get_setting("url", url), _get_setting("token", token))
+        url, token = _get_setting("url", url), _get_setting("token", token)
+        self._transport = Transport(url, token)
+        self._leases = LeaseKeeper(Transport(url, token))
         self._agents: dict[str, AsyncAgent] = {}
 
     async def open_agent(self, name: str) -> AsyncAgent:
@@ -29,7 +32,9 @@ class AsyncClient:
             if error.code != "not_found":
                 raise
             info = await self.call_api("POST", "/v1/agents", {"name": name})
-        return self._agents.setdefault(info["name"], AsyncAgent(self._transport, info))
+        return self._agents.setdefault(
+            info["name"], AsyncAgent(self._transport, self._leases, info)
+        )
 
     async def follow_events(
         self, *, types: Sequence[str] = (), agent: str | None = None
@@ -44,6 +49,7 @@ class AsyncClient:
     async def close(self, *, cancel_handlers: bool = False) -> None:
         """Closes all servers, and waits until all sends and acknowledgements are durable."""
         async with AsyncExitStack() as stack:
+            stack.callback(self._leases.close)
             stack.push_async_callback(self._transport.close)
             for agent in self._agents.values():
                 stack.push_async_callback(agent._close)

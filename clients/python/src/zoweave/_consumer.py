@@ -8,8 +8,12 @@ since no later poll can offer the message.
 
 import asyncio
 import secrets
+from collections import Counter
+from collections.abc import Callable
 from typing import Literal, TypeAlias
 
+from ._errors import ZoweaveError
+from ._lease import LeaseKeeper
 from ._transport import MAX_BATCH_ITEMS, POLL_WAIT_MS, Backoff, Transport
 from ._types import JsonObject, Message, ServeOptions, to_milliseconds
 
@@ -20,34 +24,55 @@ _Key: TypeAlias = tuple[str, str]
 _DEFAULT_LEASE = 15
 # Seconds for which close waits for an unreachable node.
 _CLOSE_TIMEOUT = 30
+# A settlement frees its slot when the node receives it, so it does not wait for the answers to
+# earlier ones. Only beyond this many do settlements wait, and form one batch.
+_MAX_POSTED_SETTLEMENTS = 64
 
 
 class Consumer:
-    def __init__(self, transport: Transport, agent: str, options: ServeOptions) -> None:
+    def __init__(
+        self, transport: Transport, leases: LeaseKeeper, agent: str, options: ServeOptions
+    ) -> None:
+        self.id = secrets.token_hex(16)
+        self._leases = leases
+        self._stop_renewals: Callable[[], object] | None = None
+        self._lease = options.get("lease", _DEFAULT_LEASE)
         self._transport = transport
         self._agent = agent
         self._request: JsonObject = {
-            "consumer": secrets.token_hex(16),
+            "consumer": self.id,
             "agents": [agent],
             "queue": options.get("queue"),
             "max_in_flight": options.get("concurrency", 1),
             "wait_ms": POLL_WAIT_MS,
-            "lease_ms": to_milliseconds(options.get("lease", _DEFAULT_LEASE)),
+            "lease_ms": to_milliseconds(self._lease),
             "redeliver": options.get("redeliver", False),
         }
+        if "max_attempts" in options:
+            self._request["max_attempts"] = options["max_attempts"]
+        if "redeliver_delay" in options:
+            self._request["redeliver_delay_ms"] = to_milliseconds(options["redeliver_delay"])
         self._seen_keys: set[_Key] = set()
         # The seen keys whose settlement was answered while the current poll was open.
         self._settled_keys: set[_Key] = set()
         self._queued_keys: dict[Settlement, list[_Key]] = {}
+        self._posted_counts: Counter[Settlement] = Counter()
         # A task that fails stays here, so that close raises its error and releases nothing.
-        self._settling: dict[Settlement, asyncio.Task[None]] = {}
+        self._settling: set[asyncio.Task[None]] = set()
 
     async def poll_messages(self) -> list[Message]:
         """Returns the messages of one poll that no earlier call returned."""
-        response = await self._transport.retry_request("POST", "/v1/inbox", self._request)
-        for task in self._settling.values():
-            if task.done():
-                task.result()
+        self._stop_renewals = self._stop_renewals or self._leases.start_renewals(
+            self.id, self._lease
+        )
+        try:
+            response = await self._transport.retry_request("POST", "/v1/inbox", self._request)
+            for task in self._settling:
+                if task.done():
+                    task.result()
+        except ZoweaveError:
+            self._stop_renewals()
+            raise
         self._request["cursor"] = response["cursor"]
         messages = []
         for fields in response["messages"]:
@@ -62,45 +87,57 @@ class Consumer:
         self._settled_keys.clear()
         return messages
 
-    async def renew_lease(self) -> None:
-        """Keeps the unsettled claims and makes no new one, until it is cancelled."""
+    def stop_claiming(self) -> None:
+        """Later polls claim only the messages of tasks that this consumer has taken."""
         self._request["max_in_flight"] = 0
-        while True:
-            await self.poll_messages()
 
     def settle_message(self, message: Message, settlement: Settlement) -> None:
         """Repeats the settlement in the background until the hub has confirmed it."""
-        self._queued_keys.setdefault(settlement, []).append((message.sender, message.id))
-        if settlement not in self._settling:
-            self._settling[settlement] = asyncio.create_task(self._post_settlements(settlement))
+        queued_keys = self._queued_keys.setdefault(settlement, [])
+        queued_keys.append((message.sender, message.id))
+        if len(queued_keys) == 1:
+            self._settling.add(asyncio.create_task(self._post_settlements(settlement)))
 
     async def close(self) -> None:
         """Waits until each settlement is confirmed, and releases the other claims."""
+        try:
+            await asyncio.wait_for(self._release_claims(), _CLOSE_TIMEOUT)
+        finally:
+            if self._stop_renewals:
+                self._stop_renewals()
+
+    async def _release_claims(self) -> None:
         # Without a cursor, the node also lists the claims of a response that never arrived.
-        request = self._request | {"cursor": None, "max_in_flight": 0, "wait_ms": 0}
-        async with asyncio.timeout(_CLOSE_TIMEOUT):
-            while True:
-                await asyncio.gather(*self._settling.values())
-                response = await self._transport.retry_request("POST", "/v1/inbox", request)
-                if not response["messages"]:
-                    return
-                for fields in response["messages"]:
-                    self.settle_message(Message.from_json(fields), "release")
+        request = self._request | {
+            "cursor": None,
+            "max_in_flight": 0,
+            "own_tasks": False,
+            "wait_ms": 0,
+        }
+        while True:
+            await asyncio.gather(*self._settling)
+            response = await self._transport.retry_request("POST", "/v1/inbox", request)
+            if not response["messages"]:
+                return
+            for fields in response["messages"]:
+                self.settle_message(Message.from_json(fields), "release")
 
     async def _post_settlements(self, settlement: Settlement) -> None:
         queued_keys = self._queued_keys[settlement]
         backoff = Backoff()
-        while queued_keys:
+        while queued_keys and self._posted_counts[settlement] < _MAX_POSTED_SETTLEMENTS:
             keys = queued_keys[:MAX_BATCH_ITEMS]
             del queued_keys[:MAX_BATCH_ITEMS]
             messages = [{"agent": self._agent, "sender": key[0], "id": key[1]} for key in keys]
-            body = {"consumer": self._request["consumer"], "messages": messages}
+            body = {"consumer": self.id, "messages": messages}
+            self._posted_counts[settlement] += len(keys)
             response = await self._transport.retry_request("POST", f"/v1/inbox/{settlement}", body)
+            self._posted_counts[settlement] -= len(keys)
             for key, status in zip(keys, response["items"], strict=True):
                 if status == "unconfirmed":
                     queued_keys.append(key)
                 else:
                     self._settled_keys.add(key)
             if "unconfirmed" in response["items"]:
-                await backoff.sleep("its hub has not confirmed a settlement")
-        del self._settling[settlement]
+                await backoff.sleep(ZoweaveError("its hub has not confirmed a settlement"))
+        self._settling -= {asyncio.current_task()}

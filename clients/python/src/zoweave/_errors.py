@@ -1,8 +1,8 @@
 """The ways in which a call can fail."""
 
-from typing import Any
+from typing import Any, Self
 
-from ._types import TaskState
+from ._types import JsonObject, TaskState
 
 
 class ZoweaveError(Exception):
@@ -10,6 +10,8 @@ class ZoweaveError(Exception):
     """The same call can succeed later with no other action."""
     may_have_been_applied = True
     """The call may have had its effect, so a repeated send needs retry=True."""
+    retry_after = 0.0
+    """The seconds of the response's Retry-After header."""
 
 
 class ApiError(ZoweaveError):
@@ -21,9 +23,13 @@ class ApiError(ZoweaveError):
         self.is_transient = code in ("backpressure", "unavailable", "timeout")
         self.may_have_been_applied = code in ("unavailable", "timeout", "internal")
 
+    @classmethod
+    def from_json(cls, fields: JsonObject) -> Self:
+        return cls(fields["code"], fields["message"])
+
 
 class NodeConnectionError(ZoweaveError):
-    """The node sent no response."""
+    """The node sent no response, or a proxy answered that it cannot reach the node now."""
 
     is_transient = True
 
@@ -56,7 +62,7 @@ class DeliveryError(ZoweaveError):
 
 
 class TaskError(ZoweaveError):
-    """The task did not complete. It has a reason if a node ended it, else the peer's payload."""
+    """The task did not complete. A failed task has a reason. payload is the peer's, if any."""
 
     may_have_been_processed = True
 

@@ -5,7 +5,9 @@ A lone message needs four HTTP calls, so a general client's overhead would domin
 """
 
 import asyncio
+import ssl
 import time
+from typing import NamedTuple
 from urllib.parse import quote, urlsplit
 
 import httptools
@@ -18,6 +20,12 @@ _RESPONSE_TIMEOUT = 90
 _IDLE_TIMEOUT = 20
 
 
+class Response(NamedTuple):
+    status: int
+    retry_after: bytes
+    body: bytes
+
+
 class _Connection(asyncio.Protocol):
     transport: asyncio.Transport
 
@@ -25,9 +33,10 @@ class _Connection(asyncio.Protocol):
         self.idle_since = 0.0
         self._parser = httptools.HttpResponseParser(self)
         self._chunks: list[bytes] = []
-        self._response: asyncio.Future[tuple[int, bytes]] | None = None
+        self._retry_after = b""
+        self._response: asyncio.Future[Response] | None = None
 
-    async def fetch_response(self, request: bytes) -> tuple[int, bytes]:
+    async def fetch_response(self, request: bytes) -> Response:
         if self.transport.is_closing():
             raise ConnectionResetError("the connection was closed")
         loop = asyncio.get_running_loop()
@@ -50,12 +59,18 @@ class _Connection(asyncio.Protocol):
         if self._response and not self._response.done():
             self._response.set_exception(error or ConnectionResetError("the connection was closed"))
 
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if name.lower() == b"retry-after":
+            self._retry_after = value
+
     def on_body(self, chunk: bytes) -> None:
         self._chunks.append(chunk)
 
     def on_message_complete(self) -> None:
         if self._response and not self._response.done():
-            self._response.set_result((self._parser.get_status_code(), b"".join(self._chunks)))
+            status = self._parser.get_status_code()
+            self._response.set_result(Response(status, self._retry_after, b"".join(self._chunks)))
+        self._retry_after = b""
         self._chunks.clear()
         self.idle_since = time.monotonic()
         if not self._parser.should_keep_alive():
@@ -68,11 +83,11 @@ class ConnectionPool:
     def __init__(self, url: str, token: str) -> None:
         self._url = urlsplit(url.strip().rstrip("/"))
         if self._url.scheme not in ("http", "https") or not self._url.hostname:
-            raise ValueError(f"url {url!r} is not of the form http://HOST:PORT")
+            raise ValueError(f"url {url!r} is not of the form http[s]://HOST[:PORT]")
         if not token.strip().isprintable():
             raise ValueError("token contains a control character")
-        self._uses_tls = self._url.scheme == "https"
-        self._address = (self._url.hostname, self._url.port or (443 if self._uses_tls else 80))
+        self._tls = ssl.create_default_context() if self._url.scheme == "https" else None
+        self._address = (self._url.hostname, self._url.port or (443 if self._tls else 80))
         self._headers = (
             f"Host: {self._url.netloc}\r\nAuthorization: Bearer {token.strip()}\r\n"
             "Content-Type: application/json\r\n"
@@ -80,8 +95,8 @@ class ConnectionPool:
         self._connections: set[_Connection] = set()
         self._idle_connections: list[_Connection] = []
 
-    async def fetch_response(self, method: str, path: str, body: bytes) -> tuple[int, bytes]:
-        """Returns the status and the body. It never repeats the request."""
+    async def fetch_response(self, method: str, path: str, body: bytes) -> Response:
+        """Never repeats the request."""
         target = quote(self._url.path + path, safe="/?&=%@:+,")
         head = f"{quote(method.upper())} {target} HTTP/1.1\r\n{self._headers}"
         request = b"%bContent-Length: %d\r\n\r\n%b" % (head.encode(), len(body), body)
@@ -117,7 +132,7 @@ class ConnectionPool:
     async def _open_connection(self) -> _Connection:
         async with asyncio.timeout(_RESPONSE_TIMEOUT):
             transport, connection = await asyncio.get_running_loop().create_connection(
-                _Connection, *self._address, ssl=self._uses_tls
+                _Connection, *self._address, ssl=self._tls
             )
         connection.transport = transport
         self._connections.add(connection)

@@ -1,11 +1,16 @@
 """An agent's path to its node's outbox, which its calls, tasks and servers share."""
 
-import asyncio
-
 from ._batcher import Batcher
 from ._tracker import Tracker
 from ._transport import Transport
-from ._types import SendOptions, TaskOptions, TaskState, encode_payload, to_milliseconds
+from ._types import (
+    JsonObject,
+    SendOptions,
+    SubmitOptions,
+    TaskOptions,
+    encode_payload,
+    to_milliseconds,
+)
 
 
 class Sender:
@@ -15,9 +20,7 @@ class Sender:
         self.transport = transport
         self.agent = agent
         self.tracker = Tracker(transport, agent)
-        self._messages = Batcher(transport, "/v1/batch/messages")
-        self._task_requests = Batcher(transport, "/v1/batch/tasks")
-        self._task_updates = Batcher(transport, "/v1/batch/task-updates")
+        self._batcher = Batcher(transport, agent)
 
     async def submit_message(
         self, to: str, payload: object, options: SendOptions, reply_queue: str | None = None
@@ -30,7 +33,9 @@ class Sender:
             "reply_queue": reply_queue,
             "reply_to": options.get("reply_to"),
         }
-        outcome = await self._messages.submit_item({"agent": self.agent}, request, options)
+        outcome = await self._batcher.submit_item(
+            b'{"message":%b}', (to, options.get("queue")), request, options
+        )
         message_id: str = outcome["id"]
         if "idempotency_key" in options:
             self.tracker.forget_ending(("message", message_id))
@@ -38,7 +43,7 @@ class Sender:
 
     async def submit_task(
         self, to: str, payload: object, options: TaskOptions, reply_queue: str
-    ) -> str:
+    ) -> JsonObject:
         request = {
             "to": to,
             "payload": encode_payload(payload),
@@ -46,18 +51,19 @@ class Sender:
             "queue": options.get("queue"),
             "reply_queue": reply_queue,
         }
-        change = await self._task_requests.submit_item({"agent": self.agent}, request, options)
-        task_id: str = change["task"]["id"]
+        change = await self._batcher.submit_item(
+            b'{"task":%b}', (to, options.get("queue")), request, options
+        )
+        task: JsonObject = change["task"]
         if "idempotency_key" in options:
-            self.tracker.forget_ending(("task", task_id))
-        return task_id
+            self.tracker.forget_ending(("task", task["id"]))
+        return task
 
     async def submit_task_update(
-        self, task_id: str, state: TaskState | None, payload: object
+        self, task_id: str, request: JsonObject, options: SubmitOptions
     ) -> None:
-        request = {"state": state, "payload": encode_payload(payload)}
-        await self._task_updates.submit_item({"agent": self.agent, "task": task_id}, request, {})
+        template = b'{"task_update":{"task":"%b","request":%%b}}' % task_id.encode()
+        await self._batcher.submit_item(template, task_id, request, options)
 
     async def wait_until_empty(self) -> None:
-        batchers = (self._messages, self._task_requests, self._task_updates)
-        await asyncio.gather(*(batcher.wait_until_empty() for batcher in batchers))
+        await self._batcher.wait_until_empty()

@@ -12,7 +12,7 @@ from ._router import Router
 from ._sender import Sender
 from ._task import AsyncTask
 from ._transport import logger
-from ._types import Message, SendOptions, ServeOptions
+from ._types import Message, SendOptions
 
 MessageHandler: TypeAlias = Callable[[Message], Awaitable[object]]
 TaskHandler: TypeAlias = Callable[[Message, AsyncTask], Awaitable[object]]
@@ -24,14 +24,14 @@ class AsyncServer:
     def __init__(
         self,
         sender: Sender,
+        consumer: Consumer,
         on_message: MessageHandler | None,
         on_task: TaskHandler | None,
-        options: ServeOptions,
     ) -> None:
         self._sender = sender
         self._on_message = on_message
         self._on_task = on_task
-        self._consumer = Consumer(sender.transport, sender.agent, options)
+        self._consumer = consumer
         self._router = Router()
         self._handlers: set[asyncio.Task[None]] = set()
         self._polling = asyncio.create_task(self._dispatch_messages())
@@ -59,9 +59,10 @@ class AsyncServer:
             )
             self._polling.result()
         if self._handlers:
-            renewal = asyncio.create_task(self._consumer.renew_lease())
+            self._consumer.stop_claiming()
+            draining = asyncio.create_task(self._dispatch_messages())
             await asyncio.wait(self._handlers)
-            renewal.cancel()
+            draining.cancel()
         await self._consumer.close()
 
     async def _dispatch_messages(self) -> None:
@@ -71,19 +72,25 @@ class AsyncServer:
 
     def _dispatch_message(self, message: Message) -> None:
         context = message.task
-        if context is None or context["role"] != "worker":
-            self._start_handler(self._run_message_handler(message))
-        elif context["state"] == "submitted":
-            route = self._router.add_route(("task", context["id"]))
-            acknowledge_request = partial(self._consumer.settle_message, message, "acknowledge")
-            task = AsyncTask(self._sender, context["id"], route, acknowledge_request)
-            handler = self._start_handler(self._run_task_handler(message, task))
-            handler.add_done_callback(lambda _: task._acknowledge_request())
-            task._ending.add_done_callback(partial(_cancel_interrupted_handler, handler))
-        else:
+        if context and context["role"] != "worker":
+            context = None
+        if context and context["state"] != "submitted":
             # Input for a handler that no longer runs is rejected, which fails the task.
             is_handled = self._router.route_message(message) or context["state"] == "canceled"
             self._consumer.settle_message(message, "acknowledge" if is_handled else "reject")
+        elif self._polling.done():
+            self._consumer.settle_message(message, "release")
+        elif context:
+            route = self._router.add_route(("task", context["id"]))
+            task = AsyncTask(self._sender, context["id"], route)
+            handler = self._start_handler(self._run_task_handler(message, task))
+            # The claim keeps the task with this consumer, and fails it if this process dies.
+            handler.add_done_callback(
+                lambda _: self._consumer.settle_message(message, "acknowledge")
+            )
+            task._ending.add_done_callback(partial(_cancel_interrupted_handler, handler))
+        else:
+            self._start_handler(self._run_message_handler(message))
 
     def _start_handler(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         handler = asyncio.create_task(coroutine)
@@ -106,17 +113,20 @@ class AsyncServer:
             self._consumer.settle_message(message, "acknowledge" if is_handled else "reject")
 
     async def _run_task_handler(self, request: Message, task: AsyncTask) -> None:
+        code = None
         try:
             result = await self._on_task(request, task) if self._on_task else ""
             if not task.is_finished:
                 await task.send_update(result, state="completed" if self._on_task else "rejected")
         except Exception as error:
-            if not (isinstance(error, ApiError) and error.code == "task_ended"):
+            code = error.code if isinstance(error, ApiError) else None
+            if code != "task_ended":
                 logger.exception("the handler of task %s failed", task.id)
         finally:
             if not (task.is_finished or task._ending.done()):
+                reason = "too_large" if code == "too_large" else "handler_error"
                 with suppress(ZoweaveError):
-                    await task.send_update(state="failed")
+                    await task._submit_update({"state": "failed", "reason": reason}, {})
 
 
 def _cancel_interrupted_handler(handler: asyncio.Task[None], ending: asyncio.Task[bool]) -> None:

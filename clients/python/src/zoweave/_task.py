@@ -1,45 +1,43 @@
 """One side of a task."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Mapping
 from typing import Self
 
 from ._errors import ApiError, TaskError
 from ._router import Route
 from ._sender import Sender
-from ._types import TERMINAL_STATES, Message, TaskState
+from ._types import TERMINAL_STATES, JsonObject, Message, TaskState, encode_payload
 
-# A task ends when its last message is claimed. If the node is restored before it hands that
-# message over, the message never arrives.
+# A task ends when its last message arrives. If the node is restored before it hands that
+# message over, the message is never offered.
 _LAST_MESSAGE_TIMEOUT = 60
 
 
 class AsyncTask:
     """The requester's or the worker's handle of a task. Iterate over it for the peer's messages."""
 
-    def __init__(
-        self,
-        sender: Sender,
-        task_id: str,
-        route: Route,
-        acknowledge_request: Callable[[], None] | None = None,
-    ) -> None:
+    def __init__(self, sender: Sender, task_id: str, route: Route) -> None:
         self.id = task_id
         self.is_finished = False
         """This side has sent or received a terminal state."""
         self._sender = sender
         self._route = route
-        # A worker holds the claim of the request while it works, so that its death fails the task.
-        self._pending_acknowledgement = acknowledge_request
         # Set before this side submits a terminal state, whose event can overtake the response.
         self._is_finishing = False
         self._ending = asyncio.create_task(self._watch_end())
 
-    async def send_update(self, payload: object = "", *, state: TaskState | None = None) -> None:
+    async def send_update(
+        self,
+        payload: object = "",
+        *,
+        state: TaskState | None = None,
+        headers: Mapping[str, str] | None = None,
+    ) -> None:
         """Sends the peer a message, sets the state if given, and waits until it is durable."""
-        self._is_finishing |= state in TERMINAL_STATES
-        await self._sender.submit_task_update(self.id, state, payload)
-        self._record_state(state)
+        await self._submit_update(
+            {"state": state, "payload": encode_payload(payload)}, headers or {}
+        )
 
     async def cancel(self) -> None:
         await self.send_update(state="canceled")
@@ -57,26 +55,26 @@ class AsyncTask:
             state = message.task_state
             if state == "completed":
                 return message
-            if state and state in TERMINAL_STATES:
-                raise TaskError(self.id, state, payload=message.payload)
+            if message.task and state and state in TERMINAL_STATES:
+                raise TaskError(
+                    self.id, state, reason=message.task["reason"], payload=message.payload
+                )
         raise ApiError("task_ended", f"task {self.id} has already ended")
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> Message:
-        # The peer's message needs a free claim, and the request may hold the server's only one.
-        self._acknowledge_request()
         if self.is_finished:
             raise StopAsyncIteration
         message = await self._route.receive_message()
         self._record_state(message.task_state)
         return message
 
-    def _acknowledge_request(self) -> None:
-        if self._pending_acknowledgement:
-            self._pending_acknowledgement()
-            self._pending_acknowledgement = None
+    async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> None:
+        self._is_finishing |= request["state"] in TERMINAL_STATES
+        await self._sender.submit_task_update(self.id, request, {"headers": headers})
+        self._record_state(request["state"])
 
     def _record_state(self, state: TaskState | None) -> None:
         if state in TERMINAL_STATES:

@@ -10,7 +10,7 @@ from collections import OrderedDict
 from ._errors import ApiError, ClosedError, DeliveryError, TaskError
 from ._events import EventStream
 from ._transport import MAX_BATCH_ITEMS, Transport
-from ._types import TERMINAL_STATES, JsonObject, Subject
+from ._types import TERMINAL_STATES, WORKER_REASONS, JsonObject, Subject
 
 # Most subjects end within this many seconds, and then need no query.
 _QUERY_DELAY = 0.1
@@ -107,7 +107,7 @@ class Tracker:
             self._record_end(("message", outcome["id"]), None)
 
     def _record_task(self, task: JsonObject) -> None:
-        if reason := task.get("reason"):
+        if (reason := task.get("reason")) and reason not in WORKER_REASONS:
             self._record_end(("task", task["id"]), TaskError(task["id"], "failed", reason=reason))
         elif task["state"] in TERMINAL_STATES:
             self._record_end(("task", task["id"]), None)

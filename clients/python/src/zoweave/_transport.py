@@ -3,10 +3,12 @@
 import asyncio
 import json
 import logging
+import time
+from email.utils import parsedate_to_datetime
 from typing import Any
 
-from ._errors import ApiError, ClosedError, ZoweaveError
-from ._http import ConnectionPool
+from ._errors import ApiError, ClosedError, NodeConnectionError, ZoweaveError
+from ._http import ConnectionPool, Response
 from ._types import JsonObject
 
 POLL_WAIT_MS = 20_000
@@ -14,6 +16,8 @@ MAX_BATCH_ITEMS = 10_000
 _MIN_RETRY_DELAY = 0.01
 # The node is local, so attempts are cheap and a restarted node is noticed quickly.
 _MAX_RETRY_DELAY = 0.2
+# Bounds the effect of a wrong Retry-After header or clock.
+_MAX_RETRY_AFTER = 60
 
 logger = logging.getLogger("zoweave")
 _encoder = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
@@ -27,12 +31,12 @@ class Backoff:
     def __init__(self) -> None:
         self._delay = 0.0
 
-    async def sleep(self, cause: ZoweaveError | str) -> None:
+    async def sleep(self, cause: ZoweaveError) -> None:
         """Logs the cause once, when the delay reaches its maximum."""
         if self._delay < _MAX_RETRY_DELAY <= 2 * self._delay:
             logger.warning("retrying a call to the node: %s", cause)
         self._delay = min(max(2 * self._delay, _MIN_RETRY_DELAY), _MAX_RETRY_DELAY)
-        await asyncio.sleep(self._delay)
+        await asyncio.sleep(max(self._delay, min(cause.retry_after, _MAX_RETRY_AFTER)))
 
 
 class Transport:
@@ -46,15 +50,16 @@ class Transport:
         if self._is_closed:
             raise ClosedError
         data = encode_json(body) if isinstance(body, dict) else body
-        status, content = await self._pool.fetch_response(method, path, data or b"")
+        response = await self._pool.fetch_response(method, path, data or b"")
         try:
-            result = json.loads(content)
-            if status < 300:
+            result = json.loads(response.body)
+            if response.status < 300:
                 return result
-            raise ApiError(result["error"]["code"], result["error"]["message"])
-        except (ValueError, KeyError, TypeError) as error:
-            message = f"the response with status {status} is not from a Zoweave node"
-            raise ZoweaveError(message) from error
+            error: ZoweaveError = ApiError.from_json(result["error"])
+        except (ValueError, KeyError, TypeError):
+            error = _build_proxy_error(response.status)
+        error.retry_after = _parse_retry_after(response)
+        raise error
 
     async def retry_request(self, method: str, path: str, body: JsonObject | None = None) -> Any:
         """Repeats an idempotent request until it succeeds or fails permanently."""
@@ -72,3 +77,25 @@ class Transport:
         self._pool.close()
         # The event loop closes the sockets in its next iteration.
         await asyncio.sleep(0)
+
+
+def _build_proxy_error(status: int) -> ZoweaveError:
+    message = f"the response with status {status} is not from a Zoweave node"
+    if status == 413:
+        return ApiError("too_large", "the request exceeds a proxy's limit for the body size")
+    if status in (408, 429) or status >= 500:
+        return NodeConnectionError(message, may_have_been_applied=status >= 500)
+    return ZoweaveError(message)
+
+
+def _parse_retry_after(response: Response) -> float:
+    """The header has either seconds or a date. Returns 0 if it is absent or invalid."""
+    text = response.retry_after.decode(errors="replace").strip()
+    try:
+        return (
+            int(text)
+            if text.isdigit()
+            else max(parsedate_to_datetime(text).timestamp() - time.time(), 0)
+        )
+    except ValueError:
+        return 0

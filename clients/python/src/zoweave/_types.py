@@ -1,6 +1,7 @@
 """Received messages, call options, and the JSON form of payloads."""
 
 import base64
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, Literal, Self, TypeAlias, TypedDict
 
@@ -16,6 +17,8 @@ TaskState: TypeAlias = Literal[
     "rejected",
 ]
 TERMINAL_STATES = frozenset({"completed", "failed", "canceled", "rejected"})
+# Any other reason means that a node ended the task.
+WORKER_REASONS = frozenset({"handler_error", "too_large"})
 
 Subject: TypeAlias = tuple[Literal["message", "task"], str]
 """A message or a task of one agent, with its id."""
@@ -24,6 +27,8 @@ Subject: TypeAlias = tuple[Literal["message", "task"], str]
 class SubmitOptions(TypedDict, total=False):
     queue: str | None
     """The recipient's queue. By default, its unnamed queue."""
+    headers: Mapping[str, str]
+    """Sealed with the payload, such as traceparent. Names are lowercased. At most 8 KiB."""
     idempotency_key: str
     """By default, a random key. Set it to repeat a call safely after this process restarts."""
     retry: bool
@@ -52,6 +57,20 @@ class ServeOptions(TypedDict, total=False):
     """Seconds after this process dies until the node gives up its claims. By default, 15."""
     redeliver: bool
     """For idempotent handlers: if this process dies, another one gets its unfinished messages."""
+    max_attempts: int
+    """With redeliver, a message fails once this many consumers have died with it. By default, 5."""
+    redeliver_delay: float
+    """Seconds before a message's third attempt, doubled for each later one. By default, 1."""
+
+
+class QueueInfo(TypedDict):
+    agent: str
+    queue: str | None
+    waiting_count: int
+    claimed_count: int
+    byte_count: int
+    oldest_age_ms: int
+    consumer_count: int
 
 
 class Tip(TypedDict):
@@ -71,6 +90,7 @@ class TaskContext(TypedDict):
     role: Literal["requester", "worker"]
     state: TaskState | None
     deadline: int
+    reason: str | None
 
 
 @dataclass(slots=True)
@@ -84,6 +104,7 @@ class Message:
     payload: Any
     """A str for text, bytes for binary data, or a JSON value."""
     content_type: str | None
+    headers: dict[str, str]
     sender_tip: Tip
     notice: Notice
     accepted_at: int
@@ -92,6 +113,8 @@ class Message:
     reply_to: str | None
     task: TaskContext | None
     redelivered: bool
+    attempt: int
+    """Counts from 1, and increases when a consumer with redeliver dies with the message."""
 
     @classmethod
     def from_json(cls, fields: JsonObject) -> Self:
@@ -102,6 +125,7 @@ class Message:
             id=fields["id"],
             payload=decode_payload(fields["payload"]),
             content_type=fields["payload"].get("content_type"),
+            headers=fields.get("headers", {}),
             sender_tip=fields["sender_tip"],
             notice=fields["notice"],
             accepted_at=fields["accepted_at"],
@@ -110,6 +134,7 @@ class Message:
             reply_to=fields.get("reply_to"),
             task=fields.get("task"),
             redelivered=fields.get("redelivered", False),
+            attempt=fields.get("attempt", 1),
         )
 
     @property

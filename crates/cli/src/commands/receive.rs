@@ -62,6 +62,7 @@ impl ReceiveCommand {
             agents: Some(vec![self.agent.clone()]),
             queue: self.queue.clone(),
             max_in_flight: self.max_in_flight.get(),
+            own_tasks: false,
             ..ConsumerOptions::default()
         };
         let mut consumer = Consumer::start(client.clone(), options);

@@ -1,5 +1,7 @@
 //! The node's refusals.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zoweave_types::Payload;
@@ -18,6 +20,9 @@ pub struct ApiError {
     pub code: ErrorCode,
     /// Names the parameter and its value. Programs should use `code`.
     pub message: String,
+    /// The response's `Retry-After` header.
+    #[serde(skip)]
+    pub(crate) retry_after: Option<Duration>,
 }
 
 /// Except for `unavailable`, `timeout` and `internal`, the refused request changed nothing.
@@ -83,7 +88,7 @@ impl ErrorCode {
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into() }
+        Self { code, message: message.into(), retry_after: None }
     }
 
     pub fn invalid_request(message: impl Into<String>) -> Self {

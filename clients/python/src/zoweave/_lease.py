@@ -1,0 +1,40 @@
+"""Renews consumers' leases from another thread, so that a handler may block its event loop."""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from ._errors import ZoweaveError
+from ._loop_thread import LoopThread
+from ._transport import Transport
+
+# A lease survives the loss of one renewal.
+_RENEWALS_PER_LEASE = 3
+
+
+class LeaseKeeper:
+    """One client's renewals. Its thread starts with the first consumer."""
+
+    def __init__(self, transport: Transport) -> None:
+        """Only the keeper may use transport."""
+        self._transport = transport
+        self._thread: LoopThread | None = None
+
+    def start_renewals(self, consumer: str, lease: float) -> Callable[[], object]:
+        """Returns the function that stops them."""
+        self._thread = self._thread or LoopThread()
+        return self._thread.start_coroutine(self._renew_lease(consumer, lease)).cancel
+
+    def close(self) -> None:
+        if self._thread:
+            self._thread.run_coroutine(self._transport.close())
+            self._thread.stop()
+            self._thread = None
+
+    async def _renew_lease(self, consumer: str, lease: float) -> None:
+        request = {"consumer": consumer, "messages": ()}
+        while True:
+            await asyncio.sleep(lease / _RENEWALS_PER_LEASE)
+            # The consumer's own poll reports a lasting error.
+            with suppress(ZoweaveError):
+                await self._transport.send_request("POST", "/v1/inbox/acknowledge", request)
