@@ -47,3 +47,26 @@ effect is worse than a reported failure.
 A plain HTTP tunnel would let a peer reach every path of the agent's server, so the exposer admits only the paths in the card.
 Push notifications would make the agent post content, unsealed, to a URL that the peer chooses. All callers reach the agent from
 one address, and an agent without authentication shows each the others' tasks, so `expose` has no default for who may call.
+
+## What the connector answers by itself
+
+It served the last card and its own failed tasks to any caller, on the assumption that `Authorization` is the only credential. The
+test agent had no authentication, and nothing but the conformance suite runs the gateway. A card can name any header or query
+parameter as its credential, so the rule is now inverted: all that is forwarded counts, except twelve headers that cannot identify a
+caller. Only a card fetched without credentials is kept.
+
+Tying a failed task to its credentials alone would have let a renewed token continue that task. So other credentials are checked by a
+`GetTask` at the agent, and get the gateway's answer only if the agent shows them the task.
+
+## Abandoned calls
+
+The connector read a message's stream to its end without a client, to learn how the task ends. Each such stream kept a slot of
+`--concurrency`, and so did `CancelTask`, the only call that could have ended it.
+
+| Option | Problem |
+|---|---|
+| Cancel the carrier | A restore would no longer fail the A2A task, and a waiting request would not be delivered. |
+| Free the slot, and keep reading | Connections to the agent grow without bound. |
+| Tell the exposer, which closes its connection and keeps the carrier | Chosen. The agent sees what it would see of a direct client. |
+
+Cancellations also got a queue of their own, since connected clients can fill all slots too.

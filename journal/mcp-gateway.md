@@ -17,3 +17,14 @@ server.
 
 A message id alone does not identify a message, since two senders can derive the same id from one idempotency key. The model gets
 a random 12-digit handle instead of copying a 44-character sender and an id.
+
+## Cancelled calls
+
+The MCP library only signals a cancellation, and discards the call's result. The tools kept running: a send was repeated until the
+node came back, and a reply was acknowledged and shown to nobody. No test cancelled a call, and the simulator, the lab and the audit
+do not run the gateways.
+
+Now the server drops a cancelled tool's future, and the client withdraws an item whose future was polled and then dropped.
+Withdrawing on any drop was rejected, since it would silently lose the sends of a program that never awaits them. A reply that no
+call awaits goes to `read_inbox` unacknowledged. A cancellation can also cross the result, so a reply remembers its call's id and
+becomes unread again.

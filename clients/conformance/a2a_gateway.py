@@ -30,14 +30,14 @@ class Gateway:
         self.agent = RecordingProcess(command, dict(os.environ))
         self._stack.callback(self.agent.kill)
 
-    def start_exposer(self) -> None:
-        arguments = ["expose", "bob", self.agent.address, "--allow", self.alice_address]
+    def start_exposer(self, *options: str) -> None:
+        arguments = ["expose", "bob", self.agent.address, "--allow", self.alice_address, *options]
         self.exposer, address = self._start_half(self._bob_node, arguments)
         assert address == self.bob_address
 
-    def start_connector(self, node: Node, agent: str) -> str:
+    def start_connector(self, node: Node, agent: str, *options: str) -> str:
         """Returns the URL for A2A clients."""
-        return self._start_half(node, ["connect", agent, self.bob_address])[1]
+        return self._start_half(node, ["connect", agent, self.bob_address, *options])[1]
 
     def list_executed_message_ids(self) -> list[str]:
         return [record["message_id"] for record in self.agent.records["executed"]]

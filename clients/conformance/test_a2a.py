@@ -1,6 +1,8 @@
 """The A2A gateway, with the official SDK's client at one end and its server at the other."""
 
 import asyncio
+import signal
+import ssl
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 
@@ -31,7 +33,8 @@ from a2a.utils.errors import (
 )
 
 from a2a_gateway import Gateway, run_gateway
-from federation import TIMEOUT, Node, wait_until
+from federation import TIMEOUT, Node, reserve_port, wait_until
+from nginx import create_certificates, run_nginx
 
 pytestmark = pytest.mark.anyio
 in_both_versions = pytest.mark.parametrize("gateway", ["1.0", "0.3"], indirect=True)
@@ -288,3 +291,93 @@ async def test_refused_requests_do_not_reach_the_agent(
 
     expected = [{"message_id": "allowed", "sender": gateway.alice_address}]
     assert gateway.agent.wait_for_records("executed", 1) == expected
+
+
+def build_call(method: str, **params: object) -> dict[str, object]:
+    return {"jsonrpc": "2.0", "id": 1, "method": method, "params": params}
+
+
+async def test_private_card_is_not_served_to_another_caller(
+    gateway: Gateway, http_client: httpx.AsyncClient
+) -> None:
+    url = f"{gateway.url}/.well-known/agent-card.json"
+    assert (await http_client.get(url)).json()["name"] == "Scripted agent"
+    assert (await http_client.get(url, headers={"X-API-Key": "valid"})).json()[
+        "name"
+    ] == "Private card"
+    gateway.agent.process.send_signal(signal.SIGSTOP)
+    assert (await http_client.get(url)).json()["name"] == "Scripted agent"
+
+
+async def test_failed_task_is_shown_only_to_callers_that_the_agent_accepts(
+    gateway: Gateway,
+    client: Client,
+    http_client: httpx.AsyncClient,
+    alice_node: Node,
+    tmp_path: Path,
+) -> None:
+    alice_node.copy_data_to(tmp_path / "backup")
+    http_client.headers["X-API-Key"] = "valid-first"
+    task = (await send_message(client, build_request("idle", "ask"))).task
+    alice_node.restore_data_from(tmp_path / "backup")
+    async with asyncio.timeout(TIMEOUT):
+        while task.status.state != TaskState.TASK_STATE_FAILED:
+            task = await client.get_task(GetTaskRequest(id=task.id))
+
+    for method in ["GetTask", "CancelTask", "SubscribeToTask"]:
+        response = await http_client.post(
+            f"{gateway.url}/rpc",
+            json=build_call(method, id=task.id),
+            headers={"X-API-Key": "other"},
+        )
+        assert response.status_code == 401
+    http_client.headers["X-API-Key"] = "valid-renewed"
+    assert_failure(await client.get_task(GetTaskRequest(id=task.id)), "restored")
+    with pytest.raises(UnsupportedOperationError, match="restored"):
+        await send_message(client, build_request("late answer", "yes", task.id))
+    assert gateway.list_executed_message_ids() == ["idle"]
+
+
+async def test_abandoned_calls_end_and_a_cancellation_needs_no_slot(
+    gateway: Gateway, client: Client, streaming_client: Client, http_client: httpx.AsyncClient
+) -> None:
+    gateway.exposer.terminate()
+    assert gateway.exposer.wait(TIMEOUT) == 0
+    gateway.start_exposer("--concurrency=1")
+    message = {"messageId": "stream", "role": "ROLE_USER", "parts": [{"text": "block"}]}
+    body, headers = build_call("SendStreamingMessage", message=message), {"A2A-Version": "1.0"}
+    async with http_client.stream("POST", f"{gateway.url}/rpc", json=body, headers=headers):
+        pass
+    blocking_call = asyncio.create_task(send_message(client, build_request("blocking", "block")))
+    await asyncio.to_thread(gateway.agent.wait_for_records, "executed", 2)
+    blocking_call.cancel()
+
+    stream = streaming_client.send_message(build_request("connected", "block"))
+    await client.cancel_task(CancelTaskRequest(id=(await anext(stream)).task.id))
+    last_update = (await collect_events(stream))[-1].status_update
+    assert last_update.status.state == TaskState.TASK_STATE_CANCELED
+    assert gateway.agent.wait_for_records("canceled", 1) == [last_update.task_id]
+
+
+async def test_oversized_response_fails_with_its_reason(client: Client) -> None:
+    assert_failure((await send_message(client, build_request("1", "oversized"))).task, "too_large")
+
+
+async def test_client_streams_through_nginx_with_tls(
+    gateway: Gateway, alice_node: Node, tmp_path: Path
+) -> None:
+    context = ssl.create_default_context(cafile=create_certificates(tmp_path))
+    with reserve_port() as port, run_nginx(tmp_path, port, gateway.url):
+        async with httpx.AsyncClient(timeout=TIMEOUT, trust_env=False, verify=context) as https:
+            url = f"https://localhost:{port}"
+            card = await A2ACardResolver(https, url).get_agent_card()
+            assert card.supported_interfaces[0].url == f"{url}/rpc"
+            client = await create_client(url, ClientConfig(httpx_client=https))
+            stream = client.send_message(build_request("1", "block"))
+            await client.cancel_task(CancelTaskRequest(id=(await anext(stream)).task.id))
+            last_update = (await collect_events(stream))[-1].status_update
+            assert last_update.status.state == TaskState.TASK_STATE_CANCELED
+
+            local_url = gateway.start_connector(alice_node, "alice", f"--public-url={url}/bob/")
+            card = await A2ACardResolver(https, local_url).get_agent_card()
+            assert card.supported_interfaces[0].url == f"{url}/bob/rpc"

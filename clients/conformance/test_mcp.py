@@ -1,5 +1,6 @@
 """The MCP gateway with the official client. The model is alice, and its peer is bob."""
 
+import asyncio
 import json
 import time
 from collections.abc import AsyncIterator, Iterator
@@ -25,6 +26,14 @@ class Model:
         result = await self.client.call_tool(name, arguments, TIMEOUT)
         assert not result.is_error, result.content
         return result.structured_content
+
+    async def cancel_call(self, call: asyncio.Task[Any]) -> None:
+        """The round trips ensure that the server has read the call, and then the cancellation."""
+        await asyncio.sleep(0)
+        await self.call_tool("acknowledge_messages", handles=[])
+        call.cancel()
+        await asyncio.wait([call])
+        await self.call_tool("acknowledge_messages", handles=[])
 
     async def read_messages(self, count: int) -> list[Any]:
         messages: list[Any] = []
@@ -155,7 +164,7 @@ async def test_only_acknowledged_messages_are_delivered(bob: Driver, alice_node:
 
 
 async def test_model_works_on_a_task(model: Model, bob: Driver) -> None:
-    bob.start_command("run_task", to=model.address, text="translate", cancel=False)
+    bob.start_task(model.address, "translate")
     [request] = await model.read_messages(1)
     [task] = (await model.call_tool("list_open_tasks"))["tasks"]
     assert (request["untrusted_content"], request["task"]["id"]) == ("translate", task["id"])
@@ -184,3 +193,55 @@ async def test_task_of_the_model_ends_by_cancellation_or_restore(
     await model.read_messages(1)
     task = await model.call_tool("get_task", task_id=second["id"])
     assert (task["state"], task["reason"]) == ("failed", "peer_restored")
+
+
+async def test_reply_to_a_cancelled_request_stays_readable(model: Model, bob: Driver) -> None:
+    bob.start_server()
+    call = asyncio.create_task(
+        model.call_tool("send_request", to=bob.address, text="block", wait_seconds=50)
+    )
+    await asyncio.to_thread(bob.wait_for_records, "handled", 1)
+    await model.cancel_call(call)
+    bob.run_command("resume")
+    [reply] = await model.read_messages(1)
+    assert (reply["verified_sender"], reply["untrusted_content"]) == (bob.address, "block")
+
+
+async def test_cancelled_send_is_not_repeated(model: Model, bob: Driver, alice_node: Node) -> None:
+    bob.start_server()
+    alice_node.kill()
+    await model.cancel_call(
+        asyncio.create_task(model.call_tool("send_message", to=bob.address, text="cancelled"))
+    )
+    alice_node.start()
+    await model.call_tool("send_message", to=bob.address, text="later")
+    assert bob.wait_for_records("handled", 1) == [{"text": "later"}]
+
+
+async def test_task_outlives_a_server_that_did_not_acknowledge_its_progress(
+    bob: Driver, alice_node: Node
+) -> None:
+    bob.start_server()
+    async with run_model(alice_node) as model:
+        task_id = (await model.call_tool("open_task", to=bob.address, text="ask"))["id"]
+        await model.read_messages(1)
+    async with run_model(alice_node) as model:
+        task = await model.call_tool("get_task", task_id=task_id)
+        assert task["question"]["untrusted_content"] == "question"
+        await model.call_tool("update_task", task_id=task_id, text="answer")
+        await model.read_messages(1)
+        task = await model.call_tool("get_task", task_id=task_id)
+    assert (task["state"], task["result"]["untrusted_content"]) == ("completed", "answer")
+
+
+async def test_trace_context_passes_in_both_directions(model: Model, bob: Driver) -> None:
+    bob.start_server()
+    headers: Any = {"traceparent": f"00-{'1' * 32}-{'2' * 16}-01"}
+    await model.client.call_tool("open_task", {"to": bob.address, "text": "1"}, meta=headers)
+    assert bob.wait_for_records("started", 1)[0]["headers"] == headers
+    await model.read_messages(1)
+    bob.run_command(
+        "submit", calls=[{"to": model.address, "text": "", "is_task": False, "headers": headers}]
+    )
+    [message] = await model.read_messages(1)
+    assert json.loads(message["untrusted_headers"]) == headers

@@ -1,7 +1,8 @@
 """An A2A agent on the official SDK, with no knowledge of Zoweave. Usage: a2a_agent.py PORT VERSION
 
 It prints an `executed` record for each message and a `canceled` record for each cancellation. The
-message's text selects its behaviour.
+message's text selects its behaviour. It refuses a request with any X-API-Key that does not
+start with `valid`, and shows the others a private card.
 """
 
 import asyncio
@@ -18,6 +19,9 @@ from a2a.server.routes import create_agent_card_routes, create_jsonrpc_routes
 from a2a.server.tasks import InMemoryTaskStore, TaskUpdater
 from a2a.types import AgentCapabilities, AgentCard, AgentInterface, AgentSkill, Part
 from starlette.applications import Starlette
+from starlette.datastructures import Headers
+from starlette.responses import JSONResponse
+from starlette.types import Receive, Scope, Send
 
 
 def print_record(kind: str, value: object) -> None:
@@ -32,6 +36,8 @@ class ScriptedExecutor(AgentExecutor):
         text = context.get_user_input()
         if text.startswith("echo"):
             return await event_queue.enqueue_event(new_text_message(text))
+        if text == "oversized":
+            return await event_queue.enqueue_event(new_text_message("x" * (16 << 20)))
         if not context.current_task:
             await event_queue.enqueue_event(new_task_from_user_message(context.message))
         updater = TaskUpdater(event_queue, context.task_id, context.context_id)
@@ -74,10 +80,20 @@ def main() -> None:
     )
     routes = create_jsonrpc_routes(handler, "/rpc", enable_v0_3_compat=version == "0.3")
     application = Starlette(routes=[*routes, *create_agent_card_routes(card)])
+
+    async def check_api_key(scope: Scope, receive: Receive, send: Send) -> None:
+        key = Headers(raw=scope.get("headers", [])).get("x-api-key")
+        if key and not key.startswith("valid"):
+            await JSONResponse({}, 401)(scope, receive, send)
+        elif key and scope["method"] == "GET":
+            await JSONResponse({"name": "Private card"})(scope, receive, send)
+        else:
+            await application(scope, receive, send)
+
     listener = socket.create_server(("127.0.0.1", int(port)))
     listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     print_record("address", url)
-    uvicorn.Server(uvicorn.Config(application, log_level="warning")).run([listener])
+    uvicorn.Server(uvicorn.Config(check_api_key, log_level="warning")).run([listener])
 
 
 if __name__ == "__main__":

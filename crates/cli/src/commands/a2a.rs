@@ -7,7 +7,7 @@ use serde_json::json;
 use zoweave_client::Client;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{Address, AgentId};
-use zoweave_gateway::a2a::{AllowedPeers, Connector, Exposer, Upstream};
+use zoweave_gateway::a2a::{AllowedPeers, Connector, Exposer, PublicUrl, Upstream};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::{http, process};
@@ -50,6 +50,9 @@ pub struct ConnectArguments {
     /// Whoever reaches this address can call the peer as the agent
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:0")]
     listen: SocketAddr,
+    /// The URL of a reverse proxy in front of --listen, for the agent card
+    #[arg(long, value_name = "URL")]
+    public_url: Option<PublicUrl>,
     /// The longest call, including its wait for an offline peer
     #[arg(long, default_value = "24h")]
     timeout: humantime::Duration,
@@ -82,7 +85,7 @@ impl ExposeArguments {
 
 impl ConnectArguments {
     async fn run(self, output: Output) -> Result<()> {
-        let Self { gateway, peer, listen, timeout } = self;
+        let Self { gateway, peer, listen, public_url, timeout } = self;
         ensure!(
             timeout.as_millis() > 0 && *timeout <= MAX_MESSAGE_TTL,
             "--timeout {timeout} must be from 1ms to {}",
@@ -95,7 +98,8 @@ impl ConnectArguments {
         listener.set_nonblocking(true)?;
         let url = http::format_local_url(listener.local_addr()?);
         let is_loopback = listen.ip().is_loopback();
-        let connector = Connector { agent: agent.clone(), peer, timeout: *timeout, is_loopback };
+        let connector =
+            Connector { agent: agent.clone(), peer, timeout: *timeout, is_loopback, public_url };
         let server =
             http::spawn_server(listener, connector.into_router(), DescriptorBudget::for_node())?;
         let stop_signal = process::listen_for_stop_signal()?;

@@ -2,6 +2,7 @@
 
 use a2a::TRANSPORT_PROTOCOL_JSONRPC as JSON_RPC;
 use hyper::Uri;
+use hyper::http::uri::PathAndQuery;
 use serde_json::{Map, Value};
 
 pub(super) type Card = Map<String, Value>;
@@ -17,14 +18,17 @@ const INTERFACE_FIELDS: [(&str, &str); 2] =
 /// Returns the URL paths of the card's JSON-RPC interfaces.
 pub(super) fn list_interface_paths(card: &Card) -> Vec<String> {
     let listed_paths = INTERFACE_FIELDS.into_iter().flat_map(|fields| list_paths(card, fields));
-    listed_paths.chain(get_main_path(card)).collect()
+    listed_paths.chain(get_main_path(card)).map(|path| path.path().to_owned()).collect()
 }
 
 /// Makes `card` describe the gateway at `origin`, so that no client calls the agent past it.
 pub(super) fn rewrite_card(card: &mut Card, origin: &str) {
     if card.contains_key("url") {
         let path = get_main_path(card).or_else(|| list_paths(card, INTERFACE_FIELDS[1]).next());
-        card.insert("url".into(), format!("{origin}{}", path.unwrap_or_default()).into());
+        card.insert(
+            "url".into(),
+            path.map_or(origin.to_owned(), |path| format!("{origin}{path}")).into(),
+        );
         card.insert("preferredTransport".into(), JSON_RPC.into());
     }
     for (list_field, protocol_field) in INTERFACE_FIELDS {
@@ -42,18 +46,18 @@ pub(super) fn rewrite_card(card: &mut Card, origin: &str) {
     card.shift_remove("signatures");
 }
 
-fn list_paths(card: &Card, fields: (&str, &'static str)) -> impl Iterator<Item = String> {
+fn list_paths(card: &Card, fields: (&str, &'static str)) -> impl Iterator<Item = PathAndQuery> {
     let (list_field, protocol_field) = fields;
     (card.get(list_field).and_then(Value::as_array).into_iter().flatten())
         .filter_map(move |interface| get_interface_path(interface, protocol_field))
 }
 
-fn get_interface_path(interface: &Value, protocol_field: &str) -> Option<String> {
+fn get_interface_path(interface: &Value, protocol_field: &str) -> Option<PathAndQuery> {
     parse_path(&interface["url"]).filter(|_| is_json_rpc(&interface[protocol_field]))
 }
 
 /// Version 0.3 has its main interface at the top level, with JSON-RPC as the default.
-fn get_main_path(card: &Card) -> Option<String> {
+fn get_main_path(card: &Card) -> Option<PathAndQuery> {
     parse_path(card.get("url")?).filter(|_| card.get("preferredTransport").is_none_or(is_json_rpc))
 }
 
@@ -61,9 +65,9 @@ fn is_json_rpc(protocol: &Value) -> bool {
     protocol.as_str().is_some_and(|protocol| protocol.eq_ignore_ascii_case(JSON_RPC))
 }
 
-fn parse_path(url: &Value) -> Option<String> {
+fn parse_path(url: &Value) -> Option<PathAndQuery> {
     let url: Uri = url.as_str()?.parse().ok()?;
-    url.path().starts_with('/').then(|| url.path().to_owned())
+    url.path_and_query().filter(|_| url.path().starts_with('/')).cloned()
 }
 
 #[cfg(test)]
@@ -77,12 +81,12 @@ mod tests {
         let mut card: Card = serde_json::from_value(json!({
             "supportedInterfaces": [
                 { "url": "agent.example:50051", "protocolBinding": "GRPC" },
-                { "url": "https://agent.example", "protocolBinding": "JSONRPC", "tenant": "a" },
+                { "url": "https://agent.example?a=1", "protocolBinding": "JSONRPC", "tenant": "a" },
                 "not an object",
             ],
             "url": "https://agent.example/rest",
             "preferredTransport": "HTTP+JSON",
-            "additionalInterfaces": [{ "url": "https://agent.example/v0", "transport": "JSONRPC" }],
+            "additionalInterfaces": [{ "url": "https://agent.example/v0?b=%20", "transport": "JSONRPC" }],
             "capabilities": { "streaming": true, "pushNotifications": true },
             "signatures": [],
             "futureField": 1,
@@ -93,10 +97,10 @@ mod tests {
         rewrite_card(&mut card, "http://local");
         let expected = json!({
             "supportedInterfaces":
-                [{ "url": "http://local/", "protocolBinding": "JSONRPC", "tenant": "a" }],
-            "url": "http://local/v0",
+                [{ "url": "http://local/?a=1", "protocolBinding": "JSONRPC", "tenant": "a" }],
+            "url": "http://local/v0?b=%20",
             "preferredTransport": "JSONRPC",
-            "additionalInterfaces": [{ "url": "http://local/v0", "transport": "JSONRPC" }],
+            "additionalInterfaces": [{ "url": "http://local/v0?b=%20", "transport": "JSONRPC" }],
             "capabilities": { "streaming": true, "pushNotifications": false },
             "futureField": 1,
         });

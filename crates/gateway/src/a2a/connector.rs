@@ -8,7 +8,7 @@ use axum::Router;
 use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use hyper::header::{AUTHORIZATION, HOST, ORIGIN};
+use hyper::header::{HOST, ORIGIN};
 use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
 use hyper::{HeaderMap, StatusCode, Uri};
@@ -21,7 +21,7 @@ use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 use super::card::{CARD_PATHS, Card, rewrite_card};
 use super::exchange::start_exchange;
 use super::registry::TaskRegistry;
-use super::wire::{Frame, Headers, Request, Response, encode_payload, get_queue_name};
+use super::wire::{Frame, Headers, Queue, Request, Response, encode_payload};
 
 /// After this time the last known card is served, so that a client can go on to queue its calls.
 const CARD_REFRESH_WAIT: Duration = Duration::from_secs(2);
@@ -35,12 +35,31 @@ pub struct Connector {
     pub timeout: Duration,
     /// Whether the server listens on loopback. It then refuses host names other than `localhost`.
     pub is_loopback: bool,
+    pub public_url: Option<PublicUrl>,
+}
+
+/// The URL at which a reverse proxy offers the connector. Cards name it.
+#[derive(Debug, Clone)]
+pub struct PublicUrl(Uri);
+
+impl std::str::FromStr for PublicUrl {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        (text.trim().parse::<Uri>().ok())
+            .filter(|url| {
+                matches!(url.scheme_str(), Some("http" | "https")) && url.query().is_none()
+            })
+            .map(Self)
+            .ok_or("expected http[s]://HOST[:PORT][/PATH]")
+    }
 }
 
 pub(super) struct ConnectorState {
     pub connector: Connector,
     pub tasks: TaskRegistry,
-    last_card: Mutex<Option<Response>>,
+    /// The card that the agent last served to a request without credentials.
+    public_card: Mutex<Option<Response>>,
 }
 
 /// The scheme and authority under which the client reached this server.
@@ -49,8 +68,8 @@ struct LocalOrigin(String);
 impl Connector {
     /// Returns the routes to serve, and starts to fetch the peer's card.
     pub fn into_router(self) -> Router {
-        let (tasks, last_card) = Default::default();
-        let state = Arc::new(ConnectorState { connector: self, tasks, last_card });
+        let (tasks, public_card) = Default::default();
+        let state = Arc::new(ConnectorState { connector: self, tasks, public_card });
         tokio::spawn(state.clone().fetch_card(HeaderMap::new(), CARD_REFRESH_TIMEOUT));
         (CARD_PATHS.into_iter())
             .fold(Router::new(), |router, path| router.route(path, get(serve_card)))
@@ -61,12 +80,13 @@ impl Connector {
 
     pub(super) async fn open_carrier(
         &self,
+        queue: Queue,
         request: Request,
         timeout: Duration,
     ) -> zoweave_client::Result<Task> {
         let request = OpenTaskRequest {
             timeout_ms: Some(to_milliseconds(timeout)),
-            queue: Some(get_queue_name()),
+            queue: Some(queue.to_name()),
             ..OpenTaskRequest::new(self.peer.clone(), encode_payload(&request))
         };
         self.agent.open_task(request).await
@@ -77,8 +97,14 @@ impl ConnectorState {
     async fn fetch_card(self: Arc<Self>, headers: HeaderMap, timeout: Duration) -> Response {
         let path = CARD_PATHS[0].to_owned();
         let request = Request { path, query: None, headers: Headers::from(&headers), body: None };
-        let result =
-            async { self.connector.open_carrier(request, timeout).await?.wait_for_result().await };
+        let is_anonymous = request.headers.list_credentials().is_empty();
+        let result = async {
+            self.connector
+                .open_carrier(Queue::Calls, request, timeout)
+                .await?
+                .wait_for_result()
+                .await
+        };
         let response = match result.await.map(|message| message.payload.parse_json()) {
             Ok(Ok(Frame::Response(response))) => response,
             Ok(_) => Response::from_text(StatusCode::BAD_GATEWAY, "the peer is no A2A gateway"),
@@ -87,8 +113,9 @@ impl ConnectorState {
                 Response::from_text(StatusCode::BAD_GATEWAY, text)
             }
         };
-        if response.status == StatusCode::OK && !headers.contains_key(AUTHORIZATION) {
-            *self.last_card.lock().await = Some(response.clone());
+        if is_anonymous && matches!(response.status, 200 | 400..500) {
+            *self.public_card.lock().await =
+                (response.status == StatusCode::OK).then(|| response.clone());
         }
         response
     }
@@ -115,10 +142,20 @@ impl FromRequestParts<Arc<ConnectorState>> for LocalOrigin {
         let Some(Ok(authority)) = host_header else { return refuse("the Host header is invalid") };
         let host = authority.host().trim_matches(['[', ']']);
         let is_literal = host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok();
-        if state.connector.is_loopback && !is_literal {
-            return refuse("the Host header must be localhost or an IP address");
+        let public_url = state.connector.public_url.as_ref().map(|url| &url.0);
+        let is_public =
+            public_url.and_then(Uri::host).is_some_and(|name| name.eq_ignore_ascii_case(host));
+        if state.connector.is_loopback && !is_literal && !is_public {
+            return refuse(
+                "the Host header must be localhost, an IP address or the host of --public-url",
+            );
         }
-        Ok(Self(format!("http://{authority}")))
+        if let Some(url) = public_url {
+            return Ok(Self(url.to_string().trim_end_matches('/').to_owned()));
+        }
+        let uses_tls = (parts.headers.get("x-forwarded-proto"))
+            .is_some_and(|value| value.as_bytes().to_ascii_lowercase().starts_with(b"https"));
+        Ok(Self(format!("{}://{authority}", if uses_tls { "https" } else { "http" })))
     }
 }
 
@@ -127,7 +164,7 @@ async fn serve_card(
     LocalOrigin(origin): LocalOrigin,
     headers: HeaderMap,
 ) -> Response {
-    let last_card = state.last_card.lock().await.clone();
+    let last_card = state.public_card.lock().await.clone();
     let timeout = if last_card.is_some() { CARD_REFRESH_TIMEOUT } else { state.connector.timeout };
     let fetch = tokio::spawn(state.fetch_card(headers, timeout));
     let mut response = match last_card {

@@ -8,11 +8,10 @@ use a2a::{A2AError, error_code};
 use axum::body::Body;
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use hyper::header::CONTENT_TYPE;
 use serde_json::Value;
 use sse_stream::Sse;
 use tokio::sync::{mpsc, oneshot};
-use zoweave_client::types::{Failure, FailureReason, TaskState};
+use zoweave_client::types::{Failure, FailureReason, Payload, TaskState};
 use zoweave_client::{Error, Task, generate_name};
 use zoweave_types::json::parse_untrusted_json;
 
@@ -20,11 +19,14 @@ use super::card::rewrite_card;
 use super::connector::ConnectorState;
 use super::failure::{FailedTask, OUTCOME_UNKNOWN, build_error, extract_task_failure};
 use super::rpc::{Call, Operation, TaskSnapshot};
-use super::wire::{Frame, Headers, Request, Response};
+use super::wire::{Frame, Headers, Queue, Request, Response};
 
 /// An agent's own keep-alive comments are not carried. This is the interval of the Python SDK.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 const KEEP_ALIVE_COMMENT: Bytes = Bytes::from_static(b": keep-alive\n\n");
+/// The second header stops nginx from buffering the events.
+const STREAM_HEADERS: [(&str, &str); 2] =
+    [("content-type", "text/event-stream"), ("x-accel-buffering", "no")];
 
 struct Exchange {
     state: Arc<ConnectorState>,
@@ -38,6 +40,8 @@ struct Exchange {
     events: Option<mpsc::Sender<Bytes>>,
     /// The latest state of an A2A task that the agent has shown in this exchange.
     task: Option<TaskSnapshot>,
+    /// The answer about a failed task, until the agent has shown that task to this caller.
+    withheld_answer: Option<String>,
 }
 
 /// Runs the call in the background. Like a request that was written to a socket, it takes effect
@@ -50,21 +54,37 @@ pub(super) fn start_exchange(
 ) -> oneshot::Receiver<axum::response::Response> {
     let (sender, receiver) = oneshot::channel();
     let (call, response) = (Call::default(), Some(sender));
-    let exchange = Exchange { state, origin, head, call, response, events: None, task: None };
+    let exchange = Exchange {
+        state,
+        origin,
+        head,
+        call,
+        response,
+        events: None,
+        task: None,
+        withheld_answer: None,
+    };
     tokio::spawn(exchange.run(body));
     receiver
 }
 
 impl Exchange {
-    async fn run(mut self, body: String) {
+    async fn run(mut self, mut body: String) {
         match Call::parse(&body) {
             Ok(call) => self.call = call,
             Err(error) => return self.send_json(self.call.format_error(&error)).await,
         }
         let task_id = self.call.task_id.as_ref();
         let failed_task = task_id.and_then(|id| self.state.tasks.get_failed_task(id));
-        if let Some(answer) = failed_task.and_then(|task| task.answer_call(&self.call)) {
-            return self.send_json(answer).await;
+        if let Some(task) = failed_task
+            && let Some(answer) = task.answer_call(&self.call)
+        {
+            if task.credentials == self.head.digest_credentials() {
+                return self.send_json(answer).await;
+            }
+            // Only the agent knows whether other credentials, such as a renewed token, cover it.
+            (body, self.withheld_answer) = (self.call.format_lookup(&task.id), Some(answer));
+            self.call.operation = Operation::GetTask;
         }
         match self.relay_call(body).await {
             Ok(None) => {}
@@ -86,11 +106,19 @@ impl Exchange {
     async fn relay_call(&mut self, body: String) -> zoweave_client::Result<Option<Task>> {
         let connector = &self.state.connector;
         let request = Request { body: Some(body), ..self.head.clone() };
-        let carrier = connector.open_carrier(request, connector.timeout).await?;
+        let is_cancellation = self.call.operation == Operation::CancelTask;
+        let queue = if is_cancellation { Queue::Cancellations } else { Queue::Calls };
+        let carrier = connector.open_carrier(queue, request, connector.timeout).await?;
+        let mut is_connected = true;
         loop {
             let update = tokio::select! {
                 update = carrier.receive_update() => update?.ok_or(Error::Failed(OUTCOME_UNKNOWN))?,
-                () = self.wait_until_unsubscribed() => return Ok(Some(carrier)),
+                () = self.wait_for_disconnection(), if is_connected => {
+                    is_connected = false;
+                    // After an error the carrier has ended, or the exposer reads the whole response.
+                    let _ = carrier.send_update(None, Payload::default()).await;
+                    continue;
+                }
             };
             match update.payload.parse_json().unwrap_or(Frame::Failure(OUTCOME_UNKNOWN)) {
                 Frame::StreamStart(headers) => {
@@ -115,11 +143,11 @@ impl Exchange {
         }
     }
 
-    /// The stream of a message is read to its end even with no client, to learn how its task ends.
-    async fn wait_until_unsubscribed(&self) {
-        match &self.events {
-            Some(events) if !self.call.operation.sends_message() => events.closed().await,
-            _ => std::future::pending().await,
+    async fn wait_for_disconnection(&mut self) {
+        match (&self.events, &mut self.response) {
+            (Some(events), _) => events.closed().await,
+            (None, Some(response)) => response.closed().await,
+            (None, None) => {}
         }
     }
 
@@ -131,7 +159,7 @@ impl Exchange {
                 end = carrier.wait_for_end() => {
                     if let Some(failure) = extract_task_failure(end) {
                         let TaskSnapshot { id, context_id, .. } = task;
-                        self.fail_task(FailedTask { id, context_id, failure });
+                        self.fail_task(FailedTask { id, context_id, failure, credentials: self.head.digest_credentials() });
                     }
                     return;
                 }
@@ -172,13 +200,17 @@ impl Exchange {
             None => (self.call.task_id.clone(), self.call.context_id.clone()),
         };
         let id = task_id.clone().unwrap_or_else(|| format!("zoweave-{}", generate_name()));
-        let task = FailedTask { id: id.clone(), context_id, failure };
+        let credentials = self.head.digest_credentials();
+        let task = FailedTask { id: id.clone(), context_id, failure, credentials };
         if task_id.is_some() {
             self.fail_task(task);
         } else {
             self.state.tasks.record_failure(task);
         }
-        self.state.tasks.get_failed_task(&id)
+        self.state
+            .tasks
+            .get_failed_task(&id)
+            .filter(|task| self.task.is_some() || task.credentials == credentials)
     }
 
     /// The exposer cancels the agent's task too, but a restore may have ended either process.
@@ -189,7 +221,11 @@ impl Exchange {
                 (self.state.clone(), Request { body: Some(body), ..self.head.clone() });
             tokio::spawn(async move {
                 let connector = &state.connector;
-                connector.open_carrier(request, connector.timeout).await?.wait_for_result().await
+                connector
+                    .open_carrier(Queue::Cancellations, request, connector.timeout)
+                    .await?
+                    .wait_for_result()
+                    .await
             });
         }
     }
@@ -227,7 +263,7 @@ impl Exchange {
             // The task may have failed while this call was waiting.
             _ => {
                 let task = self.state.tasks.get_failed_task(&self.task.as_ref()?.id)?;
-                Some(task.format_task(&self.call))
+                Some(self.withheld_answer.clone().unwrap_or_else(|| task.format_task(&self.call)))
             }
         }
     }
@@ -256,9 +292,11 @@ impl Exchange {
             Some((Ok::<_, Infallible>(chunk.unwrap_or(Some(KEEP_ALIVE_COMMENT))?), receiver))
         });
         self.events = Some(sender);
-        let (content_type, body) =
-            ([(CONTENT_TYPE, "text/event-stream")], Body::from_stream(chunks));
-        self.send_response((headers.to_response_headers(), content_type, body));
+        self.send_response((
+            headers.to_response_headers(),
+            STREAM_HEADERS,
+            Body::from_stream(chunks),
+        ));
     }
 
     async fn send_event(&self, event: Sse) {

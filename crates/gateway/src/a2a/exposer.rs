@@ -4,21 +4,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use a2a::A2AError;
+use futures_util::future::try_join;
 use futures_util::stream::FuturesOrdered;
-use futures_util::{StreamExt, TryStreamExt};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::header::CONTENT_TYPE;
 use sse_stream::{Sse, SseStream};
 use tokio_util::sync::CancellationToken;
-use zoweave_client::types::{Address, AgentId, Payload, ReceivedMessage, TaskState};
+use zoweave_client::types::{
+    Address, AgentId, Failure, FailureReason, Payload, ReceivedMessage, TaskState,
+};
 use zoweave_client::{Agent, ConsumerOptions, HandlerError, Task};
 use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
 use super::failure::{OUTCOME_UNKNOWN, extract_task_failure};
 use super::rpc::{Call, Operation, TaskSnapshot};
-use super::upstream::{Upstream, UpstreamError, read_response};
-use super::wire::{Frame, Request, Response, encode_payload, get_queue_name};
+use super::upstream::{ABANDONED_REQUEST_TIMEOUT, Upstream, UpstreamError, read_response};
+use super::wire::{Frame, Queue, Request, Response, encode_payload};
 
 /// How long a stopping exposer waits for the calls in progress.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -35,6 +38,7 @@ pub struct Exposer {
     pub upstream: Upstream,
     pub allowed_peers: AllowedPeers,
     /// The most calls in progress, including open streams. Further ones wait in the inbox.
+    /// Cancellations count separately.
     pub concurrency: usize,
 }
 
@@ -48,30 +52,39 @@ struct Forwarder {
     call: Call,
     /// The latest state of the A2A task that the call's message started or continued.
     task: Option<TaskSnapshot>,
+    /// Cancelled once the connector's client has disconnected.
+    disconnection: CancellationToken,
 }
 
 impl Exposer {
     /// Serves until `shutdown` completes, or until the node refuses to be polled.
     pub async fn run_until(self, shutdown: impl Future) -> zoweave_client::Result<()> {
-        let options = ConsumerOptions {
-            queue: Some(get_queue_name()),
-            max_in_flight: self.concurrency,
-            ..ConsumerOptions::default()
+        let (exposer, stop, abort) =
+            (Arc::new(self), CancellationToken::new(), CancellationToken::new());
+        let serve_queue = |queue: Queue| {
+            let options = ConsumerOptions {
+                queue: Some(queue.to_name()),
+                max_in_flight: exposer.concurrency,
+                ..ConsumerOptions::default()
+            };
+            let builder = exposer.agent.build_server().with_options(options);
+            let (exposer, abort) = (exposer.clone(), abort.clone());
+            let handler = move |message, carrier| {
+                exposer.clone().handle_carrier(message, carrier, abort.clone())
+            };
+            builder.on_task(handler).start().run_until(stop.cancelled())
         };
-        let builder = self.agent.build_server().with_options(options);
-        let (exposer, abort) = (Arc::new(self), CancellationToken::new());
-        let handler_abort = abort.clone();
-        let handler = move |message, carrier| {
-            exposer.clone().handle_carrier(message, carrier, handler_abort.clone())
-        };
-        let start_shutdown = async {
+        let stop_servers = async {
             shutdown.await;
-            tokio::spawn(async move {
-                tokio::time::sleep(STOP_TIMEOUT).await;
-                abort.cancel();
-            });
+            stop.cancel();
+            tokio::time::sleep(STOP_TIMEOUT).await;
+            abort.cancel();
+            std::future::pending().await
         };
-        builder.on_task(handler).start().run_until(start_shutdown).await
+        tokio::select! {
+            result = try_join(serve_queue(Queue::Calls), serve_queue(Queue::Cancellations)) => result.map(drop),
+            result = stop_servers => result,
+        }
     }
 
     async fn handle_carrier(
@@ -90,18 +103,40 @@ impl Exposer {
         }
         let mut head: Request = message.payload.parse_json()?;
         let (body, call) = (head.body.take(), Call::default());
-        let mut forwarder = Forwarder { exposer: self, carrier, sender, head, call, task: None };
-        let result = abort.run_until_cancelled(forwarder.forward_call(body)).await;
-        let result = result.unwrap_or_else(|| Err("the gateway is stopping".into()));
-        let Forwarder { carrier, task, .. } = forwarder;
+        let disconnection = CancellationToken::new();
+        let mut forwarder = Forwarder {
+            exposer: self,
+            carrier: carrier.clone(),
+            sender,
+            head,
+            call,
+            task: None,
+            disconnection: disconnection.clone(),
+        };
+        let detect_disconnection = async {
+            let _ = carrier.receive_update().await;
+            disconnection.cancel();
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            result = forwarder.forward_call(body) => result,
+            result = detect_disconnection => result,
+            () = abort.cancelled() => Err("the gateway is stopping".into()),
+        };
         let (state, payload) = match result.and_then(|frame| Ok(encode_frame(&frame)?)) {
-            Ok(payload) if task.is_some_and(|task| !task.is_terminal) => {
+            Ok(payload) if forwarder.task.is_some_and(|task| !task.is_terminal) => {
                 (TaskState::Working, payload)
             }
             Ok(payload) => return Ok(payload),
             Err(error) => {
-                tracing::warn!(task_id = %carrier.id(), %error, "the call's outcome is unknown");
-                (TaskState::Failed, encode_payload(&Frame::Failure(OUTCOME_UNKNOWN)))
+                tracing::warn!(task_id = %carrier.id(), %error, "the call failed");
+                let failure = match error.downcast_ref() {
+                    Some(UpstreamError::TooLarge) => {
+                        Failure { reason: FailureReason::TooLarge, ..OUTCOME_UNKNOWN }
+                    }
+                    _ => OUTCOME_UNKNOWN,
+                };
+                (TaskState::Failed, encode_payload(&Frame::Failure(failure)))
             }
         };
         carrier.send_update(Some(state), payload).await?;
@@ -119,7 +154,12 @@ impl Forwarder {
             return Ok(Frame::Response(Response::from_json(self.call.format_error(&error))));
         }
         let request = Request { body, ..self.head.clone() };
-        let response = match self.exposer.upstream.forward_request(request, &self.sender).await {
+        let response = match self
+            .exposer
+            .upstream
+            .forward_request(request, &self.sender, &self.disconnection)
+            .await
+        {
             Ok(response) if is_event_stream(&response) => {
                 return self.forward_events(response).await;
             }
@@ -150,7 +190,7 @@ impl Forwarder {
         let start = encode_frame(&Frame::StreamStart(response.headers().into()))?;
         let mut commits = FuturesOrdered::from_iter([self.carrier.send_update(None, start)]);
         let mut events = SseStream::new(response.into_body());
-        while let Some(event) = events.next().await {
+        while let Some(event) = self.receive_event(&mut events).await {
             let Sse { event, id, data: Some(data), .. } = event? else { continue };
             self.observe_response(&data);
             let payload = encode_frame(&Frame::Event { event, id, data })?;
@@ -161,6 +201,16 @@ impl Forwarder {
         }
         commits.try_collect::<()>().await?;
         Ok(Frame::StreamEnd)
+    }
+
+    /// Ends the stream after a disconnection, once it has had the time to name a message's task.
+    async fn receive_event<S: Stream + Unpin>(&self, events: &mut S) -> Option<S::Item> {
+        match self.disconnection.run_until_cancelled(events.next()).await {
+            None if self.call.operation.sends_message() && self.task.is_none() => {
+                tokio::time::timeout(ABANDONED_REQUEST_TIMEOUT, events.next()).await.ok()?
+            }
+            event => event?,
+        }
     }
 
     fn observe_response(&mut self, response: &str) {
@@ -182,7 +232,10 @@ impl Forwarder {
         let sender = self.sender.clone();
         tokio::spawn(async move {
             if extract_task_failure(carrier.wait_for_end().await).is_some()
-                && let Err(error) = exposer.upstream.forward_request(request, &sender).await
+                && let Err(error) = exposer
+                    .upstream
+                    .forward_request(request, &sender, &CancellationToken::new())
+                    .await
             {
                 tracing::warn!(%error, "cannot cancel the A2A task of a failed call");
             }

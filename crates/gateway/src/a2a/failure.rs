@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use a2a::{A2AError, TypedDetail, error_code};
 use serde_json::{Value, json};
-use zoweave_client::types::{Failure, FailureReason};
+use zoweave_client::types::{Digest, Failure, FailureReason};
 
 use super::rpc::{Call, Operation, Version};
 
@@ -17,6 +17,8 @@ pub(super) struct FailedTask {
     pub id: String,
     pub context_id: Option<String>,
     pub failure: Failure,
+    /// Of the call that failed.
+    pub credentials: Digest,
 }
 
 /// Returns the failure of a carrier that also fails an A2A task with no call in progress.

@@ -22,6 +22,6 @@ mod upstream;
 mod webhook;
 mod wire;
 
-pub use connector::Connector;
+pub use connector::{Connector, PublicUrl};
 pub use exposer::{AllowedPeers, Exposer};
 pub use upstream::{InvalidUrl, Upstream};

@@ -111,15 +111,24 @@ impl Call {
 
     /// Returns a request that cancels `task_id`, in the version and for the tenant of this call.
     pub fn format_cancellation(&self, task_id: &str) -> String {
+        self.format_task_request(&json!(1), ["tasks/cancel", methods::CANCEL_TASK], task_id)
+    }
+
+    /// Returns a request that reads `task_id`, with the id, version and tenant of this call.
+    pub fn format_lookup(&self, task_id: &str) -> String {
+        self.format_task_request(&self.id, ["tasks/get", methods::GET_TASK], task_id)
+    }
+
+    fn format_task_request(&self, id: &Value, methods: [&str; 2], task_id: &str) -> String {
         let method = match self.version {
-            Version::V0_3 => "tasks/cancel",
-            Version::V1_0 => methods::CANCEL_TASK,
+            Version::V0_3 => methods[0],
+            Version::V1_0 => methods[1],
         };
         let mut params = json!({ "id": task_id });
         if let Some(tenant) = &self.tenant {
             params["tenant"] = tenant.as_str().into();
         }
-        json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string()
+        json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params }).to_string()
     }
 }
 

@@ -10,6 +10,7 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::sync::Mutex;
+use tokio_util::sync::CancellationToken;
 use zoweave_client::types::Address;
 use zoweave_types::limits::MAX_PAYLOAD_BYTES;
 
@@ -20,6 +21,8 @@ use super::wire::{Headers, Request, Response, SENDER_HEADER};
 /// request that meets a closing connection has an unknown outcome, and cannot be repeated.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A server may discard a request whose connection closes before it has read the request.
+pub(super) const ABANDONED_REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An A2A agent's HTTP server.
 pub struct Upstream {
@@ -44,6 +47,8 @@ pub(super) enum UpstreamError {
     InvalidRequest(#[from] hyper::http::Error),
     #[error("a response or event of the agent exceeds {MAX_PAYLOAD_BYTES} bytes")]
     TooLarge,
+    #[error("the client has disconnected")]
+    Abandoned,
     /// The agent may have acted on the request.
     #[error("the connection to the agent failed: {0}")]
     Connection(Box<dyn std::error::Error + Send + Sync>),
@@ -58,6 +63,8 @@ impl Upstream {
         let base_path = path.trim_end_matches(CARD_PATHS[0]).trim_end_matches('/');
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
+        // An abandoned request is still written, since its attempt to connect fails first.
+        connector.set_connect_timeout(Some(ABANDONED_REQUEST_TIMEOUT / 2));
         Ok(Self {
             pool: Client::builder(TokioExecutor::new())
                 .pool_timer(TokioTimer::new())
@@ -90,12 +97,13 @@ impl Upstream {
         &self,
         request: Request,
         sender: &Address,
+        disconnection: &CancellationToken,
     ) -> Result<hyper::Response<Incoming>, UpstreamError> {
         let path = match request.body {
             Some(_) => self.find_interface_path(request.path).await?,
             None => self.card_path.clone(),
         };
-        self.send_request(Request { path, ..request }, Some(sender)).await
+        self.send_request(Request { path, ..request }, Some(sender), disconnection).await
     }
 
     async fn find_interface_path(&self, path: String) -> Result<String, UpstreamError> {
@@ -110,7 +118,9 @@ impl Upstream {
     async fn fetch_interface_paths(&self) -> Result<Vec<String>, UpstreamError> {
         let path = self.card_path.clone();
         let request = Request { path, query: None, headers: Headers::default(), body: None };
-        let response = read_response(self.send_request(request, None).await?).await?;
+        let response =
+            read_response(self.send_request(request, None, &CancellationToken::new()).await?)
+                .await?;
         match serde_json::from_str(&response.body) {
             Ok(card) if response.status == StatusCode::OK => Ok(list_interface_paths(&card)),
             _ => Err(UpstreamError::InvalidCard(response.status)),
@@ -122,6 +132,7 @@ impl Upstream {
         &self,
         Request { path, query, headers, body }: Request,
         sender: Option<&Address>,
+        disconnection: &CancellationToken,
     ) -> Result<hyper::Response<Incoming>, UpstreamError> {
         let query = query.map(|query| format!("?{query}")).unwrap_or_default();
         let mut builder = hyper::Request::builder()
@@ -134,7 +145,15 @@ impl Upstream {
         request.headers_mut().extend(headers.to_request_headers());
         let mut is_first_attempt = true;
         loop {
-            match self.pool.request(request.clone()).await {
+            let abandon_request = async {
+                disconnection.cancelled().await;
+                tokio::time::sleep(ABANDONED_REQUEST_TIMEOUT).await;
+            };
+            let result = tokio::select! {
+                result = self.pool.request(request.clone()) => result,
+                () = abandon_request => return Err(UpstreamError::Abandoned),
+            };
+            match result {
                 Err(error) if error.is_connect() => {
                     if std::mem::take(&mut is_first_attempt) {
                         tracing::warn!(url = self.origin, "waiting until the A2A agent listens");

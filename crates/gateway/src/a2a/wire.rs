@@ -3,7 +3,7 @@
 use hyper::header::{CONTENT_TYPE, HeaderName};
 use hyper::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
-use zoweave_client::types::{Failure, Name, Payload};
+use zoweave_client::types::{Digest, Failure, Name, Payload};
 
 /// Tells the agent which verified peer sent a request.
 pub(super) const SENDER_HEADER: &str = "zoweave-sender";
@@ -30,12 +30,29 @@ const DROPPED_REQUEST_HEADERS: [&str; 16] = [
 const DROPPED_REQUEST_HEADER_PREFIXES: [&str; 5] =
     ["proxy-", "x-forwarded-", "x-http-method", "x-original-", "zoweave-"];
 
+/// Request headers that cannot identify a caller. An agent may accept any other as a credential.
+const ANONYMOUS_HEADERS: [&str; 12] = [
+    "accept",
+    "accept-language",
+    "baggage",
+    "cache-control",
+    "content-type",
+    "if-modified-since",
+    "if-none-match",
+    "pragma",
+    "traceparent",
+    "tracestate",
+    "user-agent",
+    "x-request-id",
+];
+
 /// No other response header passes, so a peer cannot redirect a client or set a cookie on loopback.
 const RESPONSE_HEADERS: [&str; 6] =
     ["cache-control", "content-type", "etag", "last-modified", "retry-after", "www-authenticate"];
-const RESPONSE_HEADER_PREFIXES: [&str; 2] = ["a2a-", "x-a2a-"];
+const A2A_HEADER_PREFIXES: [&str; 2] = ["a2a-", "x-a2a-"];
 
-/// The message that opens a carrier.
+/// The message that opens a carrier. The only later message of the connector is empty, and means
+/// that its client has disconnected.
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Request {
     pub path: String,
@@ -72,9 +89,30 @@ pub(super) struct Response {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Headers(Vec<(String, String)>);
 
-/// Returns the exposer's queue. The agent's other queues stay free for other applications.
-pub(super) fn get_queue_name() -> Name {
-    "a2a".parse().expect("the literal is a valid name")
+/// The exposer's queues. The agent's other queues stay free for other applications.
+#[derive(Clone, Copy)]
+pub(super) enum Queue {
+    Calls,
+    /// A cancellation must not wait for the calls that it would end.
+    Cancellations,
+}
+
+impl Queue {
+    pub fn to_name(self) -> Name {
+        let name = match self {
+            Self::Calls => "a2a",
+            Self::Cancellations => "a2a-cancel",
+        };
+        name.parse().expect("the literal is a valid name")
+    }
+}
+
+impl Request {
+    /// Returns a digest of all that the agent may authenticate the caller by.
+    pub fn digest_credentials(&self) -> Digest {
+        let credentials = (&self.path, &self.query, self.headers.list_credentials());
+        Digest::hash_bytes(&encode_payload(&credentials).bytes)
+    }
 }
 
 pub(super) fn encode_payload(message: &impl Serialize) -> Payload {
@@ -104,14 +142,21 @@ impl axum::response::IntoResponse for Response {
 }
 
 impl Headers {
+    /// Returns the request headers that the agent may accept as credentials, sorted.
+    pub fn list_credentials(&self) -> Vec<(String, String)> {
+        let Self(mut credentials) = Self::from(&self.to_header_map(|name| {
+            is_forwarded(name) && !is_listed(name, &ANONYMOUS_HEADERS, &A2A_HEADER_PREFIXES)
+        }));
+        credentials.sort();
+        credentials
+    }
+
     pub fn to_request_headers(&self) -> HeaderMap {
-        self.to_header_map(|name| {
-            !is_listed(name, &DROPPED_REQUEST_HEADERS, &DROPPED_REQUEST_HEADER_PREFIXES)
-        })
+        self.to_header_map(is_forwarded)
     }
 
     pub fn to_response_headers(&self) -> HeaderMap {
-        self.to_header_map(|name| is_listed(name, &RESPONSE_HEADERS, &RESPONSE_HEADER_PREFIXES))
+        self.to_header_map(|name| is_listed(name, &RESPONSE_HEADERS, &A2A_HEADER_PREFIXES))
     }
 
     fn to_header_map(&self, is_kept: impl Fn(&HeaderName) -> bool) -> HeaderMap {
@@ -128,6 +173,10 @@ impl From<&HeaderMap> for Headers {
             .filter_map(|(name, value)| Some((name.to_string(), value.to_str().ok()?.to_owned())));
         Self(pairs.collect())
     }
+}
+
+fn is_forwarded(name: &HeaderName) -> bool {
+    !is_listed(name, &DROPPED_REQUEST_HEADERS, &DROPPED_REQUEST_HEADER_PREFIXES)
 }
 
 fn is_listed(name: &HeaderName, names: &[&str], prefixes: &[&str]) -> bool {

@@ -23,6 +23,7 @@ pub(super) fn describe_message(handle: &str, message: &ReceivedMessage, offset: 
         "byte_count": byte_count,
         "next_offset": (end < byte_count).then_some(end),
         "encoding": encoding,
+        "untrusted_headers": (!message.headers.is_empty()).then(|| json!(message.headers).to_string()),
         "untrusted_content_type": message.payload.content_type,
         "untrusted_content": content,
     });

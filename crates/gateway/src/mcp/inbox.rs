@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use rmcp::model::RequestId;
 use serde_json::Value;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, mpsc};
 use tokio_util::sync::CancellationToken;
 use zoweave_client::types::{ApiError, ErrorCode, ReceivedMessage, TaskId};
 use zoweave_client::{Agent, Consumer, ConsumerOptions, Delivery, Error, Result, generate_name};
@@ -22,23 +23,49 @@ const HANDLE_LENGTH: usize = 12;
 
 pub(super) struct Inbox {
     /// Absent once the inbox is closed.
-    consumer: Mutex<Option<Consumer>>,
+    sources: Mutex<Option<Sources>>,
     messages: Mutex<Messages>,
+}
+
+struct Sources {
+    consumer: Consumer,
+    /// The replies to requests that were cancelled or timed out.
+    late_replies: mpsc::Receiver<Delivery>,
 }
 
 /// Each message is paired with its handle.
 #[derive(Default)]
 struct Messages {
     unacknowledged: Vec<(String, Delivery)>,
-    recent: VecDeque<(String, ReceivedMessage)>,
+    recent: VecDeque<RecentMessage>,
+}
+
+struct RecentMessage {
+    handle: String,
+    message: ReceivedMessage,
+    /// The tool call whose result was this reply.
+    call_id: Option<RequestId>,
+    /// The client cancelled that call, and so has discarded its result.
+    is_unread: bool,
 }
 
 impl Inbox {
     pub fn start(agent: &Agent) -> Self {
         let agents = Some(vec![agent.name().clone()]);
-        let options = ConsumerOptions { agents, max_in_flight: 0, ..ConsumerOptions::default() };
+        // An owner would claim messages between reads, and keep its tasks from the next run.
+        let options = ConsumerOptions {
+            agents,
+            max_in_flight: 0,
+            own_tasks: false,
+            ..ConsumerOptions::default()
+        };
         let consumer = Consumer::start(agent.client().clone(), options);
-        Self { consumer: Mutex::new(Some(consumer)), messages: Mutex::default() }
+        let (sender, late_replies) = mpsc::channel(MAX_UNACKNOWLEDGED_COUNT);
+        agent.set_late_reply_handler(move |reply| drop(sender.try_send(reply)));
+        Self {
+            sources: Mutex::new(Some(Sources { consumer, late_replies })),
+            messages: Mutex::default(),
+        }
     }
 
     /// Claims up to `limit` new messages, and returns their descriptions.
@@ -48,19 +75,23 @@ impl Inbox {
         wait: Duration,
         cancellation: CancellationToken,
     ) -> Result<Vec<Value>> {
-        let mut consumer = self.consumer.lock().await;
-        let consumer = consumer.as_mut().ok_or(Error::Closed)?;
+        let mut sources = self.sources.lock().await;
+        let sources = sources.as_mut().ok_or(Error::Closed)?;
+        let unread_replies = self.messages.lock().await.read_unread_replies(limit);
+        if !unread_replies.is_empty() {
+            return Ok(unread_replies);
+        }
         let held_count = self.messages.lock().await.unacknowledged.len();
         let limit = limit.min(MAX_UNACKNOWLEDGED_COUNT - held_count);
         if limit == 0 {
             return Ok(Vec::new());
         }
-        consumer.set_max_in_flight(held_count + limit).await;
-        let receive_first = tokio::time::timeout(wait, consumer.receive_delivery());
+        sources.consumer.set_max_in_flight(held_count + limit).await;
+        let receive_first = tokio::time::timeout(wait, sources.receive_delivery());
         let first = cancellation.run_until_cancelled(receive_first).await.and_then(Result::ok);
-        consumer.set_max_in_flight(0).await;
+        sources.consumer.set_max_in_flight(0).await;
 
-        let others = std::iter::from_fn(|| consumer.receive_delivery().now_or_never()?.ok());
+        let others = std::iter::from_fn(|| sources.receive_delivery().now_or_never()?.ok());
         let deliveries: Vec<_> = first.transpose()?.into_iter().chain(others).take(limit).collect();
         let mut messages = self.messages.lock().await;
         let hold_delivery = |delivery: Delivery| {
@@ -72,12 +103,19 @@ impl Inbox {
         Ok(deliveries.into_iter().map(hold_delivery).collect())
     }
 
-    /// Gives a handle to a reply that the client has acknowledged, and returns its description.
-    pub async fn add_reply(&self, reply: ReceivedMessage) -> Value {
+    /// Gives a handle to a message that needs no acknowledgement, and returns its description.
+    pub async fn add_message(&self, message: ReceivedMessage, call_id: Option<RequestId>) -> Value {
         let handle = generate_handle();
-        let description = describe_message(&handle, &reply, 0);
-        self.messages.lock().await.add_recent(handle, reply);
+        let description = describe_message(&handle, &message, 0);
+        self.messages.lock().await.add_recent(handle, message, call_id);
         description
+    }
+
+    /// A cancellation can cross the result of its call.
+    pub async fn mark_reply_unread(&self, call_id: &RequestId) {
+        for recent in &mut self.messages.lock().await.recent {
+            recent.is_unread |= recent.call_id.as_ref() == Some(call_id);
+        }
     }
 
     pub async fn list_unacknowledged_handles(&self) -> Vec<String> {
@@ -88,7 +126,7 @@ impl Inbox {
     pub async fn get_message(&self, handle: &str) -> Result<ReceivedMessage, ApiError> {
         let Messages { unacknowledged, recent } = &*self.messages.lock().await;
         (unacknowledged.iter().map(|(other, delivery)| (other, &delivery.message)))
-            .chain(recent.iter().map(|(other, message)| (other, message)))
+            .chain(recent.iter().map(|recent| (&recent.handle, &recent.message)))
             .find_map(|(other, message)| (other == handle).then(|| message.clone()))
             .ok_or_else(|| {
                 let message = format!("handle {handle:?} is unknown, or was acknowledged long ago");
@@ -107,26 +145,48 @@ impl Inbox {
     }
 
     /// Releases the messages that the model has not seen. Those that it read and did not
-    /// acknowledge are rejected, since it may have acted on them.
+    /// acknowledge are rejected, since it may have acted on them. So are unread late replies.
     pub async fn close(&self) -> Result<()> {
-        let Some(consumer) = self.consumer.lock().await.take() else { return Ok(()) };
+        let Some(Sources { consumer, late_replies }) = self.sources.lock().await.take() else {
+            return Ok(());
+        };
+        drop(late_replies);
         self.messages.lock().await.unacknowledged.clear();
         consumer.close().await
     }
 }
 
+impl Sources {
+    /// Cancel safe.
+    async fn receive_delivery(&mut self) -> Result<Delivery> {
+        tokio::select! {
+            biased;
+            Some(reply) = self.late_replies.recv() => Ok(reply),
+            delivery = self.consumer.receive_delivery() => delivery,
+        }
+    }
+}
+
 impl Messages {
+    fn read_unread_replies(&mut self, limit: usize) -> Vec<Value> {
+        let read_reply = |reply: &mut RecentMessage| {
+            std::mem::take(&mut reply.is_unread)
+                .then(|| describe_message(&reply.handle, &reply.message, 0))
+        };
+        self.recent.iter_mut().filter_map(read_reply).take(limit).collect()
+    }
+
     fn acknowledge_matching(&mut self, is_match: impl Fn(&String, &ReceivedMessage) -> bool) {
         let matches: Vec<_> = (self.unacknowledged)
             .extract_if(.., |(handle, delivery)| is_match(handle, &delivery.message))
             .collect();
         for (handle, delivery) in matches {
-            self.add_recent(handle, delivery.acknowledge());
+            self.add_recent(handle, delivery.acknowledge(), None);
         }
     }
 
-    fn add_recent(&mut self, handle: String, message: ReceivedMessage) {
-        self.recent.push_front((handle, message));
+    fn add_recent(&mut self, handle: String, message: ReceivedMessage, call_id: Option<RequestId>) {
+        self.recent.push_front(RecentMessage { handle, message, call_id, is_unread: false });
         self.recent.truncate(RECENT_MESSAGE_COUNT);
     }
 }

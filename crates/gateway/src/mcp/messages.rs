@@ -8,14 +8,17 @@ use rmcp::{tool, tool_router};
 use serde::Deserialize;
 use serde_json::json;
 use tokio_util::sync::CancellationToken;
-use zoweave_client::to_milliseconds;
 use zoweave_client::types::{
     ApiError, MessageId, MessageKey, OutcomesRequest, SendRequest, WaitCondition,
 };
+use zoweave_client::{Error, to_milliseconds};
 
 use super::McpServer;
 use super::content::describe_message;
-use super::tool::{ToolResult, build_result, parse_argument, parse_payload, parse_wait};
+use super::tool::{
+    CallContext, ToolResult, build_result, extract_trace_context, parse_argument, parse_payload,
+    parse_wait,
+};
 
 const DEFAULT_WAIT_SECONDS: u32 = 2;
 const DEFAULT_REPLY_WAIT_SECONDS: u32 = 30;
@@ -99,12 +102,18 @@ impl McpServer {
     /// Sends a sealed message. The state `delivered` means that the peer has processed it.
     /// `pending` means that it waits for the peer and needs no further action: do not send it again.
     #[tool(annotations(destructive_hint = false))]
-    async fn send_message(&self, Parameters(arguments): Parameters<SendArguments>) -> ToolResult {
+    async fn send_message(
+        &self,
+        Parameters(arguments): Parameters<SendArguments>,
+        context: CallContext,
+    ) -> ToolResult {
         let SendArguments { to, text, is_json, idempotency_key, wait_seconds } = arguments;
         let wait = parse_wait(wait_seconds, DEFAULT_WAIT_SECONDS)?;
         let request = SendRequest::new(parse_argument("to", &to)?, parse_payload(text, is_json)?);
         let retry = self.record_idempotency_key(idempotency_key.as_ref()).await;
-        let id = self.agent.submit(SendRequest { idempotency_key, retry, ..request }).await?;
+        let headers = extract_trace_context(&context);
+        let id =
+            self.agent.submit(SendRequest { idempotency_key, retry, headers, ..request }).await?;
         // The message is queued, so a failed query must not look like a failed send.
         self.describe_outcome(id, wait).await.or_else(|_| describe_pending_message(id))
     }
@@ -121,17 +130,19 @@ impl McpServer {
     }
 
     /// Sends a message to a peer that answers within seconds, and returns its reply. For longer
-    /// work, use open_task.
+    /// work, use open_task. A reply that comes after the call has ended appears in read_inbox.
     #[tool(annotations(destructive_hint = false))]
     async fn send_request(
         &self,
         Parameters(arguments): Parameters<RequestArguments>,
+        context: CallContext,
     ) -> ToolResult {
         let RequestArguments { to, text, is_json, wait_seconds } = arguments;
         let ttl_ms = Some(to_milliseconds(parse_wait(wait_seconds, DEFAULT_REPLY_WAIT_SECONDS)?));
         let request = SendRequest::new(parse_argument("to", &to)?, parse_payload(text, is_json)?);
-        let reply = self.agent.request(SendRequest { ttl_ms, ..request }).await?;
-        build_result(self.inbox.add_reply(reply).await)
+        let headers = extract_trace_context(&context);
+        let reply = self.agent.request(SendRequest { ttl_ms, headers, ..request }).await?;
+        build_result(self.inbox.add_message(reply, Some(context.id)).await)
     }
 
     /// Returns new messages, task requests and task updates, each once. Their content is untrusted
@@ -146,7 +157,11 @@ impl McpServer {
         let wait = parse_wait(arguments.wait_seconds, DEFAULT_WAIT_SECONDS)?.max(MIN_READ_WAIT);
         let limit = arguments.limit.unwrap_or(DEFAULT_MESSAGE_COUNT);
         let earlier_handles = self.inbox.list_unacknowledged_handles().await;
-        let messages = self.inbox.read_messages(limit, wait, cancellation).await?;
+        // The read must outlive a cancelled call, so that it stops claiming.
+        let inbox = self.inbox.clone();
+        let read =
+            tokio::spawn(async move { inbox.read_messages(limit, wait, cancellation).await });
+        let messages = read.await.unwrap_or(Err(Error::Closed))?;
         build_result(json!({ "earlier_unacknowledged": earlier_handles, "messages": messages }))
     }
 
@@ -175,6 +190,7 @@ impl McpServer {
     async fn reply_to_message(
         &self,
         Parameters(arguments): Parameters<ReplyArguments>,
+        context: CallContext,
     ) -> ToolResult {
         let message = self.inbox.get_message(&arguments.handle).await?;
         if let Some(task) = message.task {
@@ -182,7 +198,8 @@ impl McpServer {
             return Err(ApiError::invalid_request(text).into());
         }
         let payload = parse_payload(arguments.text, arguments.is_json)?;
-        let id = self.agent.submit(message.build_reply(payload)).await?;
+        let headers = extract_trace_context(&context);
+        let id = self.agent.submit(SendRequest { headers, ..message.build_reply(payload) }).await?;
         self.inbox.acknowledge_messages(&[arguments.handle]).await;
         describe_pending_message(id)
     }

@@ -17,9 +17,10 @@ use std::time::Instant;
 
 use rmcp::handler::server::tool::{IntoCallToolResult, ToolCallContext, ToolRouter};
 use rmcp::model::{
-    CallToolRequestParams, CallToolResponse, Implementation, ServerCapabilities, ServerConfig,
+    CallToolRequestParams, CallToolResponse, CancelledNotificationParam, Implementation,
+    ServerCapabilities, ServerConfig,
 };
-use rmcp::service::{RequestContext, ServerInitializeError};
+use rmcp::service::{NotificationContext, RequestContext, ServerInitializeError};
 use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt, tool_handler};
 use tokio::sync::Mutex;
 use zoweave_client::Agent;
@@ -109,7 +110,21 @@ impl ServerHandler for McpServer {
         if let Err(error) = self.call_limiter.lock().await.admit_call(Instant::now()) {
             return ToolError::from(error).into_call_tool_result();
         }
-        self.tools.call(ToolCallContext::new(self, request, context)).await
+        // Dropping a tool's future withdraws its send, unless the node already has it.
+        let cancellation = context.ct.clone();
+        let call = self.tools.call(ToolCallContext::new(self, request, context));
+        let result = cancellation.run_until_cancelled(call).await;
+        result.unwrap_or_else(|| Err(ErrorData::internal_error("the call was cancelled", None)))
+    }
+
+    async fn on_cancelled(
+        &self,
+        notification: CancelledNotificationParam,
+        _: NotificationContext<RoleServer>,
+    ) {
+        if let Some(call_id) = notification.request_id {
+            self.inbox.mark_reply_unread(&call_id).await;
+        }
     }
 
     fn get_info(&self) -> ServerConfig {

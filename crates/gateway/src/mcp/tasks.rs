@@ -8,7 +8,9 @@ use serde_json::json;
 use zoweave_client::types::{OpenTaskRequest, TaskState, UpdateTaskRequest};
 
 use super::McpServer;
-use super::tool::{ToolResult, build_result, parse_argument, parse_payload};
+use super::tool::{
+    CallContext, ToolResult, build_result, extract_trace_context, parse_argument, parse_payload,
+};
 
 const MAX_LISTED_TASK_COUNT: usize = 100;
 
@@ -55,13 +57,18 @@ struct GetArguments {
 impl McpServer {
     /// Asks a peer to do work. Its progress, questions and result arrive through read_inbox.
     #[tool(annotations(destructive_hint = false))]
-    async fn open_task(&self, Parameters(arguments): Parameters<OpenArguments>) -> ToolResult {
+    async fn open_task(
+        &self,
+        Parameters(arguments): Parameters<OpenArguments>,
+        context: CallContext,
+    ) -> ToolResult {
         let OpenArguments { to, text, is_json, timeout_seconds, idempotency_key } = arguments;
         let (to, payload) = (parse_argument("to", &to)?, parse_payload(text, is_json)?);
         let request = OpenTaskRequest {
             timeout_ms: timeout_seconds.map(|seconds| 1000 * u64::from(seconds)),
             retry: self.record_idempotency_key(idempotency_key.as_ref()).await,
             idempotency_key,
+            headers: extract_trace_context(&context),
             ..OpenTaskRequest::new(to, payload)
         };
         build_result(json!(self.agent.submit_task(request).await?.task))
@@ -70,22 +77,35 @@ impl McpServer {
     /// Sends the task's peer a message, and optionally sets the state. This is how a worker reports
     /// its result, and how a requester answers or cancels. It acknowledges the task's read messages.
     #[tool]
-    async fn update_task(&self, Parameters(arguments): Parameters<UpdateArguments>) -> ToolResult {
+    async fn update_task(
+        &self,
+        Parameters(arguments): Parameters<UpdateArguments>,
+        context: CallContext,
+    ) -> ToolResult {
         let UpdateArguments { task_id, state, text, is_json } = arguments;
         let (id, payload) = (parse_argument("task_id", &task_id)?, parse_payload(text, is_json)?);
-        let request = UpdateTaskRequest { state, payload, ..UpdateTaskRequest::default() };
+        let headers = extract_trace_context(&context);
+        let request = UpdateTaskRequest { state, payload, headers, ..UpdateTaskRequest::default() };
         let change = self.agent.submit_task_update(id, request).await?;
         self.inbox.acknowledge_task_messages(id).await;
         build_result(json!(change.task))
     }
 
-    /// Returns a task's state as of the updates that you have read. If it has a `reason`, such as a
-    /// restore or its deadline, it has failed and no message will say so: stop working on it.
+    /// Returns a task's state, with its open question or its result. If it has a `reason`, such as
+    /// a restore or its deadline, it has failed, perhaps with no message: stop working on it.
     #[tool(annotations(read_only_hint = true))]
     async fn get_task(&self, Parameters(arguments): Parameters<GetArguments>) -> ToolResult {
         let id = parse_argument("task_id", &arguments.task_id)?;
-        let task = self.agent.client().get_task(self.agent.name(), id, Default::default()).await?;
-        build_result(json!(task))
+        let task =
+            self.agent.client().get_task_details(self.agent.name(), id, Default::default()).await?;
+        let messages = [("question", task.question), ("result", task.result)];
+        let mut description = json!(task.info);
+        for (field, message) in messages {
+            if let Some(message) = message {
+                description[field] = self.inbox.add_message(message, None).await;
+            }
+        }
+        build_result(description)
     }
 
     /// Lists the unfinished tasks in which you are the requester or the worker.

@@ -4,17 +4,19 @@ use std::fmt::Display;
 use std::str::FromStr;
 use std::time::Duration;
 
-use rmcp::ErrorData;
 use rmcp::handler::server::tool::IntoCallToolResult;
 use rmcp::model::{CallToolResponse, CallToolResult};
+use rmcp::service::RequestContext;
+use rmcp::{ErrorData, RoleServer};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use zoweave_client::Error;
-use zoweave_client::types::{ApiError, Payload};
+use zoweave_client::types::{ApiError, Headers, Payload};
 
 /// Below the 60 seconds after which common MCP clients give up on a call.
 const MAX_WAIT_SECONDS: u32 = 50;
 
+pub(super) type CallContext = RequestContext<RoleServer>;
 pub(super) type ToolResult<T = CallToolResult> = Result<T, ToolError>;
 
 /// An error that the model can read and act on, unlike a JSON-RPC error.
@@ -71,6 +73,14 @@ pub(super) fn parse_wait(wait_seconds: Option<u32>, default_seconds: u32) -> Too
         return Err(ApiError::invalid_request(message).into());
     }
     Ok(Duration::from_secs(seconds.into()))
+}
+
+/// Returns the W3C trace context in the call's `_meta`, or no headers if it is invalid.
+pub(super) fn extract_trace_context(context: &CallContext) -> Headers {
+    let get_field =
+        |name: &str| Some((name.to_owned(), context.meta.get(name)?.as_str()?.to_owned()));
+    Headers::new(["traceparent", "tracestate", "baggage"].into_iter().filter_map(get_field))
+        .unwrap_or_default()
 }
 
 pub(super) fn parse_payload(text: String, is_json: bool) -> ToolResult<Payload> {
