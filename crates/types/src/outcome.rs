@@ -52,6 +52,8 @@ pub enum FailureReason {
     TooManyAttempts,
     /// The sender's application canceled the message.
     Canceled,
+    /// The sender's node cannot read the payload from its disk.
+    PayloadDamaged,
 }
 
 impl FailureReason {

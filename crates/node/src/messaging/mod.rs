@@ -126,7 +126,9 @@ impl Messaging {
         inbox.flush(services);
         transport::transmit_receipts(services, transmitter);
         outbox.flush(services, transmitter);
-        transmitter.seal_queued(services);
+        for key in transmitter.seal_queued(services) {
+            outbox.fail_damaged_message(services, (key.sender, key.message_id));
+        }
         task_commands.handle_ended_tasks(services, inbox);
         for agent in services.tasks.take_changed_agents() {
             if services.is_attached(agent) {
@@ -169,7 +171,7 @@ impl Messaging {
             receiver.has_remaining_work().then(Instant::default),
             receiver.answers.next_deadline(),
             receiver.opener.next_eviction_time(),
-            transmitter.sealer.next_erasure_time(),
+            transmitter.sealing.sealer.next_erasure_time(),
             outbox.next_timeout(),
             inbox.next_timeout(),
             self.tasks.next_timeout(),
@@ -227,7 +229,7 @@ impl Pipeline {
                 self.inbox.handle_attach(services, agent);
             }
             Event::StopRequested => self.receiver.answers.release_all_answers(),
-            Event::AgentKeysAdded { .. } => self.transmitter.sealer.discard_keys(),
+            Event::AgentKeysAdded { .. } => self.transmitter.sealing.sealer.discard_keys(),
             Event::AgentDetached { agent } => {
                 // A crash of this node before the next attach can end the agent's tasks.
                 if services.tasks.list_open_tasks(agent).next().is_some() {

@@ -71,15 +71,24 @@ impl Opener {
         self.transport_keys.next_eviction_time()
     }
 
+    /// Returns an opener for another thread, which has the transport key of `request`.
+    pub fn fork(&mut self, request: &OpenRequest) -> Self {
+        let mut fork = Self::default();
+        if let Some(key) = self.load_transport_keys(std::slice::from_ref(request)).remove(0) {
+            fork.transport_keys.insert(compute_key_id(request), key);
+        }
+        fork
+    }
+
+    fn load_transport_keys(&mut self, requests: &[OpenRequest]) -> Vec<Option<TransportKey>> {
+        parallel::map_cached(&mut self.transport_keys, requests, compute_key_id, |request| {
+            TransportKey::unwrap(*request.envelope.sealed.first_chunk()?, &request.decryption_key)
+        })
+    }
+
     /// Returns each envelope's authenticated content, in order.
     pub fn open_batch(&mut self, requests: Vec<OpenRequest>) -> Vec<Result<Bytes, OpenError>> {
-        let transport_keys =
-            parallel::map_cached(&mut self.transport_keys, &requests, compute_key_id, |request| {
-                TransportKey::unwrap(
-                    *request.envelope.sealed.first_chunk()?,
-                    &request.decryption_key,
-                )
-            });
+        let transport_keys = self.load_transport_keys(&requests);
         let mut results: Vec<_> = std::iter::zip(requests, transport_keys)
             .map(|(request, key)| decrypt_envelope(&mut self.paths, request, key))
             .collect();

@@ -78,6 +78,26 @@ impl Sealer {
         self.keys.as_ref().map(|keys| keys.expires_at)
     }
 
+    /// Returns a sealer for another thread, which shares the transport key for `encryption_key`.
+    pub fn fork(
+        &mut self,
+        now: Instant,
+        rng: &mut impl CryptoRng,
+        encryption_key: EncryptionKey,
+    ) -> Self {
+        let mut keys = ProcessKeys::generate(now, rng);
+        if let Some(key) = self.load_keys(now, rng).load_transport_keys(&[encryption_key]).remove(0)
+        {
+            keys.transport_keys.insert(encryption_key, key);
+        }
+        Self { keys: Some(keys) }
+    }
+
+    fn load_keys(&mut self, now: Instant, rng: &mut impl CryptoRng) -> &mut ProcessKeys {
+        self.erase_expired_keys(now);
+        self.keys.get_or_insert_with(|| ProcessKeys::generate(now, rng))
+    }
+
     /// Returns one result per request, in order.
     pub fn seal_batch(
         &mut self,
@@ -85,9 +105,10 @@ impl Sealer {
         rng: &mut impl CryptoRng,
         requests: Vec<SealRequest<'_>>,
     ) -> Vec<Result<Envelope, SealError>> {
-        self.erase_expired_keys(now);
-        let keys = self.keys.get_or_insert_with(|| ProcessKeys::generate(now, rng));
-        let transport_keys = keys.load_transport_keys(&requests);
+        let keys = self.load_keys(now, rng);
+        let transport_keys = keys.load_transport_keys(&Vec::from_iter(
+            requests.iter().map(|request| request.encryption_key),
+        ));
         let is_shared = requests.len() >= MIN_SHARED_SIGNATURE_COUNT;
         let mut delegations =
             if is_shared { keys.load_delegations(&requests) } else { Vec::new() }.into_iter();
@@ -126,18 +147,16 @@ impl ProcessKeys {
         }
     }
 
-    fn load_transport_keys(&mut self, requests: &[SealRequest]) -> Vec<Option<TransportKey>> {
-        let create_key = |&SealRequest { encryption_key, .. }: &SealRequest| {
+    fn load_transport_keys(
+        &mut self,
+        encryption_keys: &[EncryptionKey],
+    ) -> Vec<Option<TransportKey>> {
+        let create_key = |&encryption_key: &EncryptionKey| {
             let secret =
                 Seed(blake3::keyed_hash(&self.transport_secret.0, &encryption_key.0).into());
             TransportKey::wrap(secret, encryption_key)
         };
-        parallel::map_cached(
-            &mut self.transport_keys,
-            requests,
-            |request| request.encryption_key,
-            create_key,
-        )
+        parallel::map_cached(&mut self.transport_keys, encryption_keys, |key| *key, create_key)
     }
 
     fn load_delegations(&mut self, requests: &[SealRequest]) -> Vec<Delegation> {

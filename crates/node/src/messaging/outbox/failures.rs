@@ -76,6 +76,13 @@ impl Outbox {
         }
     }
 
+    /// A successor that has already left names it as its predecessor, and so is resent on request.
+    pub fn fail_damaged_message(&mut self, services: &mut Services, key: OutboxKey) {
+        if let Some(message) = services.store().get(&PENDING, &key) {
+            self.fail_message(services, key, &message, FailureReason::PayloadDamaged);
+        }
+    }
+
     /// Fails a message at once, with `may_have_been_processed`.
     pub(super) fn fail_message(
         &mut self,

@@ -4,11 +4,12 @@
 //! A recipient that was restored after processing any copy has a fence above that number, and
 //! every further copy has the `redelivered` flag, so the recipient does not process it again.
 
-use zoweave_protocol::content::{MessageContent, TaskPart};
+use zoweave_protocol::content::{MessageBody, MessageContent, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{ProbePurpose, QueueTag};
 use zoweave_protocol::{AgentId, Digest, FailureReason, codec};
+use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::stream::StreamKey;
@@ -16,7 +17,7 @@ use super::tables::{BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET
 use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
 use crate::messaging::services::Services;
-use crate::messaging::transport::{SentProbe, Transmission, Transmitter, Window};
+use crate::messaging::transport::{Plaintext, SentProbe, Transmission, Transmitter, Window};
 use crate::pins::{Peer, Resolution, ResolveError};
 
 /// How many messages a stream transmits before the next stream's turn.
@@ -290,7 +291,7 @@ impl Outbox {
         let (Some(stream), Some(attached), Some(body)) = (
             self.streams.get_mut(&stream_key),
             services.identity.get_attached(agent),
-            services.store().get(&BODIES, &message.position),
+            services.store().get_deferred(&BODIES, &message.position),
         ) else {
             return;
         };
@@ -318,7 +319,7 @@ impl Outbox {
             predecessor: stream.get_previous(id, &message),
             queue: message.queue,
             task: message.task,
-            body,
+            body: MessageBody::default(),
         };
         let transmission = Transmission {
             link,
@@ -328,16 +329,17 @@ impl Outbox {
             peer,
             expires_at: message.expires_at,
             redelivered: earlier_copies != EarlierCopies::None,
-            content: codec::SplitEncoding::new(&content, &content.body.payload.bytes),
             receipt: None,
         };
         stream.hub = Some(peer.home);
-        services
-            .context
-            .io
-            .budget
-            .charge(TRANSMISSION, Cost::of_bytes(message.size_bytes as usize));
-        transmitter.queue_transmission(services, transmission);
+        let io = &mut *services.context.io;
+        io.budget
+            .charge(TRANSMISSION, Cost::of_bytes(body.byte_count()).min(Workers::MAX_INLINE_COST));
+        transmitter.queue_transmission(
+            services,
+            transmission,
+            Plaintext::Message(content.into(), body),
+        );
         if stream.awaited_since.is_none() {
             stream.awaited_since = Some(services.now().monotonic);
             if let Some(time) = stream.compute_probe_time(&self.receipt_time) {

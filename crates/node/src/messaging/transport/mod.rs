@@ -6,8 +6,10 @@
 mod credentials;
 mod receipts;
 mod receiver;
+mod sealing;
 mod transmitter;
 
 pub(super) use self::receipts::{Receipt, ReceiptQueue, transmit_receipts};
 pub(super) use self::receiver::{AcceptedMessage, Receiver};
+pub(super) use self::sealing::Plaintext;
 pub(super) use self::transmitter::{InFlight, SentProbe, Transmission, Transmitter, Window};

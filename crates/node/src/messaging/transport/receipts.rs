@@ -14,7 +14,7 @@ use zoweave_protocol::{
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::{Transmission, Transmitter};
+use super::{Plaintext, Transmission, Transmitter};
 use crate::messaging::services::Services;
 
 /// About 16 MiB, for each kind of waiting receipts. Beyond it receipts are
@@ -207,9 +207,9 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             expires_at,
             // Receipts are idempotent, so no rule depends on their flag.
             redelivered: true,
-            content: codec::encode(&receipt.to_content(services, attached.fence)).into(),
             receipt: Some(receipt),
         };
-        transmitter.queue_transmission(services, transmission);
+        let content = codec::encode(&receipt.to_content(services, attached.fence));
+        transmitter.queue_transmission(services, transmission, Plaintext::Encoded(content.into()));
     }
 }

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use zoweave_client::types::EventData;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rejection};
-use zoweave_protocol::sealing::{OpenRequest, Opener};
+use zoweave_protocol::sealing::{OpenError, OpenRequest, Opener};
 use zoweave_protocol::wire::RelayFrame;
+use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
 use zoweave_protocol::wire::relay::{
     Location, Probe, Refusal, StreamId, Transfer, TransferAnswer, WINDOW_BYTES,
 };
@@ -20,6 +21,7 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::AckQueue;
+use zoweave_runtime::machine::{WorkerTask, Workers};
 use zoweave_runtime::scheduling::{Coalescer, Cost, Job, Spacing, StepBudget};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
@@ -54,9 +56,16 @@ struct Arrival {
     /// As of the arrival. Opening takes the sealed content out of `transfer`.
     size_bytes: usize,
     received_at: Instant,
+    /// Present once a worker has opened the envelope.
+    content: Option<Result<Bytes, OpenError>>,
 }
 
 impl Arrival {
+    fn pair(&self) -> (LinkId, AgentId, AgentId) {
+        let header = &self.transfer.envelope.header;
+        (self.link, header.sender, header.recipient)
+    }
+
     fn stream(&self) -> (LinkId, StreamId) {
         (self.link, StreamId::new(&self.transfer.envelope.header, self.transfer.queue_tag))
     }
@@ -68,12 +77,31 @@ struct CheckedArrival {
     decryption_key: DecryptionKey,
 }
 
+impl CheckedArrival {
+    fn take_request(&mut self) -> OpenRequest {
+        let envelope = &mut self.arrival.transfer.envelope;
+        OpenRequest {
+            envelope: Envelope { sealed: std::mem::take(&mut envelope.sealed), ..envelope.clone() },
+            decryption_key: self.decryption_key.clone(),
+            sender_key: self.sender.signing_key,
+        }
+    }
+}
+
+/// A large envelope that a worker opens, followed by the later arrivals of its pair of agents.
+struct Opening {
+    task: WorkerTask<Result<Bytes, OpenError>>,
+    arrivals: VecDeque<Arrival>,
+}
+
 #[derive(Default)]
 pub struct Receiver {
     pub opener: Opener,
     arrivals: VecDeque<Arrival>,
     /// By sender, the arrivals that wait for a lookup of its log.
     deferred: HashMap<AgentId, VecDeque<Arrival>>,
+    /// By link, sender and recipient.
+    openings: HashMap<(LinkId, AgentId, AgentId), Opening>,
     /// The last flush stopped at [`MAX_MESSAGES_PER_STEP`].
     has_remaining_work: bool,
     unanswered_bytes: usize,
@@ -104,6 +132,7 @@ impl Receiver {
                 transfer,
                 size_bytes,
                 received_at: context.io.now.monotonic,
+                content: None,
             });
         }
     }
@@ -117,6 +146,9 @@ impl Receiver {
 
     /// Drops a closed link's arrivals. The hub still has them.
     pub fn discard_link(&mut self, link: LinkId) {
+        for (_, opening) in self.openings.extract_if(.., |key, _| key.0 == link) {
+            self.arrivals.extend(opening.arrivals);
+        }
         for arrivals in self.deferred.values_mut().chain([&mut self.arrivals]) {
             let discarded = arrivals.iter().filter(|arrival| arrival.link == link);
             self.unanswered_bytes -= discarded.map(|arrival| arrival.size_bytes).sum::<usize>();
@@ -138,6 +170,7 @@ impl Receiver {
     ) {
         self.opener.evict_unused_keys(services.now().monotonic);
         self.has_remaining_work = false;
+        self.resume_opened_arrivals();
         if self.arrivals.is_empty() || !services.pins.is_synchronized() {
             return;
         }
@@ -149,19 +182,17 @@ impl Receiver {
             .into_iter()
             .filter_map(|arrival| self.check_arrival(services, inbox, outbox, arrival))
             .collect();
-        let requests = checked.iter_mut().map(|checked| {
-            let envelope = &mut checked.arrival.transfer.envelope;
-            OpenRequest {
-                envelope: Envelope {
-                    sealed: std::mem::take(&mut envelope.sealed),
-                    ..envelope.clone()
-                },
-                decryption_key: checked.decryption_key.clone(),
-                sender_key: checked.sender.signing_key,
-            }
-        });
-        let results = self.opener.open_batch(requests.collect());
-        for (CheckedArrival { arrival, sender, .. }, result) in checked.into_iter().zip(results) {
+        let unopened = checked.iter_mut().filter(|checked| checked.arrival.content.is_none());
+        let mut results = self
+            .opener
+            .open_batch(unopened.map(CheckedArrival::take_request).collect())
+            .into_iter();
+        for CheckedArrival { mut arrival, sender, .. } in checked {
+            let result = arrival
+                .content
+                .take()
+                .or_else(|| results.next())
+                .expect("each request has a result");
             let header = &arrival.transfer.envelope.header;
             let result = result.map_err(|error| error.to_string()).and_then(|content| {
                 transmitter.record_peer_pin(header);
@@ -206,8 +237,11 @@ impl Receiver {
             message_count +=
                 usize::from(arrival.transfer.envelope.header.kind == EnvelopeKind::Message);
             message_count <= MAX_MESSAGES_PER_STEP
-                && budget
-                    .try_charge(ARRIVALS, Cost::of_rows(1) + Cost::of_bytes(arrival.size_bytes))
+                && budget.try_charge(
+                    ARRIVALS,
+                    Cost::of_rows(1)
+                        + Cost::of_bytes(arrival.size_bytes).min(Workers::MAX_INLINE_COST),
+                )
         };
         let count = self.arrivals.iter().take_while(fits_in_step).count();
         self.arrivals.drain(..count).collect()
@@ -225,6 +259,12 @@ impl Receiver {
         let header = &envelope.header;
         if let Err(refusal) = check_recipient(services, inbox, &arrival) {
             self.answer_arrival(&arrival, TransferAnswer::Refused(refusal));
+            return None;
+        }
+        if arrival.content.is_none()
+            && let Some(opening) = self.openings.get_mut(&arrival.pair())
+        {
+            opening.arrivals.push_back(arrival);
             return None;
         }
         let check = if self.deferred.contains_key(&header.sender) {
@@ -245,7 +285,10 @@ impl Receiver {
                 let (store, number) = (services.store(), header.encryption_sequence_number);
                 let key = services.identity.get_decryption_key(store, header.recipient, number);
                 if let Some(decryption_key) = key {
-                    return Some(CheckedArrival { arrival, sender, decryption_key });
+                    return self.open_if_large(
+                        services,
+                        CheckedArrival { arrival, sender, decryption_key },
+                    );
                 }
                 (Rejection::Unreadable, format!("no key for encryption_sequence_number {number}"))
             }
@@ -253,6 +296,41 @@ impl Receiver {
         self.reject_envelope(services, outbox, header, rejection, reason);
         self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
         None
+    }
+
+    /// Returns the arrival unless a worker now opens it.
+    fn open_if_large(
+        &mut self,
+        services: &mut Services,
+        mut checked: CheckedArrival,
+    ) -> Option<CheckedArrival> {
+        let (workers, size_bytes) = (&mut services.context.io.workers, checked.arrival.size_bytes);
+        let cost = Cost::of_bytes(size_bytes);
+        if checked.arrival.content.is_some()
+            || size_bytes < MIN_BACKGROUND_BYTES
+            || cost <= workers.max_inline_cost
+        {
+            return Some(checked);
+        }
+        let request = checked.take_request();
+        let mut opener = self.opener.fork(&request);
+        let task =
+            workers.start_computation(cost, move || opener.open_batch(vec![request]).remove(0));
+        self.openings
+            .insert(checked.arrival.pair(), Opening { task, arrivals: [checked.arrival].into() });
+        None
+    }
+
+    /// An opened arrival passes all checks again, since its sender's key may have been revoked meanwhile.
+    fn resume_opened_arrivals(&mut self) {
+        self.openings.retain(|_, Opening { task, arrivals }| {
+            arrivals[0].content = task.take_result();
+            let is_running = arrivals[0].content.is_none();
+            if !is_running {
+                arrivals.drain(..).rev().for_each(|arrival| self.arrivals.push_front(arrival));
+            }
+            is_running
+        });
     }
 
     /// Telling a sender that it is blocked takes a pin of its log and a record of its message. Beyond
@@ -276,7 +354,7 @@ impl Receiver {
     }
 
     fn answer_arrival(&mut self, arrival: &Arrival, answer: TransferAnswer) {
-        let Arrival { link, ref transfer, size_bytes, received_at } = *arrival;
+        let Arrival { link, ref transfer, size_bytes, received_at, .. } = *arrival;
         self.unanswered_bytes -= size_bytes;
         self.answers.defer_answer(
             link,

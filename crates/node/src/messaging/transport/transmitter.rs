@@ -1,8 +1,6 @@
-//! Seals each step's messages and receipts as one batch, and keeps them within each link's window.
+//! Keeps the node's messages, receipts and probes within each link's window.
 
-use zoweave_protocol::codec::SplitEncoding;
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
-use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
     Probe, ProbePurpose, QueueTag, RECEIPT_ACK_DELAY_MS, Transfer, TransferAck, TransferAnswer,
@@ -15,10 +13,9 @@ use zoweave_protocol::{
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::{SendWindow, Unanswered};
 
-use super::credentials::CredentialCache;
+use super::sealing::{Plaintext, SealingError, SealingQueue, build_header};
 use super::{Receipt, ReceiptQueue};
 use crate::Context;
-use crate::identity::Attached;
 use crate::messaging::services::Services;
 use crate::pins::Peer;
 
@@ -42,7 +39,6 @@ pub struct Transmission {
     pub peer: Peer,
     pub expires_at: Timestamp,
     pub redelivered: bool,
-    pub content: SplitEncoding,
     /// `None` for a message.
     pub receipt: Option<Receipt>,
 }
@@ -62,14 +58,11 @@ pub enum InFlight {
 
 #[derive(Default)]
 pub struct Transmitter {
-    pub sealer: Sealer,
-    credentials: CredentialCache,
+    pub sealing: SealingQueue,
     windows: HashMap<LinkId, SendWindow<InFlight>>,
     total_bytes: PerLane<usize>,
     /// How many copies of each message are in the windows.
     unanswered_messages: HashMap<(AgentId, MessageId), u32>,
-    /// The transmissions that have a tag, and are not yet sealed.
-    queued: Vec<(u64, Transmission)>,
     /// The links whose windows have frames to send.
     active_links: HashSet<LinkId>,
 }
@@ -98,19 +91,24 @@ impl Transmitter {
     /// Notes which of the recipient's keys an authenticated envelope was sealed to.
     pub(super) fn record_peer_pin(&mut self, header: &EnvelopeHeader) {
         let EnvelopeHeader { recipient, sender, encryption_sequence_number, .. } = *header;
-        self.credentials.record_peer_pin(recipient, sender, encryption_sequence_number);
+        self.sealing.credentials.record_peer_pin(recipient, sender, encryption_sequence_number);
     }
 
     /// Adds a copy to this flush's batch. It has an outside effect, so the state version advances.
-    pub fn queue_transmission(&mut self, services: &mut Services, transmission: Transmission) {
+    pub fn queue_transmission(
+        &mut self,
+        services: &mut Services,
+        transmission: Transmission,
+        plaintext: Plaintext,
+    ) {
         let Transmission { link, lane, key, receipt, .. } = transmission;
         services.identity.advance_version(services.context, key.sender);
         let in_flight =
             receipt.map_or(InFlight::Message(key), |receipt| InFlight::Receipt(Box::new(receipt)));
-        let size_bytes = transmission.content.size_bytes() + MAX_OVERHEAD_BYTES;
+        let size_bytes = plaintext.size_bytes() + MAX_OVERHEAD_BYTES;
         let tag =
             self.reserve_tag(services.now().monotonic, (link, lane), key, size_bytes, in_flight);
-        self.queued.push((tag, transmission));
+        self.sealing.push(tag, transmission, plaintext);
     }
 
     /// The probe's sender must be attached.
@@ -159,39 +157,22 @@ impl Transmitter {
         }
     }
 
-    pub fn seal_queued(&mut self, services: &mut Services) {
-        self.sealer.erase_expired_keys(services.now().monotonic);
-        if self.queued.is_empty() {
-            return;
-        }
-        let (io, identity) = (&mut *services.context.io, &*services.identity);
-        self.credentials.evict_unused_entries(io.now.monotonic, &services.context.config.settings);
-        let requests = self.queued.iter_mut().map(|(_, transmission)| {
-            let EnvelopeKey { sender: agent, recipient, .. } = transmission.key;
-            let peer = &transmission.peer;
-            let attached = identity.get_attached(agent).expect("no agent detaches within a flush");
-            let header = build_header(transmission.key, &attached, peer, transmission.expires_at);
-            let credentials =
-                self.credentials.get_credentials(&io.store, identity, &attached, recipient);
-            SealRequest {
-                header,
-                credentials,
-                signing_key: attached.signing_key,
-                encryption_key: peer.encryption_key,
-                content: std::mem::take(&mut transmission.content),
-            }
-        });
-        let results = self.sealer.seal_batch(io.now.monotonic, &mut io.rng, requests.collect());
-        for ((tag, transmission), result) in
-            std::mem::take(&mut self.queued).into_iter().zip(results)
-        {
+    /// Returns the messages whose stored payload is damaged.
+    pub fn seal_queued(&mut self, services: &mut Services) -> Vec<EnvelopeKey> {
+        let mut damaged_messages = Vec::new();
+        for (tag, transmission, result) in self.sealing.seal_queued(services) {
             let Transmission { link, lane, key, redelivered, queue_tag, .. } = transmission;
             let window = &mut self.windows[&link];
             let envelope = match result {
                 Ok(envelope) => envelope,
                 // A recipient that published an unusable key gets nothing, and its messages expire.
                 Err(error) => {
-                    tracing::debug!(%key.recipient, %error, "cannot seal");
+                    if let SealingError::DamagedPayload(error) = error {
+                        tracing::error!(%key.message_id, %error, "cannot read a message's payload");
+                        damaged_messages.push(key);
+                    } else {
+                        tracing::debug!(%key.recipient, %error, "cannot seal");
+                    }
                     window
                         .remove_entries(tag..=tag, |_| true)
                         .iter()
@@ -206,7 +187,9 @@ impl Transmitter {
             self.total_bytes[lane] -= window.unanswered_bytes(lane);
             window.push_transfer(Transfer { tag, redelivered, queue_tag, ack_delay_ms, envelope });
             self.total_bytes[lane] += window.unanswered_bytes(lane);
+            self.active_links.insert(link);
         }
+        damaged_messages
     }
 
     pub fn iter_active_links(&self) -> impl Iterator<Item = LinkId> {
@@ -237,6 +220,7 @@ impl Transmitter {
 
     /// Queues a closed link's unanswered receipts again. The next attach resends its messages.
     pub fn discard_link(&mut self, receipts: &mut ReceiptQueue, link: LinkId, now: Instant) {
+        self.sealing.discard_link(link);
         for entry in
             self.windows.swap_remove(&link).unwrap_or_default().remove_entries(.., |_| true)
         {
@@ -250,24 +234,5 @@ impl Transmitter {
             "total_bytes is {:?} without a window",
             self.total_bytes
         );
-    }
-}
-
-fn build_header(
-    key: EnvelopeKey,
-    attached: &Attached,
-    peer: &Peer,
-    expires_at: Timestamp,
-) -> EnvelopeHeader {
-    EnvelopeHeader {
-        kind: key.kind,
-        sender: key.sender,
-        sender_hub: attached.hub,
-        sender_tip: attached.tip,
-        recipient: key.recipient,
-        recipient_hub: peer.home,
-        encryption_sequence_number: peer.tip.sequence_number,
-        message_id: key.message_id,
-        expires_at,
     }
 }
