@@ -93,7 +93,7 @@ pub enum Event {
 
     // From the relay and from lookups.
     /// A message for `agent` waits in its mailbox or at its sender.
-    MailWaiting { agent: AgentId },
+    MailWaiting { home: HubId, agent: AgentId },
     /// An envelope or a query waits for a link to `hub`.
     PeerAwaited { hub: HubId },
 

@@ -35,7 +35,6 @@ pub enum Event {
         agent: AgentId,
     },
     /// Precedes an attach that replaces another process's.
-    #[expect(dead_code)]
     AttachmentReplaced {
         agent: AgentId,
         /// Whether a restore may have lost sends without causing a recovery.

@@ -133,7 +133,10 @@ impl Lookup {
                 if request.query.mode == QueryMode::AwaitNotice
                     && context.links.get_role(request.link) != Some(LinkRole::Stranger)
                 {
-                    context.emit(Event::MailWaiting { agent: request.query.agent });
+                    context.emit(Event::MailWaiting {
+                        home: request.query.home,
+                        agent: request.query.agent,
+                    });
                 }
             }
             Some(_) => self.answer_request(context, witness, request, AnswerStatus::RateLimited),

@@ -8,6 +8,7 @@ use zoweave_protocol::wire::relay::Refusal;
 use zoweave_protocol::{EnvelopeHeader, HubId};
 use zoweave_runtime::LinkId;
 
+use super::routes::is_serving;
 use crate::Context;
 use crate::links::LinkRole;
 use crate::sessions::Sessions;
@@ -19,12 +20,16 @@ pub(super) fn check_envelope(
     header: &EnvelopeHeader,
     size_bytes: usize,
 ) -> Result<(), Refusal> {
+    let has_member =
+        |home, hub| context.federation.get_group(home).is_some_and(|group| group.contains(hub));
     let (is_authorized, is_routable) = match role {
-        LinkRole::InboundHub(peer) => {
-            (header.sender_hub == peer, header.recipient_hub == context.hub_id)
-        }
+        // A former primary of the recipient's group forwards its mailboxes.
+        LinkRole::InboundHub(peer) => (
+            has_member(header.sender_hub, peer) || has_member(header.recipient_hub, peer),
+            header.recipient_hub == context.hub_id || context.is_member_of(header.recipient_hub),
+        ),
         _ => (
-            header.sender_hub == context.hub_id
+            sessions.get_home(header.sender) == Some(header.sender_hub)
                 && sessions.get_attached_link(header.sender) == Some(link),
             context.federation.get_hub(header.recipient_hub).is_some(),
         ),
@@ -34,6 +39,8 @@ pub(super) fn check_envelope(
         Err(Refusal::SenderNotAuthorized)
     } else if !is_routable {
         Err(Refusal::UnknownHub)
+    } else if role != LinkRole::Node && !is_serving(context, header.recipient_hub) {
+        Err(Refusal::NotPrimary)
     } else if size_bytes > MAX_ENVELOPE_BYTES {
         Err(Refusal::TooLarge)
     } else if !(now - skew..=now + MAX_MESSAGE_TTL + skew).contains(&header.expires_at) {

@@ -1,14 +1,16 @@
 //! The durable queues. Memory and start time grow only with their number, not with their length.
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::wire::relay::{QueueTag, Refusal};
+use zoweave_protocol::wire::relay::{QueueTag, Refusal, StreamId};
 use zoweave_protocol::{
     Digest, Envelope, EnvelopeHeader, EnvelopeKey, HubId, InvitationId, ProcessId, Timestamp, codec,
 };
-use zoweave_runtime::{Store, Table};
+use zoweave_runtime::{LinkId, Store, Table};
 
 use super::queue::QueueId;
 use super::quota;
+use super::routes::is_serving;
+use crate::links::LinkRole;
 use crate::{Context, table_ids};
 
 /// Counts arrivals at this hub. It is local: no peer ever sees or stores it.
@@ -30,6 +32,10 @@ pub(super) struct EnvelopeSummary {
     pub size_bytes: u64,
     /// Absent for another hub's sender, and if the sender's link closed before this was stored.
     pub invitation: Option<InvitationId>,
+    /// The hub that passed the envelope to this one, or this hub for a node's envelope.
+    pub source_hub: HubId,
+    /// The other hub's group for which this hub took the envelope as its primary.
+    pub guest_group: Option<HubId>,
     pub queue_tag: QueueTag,
     /// When the first copy was stored. Absent for an envelope of store format 1.
     pub stored_at: Option<Timestamp>,
@@ -46,29 +52,37 @@ pub(super) struct StoredCopy {
 
 impl EnvelopeSummary {
     pub fn new(
+        context: &Context,
+        (link, role): (LinkId, LinkRole),
         header: &EnvelopeHeader,
         size_bytes: usize,
         queue_tag: QueueTag,
-        invitation: Option<InvitationId>,
-        now: Timestamp,
     ) -> Self {
+        let is_guest = |home: &HubId| *home != context.hub_id && is_serving(context, *home);
         Self {
             key: header.key(),
             sender_hub: header.sender_hub,
             recipient_hub: header.recipient_hub,
             expires_at: header.expires_at,
             size_bytes: size_bytes as u64,
-            invitation,
+            invitation: context.links.get_invitation(link),
+            source_hub: if let LinkRole::InboundHub(peer) = role { peer } else { context.hub_id },
+            guest_group: [header.recipient_hub, header.sender_hub].into_iter().find(is_guest),
             queue_tag,
-            stored_at: Some(now),
+            stored_at: Some(context.io.now.wall),
             clear_for: None,
         }
     }
 
-    /// It covers `sender_hub`, so that one hub cannot replace what another hub queued.
+    pub fn stream(&self) -> StreamId {
+        let Self { key: EnvelopeKey { sender, recipient, .. }, sender_hub, queue_tag, .. } = *self;
+        StreamId { sender, sender_hub, recipient, queue_tag }
+    }
+
+    /// It covers `source_hub`, so that one hub cannot replace what another hub queued.
     fn compute_copy_id(&self) -> [u8; 16] {
         let digest =
-            Digest::hash_bytes(&codec::encode(&(self.key, self.sender_hub, self.recipient_hub)));
+            Digest::hash_bytes(&codec::encode(&(self.key, self.source_hub, self.recipient_hub)));
         *digest.0.first_chunk().expect("a digest has 32 bytes")
     }
 }
@@ -155,6 +169,23 @@ pub(super) fn remove_envelope(
     quota::release_envelope(store, queue.destination, &summary);
     delete_rows(store, queue, position, &summary);
     Some(summary)
+}
+
+pub(super) fn move_envelope(
+    store: &mut Store,
+    position: Position,
+    summary: &EnvelopeSummary,
+    old_queue: QueueId,
+    new_queue: QueueId,
+) {
+    quota::release_envelope(store, old_queue.destination, summary);
+    quota::charge_envelope(store, new_queue.destination, summary);
+    store.delete(&QUEUES, &(old_queue, position));
+    write_index_rows(
+        store,
+        (new_queue, position),
+        &EnvelopeSummary { clear_for: None, ..*summary },
+    );
 }
 
 pub(super) fn write_index_rows(

@@ -9,57 +9,18 @@ use zoweave_protocol::wire::relay::Transfer;
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::Relay;
 use super::backlog::{self, Position};
-use super::queue::{Destination, QueueId};
-use crate::broadcast::Broadcast;
-use crate::sessions::Sessions;
-use crate::witness::{Witness, WitnessStatus};
-use crate::{Context, Event};
+use super::queue::QueueId;
+use super::routes::is_serving;
+use super::{Relay, Routes};
+use crate::Context;
 
 /// The most envelopes that a queue transmits in one turn.
 const MAX_TURN_ENVELOPE_COUNT: usize = 128;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-const ROUTING: Job = Job("relay routing");
 const TRANSMISSION: Job = Job("relay transmission");
 const EXPIRY: Job = Job("relay expiry");
-
-/// The components that tell the relay where envelopes go.
-pub(crate) struct Routes<'a> {
-    pub witness: &'a Witness,
-    pub broadcast: &'a mut Broadcast,
-    pub sessions: &'a Sessions,
-}
-
-impl Routes<'_> {
-    /// Returns the link on which `destination` takes envelopes now, and dials a peer that has none.
-    pub(super) fn connect_to_destination(
-        &self,
-        context: &mut Context,
-        destination: Destination,
-    ) -> Option<LinkId> {
-        match destination {
-            // A hub that has not merged the recent rotations could deliver a revoked key's envelope
-            // without the events that revoke it.
-            Destination::Mailbox(agent) => {
-                self.sessions.get_attached_link(agent).filter(|_| self.broadcast.is_synchronized())
-            }
-            Destination::Peer(hub) => context.connect_to_hub(hub),
-        }
-    }
-
-    pub(super) fn is_recovering(&self) -> bool {
-        self.witness.status() != WitnessStatus::Current || !self.broadcast.is_synchronized()
-    }
-
-    /// A hub that is still recovering may lack the recipient's log, and queues the envelope.
-    pub(super) fn is_unknown(&self, context: &Context, destination: Destination) -> bool {
-        let Destination::Mailbox(agent) = destination else { return false };
-        self.witness.status() == WitnessStatus::Current
-            && self.witness.get_hosted_agent(context, context.hub_id, agent).is_none()
-    }
-}
 
 impl Relay {
     pub(super) fn transmit_backlog(&mut self, context: &mut Context, routes: &mut Routes) {
@@ -99,20 +60,6 @@ impl Relay {
         turn_count
     }
 
-    fn assign_links(&mut self, context: &mut Context, routes: &Routes) {
-        self.scheduler.wake_due_retries(context.io.now.monotonic);
-        while self.scheduler.has_woken_queue()
-            && context.io.budget.try_charge(ROUTING, Cost::of_rows(1))
-        {
-            let Some(queue) = self.scheduler.pop_woken() else { continue };
-            match (routes.connect_to_destination(context, queue.destination), queue.destination) {
-                (Some(link), _) => self.scheduler.request_turn((link, Lane::Bulk), queue),
-                (None, Destination::Mailbox(agent)) => context.emit(Event::MailWaiting { agent }),
-                (None, Destination::Peer(hub)) => context.emit(Event::PeerAwaited { hub }),
-            }
-        }
-    }
-
     /// Precedes each transmission. A node gets the sender's later key events before the envelope.
     pub(super) fn prepare_delivery(
         &mut self,
@@ -121,7 +68,7 @@ impl Relay {
         link: LinkId,
         header: &EnvelopeHeader,
     ) {
-        if header.recipient_hub == context.hub_id {
+        if is_serving(context, header.recipient_hub) {
             self.delivery_links.insert(header.recipient, link);
             routes.broadcast.push_later_events(context, link, header.sender, header.sender_tip);
         }

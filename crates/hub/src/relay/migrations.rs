@@ -1,7 +1,6 @@
 //! Rewrites the relay's rows of store format 1.
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::wire::relay::StreamId;
 use zoweave_protocol::{AgentId, EnvelopeKey, HubId, InvitationId, ProcessId, Timestamp};
 use zoweave_runtime::store::Migration;
 use zoweave_runtime::{Store, Table};
@@ -55,15 +54,16 @@ fn move_envelope(
         expires_at,
         size_bytes,
         invitation,
+        source_hub: sender_hub,
+        guest_group: None,
         queue_tag,
         stored_at,
         clear_for,
     };
-    let stream = StreamId { sender: key.sender, sender_hub, recipient: key.recipient, queue_tag };
     store.delete(&OLD_QUEUES, &old_key);
     backlog::write_index_rows(
         store,
-        (QueueId::for_stream(destination, stream, key.kind), position),
+        (QueueId::new(destination, summary.stream(), key.kind), position),
         &summary,
     );
     quota::charge_envelope(store, destination, &summary);

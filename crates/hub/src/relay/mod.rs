@@ -13,6 +13,7 @@ mod probes;
 mod queue;
 mod quota;
 mod restarts;
+mod routes;
 mod scheduler;
 mod transfers;
 mod transmitter;
@@ -21,15 +22,16 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame};
 use zoweave_protocol::{AgentId, EnvelopeKind, HubId, Instant};
-use zoweave_runtime::LinkId;
-use zoweave_runtime::flow_control::AckQueue;
+use zoweave_runtime::flow_control::{AckQueue, Unanswered};
+use zoweave_runtime::{LinkId, Timers};
 
 use self::admission::LinkOrder;
 use self::backlog::{EnvelopeSummary, Position};
-pub(crate) use self::delivery::Routes;
 use self::queue::{Destination, QueueId};
 pub use self::quota::{BacklogUsage, Quotas, Usage};
 use self::restarts::RestartNotifier;
+pub(crate) use self::routes::Routes;
+use self::routes::list_served_groups;
 use self::scheduler::Scheduler;
 use self::transmitter::{InFlight, Origin, Transmitter};
 use crate::links::LinkRole;
@@ -61,8 +63,10 @@ pub(crate) struct Relay {
     delivery_links: HashMap<AgentId, LinkId>,
     /// Queues that lost an envelope in this step, and may now be empty.
     shrunk_queues: HashSet<QueueId>,
-    /// By peer, the stored receipts whose answer it was probably only deferring when its link closed.
+    /// By group, the stored receipts whose answer it was probably only deferring when its link closed.
     probably_forwarded: HashMap<HubId, Vec<(QueueId, Position)>>,
+    /// By group, when a primary that has not accepted a dial is suspected.
+    dial_deadlines: Timers<HubId>,
     unlogged_expiry_count: usize,
     next_expiry_check: Instant,
     pub counters: RelayCounters,
@@ -73,7 +77,7 @@ impl Relay {
         let store = &context.io.store;
         let mut scheduler = Scheduler::default();
         for (queue, first) in backlog::list_queues(store) {
-            scheduler.add_queue(queue, first.stored_at);
+            scheduler.add_queue(queue, &first);
             scheduler.schedule_from(queue, 0);
         }
         Self {
@@ -87,6 +91,7 @@ impl Relay {
             delivery_links: HashMap::default(),
             shrunk_queues: HashSet::default(),
             probably_forwarded: HashMap::default(),
+            dial_deadlines: Timers::new(),
             unlogged_expiry_count: 0,
             next_expiry_check: context.io.now.monotonic,
             counters: RelayCounters::default(),
@@ -126,7 +131,7 @@ impl Relay {
             }
             (RelayFrame::GrantCredit(stream), LinkRole::Node) => {
                 let mailbox = Destination::Mailbox(stream.recipient);
-                let queue = QueueId::for_stream(mailbox, stream, EnvelopeKind::Message);
+                let queue = QueueId::new(mailbox, stream, EnvelopeKind::Message);
                 self.scheduler.grant_credit(link, queue);
             }
             (RelayFrame::WatchHub { hub, known_process }, LinkRole::InboundHub(watcher)) => {
@@ -163,22 +168,20 @@ impl Relay {
                 self.scheduler.wake_queues(destination.queue_range());
             }
             Event::PeerIdentified { hub, process_id, link } => {
-                let receipts = self.probably_forwarded.swap_remove(&hub).unwrap_or_default();
-                // The nodes of a restarted hub resend their unfinished messages, and so ask for the
-                // receipts that they lack. Repeating all would add to the work of its recovery.
-                if self.restarts.handle_hello(context, hub, process_id, link) {
-                    for (queue, position) in receipts {
-                        self.delete_envelope(context, queue, position);
+                let has_restarted = self.restarts.handle_hello(context, hub, process_id, link);
+                for home in list_served_groups(context, hub) {
+                    if has_restarted {
+                        self.report_lost_mailboxes(context, home);
                     }
+                    self.probably_forwarded.swap_remove(&home);
                 }
             }
-            Event::PeerConnected { hub } => {
-                self.scheduler.wake_queues(Destination::Peer(hub).queue_range())
-            }
+            Event::PrimaryChanged { home } => self.handle_primary_change(context, home),
+            Event::PeerConnected { hub } => self.wake_peer_queues(context, hub),
             Event::PeerDisconnected { hub } => {
                 self.restarts.handle_disconnect(context, hub);
                 // Looking for the link of a waiting queue requests the next dial.
-                self.scheduler.wake_queues(Destination::Peer(hub).queue_range());
+                self.wake_peer_queues(context, hub);
             }
             Event::PeerAwaited { hub } if context.links.is_in_backoff(hub) => {
                 self.restarts.watch_hub(context, hub);
@@ -198,7 +201,7 @@ impl Relay {
         self.transmit_backlog(context, routes);
         for queue in self.shrunk_queues.drain(..) {
             match backlog::read_queue(&context.io.store, queue, 0, 1).first() {
-                Some((_, first)) => self.scheduler.set_first_stored_at(queue, first.stored_at),
+                Some((_, first)) => self.scheduler.record_first_envelope(queue, first),
                 None => self.scheduler.remove_queue(queue),
             }
         }
@@ -216,6 +219,7 @@ impl Relay {
     pub fn next_timeout(&self) -> Option<Instant> {
         let deadlines = [
             (!self.scheduler.is_empty()).then_some(self.next_expiry_check),
+            self.dial_deadlines.next(),
             self.scheduler.next_deadline(),
             self.transmitter.next_deadline(),
             self.early_acks.next_deadline(),
@@ -227,15 +231,24 @@ impl Relay {
         self.restarts.remove_link(link);
         self.scheduler.remove_link(link);
         for entry in self.transmitter.remove_link(link) {
-            let InFlight { queue, origin } = &entry.state;
-            if let (Destination::Peer(hub), Origin::CutThrough(arrival)) =
-                (queue.destination, origin)
-                && arrival.is_receipt()
-                && entry.sent_at + CUT_THROUGH_TIMEOUT < context.io.now.monotonic
-            {
-                self.probably_forwarded.entry(hub).or_default().push((*queue, arrival.position));
-            }
-            self.return_to_backlog(context, entry.state);
+            self.return_unanswered(context, entry);
+        }
+    }
+
+    fn return_unanswered(&mut self, context: &mut Context, entry: Unanswered<InFlight>) {
+        let InFlight { queue, origin } = &entry.state;
+        if let (Destination::Peer(home), Origin::CutThrough(arrival)) = (queue.destination, origin)
+            && arrival.is_receipt()
+            && entry.sent_at + CUT_THROUGH_TIMEOUT < context.io.now.monotonic
+        {
+            self.probably_forwarded.entry(home).or_default().push((*queue, arrival.position));
+        }
+        self.return_to_backlog(context, entry.state);
+    }
+
+    fn wake_peer_queues(&mut self, context: &Context, peer: HubId) {
+        for home in list_served_groups(context, peer) {
+            self.scheduler.wake_queues(Destination::Peer(home).queue_range());
         }
     }
 

@@ -9,7 +9,8 @@ use zoweave_runtime::LinkId;
 
 use super::admission::check_envelope;
 use super::backlog::{self, EnvelopeSummary};
-use super::queue::{Destination, QueueId};
+use super::queue::Destination;
+use super::routes::select_queue;
 use super::transmitter::TransferId;
 use super::{Relay, Routes, quota};
 use crate::Context;
@@ -32,6 +33,12 @@ impl Relay {
     }
 
     pub(super) fn answer_probe(&mut self, source: Option<TransferId>, answer: TransferAnswer) {
+        let answer = match answer {
+            TransferAnswer::Refused(Refusal::NotPrimary) => {
+                TransferAnswer::Located(Location::PeerUnreachable)
+            }
+            other => other,
+        };
         if let Some(TransferId { link, tag }) = source {
             self.early_acks.push_answer(link, tag, answer);
         }
@@ -61,29 +68,32 @@ impl Relay {
         };
         let size_bytes = requested_bytes.unwrap_or(0);
         check_envelope(context, routes.sessions, source, header, size_bytes)?;
-        let queue = QueueId::new(header, probe.queue_tag, context.hub_id);
+        let queue = select_queue(context, header, probe.queue_tag);
         if let Destination::Peer(hub) = queue.destination {
             self.restarts.record_sender(hub, source_link, now.monotonic);
             self.restarts.watch_hub(context, hub);
         }
         let link = routes.connect_to_destination(context, queue.destination);
-        if link.is_none() && routes.is_unknown(context, queue.destination) {
+        if link.is_none() && routes.is_unknown(context, header) {
             return Err(Refusal::UnknownRecipient);
         }
         let responsive_link =
             link.filter(|link| self.transmitter.check_responsiveness(*link, now.monotonic));
         let location = match (queue.destination, link) {
-            (Destination::Peer(_), None) => Location::PeerUnreachable,
-            (Destination::Mailbox(_), None) if routes.is_recovering() => Location::HubRecovering,
+            (Destination::Peer(home), None) => {
+                context.suspect_primary(home);
+                Location::PeerUnreachable
+            }
+            (Destination::Mailbox(_), None) if routes.is_recovering(header.recipient_hub) => {
+                Location::HubRecovering
+            }
             (Destination::Mailbox(_), None) => Location::RecipientAbsent,
             (destination, _) if responsive_link.is_none() => get_silent_location(destination),
             (Destination::Peer(_), _) => Location::PeerBusy,
             (_, Some(link)) if self.scheduler.has_credit(link, queue) => Location::RecipientBusy,
             _ => Location::InboxFull,
         };
-        let invitation = context.links.get_invitation(source_link);
-        let summary =
-            EnvelopeSummary::new(header, size_bytes, probe.queue_tag, invitation, now.wall);
+        let summary = EnvelopeSummary::new(context, source, header, size_bytes, probe.queue_tag);
         if backlog::find_copy(&context.io.store, &summary).is_some() {
             return Ok(Some(location));
         }

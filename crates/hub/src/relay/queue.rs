@@ -5,8 +5,8 @@
 //! the recipient's node gives credit to each stream separately.
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::wire::relay::{QueueTag, StreamId};
-use zoweave_protocol::{AgentId, EnvelopeHeader, EnvelopeKind, HubId};
+use zoweave_protocol::wire::relay::StreamId;
+use zoweave_protocol::{AgentId, EnvelopeKind, HubId};
 use zoweave_runtime::store::Key;
 
 /// A peer's message queues. Their senders are this hub's own, authenticated agents.
@@ -31,15 +31,7 @@ pub(super) struct QueueId {
 pub(super) type TurnGroup = (Destination, u16, bool);
 
 impl QueueId {
-    pub fn new(header: &EnvelopeHeader, queue_tag: QueueTag, own_hub: HubId) -> Self {
-        let destination = match header.recipient_hub == own_hub {
-            true => Destination::Mailbox(header.recipient),
-            false => Destination::Peer(header.recipient_hub),
-        };
-        Self::for_stream(destination, StreamId::new(header, queue_tag), header.kind)
-    }
-
-    pub fn for_stream(destination: Destination, stream: StreamId, kind: EnvelopeKind) -> Self {
+    pub fn new(destination: Destination, stream: StreamId, kind: EnvelopeKind) -> Self {
         // Identifiers and keys are uniformly distributed, so their first bytes serve as a hash.
         let [sender_hash, sender_hub_hash] = [stream.sender.0, stream.sender_hub.0]
             .map(|id| u64::from_le_bytes(*id.first_chunk().expect("an identifier has 32 bytes")));

@@ -23,6 +23,8 @@ const INVITATION: AccountKind = AccountKind("invitation");
 const SENDER: AccountKind = AccountKind("sender");
 const MAILBOX: AccountKind = AccountKind("mailbox");
 const PEER_QUEUE: AccountKind = AccountKind("peer queue");
+const GUEST_GROUPS: AccountKind = AccountKind("guest groups");
+const GUEST_GROUP: AccountKind = AccountKind("guest group");
 
 const MAILBOXES_PER_PAGE: usize = 1024;
 
@@ -89,15 +91,15 @@ fn check_admission(
     destination: Destination,
     summary: &EnvelopeSummary,
 ) -> Result<(), Refusal> {
-    let accounts = list_accounts(quotas, destination, summary);
+    let mut accounts = list_accounts(quotas, destination, summary);
     let result =
-        accounts.iter().try_for_each(|account| store.check_admission(account, summary.size_bytes));
+        accounts.try_for_each(|account| store.check_admission(&account, summary.size_bytes));
     result.map_err(|error| match error {
         AdmissionError::DiskFull { .. } => Refusal::DiskFull,
         AdmissionError::ShareExceeded { kind, .. } | AdmissionError::QuotaExceeded { kind, .. } => {
             match kind {
                 SENDER | INVITATION => Refusal::SenderQuota,
-                SOURCE_HUB | PEER_QUEUE => Refusal::PeerQuota,
+                SOURCE_HUB | PEER_QUEUE | GUEST_GROUP => Refusal::PeerQuota,
                 MAILBOX => Refusal::MailboxQuota,
                 _ => Refusal::DiskFull,
             }
@@ -110,7 +112,7 @@ fn list_accounts(
     quotas: &Quotas,
     destination: Destination,
     summary: &EnvelopeSummary,
-) -> [Account; 2] {
+) -> impl Iterator<Item = Account> + use<> {
     let build_quota = |item_count, ByteSize(byte_count)| store::Usage { item_count, byte_count };
     let peer_quota = build_quota(quotas.peer_messages, quotas.peer_bytes);
     let source = match summary.invitation {
@@ -122,10 +124,15 @@ fn list_accounts(
         Destination::Mailbox(_) => build_quota(quotas.mailbox_messages, quotas.mailbox_bytes),
         Destination::Peer(_) => peer_quota,
     };
+    let guest_account = summary.guest_group.map(|home| {
+        Account::root().child(GUEST_GROUPS, &()).child(GUEST_GROUP, &home).with_quota(peer_quota)
+    });
     [
         source.child(SENDER, &summary.key.sender).with_quota(sender_quota),
         build_destination_account(destination).with_quota(destination_quota),
     ]
+    .into_iter()
+    .chain(guest_account)
 }
 
 fn build_relay_account() -> Account {
@@ -222,6 +229,8 @@ mod tests {
                 expires_at: Timestamp(0),
                 size_bytes: ENVELOPE_BYTES,
                 invitation: Some(InvitationId([invitation; 8])),
+                source_hub: HubId::MAX,
+                guest_group: None,
                 queue_tag: 0,
                 stored_at: None,
                 clear_for: None,

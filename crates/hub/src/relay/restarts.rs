@@ -12,6 +12,7 @@ use zoweave_protocol::wire::relay::{MIN_PROBE_TIMEOUT, RelayFrame};
 use zoweave_protocol::{HubId, Instant, ProcessId};
 use zoweave_runtime::LinkId;
 
+use super::routes::list_served_groups;
 use crate::Context;
 
 /// Two, because any one hub may be dishonest or down.
@@ -40,6 +41,13 @@ impl RestartNotifier {
         let peer = self.peers.entry(hub).or_default();
         peer.sender_links.insert(link);
         peer.last_sent_at = Some(now);
+    }
+
+    pub fn notify_senders(&mut self, context: &mut Context, hub: HubId) {
+        let links = self.peers.get_mut(&hub).map(|peer| std::mem::take(&mut peer.sender_links));
+        for link in links.into_iter().flatten() {
+            context.io.send_early(link, RelayFrame::HubRestarted { hub });
+        }
     }
 
     /// Has the next process of `hub` dial this hub.
@@ -90,11 +98,6 @@ impl RestartNotifier {
         }
         // The first process id seen is no restart: a hub acknowledges nothing before its hello.
         let has_restarted = previous_process.is_some_and(|id| id != process_id);
-        if has_restarted {
-            for link in std::mem::take(&mut peer.sender_links) {
-                context.io.send_early(link, RelayFrame::HubRestarted { hub });
-            }
-        }
         self.report_watchers(context, hub);
         has_restarted
     }
@@ -104,9 +107,13 @@ impl RestartNotifier {
             peer.registrations.retain(|&cosigner| cosigner != hub);
         }
         // An older message that is unfinished gets a probe, which also starts the watch.
-        let last_sent_at = self.peers.get(&hub).and_then(|peer| peer.last_sent_at);
-        if last_sent_at.is_some_and(|time| context.io.now.monotonic <= time + MIN_PROBE_TIMEOUT) {
-            self.watch_hub(context, hub);
+        for home in list_served_groups(context, hub) {
+            let last_sent_at = self.peers.get(&home).and_then(|peer| peer.last_sent_at);
+            if last_sent_at.is_some_and(|time| context.io.now.monotonic <= time + MIN_PROBE_TIMEOUT)
+            {
+                self.watch_hub(context, hub);
+                context.suspect_primary(home);
+            }
         }
     }
 

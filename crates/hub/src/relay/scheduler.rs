@@ -8,11 +8,11 @@ use std::time::Duration;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{Credit, Refusal, TransferAnswer};
-use zoweave_protocol::{Instant, Timestamp};
+use zoweave_protocol::{HubId, Instant, Timestamp};
 use zoweave_runtime::scheduling::{Backoff, FairQueue};
 use zoweave_runtime::{LinkId, Timers};
 
-use super::backlog::Position;
+use super::backlog::{EnvelopeSummary, Position};
 use super::queue::{Destination, QueueId, TurnGroup};
 
 /// For a receiver that refused an envelope for now, and may not say when it takes one again.
@@ -45,7 +45,9 @@ struct Cursor {
     ready_on: Option<(LinkId, Lane)>,
     /// After a refusal, the queue transmits one envelope at a time until the receiver takes one.
     refusals: Backoff,
-    first_stored_at: Option<Timestamp>,
+    /// Of the first envelope.
+    stored_at: Option<Timestamp>,
+    recipient_hub: Option<HubId>,
 }
 
 impl Scheduler {
@@ -62,11 +64,18 @@ impl Scheduler {
         }
     }
 
-    pub fn add_queue(&mut self, queue: QueueId, first_stored_at: Option<Timestamp>) {
+    pub fn add_queue(&mut self, queue: QueueId, summary: &EnvelopeSummary) {
+        let cursor = self.get_or_create_cursor(queue);
+        if cursor.recipient_hub.is_none() {
+            self.record_first_envelope(queue, summary);
+        }
+    }
+
+    fn get_or_create_cursor(&mut self, queue: QueueId) -> &mut Cursor {
         self.cursors.entry(queue).or_insert_with(|| {
             *self.queue_counts.entry(queue.sender_hub_hash).or_default() += 1;
-            Cursor { first_stored_at, ..Cursor::default() }
-        });
+            Cursor::default()
+        })
     }
 
     pub fn remove_queue(&mut self, queue: QueueId) {
@@ -76,12 +85,15 @@ impl Scheduler {
         }
     }
 
-    pub fn set_first_stored_at(&mut self, queue: QueueId, stored_at: Option<Timestamp>) {
-        self.cursors.entry(queue).and_modify(|cursor| cursor.first_stored_at = stored_at);
+    pub fn record_first_envelope(&mut self, queue: QueueId, summary: &EnvelopeSummary) {
+        self.cursors.entry(queue).and_modify(|cursor| {
+            (cursor.stored_at, cursor.recipient_hub) =
+                (summary.stored_at, Some(summary.recipient_hub))
+        });
     }
 
     pub fn find_oldest_stored_at(&self, queues: impl RangeBounds<QueueId>) -> Option<Timestamp> {
-        self.cursors.range(queues).filter_map(|(_, cursor)| cursor.first_stored_at).min()
+        self.cursors.range(queues).filter_map(|(_, cursor)| cursor.stored_at).min()
     }
 
     /// Returns whether a new envelope would overtake a stored one of the same queue.
@@ -147,7 +159,7 @@ impl Scheduler {
         let is_kept =
             matches!(answer, TransferAnswer::Refused(refusal) if refusal.is_retried_by_hub());
         if is_kept {
-            self.add_queue(queue, None);
+            self.get_or_create_cursor(queue);
         }
         let Some(cursor) = self.cursors.get_mut(&queue) else { return true };
         if is_kept && !self.retry_timers.contains(&queue) {
@@ -181,12 +193,13 @@ impl Scheduler {
         !self.woken.is_empty()
     }
 
-    /// Takes the next woken queue. Returns it if it has a due envelope, and so needs a link.
-    pub fn pop_woken(&mut self) -> Option<QueueId> {
+    /// Takes the next woken queue. If it has a due envelope, returns it with its `recipient_hub`.
+    pub fn pop_woken(&mut self) -> Option<(QueueId, HubId)> {
         let queue = self.woken.pop_front()?;
         let cursor = self.cursors.get_mut(&queue)?;
         cursor.is_woken = false;
-        (cursor.next_position.is_some() && !self.retry_timers.contains(&queue)).then_some(queue)
+        (cursor.next_position.is_some() && !self.retry_timers.contains(&queue))
+            .then_some((queue, cursor.recipient_hub?))
     }
 
     /// Gives `queue` a turn on `window`, unless it already waits for that link.

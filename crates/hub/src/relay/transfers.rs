@@ -10,6 +10,7 @@ use zoweave_runtime::LinkId;
 use super::admission::check_envelope;
 use super::backlog::{self, EnvelopeSummary, Position};
 use super::queue::{Destination, QueueId};
+use super::routes::select_queue;
 use super::transmitter::{Arrival, InFlight, Origin};
 use super::{Relay, Routes};
 use crate::Context;
@@ -48,7 +49,12 @@ impl Relay {
                 TransferAnswer::Refused(refusal),
             );
         }
-        let queue = QueueId::new(&header, transfer.queue_tag, context.hub_id);
+        let queue = select_queue(context, &header, transfer.queue_tag);
+        // The receipt must go to the member that serves the sender now.
+        if matches!(role, LinkRole::InboundHub(peer) if peer != context.get_primary(header.sender_hub))
+        {
+            context.suspect_primary(header.sender_hub);
+        }
         if let Destination::Peer(hub) = queue.destination {
             self.restarts.record_sender(hub, link, now);
             // A node resends only what is unfinished. The peer may hold it, or may be silently down.
@@ -56,14 +62,15 @@ impl Relay {
                 self.restarts.watch_hub(context, hub);
             }
         }
-        let arrival = Arrival { link, transfer, position: self.next_position, received_at: now };
+        let arrival =
+            Arrival { link, role, transfer, position: self.next_position, received_at: now };
         self.next_position += 1;
         // A receipt need not be durable: a resend or a probe of its message yields another.
         if arrival.is_receipt() {
             self.defer_answer(&arrival, TransferAnswer::ACCEPTED);
         }
         let next_link = routes.connect_to_destination(context, queue.destination);
-        if next_link.is_none() && routes.is_unknown(context, queue.destination) {
+        if next_link.is_none() && routes.is_unknown(context, &header) {
             return self.refuse_arrival(&arrival, Refusal::UnknownRecipient);
         }
         match next_link.filter(|link| self.transmitter.check_responsiveness(*link, now)) {
@@ -114,6 +121,11 @@ impl Relay {
         for (entry, mut answer) in answered {
             let InFlight { queue, origin } = entry.state;
             later_bytes = later_bytes.saturating_sub(entry.size_bytes);
+            if let (Destination::Peer(home), TransferAnswer::Refused(Refusal::NotPrimary)) =
+                (queue.destination, answer)
+            {
+                context.suspect_primary(home);
+            }
             let latency = now.duration_since(entry.sent_at);
             match origin {
                 Origin::Probe(source) => self.answer_probe(source, answer),
@@ -169,6 +181,9 @@ impl Relay {
     /// Answers for the next hops that have not answered in time.
     pub(super) fn handle_timed_out_transfers(&mut self, context: &mut Context) {
         while let Some(in_flight) = self.transmitter.pop_timed_out(context.io.now.monotonic) {
+            if let Destination::Peer(home) = in_flight.queue.destination {
+                context.suspect_primary(home);
+            }
             match &in_flight.origin {
                 Origin::CutThrough(arrival) => {
                     self.store_arrival(context, in_flight.queue, arrival, Progress::InTransit);
@@ -227,16 +242,15 @@ impl Relay {
     ) -> Result<(), Refusal> {
         let (store, mut position) = (&context.io.store, arrival.position);
         let is_untransmitted = matches!(progress, Progress::Received(_));
-        let invitation = context.links.get_invitation(arrival.link);
         let mut summary = EnvelopeSummary {
             clear_for: (is_untransmitted && !arrival.transfer.redelivered)
                 .then_some(context.process_id),
             ..EnvelopeSummary::new(
+                context,
+                (arrival.link, arrival.role),
                 &arrival.envelope().header,
                 arrival.envelope().size_bytes(),
                 arrival.transfer.queue_tag,
-                invitation,
-                context.io.now.wall,
             )
         };
         let copy = backlog::find_copy(store, &summary);
@@ -263,7 +277,7 @@ impl Relay {
             copy.as_ref(),
         )?;
         self.shrunk_queues.extend(copy.map(|copy| copy.queue).filter(|other| *other != queue));
-        self.scheduler.add_queue(queue, summary.stored_at);
+        self.scheduler.add_queue(queue, &summary);
         if !is_untransmitted {
             self.scheduler.mark_transmitted(queue, position);
         }

@@ -45,6 +45,7 @@ pub(super) enum Origin {
 /// A transfer from the previous hop that is not stored.
 pub(super) struct Arrival {
     pub link: LinkId,
+    pub role: LinkRole,
     pub transfer: Transfer,
     pub position: Position,
     pub received_at: Instant,
@@ -264,6 +265,14 @@ impl Transmitter {
             self.deadlines.pop();
         }
         None
+    }
+
+    pub fn list_hub_links(&self, links: &Links) -> Vec<LinkId> {
+        self.links
+            .keys()
+            .copied()
+            .filter(|link| links.get_role(*link) != Some(LinkRole::Node))
+            .collect()
     }
 
     pub fn list_active_links(&self) -> impl Iterator<Item = LinkId> {

@@ -104,6 +104,10 @@ impl Sessions {
         (session.state == SessionState::Attached).then_some(session.link)
     }
 
+    pub fn get_home(&self, agent: AgentId) -> Option<HubId> {
+        Some(self.sessions.get(&agent)?.home)
+    }
+
     pub fn count_attached_agents(&self) -> usize {
         self.sessions.values().filter(|session| session.state == SessionState::Attached).count()
     }
@@ -234,8 +238,8 @@ impl Sessions {
                 self.handle_witnessed_detach(context, evidence.agent());
                 self.wake_logins(evidence.agent());
             }
-            Event::MailWaiting { agent } => {
-                self.announce_mail(context, witness, context.hub_id, *agent)
+            Event::MailWaiting { home, agent } => {
+                self.announce_mail(context, witness, *home, *agent)
             }
             Event::StopRequested => self.begin_stop(context),
             _ => {}

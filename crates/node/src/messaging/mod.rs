@@ -35,7 +35,7 @@ pub(crate) use self::tasks::migrations as task_migrations;
 use self::tasks::{TaskCommands, Tasks};
 use self::transport::{InFlight, ReceiptQueue, Receiver, Transmitter};
 use crate::command::{InboxCommand, OutboxCommand, TasksCommand};
-use crate::identity::Identity;
+use crate::identity::{Agent, Identity};
 use crate::links::Links;
 use crate::pins::Pins;
 use crate::statistics::{HubBacklog, QueueSizes};
@@ -223,8 +223,15 @@ impl Pipeline {
             Event::LinkUp { is_hub_restarted, .. } => {
                 services.receipts.handle_link_up(is_hub_restarted)
             }
+            Event::AttachmentReplaced { agent, may_have_lost_sends } => {
+                self.outbox.record_possible_clone(agent);
+                if may_have_lost_sends {
+                    self.outbox.record_possible_loss(services, agent);
+                }
+            }
             Event::AgentAttached { agent } => {
                 services.receipts.resume_agent(agent);
+                self.transmitter.discard_unconfirmed(agent);
                 self.outbox.resend_from_agent(agent);
                 self.inbox.handle_attach(services, agent);
             }
@@ -237,10 +244,13 @@ impl Pipeline {
                 }
                 services.receipts.handle_detach(agent);
                 self.inbox.handle_detach(services, agent);
+                self.transmitter.discard_unconfirmed(agent);
             }
             Event::VersionConfirmed { agent } => {
                 self.inbox.handle_confirmation(services, agent);
                 self.outbox.handle_confirmation(services, agent);
+                let version = services.identity.get_agent(agent).map(Agent::confirmed_version);
+                self.transmitter.release_confirmed(agent, version);
             }
             Event::AgentRecovered { agent } => {
                 self.outbox.record_recovery(services, agent);

@@ -30,7 +30,7 @@ pub enum RelayFrame {
     /// The receiver answers an empty list at once with an `Acknowledge` frame.
     Transfer(Vec<Transfer>),
     Acknowledge(Vec<TransferAck>),
-    /// Hub to node: `hub` has restarted and may have lost its queues. The node resends its
+    /// Hub to node: another process serves the group of `hub`, and may lack its mail. The node resends its
     /// unfinished messages to that hub's agents.
     HubRestarted {
         hub: HubId,
@@ -206,9 +206,13 @@ pub enum Location {
 /// message's outcome: the sender's outbox tries again until the message expires.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    #[error("the sender is not attached on this link, or sender_hub is not the link's hub")]
+    #[error(
+        "the sender is not attached on this link, or the link's hub belongs to neither group of the header"
+    )]
     SenderNotAuthorized,
-    #[error("recipient_hub is not in the federation, or is not the hub that received the envelope")]
+    #[error(
+        "recipient_hub is not in the federation, or its group lacks the hub that received the envelope"
+    )]
     UnknownHub,
     #[error("recipient_hub does not host the recipient")]
     UnknownRecipient,
@@ -233,11 +237,17 @@ pub enum Refusal {
     /// A hub that gets this answer keeps the envelope and tries again after a delay.
     #[error("the receiver's disk is full")]
     DiskFull,
+    /// A hub that gets this answer keeps the envelope, and asks the group for its primary.
+    #[error("another member serves the group of recipient_hub")]
+    NotPrimary,
 }
 
 impl Refusal {
     /// Whether a hub that gets this answer keeps the envelope, instead of passing the answer back.
     pub fn is_retried_by_hub(self) -> bool {
-        matches!(self, Self::InboxFull | Self::RecipientNotAttached | Self::DiskFull)
+        matches!(
+            self,
+            Self::InboxFull | Self::RecipientNotAttached | Self::DiskFull | Self::NotPrimary
+        )
     }
 }

@@ -28,7 +28,11 @@ struct Fixture {
 
 impl Fixture {
     fn start(quotas: Quotas) -> Self {
-        let mut simulation = Simulation::new(Options::default());
+        Self::start_with_options(quotas, Options::default())
+    }
+
+    fn start_with_options(quotas: Quotas, options: Options) -> Self {
+        let mut simulation = Simulation::new(options);
         simulation.hub_config_mut(1).quotas = quotas;
         simulation.start_stopped_hosts();
         let bob = simulation.create_agent(1, "bob");
@@ -112,11 +116,7 @@ impl Fixture {
 fn invalid_envelopes_are_refused_and_not_stored() {
     type Edit = fn(&mut Envelope);
     let invalid_expiry = Refusal::InvalidExpiry { hub_time: Timestamp(0) };
-    let cases: [(Edit, Refusal); 6] = [
-        (
-            |envelope| envelope.header.sender_hub = envelope.header.recipient_hub,
-            Refusal::SenderNotAuthorized,
-        ),
+    let cases: [(Edit, Refusal); 5] = [
         (|envelope| envelope.header.recipient_hub = HubId::MAX, Refusal::UnknownHub),
         (|envelope| envelope.header.recipient = AgentId::MAX, Refusal::UnknownRecipient),
         (|envelope| envelope.sealed = vec![0; MAX_ENVELOPE_BYTES].into(), Refusal::TooLarge),
@@ -142,6 +142,24 @@ fn stranger_that_sends_an_envelope_is_disconnected_with_an_error() {
     fixture.simulation.wait_for_frame(link, |frame| matches!(frame, Frame::Error(_)).then_some(()));
     assert_eq!(fixture.drain_mailbox(), []);
     assert!(fixture.simulation.get_link(link).is_closed);
+}
+
+#[test]
+fn only_a_member_of_the_senders_or_the_recipients_group_may_pass_an_envelope() {
+    const HUB_COUNT: usize = 14;
+    let options = Options { hub_count: HUB_COUNT, ..Options::default() };
+    let mut fixture = Fixture::start_with_options(Quotas::default(), options);
+    let (envelope, federation) =
+        (fixture.build_envelope(1, 1), fixture.simulation.federation().clone());
+    let groups = [envelope.header.sender_hub, envelope.header.recipient_hub]
+        .map(|home| federation.get_group(home).unwrap());
+    for peer_index in 2..HUB_COUNT {
+        let peer = fixture.simulation.hub_id(peer_index);
+        fixture.link = fixture.simulation.connect(1, Some(peer.public_key()));
+        let is_member = groups.iter().any(|group| group.contains(peer));
+        let expected = if is_member { Ok(()) } else { Err(Refusal::SenderNotAuthorized) };
+        assert_eq!(fixture.send_envelope(&envelope, false), expected, "peer_index={peer_index}");
+    }
 }
 
 #[test]

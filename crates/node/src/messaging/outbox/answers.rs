@@ -107,6 +107,9 @@ impl Outbox {
                 return self.handle_refusal(services, key, refusal);
             }
             (_, TransferAnswer::Located(location)) => {
+                // The new receipt can overtake this answer.
+                stream.is_loss_suspected |=
+                    matches!(location, Location::Missing | Location::Finished);
                 let message = services.store().get(&PENDING, &(key.sender, key.message_id));
                 if !message.is_some_and(|message| stream.has_passed(&message)) {
                     return;
@@ -114,8 +117,6 @@ impl Outbox {
                 if purpose == ProbePurpose::LocateFirst {
                     stream.set_diagnosis(services.now().monotonic, Diagnosis::Located(location));
                 }
-                stream.is_loss_suspected |=
-                    matches!(location, Location::Missing | Location::Finished);
                 if location == Location::Missing {
                     stream.resend_message(key.message_id);
                 }

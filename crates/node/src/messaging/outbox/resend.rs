@@ -122,8 +122,9 @@ impl Outbox {
 impl Stream {
     /// Returns when a receipt is overdue, if one is awaited.
     pub(super) fn compute_probe_time(&self, receipt_time: &RoundTripEstimator) -> Option<Instant> {
-        let timeout =
-            receipt_time.compute_timeout().clamp(MIN_PROBE_TIMEOUT, MAX_FIRST_PROBE_TIMEOUT);
+        let max_timeout =
+            if self.is_loss_suspected { MIN_PROBE_TIMEOUT } else { MAX_FIRST_PROBE_TIMEOUT };
+        let timeout = receipt_time.compute_timeout().clamp(MIN_PROBE_TIMEOUT, max_timeout);
         Some(self.awaited_since? + self.timeouts.compute_delay(timeout..=MAX_PROBE_TIMEOUT))
     }
 
@@ -132,9 +133,7 @@ impl Stream {
         if let Some(awaited_since) = &mut self.awaited_since {
             let earlier_wait = MIN_PROBE_TIMEOUT * self.timeouts.failure_count();
             let sample = earlier_wait + now.duration_since(std::mem::replace(awaited_since, now));
-            if !self.is_loss_suspected {
-                receipt_time.add_sample(sample.min(MAX_FIRST_PROBE_TIMEOUT));
-            }
+            receipt_time.add_sample(sample.min(MAX_FIRST_PROBE_TIMEOUT));
         }
         (self.timeouts, self.delays, self.diagnosis) = Default::default();
     }

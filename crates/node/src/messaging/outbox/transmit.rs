@@ -40,6 +40,11 @@ impl Outbox {
     pub fn record_recovery(&mut self, services: &mut Services, agent: AgentId) {
         // A clone that has attached and stopped causes the same verdict as a restore.
         self.record_possible_clone(agent);
+        self.record_possible_loss(services, agent);
+    }
+
+    /// A restore may have erased some of the agent's sends.
+    pub fn record_possible_loss(&mut self, services: &mut Services, agent: AgentId) {
         let now = services.now().wall;
         services.store_mut().put(&RECOVERIES, &agent, &now);
     }
@@ -329,6 +334,10 @@ impl Outbox {
             peer,
             expires_at: message.expires_at,
             redelivered: earlier_copies != EarlierCopies::None,
+            // A restore that loses a task's message must be detected, even if the primary crashes.
+            awaited_version: message
+                .task
+                .map(|_| services.identity.request_confirmation(services.context, agent)),
             receipt: None,
         };
         stream.hub = Some(peer.home);

@@ -207,6 +207,7 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             expires_at,
             // Receipts are idempotent, so no rule depends on their flag.
             redelivered: true,
+            awaited_version: None,
             receipt: Some(receipt),
         };
         let content = codec::encode(&receipt.to_content(services, attached.fence));

@@ -1,5 +1,7 @@
 //! Keeps the node's messages, receipts and probes within each link's window.
 
+use std::collections::{BTreeMap, VecDeque};
+
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
@@ -7,8 +9,8 @@ use zoweave_protocol::wire::relay::{
     WINDOW_BYTES,
 };
 use zoweave_protocol::{
-    AgentId, Credentials, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, MessageId, Name,
-    Timestamp,
+    AgentId, Credentials, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, MessageId,
+    Name, StateVersion, Timestamp,
 };
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::{SendWindow, Unanswered};
@@ -16,6 +18,7 @@ use zoweave_runtime::flow_control::{SendWindow, Unanswered};
 use super::sealing::{Plaintext, SealingError, SealingQueue, build_header};
 use super::{Receipt, ReceiptQueue};
 use crate::Context;
+use crate::identity::Agent;
 use crate::messaging::services::Services;
 use crate::pins::Peer;
 
@@ -39,9 +42,14 @@ pub struct Transmission {
     pub peer: Peer,
     pub expires_at: Timestamp,
     pub redelivered: bool,
+    /// The envelope leaves once the hub has confirmed this state version of its sender.
+    pub awaited_version: Option<StateVersion>,
     /// `None` for a message.
     pub receipt: Option<Receipt>,
 }
+
+/// A transmission with its tag and its envelope.
+type Sealed = (u64, Transmission, Envelope);
 
 pub struct SentProbe {
     pub key: EnvelopeKey,
@@ -63,6 +71,8 @@ pub struct Transmitter {
     total_bytes: PerLane<usize>,
     /// How many copies of each message are in the windows.
     unanswered_messages: HashMap<(AgentId, MessageId), u32>,
+    /// By sender and recipient, the messages that await a confirmation, and those behind them.
+    unconfirmed: BTreeMap<(AgentId, AgentId), VecDeque<Sealed>>,
     /// The links whose windows have frames to send.
     active_links: HashSet<LinkId>,
 }
@@ -161,35 +171,85 @@ impl Transmitter {
     pub fn seal_queued(&mut self, services: &mut Services) -> Vec<EnvelopeKey> {
         let mut damaged_messages = Vec::new();
         for (tag, transmission, result) in self.sealing.seal_queued(services) {
-            let Transmission { link, lane, key, redelivered, queue_tag, .. } = transmission;
-            let window = &mut self.windows[&link];
-            let envelope = match result {
-                Ok(envelope) => envelope,
-                // A recipient that published an unusable key gets nothing, and its messages expire.
-                Err(error) => {
-                    if let SealingError::DamagedPayload(error) = error {
-                        tracing::error!(%key.message_id, %error, "cannot read a message's payload");
-                        damaged_messages.push(key);
+            let key = transmission.key;
+            match result {
+                Ok(envelope) => {
+                    let (pair, sealed) =
+                        ((key.sender, key.recipient), (tag, transmission, envelope));
+                    let confirmed_version =
+                        services.identity.get_agent(key.sender).map(Agent::confirmed_version);
+                    let must_wait = sealed.1.awaited_version > confirmed_version
+                        || self.unconfirmed.contains_key(&pair);
+                    if must_wait && key.kind == EnvelopeKind::Message {
+                        self.unconfirmed.entry(pair).or_default().push_back(sealed);
                     } else {
-                        tracing::debug!(%key.recipient, %error, "cannot seal");
+                        self.push_transfer(sealed);
                     }
-                    window
-                        .remove_entries(tag..=tag, |_| true)
-                        .iter()
-                        .for_each(|entry| self.release_entry(entry));
                     continue;
                 }
-            };
-            let ack_delay_ms = match key.kind {
-                EnvelopeKind::Message => MESSAGE_ACK_DELAY_MS,
-                EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
-            };
-            self.total_bytes[lane] -= window.unanswered_bytes(lane);
-            window.push_transfer(Transfer { tag, redelivered, queue_tag, ack_delay_ms, envelope });
-            self.total_bytes[lane] += window.unanswered_bytes(lane);
-            self.active_links.insert(link);
+                Err(SealingError::DamagedPayload(error)) => {
+                    tracing::error!(%key.message_id, %error, "cannot read a message's payload");
+                    damaged_messages.push(key);
+                }
+                // That recipient gets nothing, and its messages expire.
+                Err(SealingError::UnusableKey(error)) => {
+                    tracing::debug!(%key.recipient, %error, "cannot seal")
+                }
+            }
+            self.abandon_transmission(transmission.link, tag);
         }
         damaged_messages
+    }
+
+    pub fn release_confirmed(&mut self, agent: AgentId, confirmed_version: Option<StateVersion>) {
+        let is_confirmed =
+            |(_, transmission, _): &mut Sealed| transmission.awaited_version <= confirmed_version;
+        self.take_unconfirmed(agent, is_confirmed)
+            .into_iter()
+            .for_each(|sealed| self.push_transfer(sealed));
+    }
+
+    /// The agent's next attach resends these messages.
+    pub fn discard_unconfirmed(&mut self, agent: AgentId) {
+        for (tag, transmission, _) in self.take_unconfirmed(agent, |_| true) {
+            self.abandon_transmission(transmission.link, tag);
+        }
+    }
+
+    /// Removes the selected prefix of each of the agent's queues.
+    fn take_unconfirmed(
+        &mut self,
+        agent: AgentId,
+        is_selected: impl Fn(&mut Sealed) -> bool,
+    ) -> Vec<Sealed> {
+        let mut taken = Vec::new();
+        let take_prefix = |_: &_, queue: &mut VecDeque<_>| {
+            taken.extend(std::iter::from_fn(|| queue.pop_front_if(&is_selected)));
+            queue.is_empty()
+        };
+        self.unconfirmed
+            .extract_if((agent, AgentId::MIN)..=(agent, AgentId::MAX), take_prefix)
+            .for_each(drop);
+        taken
+    }
+
+    fn push_transfer(&mut self, (tag, transmission, envelope): Sealed) {
+        let Transmission { link, lane, key, redelivered, queue_tag, .. } = transmission;
+        let Some(window) = self.windows.get_mut(&link) else { return };
+        let ack_delay_ms = match key.kind {
+            EnvelopeKind::Message => MESSAGE_ACK_DELAY_MS,
+            EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
+        };
+        self.total_bytes[lane] -= window.unanswered_bytes(lane);
+        window.push_transfer(Transfer { tag, redelivered, queue_tag, ack_delay_ms, envelope });
+        self.total_bytes[lane] += window.unanswered_bytes(lane);
+        self.active_links.insert(link);
+    }
+
+    fn abandon_transmission(&mut self, link: LinkId, tag: u64) {
+        let entries =
+            self.windows.get_mut(&link).map(|window| window.remove_entries(tag..=tag, |_| true));
+        entries.iter().flatten().for_each(|entry| self.release_entry(entry));
     }
 
     pub fn iter_active_links(&self) -> impl Iterator<Item = LinkId> {
@@ -221,6 +281,7 @@ impl Transmitter {
     /// Queues a closed link's unanswered receipts again. The next attach resends its messages.
     pub fn discard_link(&mut self, receipts: &mut ReceiptQueue, link: LinkId, now: Instant) {
         self.sealing.discard_link(link);
+        self.active_links.swap_remove(&link);
         for entry in
             self.windows.swap_remove(&link).unwrap_or_default().remove_entries(.., |_| true)
         {

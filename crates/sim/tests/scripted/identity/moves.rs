@@ -351,12 +351,13 @@ fn power_loss_of_the_former_hub_delays_no_lookup() {
     move_agent(&mut simulation, &alice, 2);
     simulation.stop_host(HUB, StopKind::PowerLoss);
 
-    let start = simulation.now();
     let first_contact = simulation.send_message(&alice, &bob, "needs a lookup");
-    simulation.assert_delivered(first_contact);
+    simulation.run_for(SECOND / 2);
 
-    let elapsed = simulation.now().duration_since(start);
-    assert!(elapsed < SECOND, "delivery took {elapsed:?} of virtual time");
+    // The offer can take longer, because the stopped hub may be the backup of bob's group.
+    let is_in_inbox = simulation.get_queue_sizes(bob.node).inbox_message_count == 1;
+    assert!(is_in_inbox || simulation.history().count_handler_runs(first_contact) == 1);
+    simulation.assert_delivered(first_contact);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use zoweave_hub::relay::Quotas;
 use zoweave_protocol::MessageId;
+use zoweave_protocol::wire::SessionFrame;
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
@@ -146,4 +147,23 @@ fn answers_to_receipts_accompany_later_frames() {
     // Each hop carries the message, its answer and the receipt. On the two node links, each later
     // message is accompanied by the answer to the previous receipt.
     assert_eq!(frame_count.get(), MESSAGE_COUNT * 3 * PATH.len() + (MESSAGE_COUNT - 1) * 2);
+}
+
+#[test]
+fn message_of_a_task_leaves_only_after_its_version_is_confirmed() {
+    let (mut simulation, alice, bob) = start_pair();
+    let carol = simulation.create_agent(bob.node, "carol");
+    simulation.filter_frames(FrameAction::Hold, |_, receiver, frame| {
+        receiver == ALICE_NODE
+            && matches!(frame, Frame::Session(SessionFrame::ConfirmVersions { .. }))
+    });
+    simulation.open_task(&alice, &bob, "request");
+    let follower = simulation.send_message(&alice, &bob, "follower");
+    simulation.send_message(&alice, &carol, "other");
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["other"]);
+
+    simulation.clear_frame_filter();
+    simulation.assert_delivered(follower);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["other", "request", "follower"]);
 }

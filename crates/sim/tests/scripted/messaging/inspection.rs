@@ -118,13 +118,16 @@ fn canceled_message_is_withdrawn_from_a_mailbox_or_an_inbox() {
 #[test]
 fn canceled_message_that_never_left_is_unprocessed_and_a_delivered_one_stays_delivered() {
     let (mut simulation, alice, bob) = start_pair();
-    simulation.pause_host(BOB_HUB);
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == ALICE_NODE && matches!(frame, Frame::Lookup(_))
+    });
     let [canceled, kept] =
         ["canceled", "kept"].map(|text| send_text(&mut simulation, &alice, &bob, text));
     let expected = Failure { reason: FailureReason::Canceled, may_have_been_processed: false };
     assert_eq!(cancel_message(&mut simulation, &alice, &canceled), Some(expected));
 
-    simulation.resume_host(BOB_HUB);
+    simulation.clear_frame_filter();
+    simulation.cut_links(ALICE_NODE, Host::Hub(0));
     simulation.run_for(Duration::from_secs(5));
     assert_eq!(cancel_message(&mut simulation, &alice, &kept), None);
     assert_eq!(

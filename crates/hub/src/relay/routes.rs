@@ -1,0 +1,164 @@
+//! Decides where a group's envelopes go, and moves the stored ones when another member serves it.
+//!
+//! Headers name the home hub, so a [`Destination::Peer`] is a group, whichever member is its primary.
+
+use zoweave_protocol::wire::Lane;
+use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, QueueTag, StreamId};
+use zoweave_protocol::{AgentId, EnvelopeHeader, HubId};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, Job};
+
+use super::queue::{Destination, QueueId};
+use super::{Relay, backlog};
+use crate::broadcast::Broadcast;
+use crate::sessions::Sessions;
+use crate::witness::Witness;
+use crate::{Context, Event};
+
+const ROUTING: Job = Job("relay routing");
+
+/// The components that tell the relay where envelopes go.
+pub(crate) struct Routes<'a> {
+    pub witness: &'a Witness,
+    pub broadcast: &'a mut Broadcast,
+    pub sessions: &'a Sessions,
+}
+
+/// Whether this hub holds the mailboxes of `home`. The home hub does until it knows another primary.
+pub(super) fn is_serving(context: &Context, home: HubId) -> bool {
+    context.get_primary(home) == context.hub_id
+}
+
+pub(super) fn list_served_groups(context: &Context, primary: HubId) -> Vec<HubId> {
+    let homes = context.federation.hubs().iter().map(|hub| hub.id);
+    homes.filter(|home| context.get_primary(*home) == primary).collect()
+}
+
+pub(super) fn select_queue(
+    context: &Context,
+    header: &EnvelopeHeader,
+    queue_tag: QueueTag,
+) -> QueueId {
+    let destination = select_destination(context, header.recipient_hub, header.recipient);
+    QueueId::new(destination, StreamId::new(header, queue_tag), header.kind)
+}
+
+fn select_destination(context: &Context, home: HubId, recipient: AgentId) -> Destination {
+    if is_serving(context, home) {
+        Destination::Mailbox(recipient)
+    } else {
+        Destination::Peer(home)
+    }
+}
+
+impl Routes<'_> {
+    /// Returns the link on which `destination` takes envelopes now, and dials a peer that has none.
+    pub(super) fn connect_to_destination(
+        &self,
+        context: &mut Context,
+        destination: Destination,
+    ) -> Option<LinkId> {
+        match destination {
+            // A hub that has not merged the recent rotations could deliver a revoked key's envelope
+            // without the events that revoke it.
+            Destination::Mailbox(agent) => {
+                self.sessions.get_attached_link(agent).filter(|_| self.broadcast.is_synchronized())
+            }
+            Destination::Peer(home) if is_serving(context, home) => None,
+            Destination::Peer(home) => context.connect_to_hub(context.get_primary(home)),
+        }
+    }
+
+    pub(super) fn is_recovering(&self, home: HubId) -> bool {
+        !self.witness.is_current_for_group(home) || !self.broadcast.is_synchronized()
+    }
+
+    /// A hub that is still recovering may lack the recipient's log, and queues the envelope.
+    pub(super) fn is_unknown(&self, context: &Context, header: &EnvelopeHeader) -> bool {
+        let home = header.recipient_hub;
+        is_serving(context, home)
+            && self.witness.is_current_for_group(home)
+            && self.witness.get_hosted_agent(context, home, header.recipient).is_none()
+    }
+}
+
+impl Relay {
+    pub(super) fn handle_primary_change(&mut self, context: &mut Context, home: HubId) {
+        // The former primary's link can stay open for long, for example if its process is paused.
+        for link in self.transmitter.list_hub_links(context.links) {
+            for entry in self
+                .transmitter
+                .remove_transfers(link, |queue| queue.destination == Destination::Peer(home))
+            {
+                self.return_unanswered(context, entry);
+            }
+        }
+        self.report_lost_mailboxes(context, home);
+        match context.is_member_of(home) {
+            true => self.scheduler.wake_queues(..),
+            false => self.scheduler.wake_queues(Destination::Peer(home).queue_range()),
+        }
+    }
+
+    /// Makes the senders resend, because another process serves `home`.
+    pub(super) fn report_lost_mailboxes(&mut self, context: &mut Context, home: HubId) {
+        self.restarts.notify_senders(context, home);
+        // That group's nodes resend their unfinished messages too, and so ask for the receipts that
+        // they lack. Repeating all would add to the work of its recovery.
+        for (queue, position) in self.probably_forwarded.swap_remove(&home).unwrap_or_default() {
+            self.delete_envelope(context, queue, position);
+        }
+    }
+
+    pub(super) fn assign_links(&mut self, context: &mut Context, routes: &Routes) {
+        self.scheduler.wake_due_retries(context.io.now.monotonic);
+        while self.scheduler.has_woken_queue()
+            && context.io.budget.try_charge(ROUTING, Cost::of_rows(1))
+        {
+            let Some((queue, home)) = self.scheduler.pop_woken() else { continue };
+            if is_serving(context, home) != matches!(queue.destination, Destination::Mailbox(_)) {
+                self.reroute_first_envelope(context, queue);
+                continue;
+            }
+            match (routes.connect_to_destination(context, queue.destination), queue.destination) {
+                (Some(link), _) => self.scheduler.request_turn((link, Lane::Bulk), queue),
+                (None, Destination::Mailbox(agent)) => {
+                    context.emit(Event::MailWaiting { home, agent })
+                }
+                (None, Destination::Peer(_)) => {
+                    let hub = context.get_primary(home);
+                    context.emit(Event::PeerAwaited { hub });
+                    if context.links.is_in_backoff(hub) {
+                        context.suspect_primary(home);
+                    } else {
+                        self.dial_deadlines
+                            .set_if_earlier(home, context.io.now.monotonic + CUT_THROUGH_TIMEOUT);
+                    }
+                }
+            }
+        }
+        while let Some(home) = self.dial_deadlines.pop_due(context.io.now.monotonic) {
+            if context.links.get_outbound_link(context.get_primary(home)).is_none() {
+                context.suspect_primary(home);
+            }
+        }
+    }
+
+    fn reroute_first_envelope(&mut self, context: &mut Context, queue: QueueId) {
+        let Some((position, summary)) = backlog::read_queue(&context.io.store, queue, 0, 1).pop()
+        else {
+            return;
+        };
+        let destination = select_destination(context, summary.recipient_hub, summary.key.recipient);
+        self.scheduler.record_first_envelope(queue, &summary);
+        self.scheduler.wake_queues(queue..=queue);
+        if destination != queue.destination {
+            let new_queue = QueueId::new(destination, summary.stream(), summary.key.kind);
+            backlog::move_envelope(&mut context.io.store, position, &summary, queue, new_queue);
+            self.shrunk_queues.insert(queue);
+            self.scheduler.add_queue(new_queue, &summary);
+            self.scheduler.schedule_from(new_queue, position);
+            context.io.budget.charge(ROUTING, Cost::of_rows(6));
+        }
+    }
+}
