@@ -74,12 +74,12 @@ impl Primitives {
         cpu_ms / self.core_count + 6.0 * self.sync + 9.0 * self.round_trip
     }
 
-    /// The hub verifies each lost event. A handshake, a comparison, a fetch if anything differs, the
-    /// start number's round and the notice's round take one round trip each.
+    /// The hub verifies each lost event. A handshake, a comparison, a fetch if anything differs
+    /// and the notice's round take one round trip each.
     pub fn estimate_catch_up_ms(&self, event_count: u32, round_trip_ms: f64) -> f64 {
-        let round_trip_count = 4.0 + f64::from(event_count > 0);
+        let round_trip_count = 3.0 + f64::from(event_count > 0);
         f64::from(event_count) * self.verify / self.core_count
-            + 4.0 * self.sync
+            + 2.0 * self.sync
             + round_trip_count * (self.round_trip + round_trip_ms)
     }
 

@@ -33,7 +33,7 @@ pub enum Event {
     // From the witness.
     /// The hub has caught up on `agent` ahead of the others in the group of `home`.
     AgentCurrent { home: HubId, agent: AgentId },
-    /// The hub has caught up and replicated its start number, so it may attach agents.
+    /// The hub has caught up on all its agents.
     WitnessCurrent,
     /// The hub has caught up on all agents of `home` after a change of the cosigners or the view.
     WitnessResumed { home: HubId },

@@ -123,7 +123,7 @@ impl ActingVerifier {
         };
         let Some((root, signature)) = compute_signed_root(&signed_update) else { return false };
         let view = acting.certificate.view;
-        let is_valid = acting.attachment.epoch.start_number <= view.number
+        let is_valid = acting.attachment.epoch.view_number <= view.number
             && self.verify_certificate(&acting.certificate, federation)
             && (self.signed_roots.get(&(view, root, signature)).is_some()
                 || view.primary.public_key().verify(

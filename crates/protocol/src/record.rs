@@ -93,8 +93,8 @@ impl Registration {
 mod tests {
     use super::*;
 
-    fn build_attachment(start_number: u64, final_counter: Option<u64>) -> Attachment {
-        let epoch = Epoch { move_count: 0, start_number, counter: 1 };
+    fn build_attachment(view_number: u64, final_counter: Option<u64>) -> Attachment {
+        let epoch = Epoch { move_count: 0, view_number, counter: 1 };
         let final_version = final_counter.map(|counter| StateVersion { epoch, counter });
         Attachment {
             epoch,
@@ -116,8 +116,8 @@ mod tests {
     #[test]
     fn later_epoch_wins_and_then_the_final_version() {
         let ascending =
-            [(1, None), (1, Some(9)), (2, None), (2, Some(0))].map(|(start_number, counter)| {
-                AgentRecord::from(build_attachment(start_number, counter))
+            [(1, None), (1, Some(9)), (2, None), (2, Some(0))].map(|(view_number, counter)| {
+                AgentRecord::from(build_attachment(view_number, counter))
             });
         for (index, record) in ascending.iter().enumerate() {
             for (other_index, other) in ascending.iter().enumerate() {

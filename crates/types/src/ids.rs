@@ -96,8 +96,8 @@ impl std::fmt::Display for Tip {
 pub struct Epoch {
     /// How many events of the agent's log change its home hub.
     pub move_count: u32,
-    /// The home hub's start number, which its group replicates before the first attach.
-    pub start_number: u64,
+    /// The view in which the primary attached the agent.
+    pub view_number: u64,
     pub counter: u64,
 }
 

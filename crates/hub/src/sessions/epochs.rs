@@ -34,7 +34,6 @@ pub(super) struct Session {
     predecessor: Predecessor,
     /// Whether `t` cosigners store the record.
     is_recorded: bool,
-    pub is_notice_requested: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -146,7 +145,6 @@ impl Sessions {
             last_version,
             predecessor,
             is_recorded: false,
-            is_notice_requested: false,
         };
         self.insert_session(agent, session);
     }
@@ -167,11 +165,25 @@ impl Sessions {
             SessionState::Attaching if is_recorded => {
                 self.witnessed_attaches.push((session.attachment.epoch, notice.clone()));
             }
-            SessionState::Attached if session.is_notice_requested => {
-                session.is_notice_requested = false;
+            SessionState::Attached => {
                 self.outgoing.notices.push(session.link, notice.clone());
             }
             _ => {}
+        }
+    }
+
+    pub(super) fn push_renewed_notice(
+        &mut self,
+        context: &Context,
+        witness: &Witness,
+        home: HubId,
+        agent: AgentId,
+    ) {
+        if let Some(session) = self.sessions.get(&agent)
+            && (session.home, session.state) == (home, SessionState::Attached)
+            && let Some(notice) = witness.get_notice(context, home, agent)
+        {
+            self.outgoing.notices.push(session.link, notice);
         }
     }
 
@@ -214,7 +226,6 @@ impl Sessions {
     ) {
         for agent in agents {
             if let Some(session) = self.get_attached_session(agent, link) {
-                session.is_notice_requested = true;
                 witness.request_notice(context, session.home, agent);
             }
         }
@@ -288,8 +299,8 @@ impl Sessions {
 }
 
 fn compute_next_epoch(view_number: u64, entry: &AgentEntry, last_epoch: Option<Epoch>) -> Epoch {
-    let start_number = if mutation::is_removed(Rule::EpochsNeverRepeat) { 0 } else { view_number };
-    let first_epoch = Epoch { move_count: entry.key_state.move_count, start_number, counter: 0 };
+    let view_number = if mutation::is_removed(Rule::EpochsNeverRepeat) { 0 } else { view_number };
+    let first_epoch = Epoch { move_count: entry.key_state.move_count, view_number, counter: 0 };
     let next_epoch =
         last_epoch.map(|last| Epoch { counter: last.counter.saturating_add(1), ..last });
     first_epoch.max(next_epoch.unwrap_or_default())

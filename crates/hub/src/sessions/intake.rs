@@ -72,21 +72,17 @@ impl Sessions {
                 invitation: node.invitation,
                 _charge: charge,
             };
-            if claims_emergency(&pending.login) {
-                self.unverified_logins.push_front(pending);
-            } else {
-                self.unverified_logins.push_back(pending);
-            }
+            self.unverified_logins
+                .push((pending.invitation, claims_emergency(&pending.login)), pending);
         }
     }
 
     pub(super) fn verify_logins(&mut self, context: &mut Context, witness: &mut Witness) {
-        let mut has_budget =
-            |_: &mut _| context.io.budget.try_charge(LOGIN_VERIFICATION, Cost::of_signatures(1));
-        let mut batch: Vec<_> =
-            std::iter::from_fn(|| self.unverified_logins.pop_front_if(&mut has_budget)).collect();
-        if self.unverified_logins.is_empty() {
-            self.unverified_logins.shrink_to_fit();
+        let mut batch = Vec::new();
+        while !self.unverified_logins.is_empty()
+            && context.io.budget.try_charge(LOGIN_VERIFICATION, Cost::of_signatures(1))
+        {
+            batch.extend(self.unverified_logins.pop().map(|(_, pending)| pending));
         }
         batch.retain(|pending| self.accepts_logins(pending.link));
         let validities = parallel::map(&batch, |PendingLogin { login, binding, .. }| {

@@ -26,7 +26,8 @@ use std::collections::VecDeque;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginReply};
 use zoweave_protocol::wire::{SessionFrame, split_into_batches};
-use zoweave_protocol::{AgentId, Digest, Epoch, HubId, Instant, Notice};
+use zoweave_protocol::{AgentId, Digest, Epoch, HubId, Instant, InvitationId, Notice};
+use zoweave_runtime::scheduling::FairQueue;
 use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{LinkId, Timers};
 
@@ -55,7 +56,8 @@ pub struct Sessions {
     groups: HashMap<HubId, GroupSessions>,
     limiter: Limiter,
     login_grants: LoginGrants,
-    unverified_logins: VecDeque<PendingLogin>,
+    /// By invitation, and by whether the login claims an emergency.
+    unverified_logins: FairQueue<(InvitationId, bool), PendingLogin>,
     /// Verified logins without a verdict, at most one per link.
     waiting_logins: HashMap<AgentId, Vec<PendingLogin>>,
     /// The agents whose waiting logins may have become decidable.
@@ -207,9 +209,10 @@ impl Sessions {
                 self.waiting_mail.provisional_processes = HashMap::default();
                 self.due_agents.extend(self.waiting_logins.keys())
             }
-            // The witness renews any notice that the new version invalidates.
-            Event::FederationChanged => {
-                self.sessions.values_mut().for_each(|session| session.is_notice_requested = true);
+            Event::NoticesRenewed { home, agents } => {
+                agents
+                    .iter()
+                    .for_each(|agent| self.push_renewed_notice(context, witness, *home, *agent));
             }
             Event::LoginsRequired => {
                 for agent in self.sessions.keys().copied().collect::<Vec<_>>() {

@@ -202,7 +202,8 @@ impl Member {
         }
         let index = self.group.members().position(|member| member == self.hub).unwrap_or_default();
         // The clock keeps a number from repeating even if the whole group has lost its votes.
-        let round = (self.promised_number() / MAX_MEMBER_COUNT + 1).max(context.io.now.wall.0);
+        let round =
+            (self.promised_number() / MAX_MEMBER_COUNT + 1).max(context.read_bounded_clock().0);
         let number = round.saturating_mul(MAX_MEMBER_COUNT).saturating_add(index as u64);
         self.raise_promise(context, number);
         proposal.last_view = self.voter.votes.accepted;

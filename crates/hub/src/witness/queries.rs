@@ -19,7 +19,7 @@ use crate::Context;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WitnessStatus {
-    /// The hub has not caught up, or its start number is not replicated yet.
+    /// The hub has not caught up.
     Recovering,
     /// Still recovering after `recovery_timeout`.
     Unverifiable,
@@ -65,12 +65,6 @@ pub struct GroupStatus {
 impl Witness {
     pub fn status(&self) -> WitnessStatus {
         self.own_proposer().status()
-    }
-
-    /// The number for this process's epochs. It is absent until a round has replicated it.
-    #[cfg(test)]
-    pub fn start_number(&self) -> Option<u64> {
-        self.own_proposer().start_number()
     }
 
     /// [`Self::is_current_for_group`] for the hub's own group.

@@ -121,7 +121,7 @@ implement_struct_keys! {
     TaskId { 0 }
     Timestamp { 0 }
     EnvelopeKey { sender, recipient, message_id, kind }
-    Epoch { move_count, start_number, counter }
+    Epoch { move_count, view_number, counter }
     StateVersion { epoch, counter }
 }
 

@@ -180,7 +180,7 @@ impl Driver {
 fn forge_record(rng: &mut ChaCha8Rng, original: &AgentUpdate) -> AgentUpdate {
     let mut update = original.clone();
     if let Some(attachment) = &mut update.record.attachment {
-        attachment.epoch.start_number += rng.random_range(1..100_000);
+        attachment.epoch.view_number += rng.random_range(1..100_000);
         attachment.final_version = rng.random::<bool>().then(StateVersion::default);
     }
     if let Some(registration) = &mut update.record.registration {

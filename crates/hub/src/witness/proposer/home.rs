@@ -1,8 +1,7 @@
 //! What only the home hub proposes: its start number, cold starts, records and its invitation policy.
 //!
-//! After merging the group's counters, the hub raises the start number and replicates it with an
-//! empty round. So the next process, even if restored, reads that number from its cosigners and
-//! takes a higher one.
+//! After merging the group's counters, the hub raises the start number, which ranks its policy above
+//! those of earlier processes. Every proposal carries the counters.
 
 use std::sync::Arc;
 
@@ -48,10 +47,7 @@ impl Home {
         if self.counters.is_some() {
             return;
         }
-        let start_number = match mutation::is_removed(Rule::EpochsNeverRepeat) {
-            true => replica.initial_counters().start_number + 1,
-            false => compute_next_number(context, replica.counters().start_number),
-        };
+        let start_number = compute_next_number(context, replica.counters().start_number);
         let counters = GroupCounters { start_number, ..replica.counters() };
         replica.merge_counters(&mut context.io.store, counters);
         self.counters = Some(counters);

@@ -1,8 +1,9 @@
 //! The side of a group that starts rounds: always its home hub, and also a cosigner for as long as it
 //! is the primary.
 //!
-//! Either begins with an empty round, which establishes it ([`home`], [`acting`]). From then on it
-//! serves each agent on which it has caught up. Only the home hub signs notices.
+//! The home hub is established once it has the group's counters ([`home`]), and a cosigner once its view
+//! is certified ([`acting`]). From then on it serves each agent on which it has caught up. Only the home
+//! hub signs notices.
 
 mod acting;
 mod alerts;
@@ -38,8 +39,7 @@ use crate::{Context, Event};
 pub(super) struct Proposer {
     pub role: Role,
     started_at: Instant,
-    /// Whether a round has replicated the home hub's start number, or certified the acting view.
-    is_established: bool,
+    has_completed_round: bool,
     /// Whether the proposer has been established and caught up on all agents at some time.
     is_current: bool,
     /// Whether it has caught up since the last change of the group or of its primary.
@@ -64,7 +64,7 @@ impl Proposer {
                 false => Role::Acting(Box::default()),
             },
             started_at: context.io.now.monotonic,
-            is_established: false,
+            has_completed_round: false,
             is_current: false,
             is_caught_up: false,
             current_agents: HashSet::default(),
@@ -94,7 +94,10 @@ impl Proposer {
     }
 
     pub fn is_established(&self) -> bool {
-        self.is_established
+        match &self.role {
+            Role::Home(home) => home.counters.is_some(),
+            Role::Acting(_) => self.has_completed_round,
+        }
     }
 
     pub fn is_current_for_all(&self) -> bool {
@@ -104,12 +107,6 @@ impl Proposer {
     /// Whether the hub may attach `agent` and start rounds for it.
     pub fn is_current_for(&self, agent: AgentId) -> bool {
         self.is_current_for_all() || self.current_agents.contains(&agent)
-    }
-
-    #[cfg(test)]
-    pub fn start_number(&self) -> Option<u64> {
-        let Role::Home(home) = &self.role else { return None };
-        home.counters.filter(|_| self.is_established).map(|counters| counters.start_number)
     }
 
     /// Serves `agent` from now on. The proposer must be established.
@@ -161,7 +158,7 @@ impl Proposer {
         if let (Role::Home(home), Quorum::ColdStart) = (&mut self.role, quorum)
             && home.begin_cold_start(context, replica)
         {
-            self.is_established = false;
+            self.has_completed_round = false;
             self.stop_serving_agents();
             self.require_logins(context);
         }
@@ -292,7 +289,7 @@ impl Proposer {
             self.complete_entries(context, replica, round_id, approved);
         }
         self.rounds.expire_rounds(now);
-        if self.is_established && self.is_caught_up && !self.is_current {
+        if self.is_established() && self.is_caught_up && !self.is_current {
             self.become_current(context, replica);
         }
         self.start_due_rounds(context, replica, may_cosign);
@@ -328,14 +325,14 @@ impl Proposer {
 
     fn may_propose_agents(&self, replica: &Replica) -> bool {
         match &self.role {
-            Role::Home(_) => self.is_established,
+            Role::Home(_) => self.is_established(),
             Role::Acting(acting) => acting.get_certificate(replica).is_some(),
         }
     }
 
     fn next_test_round_time(&self) -> Option<Instant> {
         let Role::Home(home) = &self.role else { return None };
-        (self.is_established && self.is_caught_up && self.rounds.is_idle())
+        (self.has_completed_round && self.is_caught_up && self.rounds.is_idle())
             .then_some(home.test_round_at)
     }
 
@@ -407,7 +404,7 @@ impl Proposer {
             context.emit(Event::AgentWitnessed { home, agent, tip, attachment, notice });
         }
         self.rounds.close_entries(round_id, approved);
-        self.is_established = true;
+        self.has_completed_round = true;
     }
 
     fn start_due_rounds(&mut self, context: &mut Context, replica: &mut Replica, may_cosign: bool) {
@@ -424,7 +421,8 @@ impl Proposer {
         let needs_empty_round = match &self.role {
             Role::Home(home) => {
                 home.counters.is_some()
-                    && (!self.is_established || home.get_unreplicated_policy(context).is_some())
+                    && (!self.has_completed_round
+                        || home.get_unreplicated_policy(context).is_some())
             }
             Role::Acting(acting) => acting.get_certificate(replica).is_none(),
         };

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::notice::{EntrySet, MerkleTree, NoticeBatch, check_notice_age};
+use zoweave_protocol::notice::{
+    EntrySet, MAX_ROUND_ENTRY_COUNT, MerkleTree, NoticeBatch, check_notice_age,
+};
 use zoweave_protocol::{AgentId, Notice, Timestamp};
 
 use crate::Context;
@@ -20,6 +22,8 @@ pub(in crate::witness) struct Notices {
     next_batch_number: u64,
     /// The `issued_at` of the latest complete renewal.
     pub(super) renewed_at: Timestamp,
+    /// How many notices have been added since then.
+    pub(super) added_count: usize,
 }
 
 struct HashedBatch {
@@ -56,6 +60,7 @@ impl Notices {
             Arc::new(HashedBatch { batch, tree: tree.map(OnceLock::from).unwrap_or_default() });
         for index in indexes.iter() {
             self.agents.insert(hashed.batch.entries[usize::from(index)].0, (hashed.clone(), index));
+            self.added_count += 1;
         }
         self.batches.insert(self.next_batch_number, Arc::downgrade(&hashed));
         self.next_batch_number += 1;
@@ -72,6 +77,11 @@ impl Notices {
         let NoticeBatch { entries, root_proof, certificate } = &hashed.batch;
         let tree = hashed.tree.get_or_init(|| MerkleTree::new(entries.clone()));
         Some(tree.build_page_notice(*index, root_proof, certificate.clone()))
+    }
+
+    /// Whether several rounds have replaced about half of the latest renewal.
+    pub(super) fn is_fragmented(&self) -> bool {
+        self.added_count > MAX_ROUND_ENTRY_COUNT.max(self.agents.len() / 2)
     }
 
     pub(super) fn remove_notice(&mut self, agent: AgentId) {

@@ -9,6 +9,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::RngExt;
 use zoweave_protocol::notice::{
     EntrySet, MAX_RENEWAL_PAGE_COUNT, MAX_ROUND_ENTRY_COUNT, MerkleTree, RenewalTree,
     RoundCertificate, RoundSignature,
@@ -30,8 +31,10 @@ use crate::{Context, Event};
 /// The longest time until the hub renews after its start, after a failed renewal or after a step of
 /// its clock.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_mins(1);
-/// Keeps a renewal under a fifth of a core and 3.5 MB/s per cosigner. 100,000 agents take 4 s.
+/// Keeps a renewal under 3.5 MB/s per cosigner. 100,000 agents take 2 s.
 const PAGE_INTERVAL: Duration = Duration::from_millis(5);
+/// Each agent's node gets its new notice, which costs ten times as much as the signing.
+const MAX_INSTALL_INTERVAL: Duration = PAGE_INTERVAL.saturating_mul(10);
 
 #[derive(Default)]
 pub(super) struct Renewals {
@@ -61,9 +64,11 @@ enum Stage {
 }
 
 impl Renewals {
-    pub fn postpone_check(&mut self, context: &Context) {
+    /// The jitter keeps hubs that start together from renewing together.
+    pub fn postpone_check(&mut self, context: &mut Context) {
         let check_interval =
             (context.config.settings.notice_refresh_interval() / 4).min(MAX_CHECK_INTERVAL);
+        let check_interval = context.io.rng.random_range(check_interval / 4..=check_interval);
         let due_in = self.compute_remaining_time(context).unwrap_or(check_interval);
         self.check_at = context.io.now.monotonic + due_in.min(check_interval);
     }
@@ -122,7 +127,10 @@ impl Renewals {
         notices: &mut Notices,
     ) {
         if self.check_at <= context.io.now.monotonic {
-            if self.renewal.is_none() && self.compute_remaining_time(context).is_none() {
+            // Recipients verify each certificate once, so many small ones are worth replacing early.
+            if self.renewal.is_none()
+                && (self.compute_remaining_time(context).is_none() || notices.is_fragmented())
+            {
                 self.request_id += 1;
                 self.renewal = Some(Renewal::new(context, &replica.group));
             }
@@ -131,11 +139,11 @@ impl Renewals {
         let Some(renewal) = &mut self.renewal else { return };
         renewal.send_due_page(context, replica, rounds, self.request_id);
         renewal.sign_if_approved(context, &replica.group);
-        renewal.install_due_page(context, rounds, notices);
+        renewal.install_due_page(context, replica, rounds, notices);
         if matches!(renewal.stage, Stage::Failed) {
             self.renewal = None;
         } else if renewal.is_complete() {
-            notices.renewed_at = renewal.pages.issued_at;
+            (notices.renewed_at, notices.added_count) = (renewal.pages.issued_at, 0);
             (self.last_issued_at, self.renewal) = (Some(notices.renewed_at), None);
         }
     }
@@ -254,17 +262,26 @@ impl Renewal {
     fn install_due_page(
         &mut self,
         context: &mut Context,
+        replica: &Replica,
         rounds: &mut Rounds,
         notices: &mut Notices,
     ) {
         let now = context.io.now.monotonic;
         let Stage::Signed { tree, certificate } = &self.stage else { return };
         let Some(page) = self.trees.pop_if(|_| self.due_at <= now) else { return };
-        self.due_at = now + PAGE_INTERVAL;
+        let install_time = context.config.settings.notice_refresh_interval() / 4;
+        self.due_at =
+            now + (install_time / self.pages.page_count() as u32).min(MAX_INSTALL_INTERVAL);
         let batch = tree.build_batch(self.trees.len(), &page, certificate.clone());
         let latest = self.pages.find_latest();
-        let (indexes, agents): (Vec<u8>, _) =
-            batch.list_agents().filter(|(index, _)| latest.contains(*index)).unzip();
+        let is_latest = |&(index, agent): &(u8, AgentId)| {
+            let (_, tip) = batch.entries[usize::from(index)];
+            latest.contains(index)
+                || replica
+                    .borrow_entry(&context.io.store, agent)
+                    .is_some_and(|entry| entry.is_latest_tip(tip))
+        };
+        let (indexes, agents): (Vec<u8>, _) = batch.list_agents().filter(is_latest).unzip();
         let indexes = EntrySet::from_iter(indexes);
         for index in EntrySet::with_first(batch.entries.len()).difference(indexes).iter() {
             rounds.enqueue_agent(batch.entries[usize::from(index)].0, NO_EVENTS);

@@ -85,7 +85,6 @@ pub(super) struct Replica {
     /// Present while the notices from before this time are being deleted.
     obsolete_notice_time: Option<Timestamp>,
     row: GroupRow,
-    initial_counters: GroupCounters,
     signed_counters: Vec<SignedCounters>,
     /// Present in the hub's own group.
     home_key: Option<SigningKey>,
@@ -151,7 +150,6 @@ impl Replica {
             obsolete_notice_time: None,
             acting_verifier: ActingVerifier::new(group.home),
             account: build_account(group.home),
-            initial_counters: row.counters,
             signed_counters: Vec::new(),
             home_key: (group.home == context.hub_id).then(|| context.config.key.clone()),
             record_verifier: RecordVerifier::new(group.home),
@@ -164,11 +162,6 @@ impl Replica {
         };
         replica.load_signed_counters(store);
         replica
-    }
-
-    /// The counters that the store held when this process started.
-    pub fn initial_counters(&self) -> GroupCounters {
-        self.initial_counters
     }
 
     /// How many agents have their home in the group, and are neither retired nor duplicitous.

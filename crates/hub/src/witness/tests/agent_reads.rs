@@ -74,7 +74,7 @@ fn recovering_cosigners_do_not_count_towards_an_agent_read() {
     });
     network.restore_hubs(&[0, 1, 2], &backups);
     request_prioritized_tip(&mut network, agent.id);
-    assert!(network.run_step(0, |witness, _| witness.start_number().is_some()));
+    assert!(network.run_step(0, |witness, _| witness.own_proposer().is_established()));
     assert_eq!(network.get_agent_status(agent.id), AgentStatus::Withheld);
 }
 

@@ -59,16 +59,14 @@ fn restored_home_hub_recovers_the_record_before_it_is_current() {
 
 #[test]
 fn start_number_does_not_repeat_after_a_restore_with_an_earlier_clock() {
-    assert_rule_is_needed(Rule::EpochsNeverRepeat, || {
-        let (mut network, _, backups) = Network::start_with_agent();
-        let [first, second] = [60, 0].map(|clock_offset_seconds| {
-            network.hubs[0].clock_offset = Duration::from_secs(clock_offset_seconds);
-            network.restore_hubs(&[0], &backups);
-            network.run_until_settled();
-            network.run_step(0, |witness, _| witness.start_number().unwrap())
-        });
-        first < second
+    let (mut network, _, backups) = Network::start_with_agent();
+    let [first, second] = [60, 0].map(|clock_offset_seconds| {
+        network.hubs[0].clock_offset = Duration::from_secs(clock_offset_seconds);
+        network.restore_hubs(&[0], &backups);
+        network.run_until_settled();
+        network.run_step(0, |witness, _| witness.members[0].replica.counters().start_number)
     });
+    assert!(first < second, "{first} {second}");
 }
 
 #[test]

@@ -149,7 +149,7 @@ impl Network {
             let KeyState { tip, move_count, .. } =
                 witness.get_hosted_agent(context, context.hub_id, agent).unwrap().key_state;
             let attachment = Attachment {
-                epoch: Epoch { move_count, start_number: witness.start_number().unwrap(), counter },
+                epoch: Epoch { move_count, view_number: 0, counter },
                 process_id: ProcessId::MIN,
                 sequence_number: tip.sequence_number,
                 fence: 0,

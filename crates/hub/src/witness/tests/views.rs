@@ -12,12 +12,11 @@ use zoweave_protocol::wire::group::{
 use zoweave_protocol::{AgentId, Attachment, Epoch, Tip};
 
 use super::cluster::ALL_HUBS;
-use super::network::{Network, START_TIME};
+use super::network::Network;
 use crate::Event;
 use crate::witness::frames::send_request;
 
-/// Above every start number of a script.
-const FIRST_VIEW: u64 = 2 * START_TIME.0;
+const FIRST_VIEW: u64 = 1;
 
 impl Network {
     fn install_view(&mut self, members: &[usize], number: u64, primary: usize) {
@@ -44,8 +43,7 @@ impl Network {
 
     fn attach_agent(&mut self, primary: usize, view_number: u64, agent: AgentId) -> Attachment {
         let (home, last) = (self.get_hub_id(0), self.read_attachment(primary, agent).unwrap());
-        let attachment =
-            Attachment { epoch: Epoch { start_number: view_number, ..last.epoch }, ..last };
+        let attachment = Attachment { epoch: Epoch { view_number, ..last.epoch }, ..last };
         self.run_step(primary, |witness, context| {
             witness.record_login(context, home, agent, attachment.into())
         });
@@ -174,7 +172,7 @@ fn cosigner_cannot_certify_itself_as_the_primary() {
         let (mut network, agent, _) = Network::start_with_agent();
         let genuine = network.read_attachment(0, agent.id).unwrap();
         let forged =
-            Attachment { epoch: Epoch { start_number: FIRST_VIEW, ..genuine.epoch }, ..genuine };
+            Attachment { epoch: Epoch { view_number: FIRST_VIEW, ..genuine.epoch }, ..genuine };
         let (home, updates) = (
             network.get_hub_id(0),
             [AgentUpdate { record: forged.into(), ..AgentUpdate::new(agent.id, agent.tip()) }],

@@ -89,10 +89,11 @@ impl Sessions {
         self.timers.set(Timer::RefreshNotices, context.io.now.monotonic + delay);
     }
 
-    /// Requests the notices that would exceed the refresh interval before the next check.
+    /// The hub pushes a notice each refresh interval. This requests those that would exceed two before
+    /// the next check.
     pub(super) fn refresh_notices(&mut self, context: &mut Context) {
         let interval = context.config.settings.notice_refresh_interval();
-        let min_age = interval - interval / CHECKS_PER_INTERVAL;
+        let min_age = 2 * interval - interval / CHECKS_PER_INTERVAL;
         let now = context.io.now;
         let mut requests = LinkBatches::default();
         let mut are_all_valid = true;

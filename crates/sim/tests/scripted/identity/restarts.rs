@@ -169,7 +169,9 @@ fn notices_are_renewed_within_a_sixth_of_their_lifetime() {
         .filter(|record| matches!(record.observation, zoweave_sim::Observation::NoticeSent { .. }));
     let times: Vec<_> = notices.map(|record| record.time).collect();
     assert!(times.len() >= 6, "{times:?}");
-    for pair in times.windows(2) {
+    // The first renewal follows the hub's start.
+    assert!(times[1].duration_since(times[0]) <= 10 * SECOND, "{times:?}");
+    for pair in times[1..].windows(2) {
         assert!((7..=10).contains(&pair[1].duration_since(pair[0]).as_secs()), "{times:?}");
     }
 }

@@ -68,7 +68,7 @@ fn read_update(simulation: &mut Simulation, agent: &Agent) -> AgentUpdate {
 
 fn forge_attachment(update: &mut AgentUpdate, final_version: Option<StateVersion>) {
     let attachment = update.record.attachment.as_mut().unwrap();
-    (attachment.epoch.start_number, attachment.final_version) = (HIGH_NUMBER, final_version);
+    (attachment.epoch.view_number, attachment.final_version) = (HIGH_NUMBER, final_version);
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn cosigner_cannot_make_the_home_hub_withhold_notices() {
 /// The forgery has no proof and extreme values, and reaches a current home hub during a round.
 #[test]
 fn record_from_one_cosigner_cannot_disable_an_agent_or_its_restore_detection() {
-    let last_epoch = Epoch { move_count: 0, start_number: u64::MAX, counter: u64::MAX };
+    let last_epoch = Epoch { move_count: 0, view_number: u64::MAX, counter: u64::MAX };
     for sequence_number in [0, u32::MAX] {
         let (mut simulation, alice, bob) = start_federation();
         let attachment = Attachment {
