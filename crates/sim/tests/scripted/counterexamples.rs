@@ -146,8 +146,16 @@ fn resend_to_a_node_that_recovered_without_an_entry_is_fenced() {
 #[test]
 fn resend_keeps_the_recipients_first_sequence_number() {
     assert_counterexample(Rule::RecipientSequenceNumberIsFixed, |script| {
-        script.simulation.pause_host(SENDER_NODE);
-        restore_without_a_session_log(script);
+        let backup = start_handler(script);
+        script.simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+            sender == SENDER_NODE && matches!(frame, Frame::Relay(_))
+        });
+        script.simulation.restore_disk(NODE, &backup);
+        lose_session_log(script);
+        // The sender pins the recipient's new key before it resends.
+        script.simulation.send_message(&script.recipient, &script.sender, "new key");
+        script.run_until_idle();
+        script.simulation.clear_frame_filter();
         script.restart_host(SENDER_NODE, StopKind::Kill);
     });
 }
