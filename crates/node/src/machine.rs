@@ -132,7 +132,11 @@ impl Components {
             Frame::Federation(frame) => self.federation.handle_frame(context, link, frame),
             // Only frames of a serving hub reach the other components.
             _ if self.links.get_hub(link).is_none() => {
-                self.identity.handle_cosigner_frame(context, link, frame);
+                if self.links.is_standby_link(link) {
+                    self.links.handle_standby_frame(context, link, frame);
+                } else {
+                    self.identity.handle_cosigner_frame(context, link, frame);
+                }
             }
             Frame::Hello(hello) => {
                 self.messaging.handle_hello(context, hello);
@@ -141,6 +145,7 @@ impl Components {
             Frame::Tunnel(frame) => self.links.handle_tunnel_frame(context, link, frame),
             Frame::Error(error) => self.links.handle_error(link, error),
             Frame::Session(SessionFrame::Joined) => self.links.handle_joined(context, link),
+            Frame::Session(SessionFrame::View(view)) => self.links.handle_view(context, link, view),
             Frame::Session(SessionFrame::Registrations { owner_tag, agents: page, next }) => {
                 let (agents, services) = &mut self.borrow_agents(context);
                 agents.discovery.handle_registrations(services, link, owner_tag, page, next);

@@ -60,6 +60,7 @@ define_rules! {
     ConsumerKeepsIdUntilConfirmed,
     SameProcessAttaches,
     FirstVersionIsPresentedVersion,
+    NodeKeepsHighestView,
     VoterCatchesUp,
     VotersAnswerAgain,
     BackupRefusesLowerView,

@@ -84,6 +84,11 @@ impl Destination<'_> {
 }
 
 impl Dialer {
+    /// For an owner that already has a link on the direct route.
+    pub fn with_direct_link() -> Self {
+        Self { route: Some(Route::Direct), ..Self::default() }
+    }
+
     /// The route of the link in use, if there is one.
     pub fn route(&self) -> Option<Route> {
         self.route

@@ -17,6 +17,9 @@ pub struct NodeStatus {
     /// The home hub's name.
     pub hub: String,
     pub hub_connected: bool,
+    /// The member of the home hub's group that serves the node while the home hub is away.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acting_primary: Option<String>,
     /// The name of the hub through which the node is connected, while the direct path fails.
     pub transit_hub: Option<String>,
     /// The node is connected, and no agent is still `attaching` or `recovering`.
@@ -63,6 +66,8 @@ pub enum AgentState {
     /// Waits for its hub, after its creation, a start, a lost link or a rotation. Sends are queued.
     Attaching,
     Attached,
+    /// Its key changed while its home hub is away. Mail waits until that returns, or the agent moves.
+    AwaitingNotice,
     /// The hub found the node's state stale or unconfirmed, and the node is rotating past it.
     Recovering,
     /// Recovery cannot continue without the rotation secret.

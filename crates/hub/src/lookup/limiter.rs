@@ -119,7 +119,8 @@ impl Limiter {
     pub fn close_request(&mut self, link: LinkId) {
         self.open_count -= 1;
         if let Some(budget) = self.links.get_mut(&link) {
-            budget.open_count -= 1;
+            // A reply that is charged after the link has closed creates a new budget.
+            budget.open_count = budget.open_count.saturating_sub(1);
         }
     }
 

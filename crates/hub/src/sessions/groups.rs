@@ -10,6 +10,7 @@ use zoweave_protocol::{AgentId, HubId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
+use super::grant_requests::GrantRequests;
 use super::reports::BatchWaiter;
 use super::{Sessions, Timer};
 use crate::Context;
@@ -26,6 +27,8 @@ pub(super) struct GroupSessions {
     /// In the order of their batches.
     pub batch_waiters: VecDeque<(BatchIndex, BatchWaiter)>,
     pub stored_batch: Option<BatchIndex>,
+    pub grant_requests: GrantRequests,
+    pub is_guest: bool,
     announced_view_number: u64,
     /// While a view change waits for the log: the agents up to this one do not need their entries.
     scan_cursor: Option<AgentId>,

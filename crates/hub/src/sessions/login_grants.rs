@@ -8,10 +8,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{Instant, ProcessId};
+use zoweave_protocol::{HubId, Instant, ProcessId};
 
 use super::Sessions;
-use super::grant_requests::GrantRequests;
 use crate::Context;
 use crate::witness::Witness;
 
@@ -29,7 +28,6 @@ const GRANT_TIMEOUT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct LoginGrants {
-    pub requests: GrantRequests,
     /// Oldest first.
     open_grants: VecDeque<Grant>,
     next_grant_at: Instant,
@@ -70,7 +68,9 @@ impl Sessions {
         // One node can sign half of the window while the group witnesses the other half.
         let max_count = compute_window(witness) / 2;
         while self.compute_next_grant_time(witness).is_some_and(|time| time <= now)
-            && let Some((link, expected_count)) = self.login_grants.requests.pop_request(max_count)
+            && let Some(home) = self.select_granted_group(witness)
+            && let Some((link, expected_count)) =
+                self.groups[&home].grant_requests.pop_request(max_count)
         {
             self.login_grants.open_grant(now, self.nodes[&link].process_id, expected_count);
             context.io.send_early(link, SessionFrame::GrantLogins { max_count: max_count as u32 });
@@ -79,14 +79,11 @@ impl Sessions {
 
     /// Returns `None` if no link waits, or if the grant must wait for the group.
     pub(super) fn compute_next_grant_time(&self, witness: &Witness) -> Option<Instant> {
-        let LoginGrants { requests, open_grants, next_grant_at, .. } = &self.login_grants;
+        let LoginGrants { open_grants, next_grant_at, .. } = &self.login_grants;
         let free_count =
             compute_window(witness).saturating_sub(self.count_unanswered_logins(witness));
-        if requests.count_links() == 0
-            || free_count == 0
-            || !witness.is_current_for_all()
-            || witness.is_stalled()
-        {
+        let requests = &self.groups[&self.select_granted_group(witness)?].grant_requests;
+        if free_count == 0 || witness.is_stalled() {
             return None;
         }
         if open_grants.iter().map(|grant| grant.expected_count).sum::<usize>() >= free_count {
@@ -96,6 +93,16 @@ impl Sessions {
         let is_sequential =
             requests.count_links() == 1 && open_grants.is_empty() && witness.count_proposals() == 0;
         Some(if is_sequential { Instant::default() } else { *next_grant_at })
+    }
+
+    /// The hub's own group precedes those that it serves as an acting primary.
+    fn select_granted_group(&self, witness: &Witness) -> Option<HubId> {
+        let groups = self.groups.iter().filter(|(home, group)| {
+            group.grant_requests.count_links() > 0
+                && witness.is_primary(**home)
+                && witness.is_current_for_group(**home)
+        });
+        groups.min_by_key(|(_, group)| group.is_guest).map(|(home, _)| *home)
     }
 }
 

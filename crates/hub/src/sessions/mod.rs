@@ -147,8 +147,12 @@ impl Sessions {
                 self.enqueue_logins(context, link, logins);
             }
             SessionFrame::RequestLogins { login_count } => {
-                let invitation = self.nodes[&link].invitation;
-                self.login_grants.requests.add_request(invitation, link, login_count as usize)
+                let NodeLink { home, invitation, .. } = self.nodes[&link];
+                self.groups[&home].grant_requests.add_request(
+                    invitation,
+                    link,
+                    login_count as usize,
+                )
             }
             SessionFrame::Report { reports, needs_confirmation } => {
                 self.handle_reports(context, views, link, reports, needs_confirmation)
@@ -158,6 +162,9 @@ impl Sessions {
             }
             SessionFrame::ProbeReply { number } => self.handle_probe_reply(context, link, number),
             SessionFrame::Leave => self.handle_leave(context, witness, link),
+            SessionFrame::ListRegistrations { .. } if self.nodes[&link].home != context.hub_id => {
+                context.reject_link(link, "only the home hub lists registrations")
+            }
             SessionFrame::ListRegistrations { owner_tag, after, known_agents } => {
                 if let Some(charge) = self.charge_link(context, link, 1) {
                     self.list_requests.push_back(ListRequest {

@@ -132,7 +132,7 @@ impl Sessions {
         }
         let group = self.groups.entry(home).or_default();
         group.links.insert(link);
-        group.is_scan_due = true;
+        (group.is_scan_due, group.is_guest) = (true, home != context.hub_id);
         for agent in self.waiting_mail.add_link(home, process_id, link) {
             self.outgoing.waiting_mail.push(link, agent);
         }
@@ -166,7 +166,7 @@ impl Sessions {
         self.waiting_mail.remove_link(node.home, node.process_id, link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
-        self.login_grants.requests.remove_link(node.invitation, link);
+        self.groups[&node.home].grant_requests.remove_link(node.invitation, link);
         node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));
         if !self.waiting_logins.is_empty() {
             self.timers

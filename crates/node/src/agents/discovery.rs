@@ -44,7 +44,8 @@ impl Discovery {
     pub fn is_complete(&self, services: &Services) -> bool {
         self.pending.keys().all(|&(hub, _)| {
             hub != services.identity.keys.secrets.default_hub()
-                && services.links.get_last_error(hub).is_some()
+                && (services.links.get_last_error(hub).is_some()
+                    || services.links.get_acting_primary(hub).is_some())
         })
     }
 
@@ -70,7 +71,7 @@ impl Discovery {
 
     pub fn request_registrations(&mut self, services: &mut Services) {
         for (&(hub, owner_tag), list) in &mut self.pending {
-            let Some(link) = services.links.get_first_link(hub) else { continue };
+            let Some(link) = services.links.get_home_link(hub) else { continue };
             if list.link.replace(link) != Some(link) {
                 let known_agents = (services.identity.keys.iter())
                     .filter(|controller| controller.registration().owner_tag == owner_tag)

@@ -38,7 +38,7 @@ impl PendingMove {
         if identity.keys.secrets.is_empty() {
             return Err(identity.keys.secrets.build_missing_error());
         }
-        links.set_invitation(invitation.clone(), context.io.now.monotonic);
+        links.set_invitation(context, invitation.clone());
         links.connect_to_group(hub);
         Ok(Self { request, moves, invitation, wait })
     }
@@ -52,6 +52,11 @@ impl AgentCommands {
         for pending in self.pending_moves.extract_if(.., is_joined).collect::<Vec<_>>() {
             let PendingMove { request, moves, invitation, wait } = pending;
             let hub = invitation.hub;
+            if services.links.get_acting_primary(hub).is_some() {
+                let message = "the new home hub is away, so no agent moved";
+                services.reply(request, ApiError::new(ErrorCode::Unavailable, message));
+                continue;
+            }
             let mut entries = vec![JournalEntry::Invitation(invitation)];
             entries.extend(moves.all.then_some(JournalEntry::DefaultHub(hub)));
             services.identity.keys.secrets.record_entries(request, entries);

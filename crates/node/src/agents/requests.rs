@@ -169,7 +169,8 @@ impl Condition {
             Self::Rotated { .. } => {
                 let is_stored_without_hub = controller.has_permit()
                     && has_departed
-                    && agent.session.is_hub_unreachable(services.links);
+                    && (agent.session.is_awaiting_notice()
+                        || agent.session.is_hub_unreachable(services.links));
                 self.is_signed(agent) && (is_final || is_stored_without_hub)
             }
         };

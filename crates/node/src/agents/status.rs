@@ -28,9 +28,11 @@ impl Services<'_, '_> {
         let is_waiting = [AgentState::Attaching, AgentState::Recovering]
             .iter()
             .any(|state| agent_counts.contains_key(state));
-        let ready =
-            self.links.get_primary_link().is_some() && !is_waiting && discovery.is_complete(self);
         let default_hub = self.identity.keys.secrets.default_hub();
+        let acting_primary = self.links.get_acting_primary(default_hub);
+        let ready = self.links.get_primary_link().is_some()
+            && !is_waiting
+            && (discovery.is_complete(self) || acting_primary.is_some());
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: self.context.process_id,
@@ -40,6 +42,7 @@ impl Services<'_, '_> {
                 .links
                 .get_transit_hub(default_hub)
                 .map(|hub| self.context.federation.format_hub_name(hub)),
+            acting_primary: acting_primary.map(|hub| self.context.federation.format_hub_name(hub)),
             ready,
             is_disk_full: self.context.io.store.is_disk_full(),
             has_rotation_secret: !self.identity.keys.secrets.is_empty(),
@@ -83,6 +86,7 @@ impl Services<'_, '_> {
             None if self.links.get_first_link(default_hub).is_none() => {
                 Some("the home hub has not accepted the link yet".to_owned())
             }
+None if self.links.get_acting_primary(default_hub).is_some() => Some("only the home hub creates agents, and it is away".to_owned()),
             None if !discovery.is_complete(self) => Some(
                 "the home hub has not listed this node's agents; it does so once enough of its cosigners have answered it".to_owned(),
             ),

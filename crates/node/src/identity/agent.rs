@@ -74,7 +74,13 @@ impl<'a> Agent<'a> {
     }
 
     pub fn state(self) -> AgentState {
-        if self.is_attached() { AgentState::Attached } else { self.controller.detached_state() }
+        match self.controller.detached_state() {
+            _ if self.is_attached() => AgentState::Attached,
+            AgentState::Attaching if self.session.is_awaiting_notice() => {
+                AgentState::AwaitingNotice
+            }
+            state => state,
+        }
     }
 
     /// Says what keeps the agent from attaching, if the node knows.
@@ -86,6 +92,10 @@ impl<'a> Agent<'a> {
             Some("the old hub has not released the agent; if it is gone for good, move with --without-old-hub".to_owned())
         } else if controller.departure().is_some() {
             Some("the group that the agent leaves has not yet stored its event".to_owned())
+        } else if self.session.is_awaiting_notice()
+            || controller.needs_home_hub() && links.get_acting_primary(home).is_some()
+        {
+            Some("only the home hub can sign a notice for a new key, and it is away; wait for it, or move the agent".to_owned())
         } else if self.is_attached() || !controller.can_attach() {
             None
         } else if !links.has_invitation(home) {

@@ -144,7 +144,7 @@ impl Identity {
             tracing::error!(%error, "restore the secrets directory from its backup");
         }
         for invitation in keys.secrets.invitations().iter().chain([&context.config.invitation]) {
-            links.set_invitation(invitation.clone(), context.io.now.monotonic);
+            links.set_invitation(context, invitation.clone());
         }
         links.connect_to_group(keys.secrets.default_hub());
         let mut cosigners = Cosigners::default();

@@ -140,10 +140,12 @@ impl Identity {
         };
         let is_bypassing_hub = self.is_bypassing_hub(links, id, context.io.now.monotonic);
         let controller = &mut self.keys[id];
-        if self.sessions[id].attachment().is_some() {
+        if self.sessions[id].is_cleared() {
             let home = controller.witness_group();
-            if !controller.has_urgent_rotation() && !self.sessions.poll_rotation_grant(id, home) {
-                return None;
+            if controller.needs_home_hub() && links.get_acting_primary(home).is_some()
+                || !controller.has_urgent_rotation() && !self.sessions.poll_rotation_grant(id, home)
+            {
+                return self.plan_attach(links, id);
             }
         } else if !is_bypassing_hub {
             return self.plan_attach(links, id);

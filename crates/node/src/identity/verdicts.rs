@@ -9,7 +9,7 @@ use zoweave_runtime::LinkId;
 
 use super::Identity;
 use super::keys::{RecoveryCause, SigningPermit};
-use super::sessions::{Attachment, LOGIN_RETRY_DELAY, SentLogin};
+use super::sessions::{Attachment, LOGIN_RETRY_DELAY, LOGIN_TIMEOUT, SentLogin};
 use crate::links::Links;
 use crate::{Context, Event};
 
@@ -36,7 +36,7 @@ impl Identity {
             SessionFrame::Detached(epochs) => {
                 for (id, epoch) in epochs {
                     if sessions.get_epoch(id, link) == Some(epoch) {
-                        sessions.detach(context, id);
+                        sessions.handle_ended_epoch(context, &self.keys[id]);
                     }
                 }
             }
@@ -60,7 +60,6 @@ impl Identity {
             SessionFrame::GrantLogins { max_count } => {
                 sessions.handle_login_grant(context, links, link, max_count)
             }
-            SessionFrame::View(_) => {}
             // Only a node sends the others.
             _ => context.io.close(link),
         }
@@ -131,6 +130,11 @@ impl Identity {
             }
             Verdict::ImportEntry(entry) => {
                 self.sessions.import_entry(context.io, controller, entry.map(|entry| *entry));
+            }
+            // The next view ends the delay.
+            Verdict::AwaitingNotice if controller.recovery().is_none() => {
+                controller.grant_permit(SigningPermit::new(controller.witness_group(), login.tip));
+                return Some(LOGIN_TIMEOUT);
             }
             Verdict::Retry => {}
             Verdict::Duplicitous(evidence) => {

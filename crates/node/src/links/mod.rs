@@ -3,20 +3,24 @@
 //! Agents are assigned to slots of at most `agents_per_link` agents, and each slot keeps one link
 //! open. While a hub is unreachable only its [`Dialer`] dials it, so thousands of links cost the same
 //! as one. Once that link has joined, the other slots follow on its route, those with waiting work first.
+//! Slots belong to a group, so a change of its primary ([`views`]) replaces only their links.
 
+mod standby;
 mod tickets;
+mod views;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::{Hello, LinkError, SessionFrame, TunnelFrame};
-use zoweave_protocol::{AgentId, Digest, HubId, Instant, Invitation, ProcessId, Ticket};
+use zoweave_protocol::wire::{Hello, LinkError, TunnelFrame};
+use zoweave_protocol::{AgentId, Digest, HubId, Instant, Invitation, ProcessId, Ticket, View};
 use zoweave_runtime::dialer::{Destination, Dialer, Route};
 use zoweave_runtime::machine::LinkStatus;
 use zoweave_runtime::{Io, LinkId, Timers};
 
+use self::standby::Standby;
 use crate::{Context, Event, Reply};
 
 /// Enough to keep a hub's cores busy, and few enough that the dial order decides who attaches first.
@@ -32,17 +36,17 @@ const REFUSED_REDIAL_DELAY: Duration = Duration::from_secs(5);
 
 /// The member of a group that attaches the group's agents and relays for them. A link serves one
 /// group, so a hub that serves two gets separate links.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ServingHub {
     /// Identifies the group. Key logs, notices and envelope headers name this hub.
     pub home: HubId,
-    /// The hub that the node dials.
+    /// The primary of the group's latest view.
     pub member: HubId,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct SlotId {
-    hub_index: usize,
+    group_index: usize,
     index: usize,
 }
 
@@ -55,19 +59,31 @@ pub struct JoinedLink {
 
 #[derive(Default)]
 pub struct Links {
-    hubs: HashMap<ServingHub, HubLinks>,
+    /// By home hub.
+    groups: HashMap<HubId, GroupLinks>,
     connections: HashMap<LinkId, Connection>,
-    /// The links that a dialer has dialed and no slot has taken, with the index of their hub.
+    /// The links that a dialer has dialed and no slot has taken, with the index of their group.
     attempts: HashMap<LinkId, usize>,
     join_timers: Timers<LinkId>,
     primary_link: Option<LinkId>,
     is_stopping: bool,
 }
 
-struct HubLinks {
+struct GroupLinks {
     invitation: Invitation,
-    /// The federation version for which the link of slot 0 has requested missing tickets.
+    /// For the current cosigners.
+    tickets: Vec<Ticket>,
+    /// The federation version for which `tickets` were loaded, and missing ones were requested.
     ticket_version: Option<u32>,
+    view: Option<View>,
+    /// Of the views that this process has received. The stored one may predate a restore of the group.
+    max_view_number: u64,
+    /// The member that the slots dial.
+    primary: HubId,
+    standbys: HashMap<HubId, Standby>,
+    /// While the primary fails, the time from which every member gets a standby link.
+    takeover_deadline: Option<Instant>,
+    next_standby_update: Option<Instant>,
     dialer: Dialer,
     stalled_links: HashSet<LinkId>,
     slots: Vec<Slot>,
@@ -119,11 +135,6 @@ impl Links {
         self.primary_link
     }
 
-    /// A group is served by its home hub.
-    pub fn select_serving_hub(&self, home: HubId) -> ServingHub {
-        ServingHub { home, member: home }
-    }
-
     /// Returns the hub at the other end, if `link` belongs to a slot.
     pub fn get_hub(&self, link: LinkId) -> Option<ServingHub> {
         Some(self.get_slot_hub(self.connections.get(&link)?.slot))
@@ -131,7 +142,7 @@ impl Links {
 
     /// Returns why the latest link for the group of `home` closed, unless one has joined since.
     pub fn get_last_error(&self, home: HubId) -> Option<&str> {
-        self.hubs.get(&self.select_serving_hub(home))?.last_error.as_deref()
+        self.groups.get(&home)?.last_error.as_deref()
     }
 
     /// Returns the transit hub if the first link for the group of `home` is a tunnel.
@@ -140,42 +151,63 @@ impl Links {
     }
 
     pub(crate) fn get_slot_hub(&self, slot: SlotId) -> ServingHub {
-        self.hubs.keys()[slot.hub_index]
+        let group = &self.groups[slot.group_index];
+        ServingHub { home: group.invitation.hub, member: group.primary }
     }
 
     pub(crate) fn get_joined_link(&self, slot: SlotId) -> Option<JoinedLink> {
-        self.hubs[slot.hub_index].slots[slot.index].joined
+        self.groups[slot.group_index].slots[slot.index].joined
     }
 
     /// Returns the link of the first slot for the group of `home`.
     pub(crate) fn get_first_link(&self, home: HubId) -> Option<LinkId> {
-        Some(self.hubs.get(&self.select_serving_hub(home))?.slots.first()?.joined?.link)
+        Some(self.groups.get(&home)?.slots.first()?.joined?.link)
+    }
+
+    /// Returns the member that serves the group of `home` in place of that hub, if there is one.
+    pub(crate) fn get_acting_primary(&self, home: HubId) -> Option<HubId> {
+        Some(self.groups.get(&home)?.primary).filter(|primary| *primary != home)
+    }
+
+    /// As [`Self::get_first_link`], if the home hub itself serves its group.
+    pub(crate) fn get_home_link(&self, home: HubId) -> Option<LinkId> {
+        self.get_first_link(home).filter(|_| self.get_acting_primary(home).is_none())
     }
 
     pub(crate) fn list_joined_links(&self) -> impl Iterator<Item = LinkId> {
-        self.hubs.values().flat_map(|hub| &hub.slots).filter_map(|slot| Some(slot.joined?.link))
+        self.groups
+            .values()
+            .flat_map(|group| &group.slots)
+            .filter_map(|slot| Some(slot.joined?.link))
     }
 
     pub(crate) fn list_agents(&self, slot: SlotId) -> impl Iterator<Item = AgentId> {
-        self.hubs[slot.hub_index].slots[slot.index].agents.iter().copied()
+        self.groups[slot.group_index].slots[slot.index].agents.iter().copied()
     }
 
     pub(crate) fn has_invitation(&self, home: HubId) -> bool {
-        self.hubs.contains_key(&self.select_serving_hub(home))
+        self.groups.contains_key(&home)
     }
 
     /// Uses `invitation` for all further links to its hub.
-    pub(crate) fn set_invitation(&mut self, invitation: Invitation, now: Instant) {
+    pub(crate) fn set_invitation(&mut self, context: &Context, invitation: Invitation) {
+        let (home, now) = (invitation.hub, context.io.now.monotonic);
         let outage = Some(Outage { started_at: now, next_dial_at: now });
-        let serving_hub = self.select_serving_hub(invitation.hub);
-        if let Some(hub) = self.hubs.get_mut(&serving_hub) {
-            (hub.invitation, hub.ticket_version) = (invitation, None);
-            hub.outage = hub.outage.take().and(outage);
+        if let Some(group) = self.groups.get_mut(&home) {
+            (group.invitation, group.ticket_version) = (invitation, None);
+            group.outage = group.outage.take().and(outage);
             return;
         }
-        let hub = HubLinks {
+        let group = GroupLinks {
             invitation,
             ticket_version: None,
+            tickets: Vec::new(),
+            view: context.io.store.get(&views::VIEWS, &home),
+            max_view_number: 0,
+            primary: home,
+            standbys: HashMap::default(),
+            takeover_deadline: None,
+            next_standby_update: None,
             dialer: Dialer::default(),
             stalled_links: HashSet::default(),
             slots: Vec::new(),
@@ -186,61 +218,60 @@ impl Links {
             process_id: None,
             last_error: None,
         };
-        self.hubs.insert(serving_hub, hub);
+        self.groups.insert(home, group);
     }
 
     /// Opens a link for the group of `home`, although that may have no agent of this node.
     pub(crate) fn connect_to_group(&mut self, home: HubId) {
-        let serving_hub = self.select_serving_hub(home);
-        if let Some(hub) = self.hubs.get_mut(&serving_hub) {
-            hub.activate_slot(0);
+        if let Some(group) = self.groups.get_mut(&home) {
+            group.activate_slot(0);
         }
     }
 
-    /// Returns `None` if the node has no invitation for `hub`.
+    /// Returns `None` if the node has no invitation for `home`.
     pub(crate) fn assign_agent(
         &mut self,
         agent: AgentId,
-        hub: ServingHub,
+        home: HubId,
         agents_per_link: usize,
     ) -> Option<SlotId> {
-        let (hub_index, _, hub) = self.hubs.get_full_mut(&hub)?;
-        let has_room = hub.slots.last().is_some_and(|slot| slot.agents.len() < agents_per_link);
-        let index = hub.slots.len() - usize::from(has_room);
-        hub.activate_slot(0);
-        hub.activate_slot(index);
-        hub.slots[index].agents.insert(agent);
-        Some(SlotId { hub_index, index })
+        let (group_index, _, group) = self.groups.get_full_mut(&home)?;
+        let has_room = group.slots.last().is_some_and(|slot| slot.agents.len() < agents_per_link);
+        let index = group.slots.len() - usize::from(has_room);
+        group.activate_slot(0);
+        group.activate_slot(index);
+        group.slots[index].agents.insert(agent);
+        Some(SlotId { group_index, index })
     }
 
     pub(crate) fn remove_agent(&mut self, agent: AgentId, slot: SlotId) {
-        self.hubs[slot.hub_index].slots[slot.index].agents.swap_remove(&agent);
+        self.groups[slot.group_index].slots[slot.index].agents.swap_remove(&agent);
     }
 
     /// Keeps a slot that waits to dial from doing so, unless it is the first of its hub.
     pub(crate) fn suspend_slot(&mut self, slot: SlotId) {
-        let hub = &mut self.hubs[slot.hub_index];
-        if hub.dial_queue.remove(&(DialPriority::Idle, slot.index)) {
-            hub.slots[slot.index].is_active = false;
+        let group = &mut self.groups[slot.group_index];
+        if group.dial_queue.remove(&(DialPriority::Idle, slot.index)) {
+            group.slots[slot.index].is_active = false;
         }
     }
 
     pub(crate) fn resume_slot(&mut self, slot: SlotId) {
-        self.hubs[slot.hub_index].activate_slot(slot.index);
+        self.groups[slot.group_index].activate_slot(slot.index);
     }
 
     /// Moves `slot` ahead of the idle slots if it is waiting to dial.
     pub(crate) fn prioritize_agent(&mut self, agent: AgentId, slot: SlotId) {
-        self.hubs[slot.hub_index].slots[slot.index].prioritized_agents.insert(agent);
+        self.groups[slot.group_index].slots[slot.index].prioritized_agents.insert(agent);
         self.resume_slot(slot);
-        let queue = &mut self.hubs[slot.hub_index].dial_queue;
+        let queue = &mut self.groups[slot.group_index].dial_queue;
         if queue.remove(&(DialPriority::Idle, slot.index)) {
             queue.insert((DialPriority::WaitingWork, slot.index));
         }
     }
 
     pub(crate) fn take_prioritized_agents(&mut self, slot: SlotId) -> HashSet<AgentId> {
-        std::mem::take(&mut self.hubs[slot.hub_index].slots[slot.index].prioritized_agents)
+        std::mem::take(&mut self.groups[slot.group_index].slots[slot.index].prioritized_agents)
     }
 
     pub(crate) fn stop_dialing(&mut self) {
@@ -253,11 +284,13 @@ impl Links {
         link: LinkId,
         binding: Digest,
     ) {
-        if let Some(hub_index) = self.attempts.swap_remove(&link) {
-            self.adopt_link(context, hub_index, link);
+        if let Some(group_index) = self.attempts.swap_remove(&link) {
+            self.adopt_link(context, group_index, link);
         }
         if let Some(connection) = self.connections.get_mut(&link) {
             connection.binding = Some(binding);
+        } else if let Some((_, standby)) = self.find_standby(link) {
+            standby.binding = Some(binding);
         }
     }
 
@@ -268,7 +301,7 @@ impl Links {
         status: LinkStatus,
     ) {
         let Some(&Connection { slot, route, .. }) = self.connections.get(&link) else { return };
-        let HubLinks { dialer, stalled_links, .. } = &mut self.hubs[slot.hub_index];
+        let GroupLinks { dialer, stalled_links, .. } = &mut self.groups[slot.group_index];
         if status != LinkStatus::Stalled {
             stalled_links.swap_remove(&link);
         } else if dialer.route().is_some_and(|latest_route| latest_route != route) {
@@ -282,14 +315,16 @@ impl Links {
     }
 
     pub(crate) fn handle_tunnel_frame(
-        &self,
+        &mut self,
         context: &mut Context,
         link: LinkId,
         frame: TunnelFrame,
     ) {
         match (frame, self.get_hub(link)) {
             (TunnelFrame::Tickets(tickets), Some(hub)) if hub.member == hub.home => {
-                tickets::store_tickets(context, &self.hubs[&hub].invitation, tickets);
+                let group = &mut self.groups[&hub.home];
+                tickets::store_tickets(context, &group.invitation, tickets);
+                group.tickets = tickets::load_tickets(context, &group.invitation);
             }
             _ => context.io.close(link),
         }
@@ -315,18 +350,18 @@ impl Links {
         else {
             return;
         };
-        let hub = &mut self.hubs[slot.hub_index];
-        if hub.slots[slot.index].joined.replace(JoinedLink { link, binding }).is_some() {
+        let group = &mut self.groups[slot.group_index];
+        if group.slots[slot.index].joined.replace(JoinedLink { link, binding }).is_some() {
             return;
         }
         self.join_timers.cancel(&link);
-        hub.dialing_count -= 1;
-        hub.outage = None;
-        hub.ticket_version.take_if(|_| slot.index == 0);
-        if hub.last_error.take().is_some() {
-            tracing::info!(hub = %hub.invitation.hub, "connected to the home hub");
+        group.dialing_count -= 1;
+        group.outage = None;
+        group.ticket_version.take_if(|_| slot.index == 0);
+        if group.last_error.take().is_some() {
+            tracing::info!(hub = %group.primary, "connected to the serving hub");
         }
-        let previous_process_id = std::mem::replace(&mut hub.process_id, hub_process_id);
+        let previous_process_id = std::mem::replace(&mut group.process_id, hub_process_id);
         let is_hub_restarted = previous_process_id != hub_process_id;
         context.emit(Event::LinkUp { slot, is_hub_restarted });
         self.select_primary_link(context);
@@ -339,14 +374,15 @@ impl Links {
         reason: String,
         is_refused: bool,
     ) {
-        let Some(hub_index) = self.attempts.swap_remove(&link) else {
+        let Some(group_index) = self.attempts.swap_remove(&link) else {
+            self.handle_standby_closed(context, link);
             return self.remove_link(context, link, reason);
         };
-        let hub = &mut self.hubs[hub_index];
-        if hub.dialer.handle_attempt_failure(link, is_refused)
-            && let Some((_, index)) = hub.dial_queue.pop_first()
+        let group = &mut self.groups[group_index];
+        if group.dialer.handle_attempt_failure(link, is_refused)
+            && let Some((_, index)) = group.dial_queue.pop_first()
         {
-            self.close_slot(context, SlotId { hub_index, index }, reason, false);
+            self.close_slot(context, SlotId { group_index, index }, reason, false);
         }
     }
 
@@ -354,14 +390,13 @@ impl Links {
         let Some(Connection { slot, refusal, .. }) = self.connections.swap_remove(&link) else {
             return;
         };
-        self.join_timers.cancel(&link);
-        let hub = &mut self.hubs[slot.hub_index];
-        let was_joined = hub.slots[slot.index].joined.is_some();
-        hub.stalled_links.swap_remove(&link);
-        hub.dialing_count -= usize::from(!was_joined);
-        hub.link_count -= 1;
-        if hub.link_count == 0 {
-            hub.dialer.handle_link_loss();
+        let group = &mut self.groups[slot.group_index];
+        let was_joined = group.slots[slot.index].joined.is_some();
+        group.stalled_links.swap_remove(&link);
+        group.dialing_count -= usize::from(!was_joined);
+        group.link_count -= 1;
+        if group.link_count == 0 {
+            group.dialer.handle_link_loss();
         }
         let is_rejected = refusal.is_some();
         self.close_slot(context, slot, refusal.unwrap_or(reason), is_rejected);
@@ -379,67 +414,66 @@ impl Links {
         if self.is_stopping {
             return;
         }
-        for hub_index in 0..self.hubs.len() {
-            self.start_due_dials(context, hub_index);
-            let (hub, version) = (&mut self.hubs[hub_index], context.federation.version());
-            if let Some(joined) = hub.slots.first().and_then(|slot| slot.joined)
-                && hub.ticket_version.replace(version) != Some(version)
-            {
-                tickets::request_missing_tickets(context, &hub.invitation, joined.link);
-            }
+        for group_index in 0..self.groups.len() {
+            self.groups[group_index].update_tickets(context);
+            self.follow_primary(context, group_index);
+            self.start_due_dials(context, group_index);
+            self.update_standbys(context, group_index);
         }
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let hubs = self.hubs.values().filter(|_| !self.is_stopping);
-        let dial_times = hubs.flat_map(|hub| [hub.get_next_dial_time(), hub.dialer.next_timeout()]);
+        let groups = self.groups.values().filter(|_| !self.is_stopping);
+        let dial_times = groups.flat_map(|group| {
+            [group.get_next_dial_time(), group.dialer.next_timeout(), group.next_standby_update]
+        });
         dial_times.flatten().chain(self.join_timers.next()).min()
     }
 
-    fn start_due_dials(&mut self, context: &mut Context, hub_index: usize) {
-        let (member, now) = (self.hubs.keys()[hub_index].member, context.io.now.monotonic);
+    fn start_due_dials(&mut self, context: &mut Context, group_index: usize) {
+        let (member, now) = (self.groups[group_index].primary, context.io.now.monotonic);
         let is_due = |time: Option<Instant>| time.is_some_and(|time| time <= now);
-        let hub = &mut self.hubs[hub_index];
-        if !is_due(hub.dialer.next_timeout()) && !is_due(hub.get_next_dial_time()) {
+        let group = &mut self.groups[group_index];
+        if !is_due(group.dialer.next_timeout()) && !is_due(group.get_next_dial_time()) {
             return;
         }
-        let tickets = tickets::load_tickets(context, &hub.invitation);
-        if is_due(hub.dialer.next_timeout()) {
+        let tickets = group.tickets.clone();
+        if is_due(group.dialer.next_timeout()) {
             let (io, destination) = create_destination(context, member, &tickets);
             let transit_hubs = tickets.iter().map(|ticket| (ticket.member, 0));
-            let links = hub.dialer.handle_timeout(io, &destination, transit_hubs);
-            self.attempts.extend(links.into_iter().map(|link| (link, hub_index)));
+            let links = group.dialer.handle_timeout(io, &destination, transit_hubs);
+            self.attempts.extend(links.into_iter().map(|link| (link, group_index)));
         }
-        while let hub = &mut self.hubs[hub_index]
-            && is_due(hub.get_next_dial_time())
+        while let group = &mut self.groups[group_index]
+            && is_due(group.get_next_dial_time())
         {
             if context.federation.get_hub(member).is_none() {
-                hub.last_error = Some("the hub is not in the federation file".to_owned());
-                return hub.delay_next_dial(context, true);
+                group.last_error = Some("the hub is not in the federation file".to_owned());
+                return group.delay_next_dial(context, true);
             }
             let (io, destination) = create_destination(context, member, &tickets);
-            if let Some(route) = hub.dialer.route().filter(|_| hub.outage.is_none())
+            if let Some(route) = group.dialer.route().filter(|_| group.outage.is_none())
                 && let Some(link) = destination.dial(io, route)
             {
-                self.assign_link(context, hub_index, link, route);
+                self.assign_link(context, group_index, link, route);
             } else {
-                hub.dialer.handle_link_loss();
+                group.dialer.handle_link_loss();
                 self.attempts
-                    .extend(hub.dialer.dial(io, &destination).map(|link| (link, hub_index)));
+                    .extend(group.dialer.dial(io, &destination).map(|link| (link, group_index)));
             }
         }
     }
 
     /// Uses a dialer's `link` if that has won, and closes the links whose route it improves on.
-    fn adopt_link(&mut self, context: &mut Context, hub_index: usize, link: LinkId) {
-        let hub = &self.hubs[hub_index];
-        let Some(route) = hub.dialer.get_attempt_route(link).filter(|_| !self.is_stopping) else {
+    fn adopt_link(&mut self, context: &mut Context, group_index: usize, link: LinkId) {
+        let group = &self.groups[group_index];
+        let Some(route) = group.dialer.get_attempt_route(link).filter(|_| !self.is_stopping) else {
             return context.io.close(link);
         };
         let is_replaced = |(link, connection): &(&LinkId, &Connection)| {
             let is_detour = route == Route::Direct && connection.route != route;
-            connection.slot.hub_index == hub_index
-                && (is_detour || hub.stalled_links.contains(*link))
+            connection.slot.group_index == group_index
+                && (is_detour || group.stalled_links.contains(*link))
         };
         for old_link in
             Vec::from_iter(self.connections.iter().filter(is_replaced).map(|(link, _)| *link))
@@ -447,26 +481,30 @@ impl Links {
             context.io.close(old_link);
             self.remove_link(context, old_link, "replaced by a new link".to_owned());
         }
-        let (io, destination) =
-            create_destination(context, self.hubs.keys()[hub_index].member, &[]);
-        self.hubs[hub_index].dialer.handle_link_opened(io, &destination, link);
-        self.assign_link(context, hub_index, link, route);
+        let (io, destination) = create_destination(context, self.groups[group_index].primary, &[]);
+        self.groups[group_index].dialer.handle_link_opened(io, &destination, link);
+        self.assign_link(context, group_index, link, route);
     }
 
     /// Gives `link` to the first slot of the dial queue.
-    fn assign_link(&mut self, context: &mut Context, hub_index: usize, link: LinkId, route: Route) {
-        let hub = &mut self.hubs[hub_index];
-        let Some((_, index)) = hub.dial_queue.pop_first() else {
-            if hub.link_count == 0 {
-                hub.dialer.handle_link_loss();
+    fn assign_link(
+        &mut self,
+        context: &mut Context,
+        group_index: usize,
+        link: LinkId,
+        route: Route,
+    ) {
+        let group = &mut self.groups[group_index];
+        let Some((_, index)) = group.dial_queue.pop_first() else {
+            if group.link_count == 0 {
+                group.dialer.handle_link_loss();
             }
             return context.io.close(link);
         };
-        let (invitation, process_id) = (hub.invitation.clone(), context.process_id);
-        context.io.send_early(link, SessionFrame::Join { invitation, process_id });
-        hub.link_count += 1;
-        hub.dialing_count += 1;
-        let slot = SlotId { hub_index, index };
+        group.send_join(context, link, group.primary);
+        group.link_count += 1;
+        group.dialing_count += 1;
+        let slot = SlotId { group_index, index };
         let connection =
             Connection { slot, route, binding: None, hub_process_id: None, refusal: None };
         self.connections.insert(link, connection);
@@ -481,17 +519,17 @@ impl Links {
         reason: String,
         is_rejected: bool,
     ) {
-        let hub = &mut self.hubs[slot.hub_index];
-        hub.delay_next_dial(context, is_rejected);
-        hub.slots[slot.index].is_active = false;
-        if hub.has_agents_for(slot.index) {
-            hub.activate_slot(slot.index);
+        let group = &mut self.groups[slot.group_index];
+        group.delay_next_dial(context, is_rejected);
+        group.slots[slot.index].is_active = false;
+        if group.has_agents_for(slot.index) {
+            group.activate_slot(slot.index);
         }
-        if hub.last_error.is_none() && !is_rejected && !self.is_stopping {
-            tracing::warn!(hub = %hub.invitation.hub, ?reason, "no link to the home hub");
+        if group.last_error.is_none() && !is_rejected && !self.is_stopping {
+            tracing::warn!(hub = %group.primary, ?reason, "no link to the serving hub");
         }
-        hub.last_error = Some(reason);
-        let was_joined = hub.slots[slot.index].joined.take().is_some();
+        group.last_error = Some(reason);
+        let was_joined = group.slots[slot.index].joined.take().is_some();
         context.emit(Event::SlotClosed { slot, was_joined });
     }
 
@@ -499,9 +537,9 @@ impl Links {
     /// must not repeat for each of a failing hub's links. So an open primary link is replaced only
     /// if its hub has none of the node's agents, and another connected hub has some.
     fn select_primary_link(&mut self, context: &mut Context) {
-        let link = (self.hubs.iter())
-            .filter_map(|(serving_hub, hub)| Some((self.get_first_link(serving_hub.home)?, hub)))
-            .max_by_key(|&(link, hub)| (hub.has_agents_for(0), self.primary_link == Some(link)))
+        let link = (self.groups.iter())
+            .filter_map(|(&home, group)| Some((self.get_first_link(home)?, group)))
+            .max_by_key(|&(link, group)| (group.has_agents_for(0), self.primary_link == Some(link)))
             .map(|(link, _)| link);
         if std::mem::replace(&mut self.primary_link, link) != link {
             context.emit(Event::PrimaryLinkChanged { link });
@@ -509,7 +547,7 @@ impl Links {
     }
 }
 
-impl HubLinks {
+impl GroupLinks {
     fn activate_slot(&mut self, index: usize) {
         if index == self.slots.len() {
             self.slots.push(Slot::default());

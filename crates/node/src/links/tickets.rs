@@ -1,10 +1,11 @@
 //! Stores the tickets with which the node reaches the other members of its groups.
 
 use zoweave_protocol::ticket::EncryptedTicket;
-use zoweave_protocol::wire::TunnelFrame;
+use zoweave_protocol::wire::{SessionFrame, TunnelFrame};
 use zoweave_protocol::{HubId, Invitation, Ticket};
 use zoweave_runtime::{LinkId, Table};
 
+use super::GroupLinks;
 use crate::{Context, table_ids};
 
 /// By home hub.
@@ -26,14 +27,35 @@ pub(super) fn store_tickets(context: &mut Context, invitation: &Invitation, tick
     context.io.store.put(&TICKETS, &invitation.hub, &tickets);
 }
 
-/// `link` has joined the home hub with `invitation`.
-pub(super) fn request_missing_tickets(
-    context: &mut Context,
-    invitation: &Invitation,
-    link: LinkId,
-) {
-    if load_tickets(context, invitation).len() < list_cosigners(context, invitation).len() {
-        context.io.send(link, TunnelFrame::RequestTickets);
+impl GroupLinks {
+    /// Loads the tickets for a new federation version, and asks the home hub for missing ones.
+    pub(super) fn update_tickets(&mut self, context: &mut Context) {
+        let version = context.federation.version();
+        if self.ticket_version.replace(version) == Some(version) {
+            return;
+        }
+        self.tickets = load_tickets(context, &self.invitation);
+        if let Some(joined) = self.slots.first().and_then(|slot| slot.joined)
+            && self.primary == self.invitation.hub
+            && self.tickets.len() < list_cosigners(context, &self.invitation).len()
+        {
+            context.io.send(joined.link, TunnelFrame::RequestTickets);
+        }
+    }
+
+    pub(super) fn find_ticket(&self, member: HubId) -> Option<&Ticket> {
+        self.tickets.iter().find(|ticket| ticket.member == member)
+    }
+
+    /// Only the home hub gets the invitation.
+    pub(super) fn send_join(&self, context: &mut Context, link: LinkId, member: HubId) {
+        let process_id = context.process_id;
+        if member == self.invitation.hub {
+            let invitation = self.invitation.clone();
+            context.io.send_early(link, SessionFrame::Join { invitation, process_id });
+        } else if let Some(ticket) = self.find_ticket(member).cloned() {
+            context.io.send_early(link, SessionFrame::JoinWithTicket { ticket, process_id });
+        }
     }
 }
 

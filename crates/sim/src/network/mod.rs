@@ -42,6 +42,7 @@ pub(crate) type FrameFilter = Box<dyn FnMut(Host, Host, &mut Frame) -> FrameActi
 /// deliver it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum FilterKey {
+    TicketJoins,
     Script,
     FrameLoss,
     EnvelopeTampering(Host),

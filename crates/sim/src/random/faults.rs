@@ -54,6 +54,10 @@ impl Driver {
         self.request_move(agent.node, Vec::new(), true);
     }
 
+    pub(super) fn prevent_failover(&mut self) {
+        self.simulation.prevent_failover();
+    }
+
     pub(super) fn pause_host(&mut self) {
         let host = self.choose_host();
         self.simulation.pause_host(host);

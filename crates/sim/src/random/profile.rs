@@ -54,6 +54,7 @@ define_actions! {
     replace_secret            [  5,   8,  20,   0,   0,  30,   0,   0],
     move_agent                [  8,   8,  25,   0,   0,  95,  20,   0],
     abandon_hub               [  2,   2,   8,   0,   0,  55,   0,   0],
+    prevent_failover          [ 20,  10,  10,  10,  10,  20,   0,  20],
     change_federation         [ 20,   6,  30,   0,   0,  55,  20,  10],
     retire_agent              [  2,   2,   8,   0,   0,  15,   0,   0],
     resolve_agent             [ 20,   5,  30,   0,   0,   0,   0,   0],
@@ -227,9 +228,12 @@ impl Profile {
             inbox_capacity: choose_weighted(rng, &[(2, 1), (1000, 5)]),
             has_initial_lag: focus == Focus::SlowCatchUp && rng.random_ratio(3, 4),
             initial_faults: match focus {
-                Focus::SlowCatchUp => {
-                    &[Driver::remove_signer, Driver::stall_pulls, Driver::drop_log_reads]
-                }
+                Focus::SlowCatchUp => &[
+                    Driver::prevent_failover,
+                    Driver::remove_signer,
+                    Driver::stall_pulls,
+                    Driver::drop_log_reads,
+                ],
                 Focus::ColdStarts => &[Driver::suppress_bulletins, Driver::drop_log_reads],
                 _ => &[],
             },

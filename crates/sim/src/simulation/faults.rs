@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use zoweave_node::NodeConfig;
 use zoweave_protocol::Frame;
+use zoweave_protocol::wire::SessionFrame;
 
 use super::{NodeHost, Simulation};
 use crate::application::Call;
@@ -177,6 +178,27 @@ impl Simulation {
     /// Limits each link from `sender` to `receiver`, in that direction. 0 removes the limit.
     pub fn set_bandwidth(&mut self, sender: Host, receiver: Host, bytes_per_second: u64) {
         self.world.network.set_bandwidth((sender, receiver), NonZeroU64::new(bytes_per_second));
+    }
+
+    /// Lets nodes join only their home hubs from now on, so that no other member takes over.
+    pub fn prevent_failover(&mut self) {
+        let filter = |_, _, frame: &mut Frame| match frame {
+            Frame::Session(SessionFrame::JoinWithTicket { .. }) => FrameAction::Drop,
+            _ => FrameAction::Deliver,
+        };
+        self.world.network.set_filter(
+            FilterKey::TicketJoins,
+            Some(Box::new(filter)),
+            self.world.now,
+        );
+        for node in 0..self.node_count() {
+            let home = self.node_config_mut(node).invitation.hub;
+            for hub in 0..self.hub_count() {
+                if self.hub_id(hub) != home {
+                    self.cut_links(Host::Node(node), Host::Hub(hub));
+                }
+            }
+        }
     }
 
     /// Shows `filter` each frame's sender and receiver, and the frame, which it may change.

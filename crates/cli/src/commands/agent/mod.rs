@@ -90,7 +90,10 @@ impl AgentCommand {
 pub fn require_usable(agent: AgentInfo) -> Result<AgentInfo, ApiError> {
     let AgentInfo { name, state, .. } = &agent;
     let advice = match state {
-        AgentState::Attaching | AgentState::Attached | AgentState::Recovering => return Ok(agent),
+        AgentState::Attaching
+        | AgentState::AwaitingNotice
+        | AgentState::Attached
+        | AgentState::Recovering => return Ok(agent),
         AgentState::Conflict | AgentState::NeedsSecret => "see docs/runbooks/recover-agents.md",
         AgentState::Retired | AgentState::Duplicitous => "create an agent with another name",
     };

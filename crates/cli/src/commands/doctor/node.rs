@@ -56,11 +56,12 @@ fn check_status(report: &mut Report, status: NodeStatus) {
         let message = format!("agents in the state {state}: {count}");
         match state {
             AgentState::Attached | AgentState::Retired => report.add_success("agents", message),
-            AgentState::Attaching | AgentState::Recovering => report.add_warning(
-                "agents",
-                message,
-                "`zoweave agent show NAME` says what each waits for",
-            ),
+            AgentState::Attaching | AgentState::AwaitingNotice | AgentState::Recovering => report
+                .add_warning(
+                    "agents",
+                    message,
+                    "`zoweave agent show NAME` says what each waits for",
+                ),
             AgentState::Duplicitous => report.add_warning(
                 "agents",
                 message,

@@ -87,6 +87,14 @@ impl Controller {
         self.rotation.as_ref()?.change
     }
 
+    /// Whether the pending rotation can wait, and would leave the agent without a notice while an
+    /// acting primary serves it.
+    pub fn needs_home_hub(&self) -> bool {
+        self.has_pending_rotation()
+            && !self.has_urgent_rotation()
+            && !matches!(self.pending_change(), Some(Change::Move(_) | Change::Retire))
+    }
+
     pub fn has_pending_move(&self) -> bool {
         matches!(self.pending_change(), Some(Change::Move(_)))
     }

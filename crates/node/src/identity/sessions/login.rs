@@ -11,13 +11,13 @@ use zoweave_protocol::{AgentId, SigningKey, Tip, parallel};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Spacing;
 
-use super::{SentLogin, Sessions, State, Timer};
+use super::{Obstacle, SentLogin, Sessions, State, Timer};
 use crate::identity::keys::{Controller, Keys};
 use crate::links::{JoinedLink, Links};
 use crate::{Context, Event};
 
 /// A hub holds a login while it recovers or lacks a quorum, so the repetition is only a safeguard.
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
+pub const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 /// Follows a refusal, an invalid verdict, and each verdict in the state `needs_secret`.
 pub const LOGIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -105,13 +105,16 @@ impl Sessions {
         if !matches!(verdict, Verdict::NeedEvents { .. } | Verdict::NeedEntry) {
             session.interrupt_rotation();
         }
-        session.last_refusal = None;
-        if let Verdict::Refused(refusal) = *verdict {
-            if self.refusal_log.is_due(now) {
-                self.refusal_log.record_batch(Spacing::fixed(LOGIN_RETRY_DELAY), now, 1);
-                tracing::warn!(agent = %id, %refusal, "the hub refused a login");
-            }
-            session.last_refusal = Some(refusal);
+        session.obstacle = match *verdict {
+            Verdict::Refused(refusal) => Some(Obstacle::Refused(refusal)),
+            Verdict::AwaitingNotice => Some(Obstacle::MissingNotice),
+            _ => None,
+        };
+        if let Some(refusal) = session.last_refusal().filter(|_| self.refusal_log.is_due(now)) {
+            self.refusal_log.record_batch(Spacing::fixed(LOGIN_RETRY_DELAY), now, 1);
+            tracing::warn!(agent = %id, %refusal, "the hub refused a login");
+        }
+        if session.obstacle.is_some() {
             context.emit(Event::AgentStatusChanged { agent: id });
         }
         self.detach(context, id);

@@ -23,9 +23,9 @@ use zoweave_runtime::{LinkId, Timers};
 use self::grants::{GrantState, LoginQueue};
 use self::imports::Import;
 pub use self::imports::MAIL_FENCES;
-pub use self::login::{LOGIN_RETRY_DELAY, LoginDraft};
+pub use self::login::{LOGIN_RETRY_DELAY, LOGIN_TIMEOUT, LoginDraft};
 pub use self::session::{Attachment, SentLogin, Session};
-use self::session::{LastEpoch, State};
+use self::session::{LastEpoch, Obstacle, State};
 use super::keys::{Controller, Keys};
 use crate::links::Links;
 use crate::{Context, Event};
@@ -125,16 +125,14 @@ impl Sessions {
     /// Gives the agent a slot at the group of `home`, which dials unless the login is deferred.
     pub fn assign_slot(&mut self, context: &Context, links: &mut Links, id: AgentId, home: HubId) {
         let session = &mut self.sessions[&id];
-        let serving_hub = links.select_serving_hub(home);
-        if let Some(slot) = session.slot.take_if(|slot| links.get_slot_hub(*slot) != serving_hub) {
+        if let Some(slot) = session.slot.take_if(|slot| links.get_slot_hub(*slot).home != home) {
             links.remove_agent(id, slot);
         }
         match session.slot {
             Some(_) if matches!(session.state, State::Deferred) => {}
             Some(slot) => links.resume_slot(slot),
             None => {
-                session.slot =
-                    links.assign_agent(id, serving_hub, context.config.agents_per_link.get())
+                session.slot = links.assign_agent(id, home, context.config.agents_per_link.get())
             }
         }
     }
@@ -175,8 +173,8 @@ impl Sessions {
     /// A rotation is a new attach, so it ends the epoch.
     pub fn handle_rotation(&mut self, context: &mut Context, controller: &Controller) {
         let session = &mut self.sessions[&controller.id()];
-        if session.attachment().is_some() {
-            session.last_epoch = LastEpoch::EndedByRotation;
+        if session.is_cleared() {
+            (session.last_epoch, session.obstacle) = (LastEpoch::EndedByRotation, None);
         }
         // The second event of a change shares the grant of the first.
         session.rotation_grant = if controller.has_pending_rotation() {

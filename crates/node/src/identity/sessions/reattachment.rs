@@ -9,7 +9,7 @@ use zoweave_protocol::{AgentId, HubId};
 
 use super::{Sessions, State, Timer};
 use crate::Context;
-use crate::identity::keys::Keys;
+use crate::identity::keys::{Controller, Keys};
 use crate::links::{Links, SlotId};
 
 /// When a hub stops, all its links close within this time.
@@ -54,14 +54,9 @@ impl Sessions {
             if matches!(session.state, State::Deferred) {
                 continue;
             }
-            let is_idle = session.attachment().is_some() && !keys[id].has_urgent_rotation();
             session.interrupt_rotation();
-            self.detach(context, id);
-            if is_idle {
-                self.sessions[&id].state = State::Deferred;
-                self.login_queues.entry(home).or_default().deferred_agents.push(id);
-            }
-            needs_link |= !is_idle;
+            session.obstacle = None;
+            needs_link |= !self.detach_and_defer(context, &keys[id]);
         }
         if !needs_link {
             links.suspend_slot(slot);
@@ -71,6 +66,28 @@ impl Sessions {
             let deadline = context.io.now.monotonic + LINK_LOSS_DELAY;
             self.timers.set_if_earlier(Timer::Reattach(home), deadline);
         }
+    }
+
+    /// A deposed primary ends all its epochs at once, so the next logins need work or a grant.
+    pub fn handle_ended_epoch(&mut self, context: &mut Context, controller: &Controller) {
+        self.detach_and_defer(context, controller);
+        self.queue_deferred_agents(controller.witness_group());
+    }
+
+    /// Returns whether the agent's next login can wait.
+    fn detach_and_defer(&mut self, context: &mut Context, controller: &Controller) -> bool {
+        let id = controller.id();
+        let is_idle = self[id].attachment().is_some() && !controller.has_urgent_rotation();
+        self.detach(context, id);
+        if is_idle {
+            self.sessions[&id].state = State::Deferred;
+            self.login_queues
+                .entry(controller.witness_group())
+                .or_default()
+                .deferred_agents
+                .push(id);
+        }
+        is_idle
     }
 
     pub(super) fn schedule_prioritized_agents(&mut self, links: &mut Links) {

@@ -19,7 +19,7 @@ pub struct Session {
     pub(super) confirmed_version: StateVersion,
     /// Where the next login's events start, if the hub lacks more than the tip.
     pub(super) first_login_event: Option<u32>,
-    pub(super) last_refusal: Option<LoginRefusal>,
+    pub(super) obstacle: Option<Obstacle>,
     pub(super) rotation_grant: GrantState,
 }
 
@@ -33,6 +33,14 @@ pub(super) enum State {
     Deferred,
     LoggingIn(SentLogin),
     Attached(Attachment),
+}
+
+/// Why the latest verdict on the present link did not attach the agent.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Obstacle {
+    Refused(LoginRefusal),
+    /// The group stores the tip, but only the absent home hub can sign its notice.
+    MissingNotice,
 }
 
 /// The latest epoch of this process.
@@ -71,7 +79,16 @@ impl Session {
     }
 
     pub fn last_refusal(&self) -> Option<LoginRefusal> {
-        self.last_refusal
+        if let Some(Obstacle::Refused(refusal)) = self.obstacle { Some(refusal) } else { None }
+    }
+
+    pub fn is_awaiting_notice(&self) -> bool {
+        matches!(self.obstacle, Some(Obstacle::MissingNotice))
+    }
+
+    /// Whether the serving hub has found the agent's state current, so that a rotation is no recovery.
+    pub fn is_cleared(&self) -> bool {
+        self.attachment().is_some() || self.is_awaiting_notice()
     }
 
     /// Whether this process has attached the agent.

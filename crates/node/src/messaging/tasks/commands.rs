@@ -82,7 +82,11 @@ impl TaskCommands {
         for command in std::mem::take(&mut self.deferred) {
             let attaching_agent = command.updates.iter().find_map(|update| {
                 let agent = services.identity.find_agent(&update.agent)?;
-                (services.get_agent_state(agent)? == AgentState::Attaching).then_some(agent)
+                matches!(
+                    services.get_agent_state(agent)?,
+                    AgentState::Attaching | AgentState::AwaitingNotice
+                )
+                .then_some(agent)
             });
             if let Some(agent) = attaching_agent
                 && services.now().monotonic < command.deadline

@@ -2,6 +2,7 @@
 
 mod admission;
 mod clones;
+mod failover;
 mod keyring;
 mod moves;
 mod pacing;

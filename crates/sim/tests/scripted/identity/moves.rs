@@ -28,7 +28,7 @@ fn build_move(
 }
 
 #[track_caller]
-fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) -> AgentInfo {
+pub(super) fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) -> AgentInfo {
     let command = build_move(simulation, &[agent], hub, false);
     let info = call_for_agent(simulation, agent.node, command).unwrap();
     assert_eq!(

@@ -24,6 +24,7 @@ fn only_agents_with_work_attach_while_a_restored_hub_catches_up() {
         let mut simulation =
             Simulation::new(Options { node_hubs: vec![0, 1], ..Options::default() });
         simulation.node_config_mut(0).agents_per_link = agents_per_link;
+        simulation.prevent_failover();
         simulation.start_stopped_hosts();
         let backup = simulation.take_backup(HUB);
         create_agents(&mut simulation, IDLE_AGENT_COUNT);

@@ -47,6 +47,7 @@ fn routine_rotation_waits_for_the_attach() {
 fn emergency_rotation_spreads_without_the_home_hub_and_counts_as_a_recovery() {
     for replace_secret in [false, true] {
         let (mut simulation, alice, bob) = start_with_agents();
+        simulation.prevent_failover();
         let task = open_task(&mut simulation, &bob, &alice);
         simulation.stop_host(HUB, StopKind::Kill);
         simulation.run_for(SECOND);
@@ -82,6 +83,7 @@ fn emergency_rotation_spreads_although_the_home_hub_ignores_it() {
 #[test]
 fn restored_node_asks_the_cosigners_before_an_emergency_rotation() {
     let (mut simulation, alice, _) = start_with_agents();
+    simulation.prevent_failover();
     let backup = simulation.take_backup(NODE);
     simulation.rotate_agent(&alice, RotateRequest::default());
     simulation.rotate_agent(&alice, RotateRequest::default());
@@ -100,6 +102,7 @@ fn event_hidden_by_a_restore_causes_no_fork() {
     let routine_replacement = RotateRequest { emergency: false, replace_secret: Some(true) };
     for (request, hidden) in [(RotateRequest::default(), 1), (routine_replacement, 2)] {
         let (mut simulation, alice, _) = start_with_agents();
+        simulation.prevent_failover();
         let backup = simulation.take_backup(NODE);
         let mut is_hiding = false;
         simulation.set_frame_filter(move |sender, _, frame| {

@@ -169,6 +169,7 @@ fn cosigner_publishes_a_rotation_whose_bulletin_is_misdated() {
     let offset = 2 * Settings::default().notice_ttl - 30 * SECOND;
     for is_backdated in [true, false] {
         let (mut simulation, alice, _) = start_federation();
+        simulation.prevent_failover();
         let inception = query_inception(&mut simulation, &alice, ALICE_HUB);
         let event = build_rotation(&simulation, &alice, &inception, RotationKind::Ordinary);
         simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);

@@ -77,6 +77,7 @@ fn long_log_is_fetched_in_pages() {
 #[test]
 fn recovering_hub_withholds_at_once_and_answers_a_node_as_soon_as_it_can() {
     let (mut simulation, alice, bob) = start_federation();
+    simulation.prevent_failover();
     simulation.filter_frames(FrameAction::Hold, |_, receiver, frame| {
         receiver == Host::Hub(ALICE_HUB) && matches!(frame, Frame::Group(_))
     });

@@ -168,6 +168,7 @@ fn oversized_answer_of_another_hub_is_not_relayed() {
 #[test]
 fn error_text_of_the_home_hub_is_truncated() {
     let (mut simulation, alice, _) = start_federation();
+    simulation.prevent_failover();
     let error = LinkError { message: "é".repeat(1 << 20) };
     simulation.inject_frame(Host::Hub(ALICE_HUB), Host::Node(0), error);
     simulation.run_for(SECOND);

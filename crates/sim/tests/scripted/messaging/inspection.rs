@@ -28,6 +28,7 @@ fn cancel_message(
 fn wait_names_the_hop_and_the_cause_within_seconds_of_a_change() {
     type Change = fn(&mut Simulation);
     let (mut simulation, alice, bob) = start_pair();
+    simulation.prevent_failover();
     simulation.resolve_agent(alice.node, &bob);
     simulation.set_consumer_mode(1, ConsumerMode::Idle);
     for host in [BOB_NODE, BOB_HUB, Host::Hub(0)] {

@@ -1,0 +1,117 @@
+//! Idle links to the members of a group that are not its primary.
+//!
+//! A member takes over only while a node has joined it, and announces its view on that link, which
+//! then becomes the link of the first slot. A failover therefore needs no handshake.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::{Digest, Frame, HubId, Instant, ProcessId};
+use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::Backoff;
+
+use super::{GroupLinks, JOIN_TIMEOUT, Links, dial_hub};
+use crate::Context;
+
+const REDIAL_DELAYS: RangeInclusive<Duration> = Duration::from_millis(50)..=Duration::from_secs(2);
+/// A backup replaces a failed primary within this time, unless it has failed too.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(super) struct Standby {
+    pub link: Option<LinkId>,
+    pub binding: Option<Digest>,
+    pub hub_process_id: Option<ProcessId>,
+    pub is_joined: bool,
+    failures: Backoff,
+    next_dial_at: Instant,
+}
+
+impl Links {
+    pub(crate) fn is_standby_link(&mut self, link: LinkId) -> bool {
+        self.find_standby(link).is_some()
+    }
+
+    pub(crate) fn handle_standby_frame(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        frame: Frame,
+    ) {
+        let Some((group_index, standby)) = self.find_standby(link) else { return };
+        match frame {
+            Frame::Hello(hello) => standby.hub_process_id = Some(hello.process_id),
+            Frame::Session(SessionFrame::Joined) => {
+                standby.is_joined = true;
+                standby.failures.reset();
+                self.join_timers.cancel(&link);
+            }
+            Frame::Session(SessionFrame::View(view)) => self.adopt_view(context, group_index, view),
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_standby_closed(&mut self, context: &mut Context, link: LinkId) {
+        self.join_timers.cancel(&link);
+        if let Some((_, standby)) = self.find_standby(link) {
+            let delay =
+                standby.failures.record_failure_with_jitter(REDIAL_DELAYS, &mut context.io.rng);
+            let next_dial_at = context.io.now.monotonic + delay;
+            *standby = Standby { failures: standby.failures, next_dial_at, ..Standby::default() };
+        }
+    }
+
+    /// Also returns the index of the link's group.
+    pub(super) fn find_standby(&mut self, link: LinkId) -> Option<(usize, &mut Standby)> {
+        self.groups.values_mut().enumerate().find_map(|(index, group)| {
+            Some((index, group.standbys.values_mut().find(|standby| standby.link == Some(link))?))
+        })
+    }
+
+    pub(super) fn update_standbys(&mut self, context: &mut Context, group_index: usize) {
+        let (group, now) = (&mut self.groups[group_index], context.io.now.monotonic);
+        let is_primary_failing = group.outage.is_some() || group.dialer.is_stalled();
+        let takeover_deadline = group.takeover_deadline.unwrap_or(now + TAKEOVER_TIMEOUT);
+        group.takeover_deadline = is_primary_failing.then_some(takeover_deadline);
+        let members = group.select_standby_members(is_primary_failing && takeover_deadline <= now);
+        for (_, standby) in group.standbys.extract_if(.., |member, _| !members.contains(member)) {
+            standby.link.inspect(|&link| context.io.close(link));
+        }
+        group.next_standby_update = group.takeover_deadline.filter(|deadline| *deadline > now);
+        for member in members {
+            let standby = group.standbys.entry(member).or_default();
+            if standby.link.is_some() {
+                continue;
+            }
+            if standby.next_dial_at > now {
+                let times = group.next_standby_update.into_iter().chain([standby.next_dial_at]);
+                group.next_standby_update = times.min();
+            } else if let Some(link) = dial_hub(context, member) {
+                standby.link = Some(link);
+                group.send_join(context, link, member);
+                self.join_timers.set(link, now + JOIN_TIMEOUT);
+            }
+        }
+    }
+}
+
+impl GroupLinks {
+    /// Selects the home hub, the backup, and a further cosigner for each whose link has failed.
+    fn select_standby_members(&self, needs_all: bool) -> Vec<HubId> {
+        if !self.slots.first().is_some_and(|slot| slot.is_active) {
+            return Vec::new();
+        }
+        let mut members = Vec::from_iter(self.tickets.iter().map(|ticket| ticket.member));
+        members.retain(|member| *member != self.primary);
+        members.sort_by_key(|member| Some(*member) != self.view.map(|view| view.backup));
+        let has_failed = |member: &HubId| {
+            self.standbys.get(member).is_some_and(|standby| standby.failures.failure_count() > 0)
+        };
+        if let Some(index) = members.iter().position(|member| !needs_all && !has_failed(member)) {
+            members.truncate(index + 1);
+        }
+        members.extend(Some(self.invitation.hub).filter(|home| *home != self.primary));
+        members
+    }
+}

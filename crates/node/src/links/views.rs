@@ -1,0 +1,79 @@
+//! Moves a group's links to the primary of its latest view.
+
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::{HubId, View};
+use zoweave_runtime::dialer::{Dialer, Route};
+use zoweave_runtime::{LinkId, Table};
+
+use super::standby::Standby;
+use super::{Connection, Links, Outage, SlotId};
+use crate::{Context, table_ids};
+
+/// By home hub. It only tells a new process which members to dial first.
+pub(super) const VIEWS: Table<HubId, View> = Table::new(table_ids::GROUP_VIEWS);
+
+impl Links {
+    pub(crate) fn handle_view(&mut self, context: &mut Context, link: LinkId, view: View) {
+        self.adopt_view(context, self.connections[&link].slot.group_index, view);
+    }
+
+    /// A process never returns to a lower view, whose primary may not know that it is deposed.
+    pub(super) fn adopt_view(&mut self, context: &mut Context, group_index: usize, view: View) {
+        let group = &mut self.groups[group_index];
+        if view.number <= group.max_view_number && !mutation::is_removed(Rule::NodeKeepsHighestView)
+        {
+            return;
+        }
+        group.max_view_number = view.number;
+        if group.view.replace(view) != Some(view) {
+            context.io.store.put(&VIEWS, &group.invitation.hub, &view);
+        }
+        self.follow_primary(context, group_index);
+    }
+
+    /// Without a ticket for the view's primary, the node waits for the home hub.
+    pub(super) fn follow_primary(&mut self, context: &mut Context, group_index: usize) {
+        let group = &mut self.groups[group_index];
+        let home = group.invitation.hub;
+        let primary = group.view.map(|view| view.primary);
+        let primary = primary.filter(|member| group.find_ticket(*member).is_some()).unwrap_or(home);
+        if primary == group.primary || self.is_stopping {
+            return;
+        }
+        let [home_name, primary_name] =
+            [home, primary].map(|hub| context.federation.format_hub_name(hub));
+        tracing::info!(home = home_name, primary = primary_name, "following a new primary");
+        self.close_group_links(context, group_index);
+
+        let (group, now) = (&mut self.groups[group_index], context.io.now.monotonic);
+        group.primary = primary;
+        group.outage = Some(Outage { started_at: now, next_dial_at: now });
+        (group.dialer, group.last_error, group.takeover_deadline) = Default::default();
+        let Some(Standby { link: Some(link), binding, hub_process_id, is_joined, .. }) =
+            group.standbys.swap_remove(&primary)
+        else {
+            return;
+        };
+        let Some((_, index)) = is_joined.then(|| group.dial_queue.pop_first()).flatten() else {
+            return context.io.close(link);
+        };
+        (group.dialer, group.link_count, group.dialing_count) = (Dialer::with_direct_link(), 1, 1);
+        let (slot, route) = (SlotId { group_index, index }, Route::Direct);
+        self.connections
+            .insert(link, Connection { slot, route, binding, hub_process_id, refusal: None });
+        self.handle_joined(context, link);
+    }
+
+    fn close_group_links(&mut self, context: &mut Context, group_index: usize) {
+        for (link, _) in self.attempts.extract_if(.., |_, index| *index == group_index) {
+            context.io.close(link);
+        }
+        // A slot that closes after an error logs no warning.
+        let reason = self.groups[group_index].last_error.insert("deposed".to_owned()).clone();
+        let links = self.connections.iter().filter(|(_, old)| old.slot.group_index == group_index);
+        for link in Vec::from_iter(links.map(|(link, _)| *link)) {
+            context.io.close(link);
+            self.remove_link(context, link, reason.clone());
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Agents whose group is served by another member while their home hub is away.
+
+use zoweave_protocol::View;
+use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+
+use super::moves::move_agent;
+use super::*;
+
+/// Returns a federation with `alice` and `bob` on two nodes of hub 0, who have met.
+fn start_with_one_group() -> (Simulation, Agent, Agent) {
+    let mut simulation = Simulation::start(Options { node_hubs: vec![0, 0], ..Options::default() });
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    simulation.run_for(2 * SECOND);
+    (simulation, alice, bob)
+}
+
+#[track_caller]
+fn assert_delivery_within(
+    simulation: &mut Simulation,
+    [first, second]: [&Agent; 2],
+    limit: Duration,
+) {
+    let start = simulation.now();
+    assert_messages_flow(simulation, first, second);
+    let elapsed = simulation.now().duration_since(start);
+    assert!(elapsed < limit, "delivery took {elapsed:?} of virtual time");
+}
+
+#[track_caller]
+fn assert_no_rotation(simulation: &mut Simulation, agents: [&Agent; 2]) {
+    assert_eq!(agents.map(|agent| simulation.get_agent_info(agent).tip.sequence_number), [0, 0]);
+}
+
+fn find_acting_primary(simulation: &mut Simulation) -> Option<Host> {
+    let name = simulation.get_node_status(0).acting_primary?;
+    simulation.federation().hubs().iter().position(|hub| hub.name == name).map(Host::Hub)
+}
+
+fn stop_home_hub(simulation: &mut Simulation) {
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.run_for(SECOND);
+}
+
+#[test]
+fn messages_and_tasks_continue_through_a_failover_and_a_failback() {
+    type Action = fn(&mut Simulation);
+    let start: Action = |simulation| simulation.start_host(HUB);
+    let cases: [(Action, Action, Duration); 5] = [
+        (|simulation| simulation.stop_host(HUB, StopKind::Kill), start, SECOND / 3),
+        (|simulation| simulation.stop_host(HUB, StopKind::Graceful), start, SECOND / 10),
+        (|simulation| simulation.stop_host(HUB, StopKind::PowerLoss), start, 2 * SECOND),
+        (
+            |simulation| simulation.pause_host(HUB),
+            |simulation| simulation.resume_host(HUB),
+            2 * SECOND,
+        ),
+        (stop_home_hub, |simulation| simulation.restore_host(HUB, &Backup::default()), SECOND / 10),
+    ];
+    for (inject_fault, repair, limit) in cases {
+        let (mut simulation, alice, bob) = start_with_one_group();
+        let task = open_task(&mut simulation, &bob, &alice);
+
+        inject_fault(&mut simulation);
+        assert_delivery_within(&mut simulation, [&alice, &bob], limit);
+        assert!(find_acting_primary(&mut simulation).is_some());
+
+        simulation.run_for(5 * SECOND);
+        repair(&mut simulation);
+        let deadline = simulation.now() + 3 * SECOND;
+        while simulation.now() < deadline {
+            assert_delivery_within(&mut simulation, [&alice, &bob], SECOND / 3);
+        }
+        assert_eq!(find_acting_primary(&mut simulation), None);
+        assert!(!is_task_ended(&mut simulation, &alice, task));
+        assert_no_rotation(&mut simulation, [&alice, &bob]);
+    }
+}
+
+#[test]
+fn crash_loop_of_the_home_hub_delays_each_message_by_one_failover_at_most() {
+    let (mut simulation, alice, bob) = start_with_one_group();
+    for uptime_ms in [1, 3, 5, 10, 15, 20, 30, 50, 100, 1000] {
+        simulation.stop_host(HUB, StopKind::Kill);
+        assert_delivery_within(&mut simulation, [&alice, &bob], 2 * SECOND);
+        simulation.start_host(HUB);
+        simulation.run_for(Duration::from_millis(uptime_ms));
+    }
+    assert_no_rotation(&mut simulation, [&alice, &bob]);
+}
+
+#[test]
+fn restarted_node_finds_a_primary_that_its_stored_view_does_not_name() {
+    let (mut simulation, alice, bob) = start_with_one_group();
+    simulation.stop_host(NODE, StopKind::Kill);
+    stop_home_hub(&mut simulation);
+    let name = simulation.get_node_status(bob.node).acting_primary.unwrap();
+    let backup = simulation.federation().hubs().iter().position(|hub| hub.name == name).unwrap();
+    simulation.stop_host(Host::Hub(backup), StopKind::PowerLoss);
+    simulation.run_for(5 * SECOND);
+
+    simulation.start_host(NODE);
+
+    assert_delivery_within(&mut simulation, [&alice, &bob], 2 * SECOND);
+    assert!(simulation.get_node_status(0).ready);
+    assert_no_rotation(&mut simulation, [&alice, &bob]);
+}
+
+#[test]
+fn agent_with_work_precedes_the_idle_agents_of_its_node() {
+    for agents_per_link in [std::num::NonZeroUsize::MIN, std::num::NonZeroUsize::MAX] {
+        let mut simulation =
+            Simulation::new(Options { node_hubs: vec![0, 0], ..Options::default() });
+        simulation.node_config_mut(0).agents_per_link = agents_per_link;
+        simulation.start_stopped_hosts();
+        create_agents(&mut simulation, 1000);
+        let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+        assert_messages_flow(&mut simulation, &alice, &bob);
+        simulation.run_for(2 * SECOND);
+
+        simulation.stop_host(HUB, StopKind::Kill);
+        let message = simulation.send_message(&bob, &alice, "work");
+        simulation.assert_delivered(message);
+
+        assert!(simulation.get_node_status(0).agent_counts[&AgentState::Attaching] > 0);
+        simulation.run_for(5 * SECOND);
+        assert!(simulation.get_node_status(0).ready);
+    }
+}
+
+#[test]
+fn creation_and_routine_rotation_wait_for_the_home_hub() {
+    let (mut simulation, alice, bob) = start_with_one_group();
+    stop_home_hub(&mut simulation);
+
+    let error =
+        call_for_agent(&mut simulation, 0, build_rotation(&alice, RotateRequest::default()));
+    assert!(error.unwrap_err().message.contains("only the home hub"));
+    assert_eq!(create_agents(&mut simulation, 1).remove(0).unwrap().state, AgentState::Attaching);
+    assert_delivery_within(&mut simulation, [&alice, &bob], SECOND / 10);
+
+    simulation.start_host(HUB);
+    simulation.run_for(3 * SECOND);
+    assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 1);
+    assert_eq!(simulation.get_node_status(0).agent_counts[&AgentState::Attached], 2);
+}
+
+#[test]
+fn emergency_rotation_leaves_the_agent_awaiting_a_notice_until_the_home_hub_returns() {
+    let (mut simulation, alice, bob) = start_with_one_group();
+    stop_home_hub(&mut simulation);
+
+    for sequence_number in 1..=2 {
+        let command = build_rotation(&alice, RotateRequest::emergency(false));
+        let deadline = simulation.now() + SECOND / 3;
+        let info = call_for_agent(&mut simulation, 0, command).unwrap();
+        assert!(simulation.now() < deadline);
+        assert_eq!(
+            (info.state, info.tip.sequence_number, info.fence),
+            (AgentState::AwaitingNotice, sequence_number, 0)
+        );
+    }
+    let message = simulation.send_message(&bob, &alice, "waits");
+    simulation.run_for(WAIT);
+
+    simulation.start_host(HUB);
+    assert_delivery_within(&mut simulation, [&alice, &bob], 2 * SECOND);
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn move_through_an_acting_primary_is_no_recovery() {
+    let (mut simulation, alice, bob) = start_with_one_group();
+    let task = open_task(&mut simulation, &bob, &alice);
+    stop_home_hub(&mut simulation);
+
+    assert_eq!(move_agent(&mut simulation, &alice, 3).fence, 0);
+
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    assert!(!is_task_ended(&mut simulation, &alice, task));
+}
+
+#[test]
+fn node_does_not_return_to_a_lower_view() {
+    assert_rule_is_needed(Rule::NodeKeepsHighestView, || {
+        let (mut simulation, ..) = start_with_one_group();
+        // The home hub is cut off from its group, and announces its old view on each new link.
+        let home = simulation.hub_id(0);
+        let old_view_count = std::rc::Rc::new(std::cell::Cell::new(0));
+        let count = old_view_count.clone();
+        simulation.set_frame_filter(move |sender, receiver, frame| {
+            match (sender, receiver, frame) {
+                (HUB, Host::Hub(_), _) | (Host::Hub(_), HUB, _) => FrameAction::Drop,
+                (HUB, NODE, Frame::Session(SessionFrame::View(View { primary, .. }))) => {
+                    count.update(|count| count + usize::from(*primary == home));
+                    FrameAction::Deliver
+                }
+                _ => FrameAction::Deliver,
+            }
+        });
+        simulation.run_for(5 * SECOND);
+        old_view_count.get() == 1 && find_acting_primary(&mut simulation).is_some()
+    });
+}
