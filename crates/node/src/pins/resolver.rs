@@ -143,7 +143,7 @@ impl Pins {
                 self.start_lookup(context, (agent, select_notice_lookup(context, hub)), hub);
             }
         }
-        if notice_time.is_some() && self.watch_list.poll_up_to_date(agent) {
+        if notice_time.is_some() && self.poll_up_to_date(context, agent) {
             Resolution::Ready(peer)
         } else {
             Resolution::Pending
@@ -285,7 +285,7 @@ impl Pins {
             // Each repetition needs a pin that has advanced, so no hub can cause a loop.
             let is_overtaken = matches!(result, LookupResult::InvalidNotice(_))
                 || (matches!(kind, LookupKind::Report(..))
-                    && !self.watch_list.is_up_to_date(agent));
+                    && !self.poll_up_to_date(context, agent));
             if home != exchange.home || (is_overtaken && queried_tip != Some(tip)) {
                 // Only the new home hub has the receipt of a move.
                 let needs_receipts =

@@ -86,7 +86,7 @@ impl Pins {
         match result {
             _ if self.is_duplicitous(sender) => SenderCheck::Reject(SenderRejection::Duplicitous),
             Err(rejection) => SenderCheck::Reject(rejection),
-            Ok(Some(verified_sender)) if self.watch_list.poll_up_to_date(sender) => {
+            Ok(Some(verified_sender)) if self.poll_up_to_date(context, sender) => {
                 SenderCheck::Accept(verified_sender)
             }
             Ok(_) => SenderCheck::Pending,

@@ -5,7 +5,6 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::key_log::{Merge, merge_events};
-use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{
     AgentId, Digest, Evidence, HubId, Instant, KeyEvent, KeyState, Settings, Timestamp, Tip,
 };
@@ -198,6 +197,10 @@ impl PinTable {
 }
 
 impl Pin {
+    pub fn recency_key(&self) -> RecencyKey {
+        (self.recency, self.state.agent)
+    }
+
     /// Records a valid notice for the pinned tip. Times beyond `max_time` came from a wrong clock.
     pub fn record_notice(&mut self, issued_at: Timestamp, max_time: Timestamp) {
         let sequence_number = self.state.tip.sequence_number;
@@ -225,11 +228,6 @@ pub(super) fn list_pins(
     limit: usize,
 ) -> Vec<(RecencyKey, Tip)> {
     store.scan(&PINS_BY_RECENCY, (start, Bound::Unbounded), limit)
-}
-
-/// Whether a message that was accepted under the pin at `key` can still be unexpired.
-pub(super) fn is_recent((recency, _): RecencyKey, now: Timestamp) -> bool {
-    recency <= compute_recency(now - MAX_MESSAGE_TTL) + 1
 }
 
 pub(super) fn get_event(store: &Store, agent: AgentId, sequence_number: u32) -> Option<KeyEvent> {

@@ -1,13 +1,13 @@
 //! Keeps the hub informed of the node's pins, and applies the events and evidence that it pushes.
 //!
 //! After each connect the pins go to the hub in pages, most recent first. The node is synchronized
-//! once the hub has answered for every pin that an unexpired message can depend on.
+//! once the hub has answered the first page. A pin of a later page is watched before its first use.
 //!
 //! Pushed events are unverified, so the node holds none. It only remembers that it could not apply
 //! one, and asks again when that pin advances, before it trusts the new tip. Invalid events
 //! therefore cannot displace a revocation.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
@@ -21,8 +21,6 @@ use super::table::{self, RecencyKey};
 use super::{Initiator, Pins};
 use crate::{Context, Event, table_ids};
 
-/// How many pins are sent per round trip: about 1 MiB.
-const PAGE_LENGTH: usize = 16 * MAX_WATCH_ENTRY_COUNT;
 /// Beyond this many agents with unapplied events, every pin that advances is asked about again.
 const MAX_UNAPPLIED_AGENT_COUNT: usize = 65_536;
 const UNUSABLE_EVENT_CAPACITY: usize = 4096;
@@ -38,6 +36,8 @@ pub(super) struct WatchList {
     is_synchronized: bool,
     /// The page that the hub has not answered yet.
     open_page: Option<Page>,
+    /// The pins beyond the answered pages that were watched ahead of their page.
+    early_pins: HashSet<AgentId>,
     next_tag: u64,
     queued_entries: HashMap<AgentId, Tip>,
     /// Pins that are not used until the hub has answered the frame with this tag.
@@ -54,11 +54,27 @@ pub(super) struct WatchList {
 
 struct Page {
     tag: u64,
+    start: Bound<RecencyKey>,
     /// The key of the page's last pin, unless no pin follows.
     last_key: Option<RecencyKey>,
 }
 
 impl Pins {
+    /// Whether the hub has pushed all that it holds beyond the pin of `agent`. If not, the pin is
+    /// watched, and [`Event::LookupFinished`] announces the change.
+    pub fn poll_up_to_date(&mut self, context: &Context, agent: AgentId) -> bool {
+        if let Some(page) = &self.watch_list.open_page
+            && let Some(pin) = self.table.get_pin(&context.io.store, agent)
+            && (page.start, Bound::Unbounded).contains(&pin.recency_key())
+            && self.watch_list.early_pins.insert(agent)
+        {
+            self.watch_list.confirm_pin(agent, pin.state.tip);
+        }
+        let is_up_to_date = self.watch_list.is_up_to_date(agent);
+        self.watch_list.awaited_agents.extend((!is_up_to_date).then_some(agent));
+        is_up_to_date
+    }
+
     pub(crate) fn handle_broadcast_frame(
         &mut self,
         context: &mut Context,
@@ -138,18 +154,8 @@ impl WatchList {
         self.link.filter(|_| self.is_synchronized)
     }
 
-    /// Whether the hub has pushed all that it knows beyond the pin of `agent`.
-    pub fn is_up_to_date(&self, agent: AgentId) -> bool {
+    fn is_up_to_date(&self, agent: AgentId) -> bool {
         self.is_synchronized && !self.unconfirmed_pins.contains_key(&agent)
-    }
-
-    /// As [`Self::is_up_to_date`]. After false, [`Event::LookupFinished`] announces the change.
-    pub fn poll_up_to_date(&mut self, agent: AgentId) -> bool {
-        let is_up_to_date = self.is_up_to_date(agent);
-        if !is_up_to_date {
-            self.awaited_agents.insert(agent);
-        }
-        is_up_to_date
     }
 
     /// Starts over on a new primary link, since the hub keeps a watch list per link.
@@ -157,6 +163,7 @@ impl WatchList {
         self.link = link;
         self.is_synchronized = false;
         self.open_page = None;
+        self.early_pins = HashSet::default();
         self.next_report_at = link.map(|_| context.io.now.monotonic);
         self.send_page(context, Bound::Unbounded);
     }
@@ -219,10 +226,10 @@ impl WatchList {
         let Some(link) = self.link else { return };
         // Queued confirmations go first, since they expect `next_tag`.
         self.flush(context);
-        let rows = table::list_pins(&context.io.store, start, PAGE_LENGTH);
-        let last_key = rows.get(PAGE_LENGTH - 1).map(|(key, _)| *key);
+        let rows = table::list_pins(&context.io.store, start, MAX_WATCH_ENTRY_COUNT);
+        let last_key = rows.get(MAX_WATCH_ENTRY_COUNT - 1).map(|(key, _)| *key);
         let tag = self.allocate_tag();
-        self.open_page = Some(Page { tag, last_key });
+        self.open_page = Some(Page { tag, start, last_key });
         let entries = rows.into_iter().map(|((_, agent), tip)| (agent, tip));
         send_entries(context, link, entries, Some(tag));
     }
@@ -231,19 +238,17 @@ impl WatchList {
     fn handle_watched(&mut self, context: &mut Context, tag: u64) {
         self.unconfirmed_pins.retain(|_, pin_tag| *pin_tag > tag);
         if let Some(Page { last_key, .. }) = self.open_page.take_if(|page| page.tag <= tag) {
-            let now = context.io.clock.run_time();
-            if !self.is_synchronized && last_key.is_none_or(|key| !table::is_recent(key, now)) {
-                self.is_synchronized = true;
+            if !std::mem::replace(&mut self.is_synchronized, true) {
                 context.emit(Event::PinsSynchronized);
             }
             if let Some(key) = last_key {
                 self.send_page(context, Bound::Excluded(key));
             }
         }
-        for agent in std::mem::take(&mut self.awaited_agents) {
-            if self.poll_up_to_date(agent) {
-                context.emit(Event::LookupFinished { agent });
-            }
+        let is_confirmed =
+            |agent: &AgentId| self.is_synchronized && !self.unconfirmed_pins.contains_key(agent);
+        for agent in self.awaited_agents.extract_if(.., is_confirmed) {
+            context.emit(Event::LookupFinished { agent });
         }
     }
 
@@ -265,6 +270,7 @@ impl Default for WatchList {
             link: None,
             is_synchronized: false,
             open_page: None,
+            early_pins: HashSet::default(),
             next_tag: 0,
             queued_entries: HashMap::default(),
             unconfirmed_pins: HashMap::default(),

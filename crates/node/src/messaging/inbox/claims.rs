@@ -15,6 +15,8 @@ use super::{Inbox, queue_receipt};
 use crate::messaging::services::Services;
 
 const CLAIM_JOB: Job = Job("claims");
+/// After a connect, the first use of a pin can take a round trip to the hub.
+const PIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Inbox {
     /// Claims up to the consumer's demand.
@@ -155,6 +157,10 @@ impl Inbox {
     ) {
         if let Some(reason) = self.find_failure_reason(services, key, &message) {
             return self.fail_message(services, key, message, reason);
+        }
+        if !services.pins.poll_up_to_date(services.context, key.sender) {
+            let deadline = services.now().monotonic + PIN_POLL_INTERVAL;
+            return self.delay_message(services, key, &mut message, deadline);
         }
         let (tip, expires_at) = (message.copy.sender_tip, message.copy.expires_at);
         if has_revoked_key(services, key, &message) {

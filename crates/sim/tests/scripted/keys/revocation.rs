@@ -1,9 +1,11 @@
 //! Promise P2: what a recipient's node accepts, and how soon it rejects a revoked key.
 
-use zoweave_client::types::RotateRequest;
+use zoweave_client::types::{AgentInfo, BatchResults, RotateRequest};
+use zoweave_node::command::{IdentityCommand, PinsCommand};
 use zoweave_protocol::bulletin::BulletinContent;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::settings::SettingOverrides;
+use zoweave_protocol::wire::broadcast::MAX_WATCH_ENTRY_COUNT;
 use zoweave_protocol::wire::{BroadcastFrame, RelayFrame, SessionFrame};
 use zoweave_protocol::{EnvelopeKind, Frame, Settings};
 use zoweave_sim::{ConsumerMode, FrameAction, Host, Options, StopKind};
@@ -162,6 +164,47 @@ fn node_that_was_offline_updates_its_pins_before_it_claims() {
 
     assert!(has_pin(&simulation, bob.node, &alice, 20));
     assert!(simulation.history().list_handled_messages(bob.node).is_empty());
+}
+
+#[test]
+fn pin_beyond_the_first_page_is_watched_before_its_first_use() {
+    let (mut simulation, _, bob) = start_federation();
+    let names = (0..MAX_WATCH_ENTRY_COUNT + 2).map(|index| format!("peer{index}").parse().unwrap());
+    let command = IdentityCommand::Create { names: names.collect(), wait: 20 * SECOND };
+    let mut peers = Vec::from_iter(
+        simulation.call_node::<BatchResults<AgentInfo>>(0, command).into_iter().flatten(),
+    );
+    for peer in &peers {
+        simulation.submit_command(bob.node, PinsCommand::Resolve { address: peer.address.clone() });
+    }
+    peers.sort_by_key(|peer| peer.id);
+    let [revoked, current] =
+        [(); 2].map(|()| simulation.create_agent(0, &peers.pop().unwrap().name));
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    for sender in [&revoked, &current] {
+        let keys = copy_keys(&mut simulation, sender, ALICE_HUB);
+        let envelope = seal_envelope(&mut simulation, &keys, &bob, 1);
+        transfer_envelope(&mut simulation, envelope);
+    }
+    simulation.run_for(2 * SECOND);
+    simulation.stop_host(Host::Node(bob.node), StopKind::Graceful);
+    rotate_for_emergency(&mut simulation, &revoked);
+    simulation.run_for(SECOND);
+
+    // The second page never arrives.
+    let mut watch_count = 0;
+    simulation.set_frame_filter(move |sender, _, frame| {
+        let is_watch = sender == Host::Node(1)
+            && matches!(frame, Frame::Broadcast(BroadcastFrame::Watch { .. }));
+        watch_count += usize::from(is_watch);
+        if is_watch && watch_count == 2 { FrameAction::Drop } else { FrameAction::Deliver }
+    });
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+    simulation.start_host(Host::Node(bob.node));
+    simulation.run_for(SECOND);
+
+    let handled = simulation.history().list_handled_messages(bob.node);
+    assert_eq!(Vec::from_iter(handled.iter().map(|message| message.sender)), [current.id]);
 }
 
 #[test]
