@@ -71,6 +71,7 @@ fn restarted_hub_dials_a_hub_whose_envelope_waits() {
     // A power loss leaves the passive link open.
     for kind in [StopKind::Kill, StopKind::PowerLoss] {
         let (mut simulation, alice, bob, hub) = start_distant_pair();
+        simulation.prevent_failover();
         for outage_seconds in [3, 8, 15] {
             simulation.run_for(5 * SECOND);
             simulation.stop_host(Host::Hub(hub), kind);
@@ -85,6 +86,7 @@ fn restarted_hub_dials_a_hub_whose_envelope_waits() {
 fn restarted_hub_dials_a_hub_whose_query_waits_although_a_cosigner_is_paused() {
     for cosigner_index in 0..5 {
         let (mut simulation, alice, bob, hub) = start_distant_pair();
+        simulation.prevent_failover();
         let carol = simulation.create_agent(bob.node, "carol");
         let federation = simulation.federation().clone();
         let cosigners = &federation.get_group(simulation.hub_id(hub)).unwrap().cosigners;
