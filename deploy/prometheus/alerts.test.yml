@@ -235,3 +235,61 @@ tests:
             exp_annotations:
               summary: failing enforces the limit agents
               description: Its limit_reached alert names the invitation or the hub.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_hub_health{instance="failing",check="view"}', values: "2x60" }
+      - { series: 'zoweave_hub_health{instance="healthy",check="view"}', values: "1x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveNoPrimary, eval_time: 0m }
+      - alertname: ZoweaveNoPrimary
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical, check: view }
+            exp_annotations:
+              summary: failing serves no agents
+              description: Its group has accepted no view. zoweave doctor names the awaited hubs.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_hub_peer_oldest_age_seconds{instance="failing",peer="lima"}', values: "301x60" }
+      - { series: 'zoweave_hub_peer_oldest_age_seconds{instance="healthy",peer="lima"}', values: "300x60" }
+    alert_rule_test:
+      - { alertname: ZoweavePeerDelayed, eval_time: 4m }
+      - alertname: ZoweavePeerDelayed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning, peer: lima }
+            exp_annotations:
+              summary: Mail at failing waits for lima
+              description: Check the network, then contact that hub's operator.
+
+  - interval: 1m
+    input_series:
+      - { series: 'zoweave_node_oldest_age_seconds{instance="failing",queue="outbox"}', values: "901x60" }
+      - { series: 'zoweave_node_oldest_age_seconds{instance="healthy",queue="outbox"}', values: "900x60" }
+    alert_rule_test:
+      - { alertname: ZoweaveMessagesDelayed, eval_time: 4m }
+      - alertname: ZoweaveMessagesDelayed
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning, queue: outbox }
+            exp_annotations:
+              summary: Messages wait in the outbox of failing
+              description: zoweave doctor names the hop, the peer and the age.
+
+  - interval: 1m
+    input_series:
+      - series: zoweave_last_alert_timestamp_seconds{instance="failing",kind="hub_restored"}
+        values: "0x60"
+      - series: zoweave_last_alert_timestamp_seconds{instance="healthy",kind="restored"}
+        values: "0x60"
+    alert_rule_test:
+      - { alertname: ZoweaveHubRestored, eval_time: 30m }
+      - alertname: ZoweaveHubRestored
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning, kind: hub_restored }
+            exp_annotations:
+              summary: failing raised the alert hub_restored
+              description: Check that the restore, or the restart of its whole group, was planned.

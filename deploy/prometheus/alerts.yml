@@ -56,6 +56,13 @@ groups:
           summary: "{{ $labels.instance }} raised the alert {{ $labels.kind }}"
           description: Agents have rotated and ended their tasks. Check that the restore was planned.
 
+      - alert: ZoweaveHubRestored
+        expr: time() - zoweave_last_alert_timestamp_seconds{kind=~"hub_restored|cold_start"} < 1800
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} raised the alert {{ $labels.kind }}"
+          description: Check that the restore, or the restart of its whole group, was planned.
+
       - alert: ZoweaveAgentsBlocked
         expr: zoweave_node_agents{state=~"conflict|needs_secret"} > 0
         labels: { severity: critical }
@@ -127,3 +134,27 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot deliver alerts to its webhook"
           description: Its log has the cause.
+
+      - alert: ZoweaveNoPrimary
+        expr: zoweave_hub_health{check="view"} == 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} serves no agents"
+          description: Its group has accepted no view. zoweave doctor names the awaited hubs.
+
+      - alert: ZoweavePeerDelayed
+        expr: zoweave_hub_peer_oldest_age_seconds > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Mail at {{ $labels.instance }} waits for {{ $labels.peer }}"
+          description: Check the network, then contact that hub's operator.
+
+      - alert: ZoweaveMessagesDelayed
+        expr: zoweave_node_oldest_age_seconds > 900
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Messages wait in the {{ $labels.queue }} of {{ $labels.instance }}"
+          description: zoweave doctor names the hop, the peer and the age.

@@ -118,6 +118,15 @@ def open_console(page: Page, hub: Hub) -> None:
     page.goto(run_zoweave("hub", "console", hub.directory).strip())
 
 
+def run_doctor(process: Hub | Node, check: str) -> str:
+    """Returns the severity and the message of `check`."""
+    command = [str(EXECUTABLE), "doctor", str(process.directory), "--json"]
+    findings = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["findings"]
+    [finding] = [finding for finding in findings if finding["check"] == check]
+    print(finding)
+    return f"{finding['severity']}: {finding['message']}"
+
+
 def call_node(node: Node, path: str, body: object = None) -> Any:
     data = None if body is None else json.dumps(body).encode()
     headers = {"Authorization": f"Bearer {node.token}"}

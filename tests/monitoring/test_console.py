@@ -59,6 +59,7 @@ def test_views_show_live_data(deployment: Deployment, page: Page) -> None:
 
     open_view(page, "Mailboxes")
     expect(page.locator("td.numeric").first).to_have_text("7")
+    expect(page.locator("td.numeric").nth(1)).to_have_text(re.compile(r"\d s"))
     page.locator("td a").click()
     expect(page.locator(".timeline h3")).to_contain_text("Inception")
 
@@ -111,6 +112,9 @@ def test_hub_restore_shows_its_progress(deployment: Deployment, page: Page) -> N
     cosigners[1].start()
     expect(page.locator(".steps .success")).to_have_count(4)
     expect(find_statistic(page, "Recovered events")).to_have_text("1")
+    expect(page.locator("tr:has(td:text-is('Home')) td").nth(3)).to_have_text("oslo")
+    open_view(page, "Overview")
+    expect(page.locator(".alerts")).to_contain_text("Hub restored")
 
 
 def test_node_restore_and_fork_are_shown(deployment: Deployment, page: Page) -> None:

@@ -1,22 +1,13 @@
 """The console, `doctor` and the metrics agree with each other and with a real rotation."""
 
-import json
 import shutil
 import subprocess
 
 import pytest
 from playwright.sync_api import Page, expect
 
-from deployment import Deployment, Hub, open_console, read_metrics
-from federation import EXECUTABLE, TIMEOUT, Node, run_zoweave, wait_until
-
-
-def run_doctor(process: Hub | Node, check: str) -> str:
-    """Returns the severity and the message of `check`."""
-    command = [str(EXECUTABLE), "doctor", str(process.directory), "--json"]
-    findings = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)["findings"]
-    [finding] = [finding for finding in findings if finding["check"] == check]
-    return f"{finding['severity']}: {finding['message']}"
+from deployment import Deployment, Hub, open_console, read_metrics, run_doctor
+from federation import EXECUTABLE, TIMEOUT, run_zoweave, wait_until
 
 
 @pytest.mark.parametrize("deployment", [6], indirect=True)

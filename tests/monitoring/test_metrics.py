@@ -1,11 +1,10 @@
-"""The metrics of real processes, and the rules and the dashboard that read them."""
+"""The metrics of real processes, and the timing of the alert rules."""
 
 import re
 import subprocess
 from pathlib import Path
 
 from deployment import (
-    DASHBOARD,
     RULES,
     Deployment,
     call_node,
@@ -35,7 +34,7 @@ def test_every_rule_passes_a_unit_test() -> None:
     assert set(re.findall(r"alert: (\w+)", RULES)) == tested_names
 
 
-def test_metrics_follow_events_and_include_every_name_in_use(deployment: Deployment) -> None:
+def test_metrics_follow_events_and_are_documented(deployment: Deployment) -> None:
     hub = deployment.hubs[0]
     alice, _ = deployment.start_node(0, "alice")
     bob, bob_address = deployment.start_node(1, "bob")
@@ -68,6 +67,5 @@ def test_metrics_follow_events_and_include_every_name_in_use(deployment: Deploym
         )
         run_promtool("check", "metrics", text=older_format)
     names = set(re.findall(r"^zoweave_\w+", "".join(texts), re.MULTILINE))
-    assert set(re.findall(r"zoweave_\w+", RULES + DASHBOARD)) <= names
     families = {re.sub(r"^zoweave_|_(bucket|sum|count)$", "", name) for name in names}
     assert families <= set(re.findall(r"`(\w+)", MANUAL))

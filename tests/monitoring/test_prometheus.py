@@ -18,7 +18,7 @@ from deployment import (
     restore_old_state,
     send_text,
 )
-from federation import EXECUTABLE, wait_until
+from federation import EXECUTABLE, run_zoweave, wait_until
 from prometheus import Prometheus
 
 # No test can reach these thresholds. All else in the rules is as shipped.
@@ -26,6 +26,8 @@ SCALED_THRESHOLDS = {
     "zoweave_disk_size_bytes < 0.1": "zoweave_disk_size_bytes < 1",
     "zoweave_hub_queued_envelopes > 100000": "zoweave_hub_queued_envelopes > 0",
     '{event="refused"}[5m]) > 1': '{event="refused"}[5m]) > 0',
+    "oldest_age_seconds > 300": "oldest_age_seconds > 0",
+    "oldest_age_seconds > 900": "oldest_age_seconds > 0",
 }
 
 
@@ -84,7 +86,7 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
     bob.restore_data_from(bob.directory / "backup-0")
     for text in ("queued", "x" * 60_000):
         send_text(alice, "alice", bob_address, text)
-    wait_for_rules("AgentsBlocked", "BacklogGrowing", "EnvelopesRefused")
+    wait_for_rules("AgentsBlocked", "BacklogGrowing", "EnvelopesRefused", "MessagesDelayed")
 
     deployment.fork_key_log(alice, "alice")
     creation = subprocess.Popen([EXECUTABLE, "agent", "create", *"xyz", "--node", alice.directory])
@@ -92,14 +94,25 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
     wait_for_rules("IdentityIncident", "LimitReached")
 
     hubs[3].kill()
+    run_zoweave("hub", "restore", hubs[3].directory, "--empty")
     delay_syncs = ("strace", "-Dfqo/dev/null", "-efdatasync", "-einject=fdatasync:delay_exit=300ms")
     hubs[3].start(*delay_syncs)
     wait_until(hubs[3].is_current)
     (hubs[2].directory / "offset").write_text("600000")
-    deployment.start_node(3, "carol")
-    wait_for_rules("SlowDisk", "ClockRejected", "NoSpareCosigner", "QuorumLost")
+    carol, _ = deployment.start_node(3, "carol")
+    dave, dave_address = deployment.start_node(1, "dave")
+    send_text(carol, "carol", dave_address, "first contact")
+    claim_message(dave)
+    wait_for_rules("HubRestored", "SlowDisk", "ClockRejected", "NoSpareCosigner", "QuorumLost")
 
-    hubs[0].kill()
-    wait_for_rules("Down", "NotReady")
+    for process in (bob, dave, hubs[1]):
+        process.kill()
+    send_text(carol, "carol", dave_address, "for a dead hub")
+    wait_for_rules("Down", "PeerDelayed")
+
+    for hub in hubs:
+        hub.kill()
+    hubs[0].start()
+    wait_for_rules("NotReady", "NoPrimary")
     assert tested_rules == set(re.findall(r"alert: (\w+)", RULES))
     assert list_queries_without_value(prometheus) == []

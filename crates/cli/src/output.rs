@@ -73,6 +73,11 @@ pub fn format_fields(fields: &[(&str, &dyn Display)]) -> String {
     format_table(fields.iter().map(|(label, value)| [label.to_string(), value.to_string()]))
 }
 
+/// Rounds down to seconds, as in `2m 5s`.
+pub fn format_age(age_ms: u64) -> String {
+    humantime::format_duration(std::time::Duration::from_secs(age_ms / 1000)).to_string()
+}
+
 pub fn format_optional(value: Option<impl Display>) -> String {
     value.map_or("-".into(), |value| value.to_string())
 }

@@ -114,8 +114,8 @@ impl Components {
     }
 
     pub fn assess_health(&self, context: &Context) -> Vec<Finding> {
-        let Self { witness, broadcast, duplicates, relay, .. } = self;
-        Assessor { context, witness, broadcast, duplicates, relay }.assess_health()
+        let Self { witness, broadcast, duplicates, relay, views, .. } = self;
+        Assessor { context, witness, broadcast, duplicates, relay, views }.assess_health()
     }
 
     fn handle_input(&mut self, context: &mut Context, input: Input<Command>) {

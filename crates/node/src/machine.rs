@@ -207,7 +207,10 @@ impl Components {
                 let statistics = NodeStatistics {
                     counters: context.counters.clone(),
                     queues: self.messaging.measure_queues(),
-                    outbox_by_hub: self.messaging.measure_backlogs(context),
+                    outbox_by_hub: (self.messaging.measure_backlogs(context).into_iter())
+                        .map(|(hub, backlog)| (context.federation.format_hub_name(hub), backlog))
+                        .collect(),
+                    time: context.io.now.wall,
                     alerts: context.alerts.collect_statistics(&context.io.store),
                     driver: context.io.statistics,
                 };

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 
 use zoweave_client::types::{EventData, Outcome};
-use zoweave_protocol::{FailureReason, HubId, Timestamp};
+use zoweave_protocol::{FailureReason, Timestamp};
 use zoweave_runtime::alerts::AlertStatistics;
 use zoweave_runtime::monitoring::DriverStatistics;
 
 #[derive(Debug, Clone)]
 pub struct NodeStatistics {
+    pub time: Timestamp,
     pub counters: NodeCounters,
     pub queues: QueueSizes,
-    /// The pending messages, by their recipient's hub if that is known.
-    pub outbox_by_hub: BTreeMap<HubId, HubBacklog>,
+    /// The pending messages, by the name of their recipient's hub if that is known.
+    pub outbox_by_hub: BTreeMap<String, HubBacklog>,
     pub alerts: AlertStatistics,
     pub driver: DriverStatistics,
 }
@@ -43,7 +44,7 @@ pub struct QueueSizes {
     pub inbox_message_count: u64,
     pub inbox_bytes: u64,
     /// Of the oldest message that waits for a consumer.
-    pub inbox_oldest_accepted_at: Option<zoweave_protocol::Timestamp>,
+    pub inbox_oldest_accepted_at: Option<Timestamp>,
 }
 
 impl NodeCounters {

@@ -52,10 +52,12 @@ pub enum AlertKind {
     ColdStart,
     /// A hub started on an older or empty disk.
     HubRestored,
+    /// A hub has served another hub's agents for a long time.
+    Failover,
 }
 
 impl AlertKind {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 13] = [
         Self::Duplicity,
         Self::Clone,
         Self::Rollback,
@@ -68,6 +70,7 @@ impl AlertKind {
         Self::HubClone,
         Self::ColdStart,
         Self::HubRestored,
+        Self::Failover,
     ];
 
     pub fn as_str(self) -> &'static str {
@@ -84,6 +87,7 @@ impl AlertKind {
             Self::HubClone => "hub_clone",
             Self::ColdStart => "cold_start",
             Self::HubRestored => "hub_restored",
+            Self::Failover => "failover",
         }
     }
 
@@ -111,6 +115,9 @@ impl AlertKind {
             }
             Self::LimitReached => {
                 "stop the flood or raise the limit; see docs/runbooks/stop-a-flood.md"
+            }
+            Self::Failover => {
+                "ask that hub's operator to restore it; its agents stop once their notices expire"
             }
             Self::ColdStart => {
                 "none unless the hubs were restored; then see docs/runbooks/restore.md"

@@ -14,7 +14,7 @@ def check_alert_causes(observations: Observations) -> Iterator[Case]:
         lambda alert: (alert.process, alert["kind"], alert.data.get("agent"), alert["raised_at"]),
     )
     for alert, *_ in groups.values():
-        if alert["kind"] not in ("unverifiable", "no_spare_cosigner", "rounds_failing"):
+        if alert["kind"] not in ("unverifiable", "no_spare_cosigner", "rounds_failing", "failover"):
             yield _is_explained(observations, alert), [alert]
 
 

@@ -209,9 +209,11 @@ fn format_status(status: &HubStatus) -> String {
             peer.clock_offset_ms.map(|offset| format!("{offset} ms")).unwrap_or_default(),
         ]
     });
-    let problems = status.findings.iter().filter(|finding| finding.severity != Severity::Ok);
-    let problems = problems.map(|finding| ("problem", finding.message.clone()));
-    let rows = summary.into_iter().chain(problems);
+    // The first finding is the state.
+    let findings = (status.findings.iter().skip(1))
+        .filter(|finding| finding.severity != Severity::Ok || finding.check == "view")
+        .map(|finding| (finding.check.as_str(), finding.message.clone()));
+    let rows = summary.into_iter().chain(findings);
     let summary = format_table(rows.map(|(label, value)| [label.to_owned(), value]));
     format!("{summary}\n\n{}", format_rows(header, peers))
 }

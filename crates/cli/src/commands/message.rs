@@ -11,7 +11,9 @@ use zoweave_client::types::{
     MessageInfo, MessageKey, Name, Outcome, OutcomesRequest, WaitCondition,
 };
 
-use crate::output::{Output, format_fields, format_optional, format_rows};
+use super::backlog::print_backlog;
+use super::wait_reason::query_current_waits;
+use crate::output::{Output, format_age, format_fields, format_optional, format_rows};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum MessageCommand {
@@ -30,6 +32,12 @@ pub enum MessageCommand {
         /// The most messages to list
         #[arg(long, default_value_t = 1000)]
         limit: usize,
+    },
+    /// Show how many sent and received messages wait, for how long and at which hop
+    Backlog {
+        /// Only the messages of this agent
+        #[arg(long)]
+        agent: Option<Name>,
     },
     /// Cancel a pending message, and withdraw it from its recipient's mailbox or inbox
     Cancel {
@@ -83,11 +91,16 @@ impl MessageCommand {
         match self {
             Self::Show { id, agent } => {
                 for sender in find_senders(&client, id, agent).await? {
-                    print_message_info(output, &client.get_message(&sender, id).await?)?;
+                    let query = async || client.get_message(&sender, id).await;
+                    print_message_info(
+                        output,
+                        &query_current_waits(query, |info| info.age_ms).await?,
+                    )?;
                 }
                 Ok(())
             }
             Self::List { agent, limit } => list_messages(&client, output, agent, limit).await,
+            Self::Backlog { agent } => print_backlog(&client, output, agent).await,
             Self::Cancel { id, agent } => cancel_message(&client, output, id, agent).await,
             Self::DeadLetters(DeadLettersCommand::List(filter)) => {
                 list_dead_letters(&client, output, filter).await
@@ -181,12 +194,11 @@ async fn list_messages(
     }
     messages.sort_by_key(|info| std::cmp::Reverse(info.age_ms));
     let format_row = |info: &MessageInfo| {
-        let age = info.age_ms.map(|age_ms| std::time::Duration::from_secs(age_ms / 1000));
         [
             info.outcome.id.to_string(),
             info.outcome.agent.to_string(),
             info.recipient.to_string(),
-            format_optional(age.map(humantime::format_duration)),
+            format_optional(info.age_ms.map(format_age)),
             format_optional(info.waiting_for.as_ref()),
         ]
     };
@@ -203,6 +215,9 @@ fn print_message_info(output: Output, info: &MessageInfo) -> Result<()> {
         ("state", &info.outcome.state),
         ("failure", &format_optional(info.outcome.failure)),
         ("waiting for", &format_optional(info.waiting_for.as_ref())),
+        ("hop", &format_optional(info.wait.as_ref().map(|wait| wait.hop))),
+        ("peer", &format_optional(info.wait.as_ref().map(|wait| &wait.peer))),
+        ("age", &format_optional(info.age_ms.map(format_age))),
         ("task", &format_optional(info.task)),
         ("expires at", &info.expires_at),
     ]);

@@ -2,6 +2,7 @@
 
 mod a2a;
 mod agent;
+mod backlog;
 mod backup;
 mod completions;
 mod connection;

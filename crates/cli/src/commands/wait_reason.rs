@@ -9,6 +9,22 @@ use crate::output::escape_text;
 /// A call that nothing blocks finishes well within one interval, and so prints nothing.
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
+/// A query of a waiting message sends a probe along its path, whose answer arrives within this time.
+pub const PROBE_DURATION: Duration = Duration::from_secs(3);
+
+/// Repeats `query` if its oldest message has waited so long that the node rarely probes it unasked.
+pub async fn query_current_waits<T>(
+    query: impl AsyncFn() -> zoweave_client::Result<T>,
+    get_oldest_age_ms: impl Fn(&T) -> Option<u64>,
+) -> zoweave_client::Result<T> {
+    let result = query().await?;
+    if get_oldest_age_ms(&result).map(Duration::from_millis) < Some(4 * PROBE_DURATION) {
+        return Ok(result);
+    }
+    tokio::time::sleep(PROBE_DURATION).await;
+    query().await
+}
+
 /// Runs `operation`, and meanwhile prints each new result of `get_reason`.
 pub async fn report_wait_reasons<T>(
     operation: impl Future<Output = T>,

@@ -40,6 +40,17 @@ export function formatDuration(milliseconds) {
     : `${THREE_DIGITS.format(milliseconds / 1000)} s`;
 }
 
+/**
+ * @param {number | null | undefined} timestamp
+ * @param {number} now The hub's time.
+ */
+export function formatAge(timestamp, now) {
+  if (!timestamp) return NO_VALUE;
+  const seconds = Math.max(now - timestamp, 0) / 1000;
+  if (seconds < 120) return `${formatCount(seconds)} s`;
+  return seconds < 7200 ? `${formatCount(seconds / 60)} min` : `${formatCount(seconds / 3600)} h`;
+}
+
 /** @param {number} timestamp Milliseconds since the Unix epoch. */
 export function formatTime(timestamp) {
   return DATE_TIME.format(timestamp);

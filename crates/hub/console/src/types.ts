@@ -7,6 +7,7 @@ export interface Histogram {
 export interface Usage {
   envelope_count: number;
   byte_count: number;
+  oldest_stored_at: number | null;
 }
 
 export interface Peer {
@@ -50,6 +51,7 @@ export interface Status {
   state: "recovering" | "unverifiable" | "current";
   findings: Finding[];
   groups: [Group, ...Group[]];
+  views: { home: string; view: { primary: string; backup: string } | null }[];
   cosigner_threshold: number;
   spare_cosigner_count: number;
   attached_agent_count: number;

@@ -1,18 +1,24 @@
 //! The checks of a running hub. To add one, define its conditions, write a method that returns a
 //! [`CheckResult`], and list it in [`Assessor::assess_health`] and in docs/monitoring.md.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
+use humantime::format_duration;
 use zoweave_protocol::AlertKind;
 
-use super::{CheckResult, Condition, DuplicateDetector, Finding, assess_quorum};
+use super::{
+    CheckResult, Condition, DuplicateDetector, Finding, assess_quorum, format_hub_names, views,
+};
 use crate::Context;
 use crate::broadcast::Broadcast;
-use crate::relay::Relay;
+use crate::relay::{Relay, Usage};
+use crate::views::Views;
 use crate::witness::{Witness, WitnessStatus};
 
 /// Keeps a message short in a federation of 1,000 hubs.
 const MAX_NAMED_PEER_COUNT: usize = 10;
+/// Longer than a redial or a failover takes.
+const MAX_ENVELOPE_WAIT: Duration = Duration::from_secs(5);
 
 const CATCH_UP_REMEDY: &str =
     "follow `zoweave hub status --wait`; a group needs its other members to catch up";
@@ -42,15 +48,21 @@ pub(crate) struct Assessor<'a> {
     pub broadcast: &'a Broadcast,
     pub duplicates: &'a DuplicateDetector,
     pub relay: &'a Relay,
+    pub views: &'a Views,
 }
 
 impl Assessor<'_> {
     /// Returns one finding per check.
     pub fn assess_health(&self) -> Vec<Finding> {
         let rounds = self.witness.report_rounds(self.context);
+        let (statuses, federation) = (self.views.list_statuses(), &*self.context.federation);
+        let (own, others): (Vec<_>, Vec<_>) =
+            statuses.into_iter().partition(|status| status.home == self.context.hub_id);
         vec![
             Finding::new("process", self.check_process()),
-            assess_quorum(&rounds, self.context.federation),
+            assess_quorum(&rounds, federation),
+            Finding::new("view", views::check_own_view(own.first(), federation)),
+            Finding::new("failover", views::check_guest_groups(&others, federation)),
             Finding::new("hub_key", self.check_hub_key()),
             Finding::new("storage", self.check_storage()),
             Finding::new("peers", self.check_peers()),
@@ -79,11 +91,9 @@ impl Assessor<'_> {
             .iter()
             .filter(|group| !group.is_current)
             .flat_map(|group| &group.awaited_members);
-        let names = BTreeSet::from_iter(
-            awaited_hubs.map(|hub| self.context.federation.format_hub_name(*hub)),
-        );
+        let names = format_hub_names(self.context.federation, awaited_hubs);
         if !names.is_empty() {
-            message = format!("{message}; waiting for {}", Vec::from_iter(names).join(", "));
+            message += &format!("; waiting for {names}");
         }
         (condition, message)
     }
@@ -111,20 +121,20 @@ impl Assessor<'_> {
 
     fn check_peers(&self) -> CheckResult {
         let context = self.context;
-        let delays: Vec<_> = (self
-            .relay
-            .read_backlog_usage(&context.io.store)
-            .queued_for_peers
-            .into_iter())
-        .filter(|(hub, _)| context.links.get_outbound_link(*hub).is_none())
-        .take(MAX_NAMED_PEER_COUNT)
-        .map(|(hub, usage)| {
-            format!("{} for {}", usage.envelope_count, context.federation.format_hub_name(hub))
-        })
-        .collect();
+        let mut backlogs = self.relay.list_peer_usage(&context.io.store);
+        backlogs.sort_by_key(|(_, usage)| usage.oldest_stored_at);
+        let describe_delay = |(hub, usage): (_, Usage)| {
+            let age = Duration::from_secs(usage.compute_age(context.io.now.wall).as_secs());
+            let (name, count) = (context.federation.format_hub_name(hub), usage.envelope_count);
+            (age >= MAX_ENVELOPE_WAIT)
+                .then(|| format!("{count} for {name}, the oldest for {}", format_duration(age)))
+        };
+        let delays = Vec::from_iter(
+            backlogs.into_iter().filter_map(describe_delay).take(MAX_NAMED_PEER_COUNT),
+        );
         if delays.is_empty() {
-            return (None, "no envelope waits for an unreachable hub".to_owned());
+            return (None, format!("no envelope has waited {MAX_ENVELOPE_WAIT:?} for another hub"));
         }
-        (Some(MAIL_DELAYED), format!("envelopes wait for unreachable hubs: {}", delays.join(", ")))
+        (Some(MAIL_DELAYED), format!("envelopes wait for other hubs: {}", delays.join("; ")))
     }
 }

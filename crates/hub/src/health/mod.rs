@@ -6,9 +6,12 @@ mod duplicates;
 mod monitor;
 mod node_restores;
 mod quorum;
+mod views;
+
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::AlertKind;
+use zoweave_protocol::{AlertKind, Federation, HubId};
 
 pub(crate) use self::assessment::Assessor;
 pub(crate) use self::duplicates::DuplicateDetector;
@@ -78,4 +81,12 @@ impl Finding {
             alerts: condition.map_or(&[], |condition| condition.alerts),
         }
     }
+}
+
+fn format_hub_names<'a>(
+    federation: &Federation,
+    hubs: impl IntoIterator<Item = &'a HubId>,
+) -> String {
+    let names = BTreeSet::from_iter(hubs.into_iter().map(|hub| federation.format_hub_name(*hub)));
+    Vec::from_iter(names).join(", ")
 }

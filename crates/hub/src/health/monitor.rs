@@ -12,8 +12,6 @@ use crate::{Context, Event};
 /// The default of `HubConfig::health_check_interval`. A check costs the group six signatures and no
 /// write.
 pub(crate) const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// A condition that lasts this long is more than another hub's restart.
-const ALERT_DELAY: Duration = Duration::from_mins(1);
 /// The first disconnection can be the close of an idle link. The second is a failed dial.
 const UNREACHABLE_DISCONNECT_COUNT: u32 = 2;
 
@@ -72,8 +70,7 @@ impl HealthMonitor {
         for (index, finding) in findings.iter().enumerate() {
             log_change(self.previous_findings.get(index), finding);
             for &kind in finding.alerts {
-                // Cosigners report a duplicate only once it has lasted.
-                let delay = if kind == AlertKind::HubClone { Duration::ZERO } else { ALERT_DELAY };
+                let delay = get_alert_delay(context, kind);
                 let mut due_at = previous_times.get(&kind).copied().unwrap_or(Some(now + delay));
                 if due_at.take_if(|due_at| *due_at <= now).is_some() {
                     context.raise_alert(kind, None, finding.message.clone());
@@ -82,6 +79,18 @@ impl HealthMonitor {
             }
         }
         self.previous_findings = findings;
+    }
+}
+
+/// Returns how long a condition lasts before the hub raises `kind`.
+fn get_alert_delay(context: &Context, kind: AlertKind) -> Duration {
+    match kind {
+        // Cosigners report a duplicate only once it has lasted.
+        AlertKind::HubClone => Duration::ZERO,
+        // 15 minutes by default, which leaves hours until the absent hub's notices expire.
+        AlertKind::Failover => context.config.settings.notice_ttl / 24,
+        // More than another hub's restart.
+        _ => Duration::from_mins(1),
     }
 }
 

@@ -162,6 +162,11 @@ pub struct BacklogUsage {
 }
 
 impl Usage {
+    /// Returns how long the oldest envelope has been stored, or zero without one.
+    pub fn compute_age(&self, now: Timestamp) -> std::time::Duration {
+        now.duration_since(self.oldest_stored_at.unwrap_or(now))
+    }
+
     fn new(usage: store::Usage, oldest_stored_at: Option<Timestamp>) -> Self {
         Self { envelope_count: usage.item_count, byte_count: usage.byte_count, oldest_stored_at }
     }
@@ -169,18 +174,20 @@ impl Usage {
 
 impl Relay {
     pub fn read_backlog_usage(&self, store: &Store) -> BacklogUsage {
-        let peers = store.list_usage(&Account::root(), PEER_QUEUE, None, usize::MAX).into_iter();
         let mailboxes = ..=*Destination::Mailbox(AgentId::MAX).queue_range().end();
         BacklogUsage {
             total: Usage::new(
                 store.get_usage(&build_relay_account()),
                 self.scheduler.find_oldest_stored_at(..),
             ),
-            queued_for_peers: peers
-                .map(|(hub, usage)| (hub, self.add_age(Destination::Peer(hub), usage)))
-                .collect(),
+            queued_for_peers: self.list_peer_usage(store),
             oldest_in_mailbox_stored_at: self.scheduler.find_oldest_stored_at(mailboxes),
         }
+    }
+
+    pub fn list_peer_usage(&self, store: &Store) -> Vec<(HubId, Usage)> {
+        let peers = store.list_usage(&Account::root(), PEER_QUEUE, None, usize::MAX).into_iter();
+        peers.map(|(hub, usage)| (hub, self.add_age(Destination::Peer(hub), usage))).collect()
     }
 
     pub fn read_mailbox_usage(&self, store: &Store, agent: AgentId) -> Usage {

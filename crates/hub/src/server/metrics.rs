@@ -1,5 +1,7 @@
 //! A hub's Prometheus metrics. docs/monitoring.md lists them.
 
+use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::federation::CosignerState;
 use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::monitoring::Metrics;
 
@@ -30,6 +32,7 @@ pub(super) fn build_metrics(config: &CommonConfig, status: &HubStatus) -> Metric
     metrics.add_counters("hub_limit_refusals", "What each limit has refused", "limit", counts);
     add_witness_metrics(&mut metrics, status);
     add_relay_metrics(&mut metrics, status);
+    add_peer_metrics(&mut metrics, status);
     metrics
 }
 
@@ -72,4 +75,31 @@ fn add_relay_metrics(metrics: &mut Metrics, status: &HubStatus) {
         "Time until the next hop acknowledges an envelope forwarded from memory",
         status.timing.relay_latency,
     );
+}
+
+fn add_peer_metrics(metrics: &mut Metrics, status: &HubStatus) {
+    let HubStatus { backlog, peers, views, time, .. } = status;
+    let names = HashMap::from_iter(
+        peers.iter().map(|peer| (peer.id, &peer.name)).chain([(status.id, &status.name)]),
+    );
+    let get_name = |hub| names.get(&hub).map_or_else(|| format!("{hub}"), |name| name.to_string());
+    let signers = peers.iter().filter_map(|peer| {
+        Some((&peer.name, u64::from(peer.cosigner_state? == CosignerState::Signing)))
+    });
+    metrics.add_gauges("hub_cosigner_signing", "1 if the cosigner signs", "peer", signers);
+    let primaries = views.iter().map(|view| (get_name(view.home), u64::from(view.is_serving)));
+    metrics.add_gauges("hub_primary", "1 if this hub serves the group", "group", primaries);
+    let backups = views.iter().map(|group| {
+        (get_name(group.home), u64::from(group.view.is_some_and(|view| view.backup == status.id)))
+    });
+    metrics.add_gauges("hub_backup", "1 if this hub is the group's backup", "group", backups);
+
+    let queues = backlog.queued_for_peers.iter().map(|(hub, usage)| (get_name(*hub), usage));
+    let counts = queues.clone().map(|(name, usage)| (name, usage.envelope_count));
+    metrics.add_gauges("hub_peer_queued_envelopes", "Envelopes stored for a hub", "peer", counts);
+    let times = queues.map(|(name, usage)| (name, usage.oldest_stored_at));
+    let oldest_for_peers = times.clone().filter_map(|(_, time)| time).min();
+    metrics.add_ages("hub_peer_oldest", "Longest wait for a hub", "peer", *time, times);
+    let times = [("mailbox", backlog.oldest_in_mailbox_stored_at), ("peer", oldest_for_peers)];
+    metrics.add_ages("hub_oldest", "Longest wait of a stored envelope", "queue", *time, times);
 }

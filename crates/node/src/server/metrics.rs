@@ -22,6 +22,7 @@ pub(super) async fn collect_metrics(
         Ok((Reply::Status(status), Reply::Statistics(statistics))) => {
             let mut metrics = Metrics::new(&config, &statistics.driver, &statistics.alerts);
             add_status_metrics(&mut metrics, status);
+            add_age_metrics(&mut metrics, &statistics);
             add_message_metrics(&mut metrics, *statistics);
             Ok(metrics)
         }
@@ -65,4 +66,15 @@ fn add_message_metrics(metrics: &mut Metrics, statistics: NodeStatistics) {
     metrics.add_gauges("node_queued_messages", "Unfinished messages", "queue", counts);
     let sizes = [("outbox", queues.outbox_bytes), ("inbox", queues.inbox_bytes)];
     metrics.add_gauges("node_queued_bytes", "Size of the unfinished messages", "queue", sizes);
+}
+
+fn add_age_metrics(metrics: &mut Metrics, statistics: &NodeStatistics) {
+    let (now, backlogs) = (statistics.time, statistics.outbox_by_hub.iter());
+    let counts = backlogs.clone().map(|(hub, backlog)| (hub, backlog.message_count));
+    metrics.add_gauges("node_peer_queued_messages", "Pending messages to a hub", "peer", counts);
+    let times = backlogs.map(|(hub, backlog)| (hub, backlog.oldest_created_at));
+    let oldest_sent = times.clone().filter_map(|(_, time)| time).min();
+    metrics.add_ages("node_peer_oldest", "Oldest pending message to a hub", "peer", now, times);
+    let times = [("outbox", oldest_sent), ("inbox", statistics.queues.inbox_oldest_accepted_at)];
+    metrics.add_ages("node_oldest", "Oldest waiting message", "queue", now, times);
 }

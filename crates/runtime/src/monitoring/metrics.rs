@@ -8,6 +8,7 @@ use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
+use zoweave_protocol::Timestamp;
 
 use super::{DiskSpace, DriverStatistics, LatencyHistogram};
 use crate::alerts::AlertStatistics;
@@ -18,7 +19,7 @@ const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 type Label = [(&'static str, String); 1];
 
 /// Names get the prefix `zoweave_`, and counters the suffix `_total`. Label values must come from a
-/// fixed set, so that the number of series does not depend on the number of agents or hubs.
+/// fixed set, or name the hubs for which mail waits, so that an idle process has few series.
 pub struct Metrics(Registry);
 
 impl Metrics {
@@ -91,6 +92,21 @@ impl Metrics {
             family.get_or_create(&[(label, label_value.to_string())]).set(value.cast_signed());
         }
         self.0.register(name, help, family);
+    }
+
+    /// Adds the gauges `{name}_age_seconds`. An absent time has the age 0.
+    pub fn add_ages(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &'static str,
+        now: Timestamp,
+        times: impl IntoIterator<Item = (impl ToString, Option<Timestamp>)>,
+    ) {
+        let ages = (times.into_iter()).map(|(label_value, time)| {
+            (label_value, now.duration_since(time.unwrap_or(now)).as_secs())
+        });
+        self.add_gauges(&format!("{name}_age_seconds"), help, label, ages);
     }
 
     /// Adds the histogram `{name}_duration_seconds`.

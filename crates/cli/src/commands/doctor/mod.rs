@@ -2,6 +2,7 @@
 
 mod host;
 mod hub;
+mod mail;
 mod network;
 mod node;
 mod report;
@@ -18,7 +19,7 @@ use self::report::{Report, Severity};
 use crate::output::Output;
 
 /// Covers the handshakes and one request across continents.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, clap::Args)]
 pub struct DoctorCommand {

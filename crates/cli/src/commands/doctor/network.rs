@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use zoweave_hub::health::assess_quorum;
+use zoweave_protocol::wire::federation::RoundReport;
 use zoweave_protocol::{Federation, Frame, Group, HubEntry, HubId, Timestamp};
 use zoweave_runtime::config::CommonConfig;
 use zoweave_runtime::federation::FederationClient;
@@ -70,11 +71,17 @@ async fn fetch_latest_federation(
 fn list_members(config: &CommonConfig, federation: &Federation, home: HubId) -> Vec<HubEntry> {
     let members = federation.get_group(home).into_iter().flat_map(Group::members);
     (members.filter_map(|member| federation.get_hub(member)))
-        .map(|hub| HubEntry {
-            address: hub.select_address(&config.peer_addresses).to_owned(),
-            ..hub.clone()
-        })
+        .map(|hub| resolve_address(config, hub))
         .collect()
+}
+
+pub fn resolve_address(config: &CommonConfig, hub: &HubEntry) -> HubEntry {
+    HubEntry { address: hub.select_address(&config.peer_addresses).to_owned(), ..hub.clone() }
+}
+
+pub async fn fetch_round_report(hub: &HubEntry) -> Result<RoundReport> {
+    run_probe(async { Ok(FederationClient::connect(hub).await?.fetch_report().await?.rounds) })
+        .await
 }
 
 /// Returns the least amount in milliseconds by which the clock of `hub` is ahead of this host's,
@@ -109,12 +116,10 @@ async fn check_quorum(
     group: &Group,
     reachable: &[&HubEntry],
 ) {
-    let fetch_report =
-        async |home| Ok(FederationClient::connect(home).await?.fetch_report().await?);
     if let Some(home) = reachable.iter().find(|hub| hub.id == group.home)
-        && let Ok(hub_report) = run_probe(fetch_report(home)).await
+        && let Ok(rounds) = fetch_round_report(home).await
     {
-        return report.add_hub_finding(assess_quorum(&hub_report.rounds, federation));
+        return report.add_hub_finding(assess_quorum(&rounds, federation));
     }
     let message = format!(
         "the home hub reports no rounds; {} of its {} cosigners answer, and a round needs {}",

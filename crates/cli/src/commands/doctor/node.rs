@@ -3,13 +3,14 @@
 use std::path::Path;
 
 use anyhow::Result;
+use futures_util::future::OptionFuture;
 use zoweave_client::Client;
 use zoweave_client::types::{AgentState, NodeStatus};
 use zoweave_node::NodeConfig;
 use zoweave_node::server::NodeDirectory;
 
 use super::report::Report;
-use super::{host, network, run_probe};
+use super::{host, mail, network, run_probe};
 
 pub async fn check_node(report: &mut Report, path: &Path) {
     let (directory, config, client) = match load_node(path) {
@@ -19,7 +20,9 @@ pub async fn check_node(report: &mut Report, path: &Path) {
     host::check_configuration(report, "listen", directory.listen);
     host::check_file_modes(report, &directory.common);
     host::check_disk(report, &directory.common.data_directory);
-    match run_probe(async { Ok(client.get_status().await?) }).await {
+    let status = run_probe(async { Ok(client.get_status().await?) }).await;
+    let is_running = status.is_ok();
+    match status {
         Ok(status) => check_status(report, status),
         Err(error) => report.add_error(
             "process",
@@ -28,7 +31,15 @@ pub async fn check_node(report: &mut Report, path: &Path) {
         ),
     }
     let home = config.read_default_hub();
-    network::check_group(report, &directory.common, config.federation, home).await;
+    let check_mail =
+        is_running.then(|| mail::check_mail(&client, &directory.common, &config.federation));
+    let check_group =
+        network::check_group(report, &directory.common, config.federation.clone(), home);
+    match tokio::join!(OptionFuture::from(check_mail), check_group).0 {
+        Some(Ok(mail_report)) => report.append_findings(mail_report),
+        Some(Err(error)) => report.add_error("outbox", error, "read the node's log"),
+        None => {}
+    }
 }
 
 fn load_node(path: &Path) -> Result<(NodeDirectory, NodeConfig, Client)> {

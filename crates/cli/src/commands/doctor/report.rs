@@ -39,6 +39,10 @@ impl Report {
         self.findings.push(Finding { check, severity, message, remedy });
     }
 
+    pub fn append_findings(&mut self, other: Self) {
+        self.findings.extend(other.findings);
+    }
+
     pub fn has_check(&self, check: &str) -> bool {
         self.findings.iter().any(|finding| finding.check == check)
     }

@@ -9,7 +9,7 @@ import {
   renderStatistics,
 } from "../components.js";
 import { html } from "../dom.js";
-import { NO_VALUE, formatBytes, formatCount, formatQuantity } from "../format.js";
+import { NO_VALUE, formatAge, formatBytes, formatCount, formatQuantity } from "../format.js";
 import { AGENT_LABELS, describeSession } from "./agents.js";
 import { renderEventFields, renderFork } from "./duplicity.js";
 
@@ -25,13 +25,14 @@ const ROTATION_LABELS = {
 export const agentView = {
   title: "Agent",
   description: "The verified key log of one identifier.",
-  async render({ parameters }) {
+  async render({ status, parameters }) {
     const id = parameters.get("id") ?? "";
     const query = parameters.has("before") ? `?before=${Number(parameters.get("before"))}` : "";
     try {
       return renderHistory(
         await fetchJson(`agents/${encodeURIComponent(id)}${query}`, 2000),
         query !== "",
+        status.time,
       );
     } catch (error) {
       if (!(error instanceof ApiError && [400, 404].includes(error.status))) throw error;
@@ -53,8 +54,9 @@ export const agentView = {
 /**
  * @param {AgentHistory} agent
  * @param {boolean} isLaterPage
+ * @param {number} now
  */
-function renderHistory(agent, isLaterPage) {
+function renderHistory(agent, isLaterPage, now) {
   const oldestShown = agent.events.at(-1)?.sequence_number ?? 0;
   const url = buildAgentUrl(agent.id);
   return [
@@ -67,7 +69,7 @@ function renderHistory(agent, isLaterPage) {
         : [
             "Mailbox",
             formatQuantity(agent.mailbox.envelope_count, "envelope"),
-            formatBytes(agent.mailbox.byte_count),
+            `${formatBytes(agent.mailbox.byte_count)} · oldest: ${formatAge(agent.mailbox.oldest_stored_at, now)}`,
           ],
     ]),
     agent.fork && renderFork(agent.fork),

@@ -7,7 +7,7 @@ import {
   renderTable,
 } from "../components.js";
 import { html } from "../dom.js";
-import { formatCount, formatDuration, formatQuantity } from "../format.js";
+import { NO_VALUE, formatCount, formatDuration, formatQuantity } from "../format.js";
 import { describeCosigner } from "../health.js";
 
 /** @type {View} */
@@ -49,7 +49,7 @@ export function describeSpareFailures({ peers, spare_cosigner_count, cosigner_th
   return [
     "Spare failures",
     spare_cosigner_count < 0 ? "No quorum" : String(spare_cosigner_count),
-    `${signingCount} of ${cosignerCount} cosigners sign, ${cosigner_threshold} needed`,
+    `${signingCount} of ${cosignerCount} sign, ${cosigner_threshold} needed`,
   ];
 }
 
@@ -129,13 +129,18 @@ function listRecoverySteps({ groups, state, broadcast }) {
 /** @param {Status} status */
 function renderMemberships(status) {
   const names = new Map([status, ...status.peers].map(({ id, name }) => [id, name]));
+  const views = new Map(status.views.map(({ home, view }) => [home, view]));
+  /** @param {string} [id] */
+  const getName = (id) => (id === undefined ? NO_VALUE : (names.get(id) ?? id));
   return renderCard(
     "Memberships",
     formatQuantity(status.groups.length, "group"),
     renderTable(status.groups, [
-      ["Home hub", (group) => names.get(group.home) ?? group.home, "name"],
+      ["Home hub", (group) => getName(group.home), "name"],
       ["Role", (group) => (group.home === status.id ? "Home" : "Cosigner"), "muted"],
       ["State", (group) => renderBadge(describeGroup(group))],
+      ["Primary", (group) => getName(views.get(group.home)?.primary)],
+      ["Backup", (group) => getName(views.get(group.home)?.backup)],
       ["Agents", (group) => formatCount(group.agent_count), "numeric"],
       ["Members merged", (group) => formatCount(group.merged_members.length), "numeric"],
       ["Pending buckets", (group) => formatCount(group.pending_bucket_count), "numeric"],

@@ -8,7 +8,7 @@ import {
   renderTable,
 } from "../components.js";
 import { html } from "../dom.js";
-import { formatBytes, formatCount, formatQuantity } from "../format.js";
+import { formatAge, formatBytes, formatCount, formatQuantity } from "../format.js";
 
 /** The hub reads every mailbox's size for this view, so it is refreshed less often. */
 const CACHE_MS = 5000;
@@ -17,7 +17,7 @@ const CACHE_MS = 5000;
 export const mailboxesView = {
   title: "Mailboxes",
   description: "Sealed envelopes that wait on this hub's disk. The hub cannot read them.",
-  async render({ status: { backlog, relay } }) {
+  async render({ status: { backlog, relay, time } }) {
     /** @type {[string, Usage][]} */
     const mailboxes = await fetchJson("mailboxes", CACHE_MS);
     const { total, queued_for_peers } = backlog;
@@ -54,6 +54,7 @@ export const mailboxesView = {
                 "wide",
               ],
               ["Envelopes", ([, usage]) => formatCount(usage.envelope_count), "numeric"],
+              ["Oldest", ([, usage]) => formatAge(usage.oldest_stored_at, time), "numeric"],
               ["Size", ([, usage]) => formatBytes(usage.byte_count), "numeric"],
             ]),
       ),

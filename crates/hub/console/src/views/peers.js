@@ -8,7 +8,7 @@ import {
   renderTable,
 } from "../components.js";
 import { html } from "../dom.js";
-import { NO_VALUE, formatCount, formatDuration, formatQuantity } from "../format.js";
+import { NO_VALUE, formatAge, formatCount, formatDuration, formatQuantity } from "../format.js";
 import { LINK_LABELS, describeLink } from "../health.js";
 import { renderPeerMap } from "./peer-map.js";
 
@@ -79,6 +79,11 @@ function renderPeerList(status, peers, parameters) {
           ["Lag", (peer) => formatDuration(peer.lag_ms), "numeric"],
           ["Clock offset", (peer) => formatDuration(peer.clock_offset_ms), "numeric"],
           ["Queued", (peer) => formatCount(queues.get(peer.id)?.envelope_count ?? 0), "numeric"],
+          [
+            "Oldest",
+            (peer) => formatAge(queues.get(peer.id)?.oldest_stored_at, status.time),
+            "numeric",
+          ],
         ]),
     renderPagination(
       start > 0 && buildUrl(filter, 0),
