@@ -8,7 +8,6 @@ mod events;
 mod payload;
 mod rotation;
 mod send_queue;
-mod status_probe;
 mod submission;
 mod tracker;
 mod worker;
@@ -66,7 +65,6 @@ impl Application {
         });
         context.spawn_until_stopped(application.clone().follow_events());
         context.spawn_until_stopped(application.clone().reconcile_on_request());
-        context.spawn_until_stopped(application.clone().probe_status_before_faults());
         for index in 0..application.consumers.len() {
             context.spawn_until_stopped(application.clone().run_consumer(index));
         }

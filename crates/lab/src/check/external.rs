@@ -92,9 +92,11 @@ fn apply_fault(
         let process_faults = faults.get_mut(process);
         if kind != Kind::Partition || !is_beside_hub {
             process_faults.impaired.add_interval(interval.clone());
-            process_faults.unreachable.add_interval(interval.clone());
         }
-        if kind != Kind::Partition {
+        if kind == Kind::Partition {
+            process_faults.partitioned.add_interval(interval.clone());
+        } else {
+            process_faults.application_stops.add_interval(interval.clone());
             process_faults.not_running.add_interval(interval.clone());
         }
     }

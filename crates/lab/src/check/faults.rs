@@ -20,12 +20,14 @@ pub(super) struct ProcessFaults {
     pub not_running: Intervals,
     /// Not running, or cut off: a node from its hub, or a hub from any other hub.
     pub impaired: Intervals,
-    /// Its peers cannot tell whether it has stopped: it is paused or cut off, or its host is down.
-    pub unreachable: Intervals,
+    /// A hub was cut off from any other hub.
+    pub partitioned: Intervals,
+    /// A node's host was paused or down, with its applications.
+    pub application_stops: Intervals,
+    /// When an original node was first cloned.
+    pub cloned_at: Option<Time>,
     pub rollbacks: Vec<Rollback>,
     pub corruption_times: Vec<Time>,
-    /// When a node reported agents that still awaited their attach, and how many.
-    pub attaching_counts: Vec<(Time, u64)>,
     /// The time and the new offset of each change of the wall clock.
     pub clock_steps: Vec<(Time, Time)>,
 }
@@ -77,6 +79,11 @@ impl Intervals {
         self.0.iter().any(|interval| interval.start <= end && start < interval.end)
     }
 
+    /// Whether one interval has lasted `duration` by `end`.
+    pub fn has_lasted(&self, duration: Time, end: Time) -> bool {
+        self.0.iter().any(|interval| interval.start + duration <= interval.end.min(end))
+    }
+
     /// Returns the end of the first span of length `duration` after `start` that meets no interval.
     pub fn find_deadline(&self, start: Time, duration: Time) -> Time {
         let extend_start = |start: Time, interval: &Interval| {
@@ -126,15 +133,10 @@ impl ProcessFaults {
                         matches!(change, Change::Resumed | Change::Killed)
                     });
                     faults.not_running.add_interval(time..end);
-                    faults.unreachable.add_interval(time..end);
                 }
                 Change::Disconnected => {
                     let end = find_end(position, |change| *change == Change::Reconnected);
                     faults.impaired.add_interval(time..end);
-                    faults.unreachable.add_interval(time..end);
-                }
-                Change::Attaching { agent_count } => {
-                    faults.attaching_counts.push((time, agent_count))
                 }
                 Change::Corrupted => faults.corruption_times.push(time),
                 Change::Skewed { offset } => faults.clock_steps.push((time, offset)),
@@ -159,6 +161,11 @@ impl ProcessFaults {
 
     pub fn has_rollback(&self, start: Time, end: Time) -> bool {
         self.rollbacks.iter().any(|rollback| rollback.stopped <= end && start <= rollback.started)
+    }
+
+    /// Whether the disk was rolled back or damaged until `end`.
+    pub fn has_lost_data(&self, end: Time) -> bool {
+        self.has_rollback(-NEVER, end) || self.corruption_times.iter().any(|&time| time <= end)
     }
 
     pub fn get_clock_offset(&self, time: Time) -> Time {
@@ -186,23 +193,27 @@ impl Faults {
             let is_clone = matches!(process, ProcessKey::Node(node) if topology.get_node(node).clone_of.is_some());
             faults.processes.insert(process, ProcessFaults::new(&records, is_clone));
         }
+        for (node, layout) in (0..).zip(&topology.nodes) {
+            if let Some(&Rollback { stopped, .. }) =
+                faults.get_node(node).rollbacks.iter().find(|rollback| rollback.is_clone)
+            {
+                let original =
+                    faults.get_mut(ProcessKey::Node(topology.find_node(layout.agents.start)));
+                original.cloned_at = Some(stopped.min(original.cloned_at.unwrap_or(NEVER)));
+            }
+        }
         for line in &history.lines {
             match &line.record {
                 Record::Partition(partition) => {
                     let interval = partition.time..partition.until.unwrap_or(NEVER);
                     for &hub in partition.hubs.iter().chain(&partition.from) {
-                        faults
-                            .get_mut(ProcessKey::Hub(hub))
-                            .impaired
-                            .add_interval(interval.clone());
+                        let hub_faults = faults.get_mut(ProcessKey::Hub(hub));
+                        hub_faults.impaired.add_interval(interval.clone());
+                        hub_faults.partitioned.add_interval(interval.clone());
                     }
                 }
                 Record::Gap(gap) => {
-                    let interval = gap.since.unwrap_or(-NEVER)..gap.time;
-                    for process in topology.list_processes(line.host) {
-                        faults.get_mut(process).unreachable.add_interval(interval.clone());
-                    }
-                    faults.add_gap(line.host, interval);
+                    faults.add_gap(line.host, gap.since.unwrap_or(-NEVER)..gap.time);
                 }
                 _ => {}
             }

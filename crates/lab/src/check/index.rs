@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use zoweave_protocol::collections::HashMap;
 
 use super::ExternalFaults;
-use super::faults::{Faults, Intervals};
+use super::faults::Faults;
 use crate::history::{
     Alert, Attached, Fork, Handler, History, Line, Lookup, Marker, Move, Outcome, Pin, Record,
     Recovery, RecoveryProbe, Rotation, StaleRound, Start, Submission, TaskEnd, Time,
@@ -56,6 +56,7 @@ pub(super) struct Index<'a> {
     pub clock_error: Time,
     pub faults: Faults,
     pub planned_forks: BTreeSet<u32>,
+    pub nodes_with_killed_consumers: BTreeSet<u32>,
     pub external_markers: Vec<Marker>,
     pub end_times: BTreeMap<u32, Time>,
     pub messages: HashMap<MessageNumber, MessageRecords<'a>>,
@@ -86,6 +87,11 @@ impl<'a> Index<'a> {
             external_markers: external_faults.apply(first_start.epoch, topology, &mut faults)?,
             faults,
             planned_forks: plan.list_target_agents(|action| matches!(action, Action::Fork { .. })),
+            nodes_with_killed_consumers: (plan
+                .list_target_agents(|action| matches!(action, Action::KillConsumer { .. }))
+                .into_iter())
+            .map(|agent| topology.find_node(agent))
+            .collect(),
             end_times: BTreeMap::new(),
             messages: HashMap::default(),
             task_ends: HashMap::default(),
@@ -196,17 +202,6 @@ impl<'a> Index<'a> {
 
     pub fn list_group(&self, hub: u32) -> impl Iterator<Item = u32> {
         std::iter::once(hub).chain(self.cosigners[hub as usize].iter().copied())
-    }
-
-    /// Returns the times at which the hub may have been unable to complete a round: it was impaired
-    /// itself, or too few of its cosigners were unimpaired.
-    pub fn find_group_outages(&self, hub: u32) -> Intervals {
-        let cosigners = &self.cosigners[hub as usize];
-        let spare_count = cosigners.len().saturating_sub(cosigners.len() / 2 + 1);
-        let impairments = cosigners.iter().map(|&cosigner| &self.faults.get_hub(cosigner).impaired);
-        let mut outages = Intervals::find_overlaps(impairments, spare_count + 1);
-        outages.add_all(&self.faults.get_hub(hub).impaired);
-        outages
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod acceptance;
 mod alerts;
+mod causes;
 mod delivery;
 mod duplicity;
 mod external;
@@ -21,7 +22,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 
-pub use self::alerts::STATUS_PROBE_LEAD_TIME;
 pub use self::duplicity::EVIDENCE_TIMEOUT;
 pub use self::external::ExternalFaults;
 use self::index::Index;
@@ -65,6 +65,7 @@ pub fn check_history(
     checker.check_restores();
     checker.check_task_ends();
     checker.check_delivery();
+    checker.check_failure_causes();
     checker.check_duplicity();
     checker.check_alerts();
     checker.measure_traffic();

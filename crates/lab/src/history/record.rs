@@ -151,10 +151,6 @@ pub enum Change {
     Current {
         recovered_event_count: u64,
     },
-    /// Shortly before a planned fault, a node reported agents that still await their attach.
-    Attaching {
-        agent_count: u64,
-    },
     Paused,
     Resumed,
     Disconnected,

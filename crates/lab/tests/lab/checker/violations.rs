@@ -235,32 +235,42 @@ fn alert_that_a_restart_and_a_hub_restore_do_not_explain() {
 }
 
 #[test]
-fn joint_failure_of_a_node_and_its_hub_explains_only_unconfirmed() {
-    let build = |kind| {
+fn unconfirmed_needs_a_lost_log_and_a_second_hub() {
+    let build = |first_hub, second_hub, kind| {
         let alert = build_alert(8, Node(0), kind);
-        [build_restart(5, Node(0)), build_restart(5, Hub(0)), vec![alert]].concat()
+        [build_restart(5, Node(0)), first_hub, second_hub, vec![alert]].concat()
     };
-    assert_eq!(assert_passes(&build(AlertKind::Unconfirmed))["alerts"]["unconfirmed"], 1);
-    assert_finding(&build(AlertKind::Restored), "false_alert", "restored");
+    for (first_hub, second_hub, kind) in [
+        (build_restart(5, Hub(0)), Vec::new(), AlertKind::Unconfirmed),
+        (build_restore(5, Hub(0)), Vec::new(), AlertKind::Unconfirmed),
+        (build_restart(5, Hub(0)), build_restart(5, Hub(1)), AlertKind::Unconfirmed),
+        (build_restore(5, Hub(0)), build_restart(5, Hub(1)), AlertKind::Restored),
+    ] {
+        assert_finding(&build(first_hub, second_hub, kind), "false_alert", kind.as_str());
+    }
+    let records = build(build_restore(5, Hub(0)), build_restart(5, Hub(1)), AlertKind::Unconfirmed);
+    assert_eq!(assert_passes(&records)["alerts"]["unconfirmed"], 1);
 }
 
 #[test]
-fn node_crash_long_after_its_hubs_explains_unconfirmed_only_if_the_node_was_attaching() {
-    let count_false_alerts = |probe_second, agent_count, crash_seconds: &[Time]| {
-        let mut records = build_restart(5, Hub(0));
-        records.push(build_change(probe_second, Node(0), Change::Attaching { agent_count }));
-        for &second in crash_seconds {
-            records.extend(build_restart(second, Node(0)));
-            records.push(build_alert(second + 3, Node(0), AlertKind::Unconfirmed));
-        }
-        let history = format_history(&records).replace("agents = 2,", "agents = 30000,");
-        check_text(&history).report["false_alerts"].clone()
-    };
-    assert_eq!(count_false_alerts(19, 1, &[20]), 0);
-    assert_eq!(count_false_alerts(19, 1, &[20, 40]), 1);
-    assert_eq!(count_false_alerts(19, 0, &[20]), 1);
-    assert_eq!(count_false_alerts(15, 1, &[20]), 1);
-    assert_eq!(count_false_alerts(29, 1, &[30]), 1);
+fn p4_crash_of_every_process_explains_no_failure() {
+    let crashes = [Hub(0), Hub(1), Node(0), Node(1)].map(|process| build_restart(2, process));
+    let Record::TaskEnd(task_end) = build_task_end(5, 0) else { unreachable!() };
+    let failed_task = TaskEnd { reason: Some("peer_restored".into()), ..task_end };
+    for failure in [
+        vec![
+            build_submission(1, 0).into(),
+            build_outcome(5, 0, Some((FailureReason::OutcomeUnknown, true))),
+        ],
+        vec![
+            build_submission(1, 0).into(),
+            build_outcome(5, 0, Some((FailureReason::Expired, true))),
+        ],
+        [build_delivery(1, TASK), vec![failed_task.into(), build_task_end(5, 1)]].concat(),
+    ] {
+        assert_finding(&[crashes.concat(), failure.clone()].concat(), "P4", "no fault explains");
+        assert_passes(&[build_restore(0, Node(1)), failure].concat());
+    }
 }
 
 #[test]

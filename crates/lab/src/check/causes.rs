@@ -1,0 +1,123 @@
+//! P4: without a rolled-back disk, a dead consumer or an expiry, no message fails and no task ends.
+//! Crashes, pauses and partitions explain nothing, outside the limits of the session log.
+
+use zoweave_protocol::FailureReason;
+
+use super::Checker;
+use super::faults::Intervals;
+use super::index::Index;
+use crate::history::{MILLISECOND, NEVER, SECOND, Submission, Time, convert_to_time};
+use crate::report::Category;
+
+/// A process that was suspended for longer acts as if it had restarted.
+const MAX_SUSPENSION: Time = 30 * SECOND;
+/// A hub marks its disk once its rollback counter has gone unreplicated for this long.
+const MARK_DELAY: Time = 2 * SECOND;
+
+impl Checker<'_> {
+    pub(super) fn check_failure_causes(&mut self) {
+        let index = self.index;
+        for (message, records) in &index.messages {
+            let Some(sent) =
+                records.submission.as_ref().filter(|sent| index.covers_agent(sent.sender))
+            else {
+                continue;
+            };
+            // `check_delivery` covers `sender_restored`.
+            if let Some(outcome) = records.get_outcome()
+                && let Some(failure) = outcome.failure
+                && failure.reason != FailureReason::SenderRestored
+                && !index.may_fail(sent, outcome.time)
+            {
+                let problem = format!("no fault explains a failure as {}", failure.reason);
+                self.report(Category::P4, &problem, [sent.line_index, outcome.line_index]);
+            }
+            let mut ends = index.task_ends.get(message).into_iter().flatten();
+            if let Some(end) = ends.find(|end| end.node == sent.node && end.reason.is_some())
+                && !index.may_fail(sent, end.time)
+            {
+                let line_indexes = [sent.line_index, end.line_index];
+                self.report(Category::P4, "no fault explains a task's failure", line_indexes);
+            }
+        }
+    }
+}
+
+impl Index<'_> {
+    /// Whether the agent's node ran on an older or damaged disk until `time`, or had a clone.
+    pub(super) fn was_rolled_back(&self, agent: u32, time: Time) -> bool {
+        self.is_cloned(agent, time)
+            || self.faults.get_node(self.topology.find_node(agent)).has_lost_data(time)
+    }
+
+    pub(super) fn is_cloned(&self, agent: u32, time: Time) -> bool {
+        self.faults.get_node(self.topology.find_node(agent)).cloned_at.is_some_and(|at| at <= time)
+    }
+
+    /// Whether a new process of the agent's node may have found no entry in the session log. That
+    /// takes two members of its group: one that lost its log, and another that restarted or was away.
+    pub(super) fn may_have_lost_entry(&self, agent: u32, time: Time) -> bool {
+        let node_faults = self.faults.get_node(self.topology.find_node(agent));
+        let was_impaired = |&hub: &u32| self.faults.get_hub(hub).impaired.overlaps(-NEVER, time);
+        node_faults.list_restarts(MAX_SUSPENSION).any(|stop| stop.start <= time)
+            && self.list_home_hubs(agent, time).any(|home| {
+                self.list_group(home).filter(was_impaired).count() >= 2
+                    && self.list_group(home).any(|hub| self.may_have_lost_log(hub, time))
+            })
+    }
+
+    /// Whether `hub` was restored, was away for `recovery_timeout`, or crashed while marked.
+    fn may_have_lost_log(&self, hub: u32, time: Time) -> bool {
+        let (faults, cosigners) = (self.faults.get_hub(hub), &self.cosigners[hub as usize]);
+        let impairments = cosigners.iter().map(|&cosigner| &self.faults.get_hub(cosigner).impaired);
+        let mut without_majority = Intervals::find_overlaps(impairments, cosigners.len() / 2 + 1);
+        without_majority.add_all(&faults.partitioned);
+        let is_marked_at =
+            |stop| without_majority.overlaps(stop - 2 * MARK_DELAY, stop - MARK_DELAY);
+        faults.has_lost_data(time)
+            || faults
+                .impaired
+                .has_lasted(convert_to_time(self.scenario.settings.recovery_timeout), time)
+            || faults
+                .list_restarts(MAX_SUSPENSION)
+                .any(|stop| stop.start <= time && is_marked_at(stop.start))
+    }
+
+    /// Whether `sent`, or the task that it opened, may have failed by `time`.
+    fn may_fail(&self, sent: &Submission, time: Time) -> bool {
+        let (time, agents) = (time + self.clock_error, [sent.sender, sent.recipient]);
+        let get_faults = |&agent: &u32| self.faults.get_node(self.topology.find_node(agent));
+        let clock_range: Time =
+            agents.iter().map(|agent| get_faults(agent).compute_clock_range(time)).sum();
+        self.compute_earliest_expiry(sent) <= time + clock_range + MILLISECOND
+            || agents.into_iter().any(|agent| self.is_disrupted(agent, time))
+    }
+
+    /// A task's messages end with the task, which ends when any of them expires.
+    fn compute_earliest_expiry(&self, sent: &Submission) -> Time {
+        let request = sent.message.find_task(self.scenario).map(|task| {
+            let records = self.messages.get(&task)?;
+            // A worker's shard has only the handler of the request.
+            let handled_at = records.handlers.first().map(|_| -NEVER);
+            records.submission.as_ref().map(|request| request.scheduled).or(handled_at)
+        });
+        request.flatten().unwrap_or(sent.scheduled).max(0)
+            + convert_to_time(self.scenario.settings.message_ttl)
+    }
+
+    fn is_disrupted(&self, agent: u32, time: Time) -> bool {
+        let node = self.topology.find_node(agent);
+        let has_lost_group = |home| {
+            let restored =
+                self.list_group(home).filter(|&hub| self.faults.get_hub(hub).has_lost_data(time));
+            2 * restored.count() > self.list_group(home).count()
+        };
+        self.was_rolled_back(agent, time)
+            || self.planned_forks.contains(&agent)
+            || self.nodes_with_killed_consumers.contains(&node)
+            || self.has_gap(node, -NEVER, time)
+            || self.faults.get_node(node).application_stops.overlaps(-NEVER, time)
+            || self.list_home_hubs(agent, time).any(has_lost_group)
+            || self.may_have_lost_entry(agent, time)
+    }
+}
