@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::SystemTime;
 
-use zoweave::local::Topology;
+use zoweave::local::{Topology, retry_until_ok};
 use zoweave_client::types::{SendRequest, TaskState};
 use zoweave_protocol::Timestamp;
 use zoweave_runtime::files::read_text;
@@ -15,10 +15,14 @@ use crate::support::*;
 
 const RELEASED_FORMAT_VERSIONS: [u32; 1] = [1];
 
-/// Sets each process's clock back to the fixture's creation, so that nothing in it has expired.
 fn extract_fixture(version: u32) -> TestFederation {
+    extract_archives(version, &["", "-backups"], 2)
+}
+
+/// Sets each process's clock back to the fixture's creation, so that nothing in it has expired.
+fn extract_archives(version: u32, suffixes: &[&str], hub_count: usize) -> TestFederation {
     let directory = tempfile::tempdir().unwrap();
-    for suffix in ["", "-backups"] {
+    for suffix in suffixes {
         let archive = format!("tests/fixtures/store-format-{version}{suffix}.tar.gz");
         let status =
             Command::new("tar").args(["-xof", &archive, "-C"]).arg(directory.path()).status();
@@ -29,12 +33,14 @@ fn extract_fixture(version: u32) -> TestFederation {
     let age_ms =
         Timestamp::from(SystemTime::now()).0.cast_signed() - created_at_ms.parse::<i64>().unwrap();
     std::fs::write(directory.path().join("clock_offset"), (-age_ms).to_string()).unwrap();
-    for config in ["hub-0/hub.toml", "hub-1/hub.toml", "node-0/node.toml", "node-1/node.toml"] {
-        let path = directory.path().join(config);
+    for (role, index) in
+        ["hub", "node"].into_iter().flat_map(|role| std::iter::repeat(role).zip(0..hub_count))
+    {
+        let path = directory.path().join(format!("{role}-{index}/{role}.toml"));
         let text = read_text(&path).unwrap() + "\nclock_offset_file = '../clock_offset'";
         std::fs::write(path, text).unwrap();
     }
-    TestFederation::open(directory, Topology { hub_count: 2, node_count: 2 })
+    TestFederation::open(directory, Topology { hub_count, node_count: hub_count })
 }
 
 #[tokio::test]
@@ -76,6 +82,41 @@ async fn stores_and_backups_of_each_format_version_keep_their_contents() {
             assert_eq!(list_node_alerts(client).await, []);
         }
         federation.stop().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn upgrade_delivers_the_mail_that_waited_at_each_hop() {
+    for version in RELEASED_FORMAT_VERSIONS {
+        let mut federation = extract_archives(version, &["-six-hubs"], 6);
+        federation.nodes[0].process.start().unwrap();
+        let (client, query) = (federation.nodes[0].client.clone(), Default::default());
+        let pending =
+            retry_until_ok(async || Ok(client.list_messages(&query).await?.items)).await.unwrap();
+        assert_eq!(pending.len(), 16);
+        federation.start().await.unwrap();
+
+        let sender = federation.open_agent(0, "agent-0").await;
+        for index in 1..6 {
+            let recipient = federation.open_agent(index, &format!("agent-{index}")).await;
+            submit_text(&sender, &recipient, "new").await;
+            let expected_texts = match index {
+                1 => &["task", "message 1", "message 2", "message 3", "new"][..],
+                4 => &["new"],
+                _ => &["message 1", "message 2", "message 3", "new"],
+            };
+            let mut consumer = start_consumer(&recipient);
+            for expected in expected_texts {
+                assert_eq!(receive_text(&mut consumer).await, *expected, "agent-{index}");
+            }
+            consumer.close().await.unwrap();
+            assert_eq!(list_node_alerts(recipient.client()).await, []);
+        }
+        for message in pending {
+            run_with_timeout(sender.wait_for_outcome(message.outcome.id)).await.unwrap();
+        }
+        assert_eq!(client.list_tasks(None).await.unwrap()[0].state, TaskState::Submitted);
+        assert_eq!(list_node_alerts(&client).await, []);
     }
 }
 
