@@ -47,3 +47,23 @@ the file once. A notice of a changed group can then arrive before the file, and 
 A version's date is fixed when it is planned, and collecting signatures can take days. By then the old group's latest
 notices are "issued over `notice_ttl` after the date". Refusing to publish a late plan would send the maintainers round
 again; instead the home hub renews exactly the notices that the version invalidates.
+
+## The file on disk
+
+A process first kept later versions only in its store. After the loss of that store it started from version 1, with old
+addresses and without the newer hubs, and `peer_addresses` could not name one of those.
+
+| Option | Result |
+|---|---|
+| A second file beside the secrets | It works with a read-only configuration, but commands that read `federation.json` still get version 1. |
+| Replace `federation_file` | Chosen. The write is skipped if someone else has changed the file, and a failure is only logged. |
+
+Two consequences showed only while writing it. An unknown name in `peer_addresses` had to become a warning, since the removal of that
+hub would otherwise prevent the next start. And a hub that starts from version 5 with an empty store no longer fetches versions 2 to
+4, so it cannot pass them to a node that was offline. That node now asks other hubs.
+
+## Locations
+
+Putting the region into each hub's entry would have changed the signed encoding of every existing file. A separate map,
+signed only if it has an entry, leaves those valid. A group gets one near cosigner, not two: with three of its six members in
+one region, the loss of that region would leave no majority for a view change.

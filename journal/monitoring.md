@@ -14,7 +14,7 @@ Unless a number is given, the options below were weighed by argument, and only t
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Where counters live | Plain integers in the machine. A scrape copies them and builds a `prometheus-client` registry. | A permanent registry: its histograms take a lock per value, and the console would need a second path to the same numbers. |
-| Labels | Fixed sets only. Peers and agents are in the admin API, in pages. | A series per peer: 1,000 hubs would export a million series per metric between them. |
+| Labels | Fixed sets, and later the [peers for which mail waits](health.md#slow-messages). Agents are in the admin API, in pages. | A series per peer: 1,000 hubs would export a million series per metric between them. |
 | Token for `/metrics` | None, since it has only totals. | The existing tokens: Prometheus would hold one that can rotate keys or revoke invitations. |
 | Chart history | The browser subtracts successive totals. Charts start empty. | A ring buffer in the hub: memory and a timer in every hub, for a page that is rarely open. |
 | Largest mailboxes | 1,024 rows per step, on request. | An index by size: one more write per stored envelope. |

@@ -45,7 +45,7 @@ pub struct HubStatus {
     pub node_link_count: usize,
     /// The tunnels that this hub forwards for others.
     pub forwarded_tunnel_count: usize,
-    /// The cosigners, and the hubs that this process has dialed or heard from, by name.
+    /// The cosigners, and the hubs that this process has dialed or received a hello from, by name.
     pub peers: Vec<PeerInfo>,
     pub broadcast: BroadcastStatus,
     pub relay: RelayCounters,

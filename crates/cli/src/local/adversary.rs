@@ -1,4 +1,4 @@
-//! What the demo does with stolen keys. It speaks the wire protocol directly, as a thief would.
+//! What the demo does with stolen keys. It speaks the wire protocol directly, as an attacker would.
 
 use std::time::SystemTime;
 

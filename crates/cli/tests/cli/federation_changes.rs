@@ -52,7 +52,7 @@ async fn remove_first_hub(federation: &mut TestFederation) {
     run_command(federation.path(), "federation fetch node-0/federation.json");
     federation.nodes[0].process.stop().await.unwrap();
     federation.start().await.unwrap();
-    let address = run_command(federation.path(), "agent create newcomer --node node-0");
+    let address = run_command(federation.path(), "agent create new-agent --node node-0");
     assert!(address.ends_with("@hub-2"), "{address}");
     let report = run_command(federation.path(), "doctor node-0");
     assert!(report.contains("hub-2 and all its cosigners answer"), "{report}");

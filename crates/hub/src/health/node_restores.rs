@@ -1,4 +1,4 @@
-//! Tells the hub's operator of a node's restore, which the node's recovery rotations state.
+//! Raises the hub's alert for a node's restore, which the node's recovery rotations state.
 
 use std::time::Duration;
 

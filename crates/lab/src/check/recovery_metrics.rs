@@ -131,5 +131,6 @@ fn find_recovery_start(index: &Index<'_>, submission: &Submission, finished: Tim
     let nodes = [submission.node, index.topology.find_node(recipient)];
     let is_node_impaired =
         |&node: &u32| index.faults.get_node(node).impaired.overlaps(scheduled, finished);
-    (!nodes.iter().any(is_node_impaired)).then_some(scheduled.max(hub_start))
+    // An acting primary can deliver the message before the hub starts.
+    (!nodes.iter().any(is_node_impaired)).then_some(scheduled.max(hub_start).min(finished))
 }

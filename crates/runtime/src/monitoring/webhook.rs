@@ -19,6 +19,7 @@ use rustls::{ClientConfig, RootCertStore};
 use tokio::task::JoinSet;
 
 use crate::alerts::NumberedAlert;
+use crate::scheduling::Backoff;
 
 /// Also the least time between two requests, which is the rate that chat services accept.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -104,11 +105,11 @@ impl Webhook {
     }
 
     async fn post_until_accepted(&self, alerts: &[NumberedAlert]) {
-        let mut retry_delay = POLL_INTERVAL;
+        let mut backoff = Backoff::default();
         while let Err(error) = self.post_alerts(alerts).await {
+            let retry_delay = backoff.record_failure(POLL_INTERVAL..=MAX_RETRY_DELAY);
             tracing::warn!(host = ?self.url, error, ?retry_delay, "the alert webhook failed");
             tokio::time::sleep(retry_delay).await;
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
         }
     }
 

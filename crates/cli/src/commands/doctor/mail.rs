@@ -92,7 +92,8 @@ fn group_streams(streams: &[StreamInfo]) -> Vec<Delay<'_>> {
 }
 
 impl Delay<'_> {
-    /// Dials the recipient's hub, which tells a broken path from a hub that is down or lacks a quorum.
+    /// Dials the recipient's hub, to distinguish a broken path from a hub that is down or lacks
+    /// a quorum.
     async fn inspect_hub(&self, config: &CommonConfig, federation: &Federation) -> Option<String> {
         let hub = federation.find_hub(self.oldest.recipient_hub.as_ref()?)?;
         let (name, is_awaited) = (&hub.name, self.wait.peer == hub.name);
