@@ -45,11 +45,19 @@ pub enum LinkRole {
     OutboundHub(HubId),
 }
 
+/// A verified invitation or ticket.
+#[derive(Clone, Copy)]
+pub struct NodeCredential {
+    pub home: HubId,
+    pub invitation: InvitationId,
+    /// The key of the node's limits and quotas. At the home hub it is `invitation`.
+    pub account: InvitationId,
+}
+
 #[derive(Default)]
 pub struct Links {
     roles: HashMap<LinkId, LinkRole>,
-    /// With the home hub that issued each.
-    invitations: HashMap<LinkId, (HubId, InvitationId)>,
+    invitations: HashMap<LinkId, NodeCredential>,
     peers: HashMap<HubId, Peer>,
     /// The dialed links that have not opened, or have lost to another.
     attempts: HashMap<LinkId, HubId>,
@@ -119,9 +127,9 @@ impl Links {
         self.roles.get(&link).copied()
     }
 
-    /// Returns what the node on `link` presented, while that link is open.
+    /// Returns the invitation to which the node on `link` is charged, while that link is open.
     pub fn get_invitation(&self, link: LinkId) -> Option<InvitationId> {
-        self.invitations.get(&link).map(|(_, id)| *id)
+        self.invitations.get(&link).map(|credential| credential.account)
     }
 
     pub(crate) fn list_links(&self) -> Vec<(LinkId, LinkRole)> {
@@ -239,18 +247,20 @@ impl Context<'_> {
     }
 
     /// Records that the stranger on `link` has presented a valid invitation.
-    pub fn admit_node(&mut self, link: LinkId, home: HubId, invitation: InvitationId) {
+    pub fn admit_node(&mut self, link: LinkId, credential: NodeCredential) {
         if let Some(role @ LinkRole::Stranger) = self.links.roles.get_mut(&link) {
             *role = LinkRole::Node;
-            self.links.invitations.insert(link, (home, invitation));
-            self.io.mark_authenticated(link, Some(invitation));
+            self.links.invitations.insert(link, credential);
+            self.io.mark_authenticated(link, Some(credential.account));
         }
     }
 
     /// Closes the links and the tunnels of an invitation that `home` has revoked, and counts them.
     pub(crate) fn close_invitation_links(&mut self, home: HubId, id: InvitationId) -> usize {
         let Links { invitations, tunnels, .. } = &*self.links;
-        let links = invitations.keys().filter(|link| invitations[*link] == (home, id));
+        let links = invitations
+            .keys()
+            .filter(|link| (invitations[*link].home, invitations[*link].invitation) == (home, id));
         let links = links.chain(tunnels.keys().filter(|link| tunnels[*link] == (home, Some(id))));
         let links = Vec::from_iter(links.copied());
         links.iter().for_each(|&link| self.close_link(link));

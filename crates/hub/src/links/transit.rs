@@ -2,13 +2,17 @@
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::TunnelFrame;
-use zoweave_protocol::{HubId, InvitationId, Ticket};
+use zoweave_protocol::{Digest, HubId, InvitationId, Ticket};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::Rate;
 
-use super::LinkRole;
+use super::{LinkRole, NodeCredential};
 use crate::Context;
 use crate::limits::Limit;
+
+/// Another hub chooses the ids in its tickets. It must neither multiply its limits that way, nor use
+/// up those of an invitation that it did not issue.
+const ACCOUNTS_PER_GUEST_GROUP: u8 = 16;
 
 /// By link, the hub that is charged for a tunnel, and the invitation if its node opened it.
 pub(super) type Tunnels = HashMap<LinkId, (HubId, Option<InvitationId>)>;
@@ -24,10 +28,10 @@ impl Context<'_> {
                     TunnelFrame::Open { target, ticket: Some(ticket) },
                     Some(LinkRole::Stranger),
                     _,
-                ) => self
-                    .check_ticket(&ticket)
-                    .and_then(|(home, id)| self.open_tunnel(link, target, (home, Some(id)))),
-                (TunnelFrame::RequestTickets, _, Some((home, invitation)))
+                ) => self.check_ticket(&ticket).and_then(|_| {
+                    self.open_tunnel(link, target, (ticket.home, Some(ticket.invitation)))
+                }),
+                (TunnelFrame::RequestTickets, _, Some(NodeCredential { home, invitation, .. }))
                     if home == self.hub_id =>
                 {
                     return self.issue_tickets(link, invitation);
@@ -40,7 +44,7 @@ impl Context<'_> {
     }
 
     /// Checks that `ticket` admits a node to this hub now.
-    pub(crate) fn check_ticket(&self, ticket: &Ticket) -> Result<(HubId, InvitationId), String> {
+    pub(crate) fn check_ticket(&self, ticket: &Ticket) -> Result<NodeCredential, String> {
         let Ticket { home, invitation, member, .. } = *ticket;
         if member != self.hub_id || !self.is_member_of(home) || !ticket.has_valid_signature() {
             return Err(format!("{ticket:?} is not valid at hub {}", self.hub_id));
@@ -48,7 +52,10 @@ impl Context<'_> {
         if self.is_invitation_revoked(home, invitation) {
             return Err(format!("invitation {invitation} is revoked"));
         }
-        Ok((home, invitation))
+        let index = invitation.0[0] % ACCOUNTS_PER_GUEST_GROUP;
+        let digest = Digest::hash_bytes(&[&home.0[..], &[index]].concat());
+        let account = InvitationId(std::array::from_fn(|index| digest.0[index]));
+        Ok(NodeCredential { home, invitation, account })
     }
 
     fn open_tunnel(

@@ -11,7 +11,7 @@ use super::limits::{Charge, MAX_PENDING_ENTRY_COUNT};
 use super::{Sessions, Timer};
 use crate::Context;
 use crate::limits::Limit;
-use crate::links::LinkRole;
+use crate::links::{LinkRole, NodeCredential};
 use crate::views::Views;
 use crate::witness::Witness;
 
@@ -63,7 +63,7 @@ impl Admission {
         &mut self,
         context: &Context,
         invitation: Invitation,
-    ) -> Result<(HubId, InvitationId), String> {
+    ) -> Result<NodeCredential, String> {
         let Invitation { hub, id, .. } = invitation;
         if hub != context.hub_id {
             return Err(format!("invitation {id} is for hub {hub}, not for {}", context.hub_id));
@@ -77,7 +77,7 @@ impl Admission {
             invitation.verify_signature().map_err(|error| error.to_string())?;
             self.verified_invitations.insert(invitation, ());
         }
-        Ok((hub, id))
+        Ok(NodeCredential { home: hub, invitation: id, account: id })
     }
 }
 
@@ -88,7 +88,7 @@ impl Sessions {
         context: &mut Context,
         views: &Views,
         link: LinkId,
-        credential: Result<(HubId, InvitationId), String>,
+        credential: Result<NodeCredential, String>,
         process_id: ProcessId,
     ) {
         let (Some(binding), Some(LinkRole::Stranger)) =
@@ -99,11 +99,19 @@ impl Sessions {
         if self.is_stopping {
             return context.close_link(link);
         }
-        let (home, id) = match credential {
+        let credential @ NodeCredential { home, account: id, .. } = match credential {
             Ok(credential) => credential,
             Err(error) => return context.reject_link(link, error),
         };
         let limits = context.config.session_limits;
+        let limit = limits.links.get().div_ceil(2);
+        if home != context.hub_id
+            && self.groups.get(&home).is_some_and(|group| group.links.len() >= limit)
+        {
+            let detail =
+                format!("the nodes of hub {home} are at this hub's limit of {limit} links");
+            return context.reject_for_limit(link, Limit::Links, detail);
+        }
         let Some(charge) = self.limiter.admit_link(limits, id) else {
             let detail = format!("invitation {id} is at the hub's limit of {} links", limits.links);
             return context.reject_for_limit(link, Limit::Links, detail);
@@ -123,7 +131,7 @@ impl Sessions {
             leaving_agent_count: None,
             _charge: charge,
         };
-        context.admit_node(link, home, id);
+        context.admit_node(link, credential);
         self.nodes.insert(link, node);
         self.admission.latest_links.insert(process_id, link);
         context.io.send_early(link, SessionFrame::Joined);

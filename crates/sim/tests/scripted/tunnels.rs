@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::wire::TunnelFrame;
-use zoweave_protocol::{Frame, HubId, InvitationId, Ticket};
+use zoweave_protocol::wire::{SessionFrame, TunnelFrame};
+use zoweave_protocol::{Frame, HubId, InvitationId, ProcessId, Ticket};
 use zoweave_sim::{Agent, Host, Options, PathFault, Simulation, StopKind};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -207,6 +207,40 @@ fn transit_hub_needs_its_own_ticket_and_a_target_in_the_group() {
         let message = request_tunnel(simulation, hub, target, ticket.cloned()).unwrap_err();
         assert!(message.contains(expected), "{message}");
     }
+}
+
+#[test]
+fn ticket_joins_a_member_apart_from_its_own_invitations_until_the_revocation() {
+    let mut fixture = Fixture::start(7);
+    let member = (2..HUB_COUNT).find(|&hub| fixture.is_member(0, hub)).unwrap();
+    let simulation = &mut fixture.simulation;
+    simulation.hub_config_mut(member).session_limits.links = 8.try_into().unwrap();
+    simulation.restart_host(Host::Hub(member), StopKind::Graceful);
+    let (invitation, process_id) = (simulation.create_invitation(member), ProcessId::MIN);
+    let ticket = Ticket::new(simulation.hub_key(0), invitation.id, simulation.hub_id(member));
+    let mut join_until_rejected = |frame: SessionFrame| {
+        Vec::from_iter(std::iter::from_fn(|| {
+            let link = simulation.connect(member, None);
+            simulation.send_frame(link, frame.clone());
+            simulation.wait_for_frame(link, |frame| match frame {
+                Frame::Session(SessionFrame::Joined) => Some(Some(link)),
+                Frame::Error(_) => Some(None),
+                _ => None,
+            })
+        }))
+    };
+    let id = invitation.id;
+    let guest_links = join_until_rejected(SessionFrame::JoinWithTicket { ticket, process_id });
+    let own_links = join_until_rejected(SessionFrame::Join { invitation, process_id });
+    assert!(
+        (1..=4).contains(&guest_links.len()) && own_links.len() == 8,
+        "{guest_links:?} {own_links:?}"
+    );
+
+    simulation.call_hub(0, zoweave_hub::Command::RevokeInvitation(id));
+    simulation.run_for(SECOND);
+    assert!(guest_links.iter().all(|&link| simulation.get_link(link).is_closed));
+    assert!(!own_links.iter().any(|&link| simulation.get_link(link).is_closed));
 }
 
 fn request_tunnel(
