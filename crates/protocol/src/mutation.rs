@@ -47,7 +47,6 @@ define_rules! {
     UnprocessedOutcomeIsLogged,
     ExtendedRecordIsLogged,
     MailFenceRejectsMessages,
-    ClearCopyNeverFollowsAnother,
     RecipientSequenceNumberIsFixed,
     RoundWritesRecordAtAttach,
     StateVersionIncludesEpoch,

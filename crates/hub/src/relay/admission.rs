@@ -1,11 +1,10 @@
 //! Decides whether the hub takes an envelope from a link. Links are authenticated, so this needs no
 //! public-key operation.
 
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::EnvelopeHeader;
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::relay::Refusal;
-use zoweave_protocol::{EnvelopeHeader, HubId};
 use zoweave_runtime::LinkId;
 
 use super::routes::is_serving;
@@ -47,23 +46,5 @@ pub(super) fn check_envelope(
         Err(Refusal::InvalidExpiry { hub_time: now })
     } else {
         Ok(())
-    }
-}
-
-/// Keeps a copy whose `redelivered` flag is clear from arriving after a copy on a newer link.
-///
-/// The receiver numbers a link before it answers the TLS handshake, so it has numbered each link
-/// that carries envelopes before the sender dials the next one.
-#[derive(Default)]
-pub(super) struct LinkOrder {
-    newest_links: HashMap<HubId, LinkId>,
-}
-
-impl LinkOrder {
-    /// Records a read from `link`, and returns whether a newer link of `peer` was read before.
-    pub fn record_read(&mut self, peer: HubId, link: LinkId) -> bool {
-        let newest_link = self.newest_links.entry(peer).or_insert(link);
-        *newest_link = link.max(*newest_link);
-        link < *newest_link
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::wire::relay::{QueueTag, Refusal, StreamId};
 use zoweave_protocol::{
-    Digest, Envelope, EnvelopeHeader, EnvelopeKey, HubId, InvitationId, ProcessId, Timestamp, codec,
+    Digest, Envelope, EnvelopeHeader, EnvelopeKey, HubId, InvitationId, Timestamp, codec,
 };
 use zoweave_runtime::{LinkId, Store, Table};
 
@@ -39,9 +39,6 @@ pub(super) struct EnvelopeSummary {
     pub queue_tag: QueueTag,
     /// When the first copy was stored. Absent for an envelope of store format 1.
     pub stored_at: Option<Timestamp>,
-    /// The process that received the envelope with its `redelivered` flag clear, and had not
-    /// transmitted it when it wrote this row. For any other process the flag is set.
-    pub clear_for: Option<ProcessId>,
 }
 
 pub(super) struct StoredCopy {
@@ -70,7 +67,6 @@ impl EnvelopeSummary {
             guest_group: [header.recipient_hub, header.sender_hub].into_iter().find(is_guest),
             queue_tag,
             stored_at: Some(context.io.now.wall),
-            clear_for: None,
         }
     }
 
@@ -181,11 +177,7 @@ pub(super) fn move_envelope(
     quota::release_envelope(store, old_queue.destination, summary);
     quota::charge_envelope(store, new_queue.destination, summary);
     store.delete(&QUEUES, &(old_queue, position));
-    write_index_rows(
-        store,
-        (new_queue, position),
-        &EnvelopeSummary { clear_for: None, ..*summary },
-    );
+    write_index_rows(store, (new_queue, position), summary);
 }
 
 pub(super) fn write_index_rows(

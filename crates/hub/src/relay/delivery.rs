@@ -47,7 +47,6 @@ impl Relay {
         let (mut turn_count, mut batch_bytes) = (0, 0);
         while batch_bytes < TARGET_BATCH_BYTES
             && self.transmitter.has_backlog_capacity(context.links, link, lane)
-            && self.transmitter.check_responsiveness(link, context.io.now.monotonic)
             && context.io.budget.try_charge(TRANSMISSION, Cost::of_rows(2))
             && let Some((queue, start)) = self.scheduler.begin_turn(window)
         {
@@ -123,16 +122,10 @@ impl Relay {
                 self.delete_envelope(context, queue, position);
                 continue;
             };
-            let redelivered = summary.clear_for != Some(context.process_id)
-                || self.scheduler.was_transmitted(queue, position);
             (end, turn_bytes) = (position + 1, turn_bytes + size_bytes);
             context.io.budget.charge(TRANSMISSION, Cost::of_rows(2) + Cost::of_bytes(size_bytes));
             self.prepare_delivery(context, routes, link, &envelope.header);
-            let transfer = Transfer {
-                redelivered,
-                queue_tag: summary.queue_tag,
-                ..Transfer::new(0, envelope)
-            };
+            let transfer = Transfer { queue_tag: summary.queue_tag, ..Transfer::new(0, envelope) };
             self.transmitter.send_stored(
                 context.io.now.monotonic,
                 link,

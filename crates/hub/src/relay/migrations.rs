@@ -46,7 +46,6 @@ fn move_envelope(
     old: OldSummary,
 ) {
     let OldSummary { key, sender_hub, recipient_hub, expires_at, size_bytes, invitation, .. } = old;
-    let (queue_tag, stored_at, clear_for) = (0, None, None);
     let summary = EnvelopeSummary {
         key,
         sender_hub,
@@ -56,9 +55,8 @@ fn move_envelope(
         invitation,
         source_hub: sender_hub,
         guest_group: None,
-        queue_tag,
-        stored_at,
-        clear_for,
+        queue_tag: 0,
+        stored_at: None,
     };
     store.delete(&OLD_QUEUES, &old_key);
     backlog::write_index_rows(

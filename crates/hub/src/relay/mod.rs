@@ -19,13 +19,11 @@ mod transfers;
 mod transmitter;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame};
 use zoweave_protocol::{AgentId, EnvelopeKind, HubId, Instant};
 use zoweave_runtime::flow_control::{AckQueue, Unanswered};
 use zoweave_runtime::{LinkId, Timers};
 
-use self::admission::LinkOrder;
 use self::backlog::{EnvelopeSummary, Position};
 use self::queue::{Destination, QueueId};
 pub use self::quota::{BacklogUsage, Quotas, Usage};
@@ -56,7 +54,6 @@ pub(crate) struct Relay {
     /// The answers that depend on no write of this hub.
     early_acks: AckQueue,
     durable_acks: AckQueue,
-    link_order: LinkOrder,
     restarts: RestartNotifier,
     next_position: Position,
     /// The link of each mailbox's latest delivery.
@@ -85,7 +82,6 @@ impl Relay {
             transmitter: Transmitter::default(),
             early_acks: AckQueue::default(),
             durable_acks: AckQueue::default(),
-            link_order: LinkOrder::default(),
             restarts: RestartNotifier::default(),
             next_position: backlog::read_next_position(store),
             delivery_links: HashMap::default(),
@@ -111,13 +107,7 @@ impl Relay {
                 RelayFrame::Transfer(transfers) | RelayFrame::BackgroundTransfer(transfers),
                 LinkRole::Node | LinkRole::InboundHub(_),
             ) => {
-                let is_superseded = matches!(role, LinkRole::InboundHub(peer) if self.link_order.record_read(peer, link))
-                    && !mutation::is_removed(Rule::ClearCopyNeverFollowsAnother);
-                if transfers.is_empty() {
-                    context.io.send_early(link, RelayFrame::Acknowledge(Vec::new()));
-                }
-                for mut transfer in transfers {
-                    transfer.redelivered |= is_superseded;
+                for transfer in transfers {
                     self.receive_transfer(context, routes, (link, role), transfer);
                 }
             }

@@ -78,7 +78,7 @@ impl Relay {
             return Err(Refusal::UnknownRecipient);
         }
         let responsive_link =
-            link.filter(|link| self.transmitter.check_responsiveness(*link, now.monotonic));
+            link.filter(|link| self.transmitter.is_responsive(*link, now.monotonic));
         let location = match (queue.destination, link) {
             (Destination::Peer(home), None) => {
                 context.suspect_primary(home);

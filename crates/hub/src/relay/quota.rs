@@ -240,7 +240,6 @@ mod tests {
                 guest_group: None,
                 queue_tag: 0,
                 stored_at: None,
-                clear_for: None,
             };
             check_admission(&store, &Quotas::default(), Destination::Mailbox(agent), &summary)?;
             charge_envelope(&mut store, Destination::Mailbox(agent), &summary);

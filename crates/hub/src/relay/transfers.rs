@@ -57,10 +57,6 @@ impl Relay {
         }
         if let Destination::Peer(hub) = queue.destination {
             self.restarts.record_sender(hub, link, now);
-            // A node resends only what is unfinished. The peer may hold it, or may be silently down.
-            if transfer.redelivered && header.kind == EnvelopeKind::Message {
-                self.restarts.watch_hub(context, hub);
-            }
         }
         let arrival =
             Arrival { link, role, transfer, position: self.next_position, received_at: now };
@@ -73,7 +69,7 @@ impl Relay {
         if next_link.is_none() && routes.is_unknown(context, &header) {
             return self.refuse_arrival(&arrival, Refusal::UnknownRecipient);
         }
-        match next_link.filter(|link| self.transmitter.check_responsiveness(*link, now)) {
+        match next_link.filter(|link| self.transmitter.is_responsive(*link, now)) {
             Some(link) if self.can_cut_through(context, link, queue, header.key(), size_bytes) => {
                 self.prepare_delivery(context, routes, link, &header);
                 self.transmitter.forward_arrival(link, queue, arrival);
@@ -242,40 +238,31 @@ impl Relay {
     ) -> Result<(), Refusal> {
         let (store, mut position) = (&context.io.store, arrival.position);
         let is_untransmitted = matches!(progress, Progress::Received(_));
-        let mut summary = EnvelopeSummary {
-            clear_for: (is_untransmitted && !arrival.transfer.redelivered)
-                .then_some(context.process_id),
-            ..EnvelopeSummary::new(
-                context,
-                (arrival.link, arrival.role),
-                &arrival.envelope().header,
-                arrival.envelope().size_bytes(),
-                arrival.transfer.queue_tag,
-            )
-        };
+        let Transfer { ref envelope, queue_tag, .. } = arrival.transfer;
+        let mut summary = EnvelopeSummary::new(
+            context,
+            (arrival.link, arrival.role),
+            &envelope.header,
+            envelope.size_bytes(),
+            queue_tag,
+        );
         let copy = backlog::find_copy(store, &summary);
         if let Some(copy) = &copy {
             if copy.position > position {
                 return Ok(());
             }
-            (summary.stored_at, summary.clear_for) = (copy.summary.stored_at, None);
+            summary.stored_at = copy.summary.stored_at;
             // A copy that was transmitted may be acknowledged at any moment, so its position
             // cannot be reused.
             if is_untransmitted
                 && copy.queue == queue
                 && !self.scheduler.was_transmitted(queue, copy.position)
             {
-                (position, summary.clear_for) = (copy.position, copy.summary.clear_for);
+                position = copy.position;
             }
         }
         self.scheduler.check_queue_limit(queue)?;
-        backlog::insert_envelope(
-            context,
-            (queue, position),
-            &summary,
-            arrival.envelope(),
-            copy.as_ref(),
-        )?;
+        backlog::insert_envelope(context, (queue, position), &summary, envelope, copy.as_ref())?;
         self.shrunk_queues.extend(copy.map(|copy| copy.queue).filter(|other| *other != queue));
         self.scheduler.add_queue(queue, &summary);
         if !is_untransmitted {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
-    CUT_THROUGH_TIMEOUT, MAX_QUEUEING_DELAY, Probe, RECEIPT_ACK_DELAY_MS, RelayFrame, Transfer,
-    TransferAck, TransferAnswer, WINDOW_BYTES,
+    CUT_THROUGH_TIMEOUT, MAX_QUEUEING_DELAY, Probe, RECEIPT_ACK_DELAY_MS, Transfer, TransferAck,
+    TransferAnswer, WINDOW_BYTES,
 };
 use zoweave_protocol::{Envelope, EnvelopeKey, EnvelopeKind, Instant};
 use zoweave_runtime::flow_control::{SendWindow, Unanswered};
@@ -55,7 +55,6 @@ pub(super) struct Arrival {
 struct LinkState {
     window: SendWindow<InFlight>,
     cut_through_bytes: PerLane<usize>,
-    is_ack_requested: bool,
 }
 
 #[derive(Default)]
@@ -66,7 +65,6 @@ pub(super) struct Transmitter {
     deadlines: BinaryHeap<Reverse<(Instant, TransferId)>>,
     /// The links that the next flush writes to.
     active_links: HashSet<LinkId>,
-    ack_requests: Vec<LinkId>,
 }
 
 impl Transmitter {
@@ -122,17 +120,8 @@ impl Transmitter {
             })
     }
 
-    /// Returns false, and sends one empty transfer, if the link is unresponsive.
-    ///
-    /// An envelope that is written to a dead link gets the `redelivered` flag, and a restored
-    /// recipient must then fail it. One that waits in the backlog keeps its flag clear.
-    pub fn check_responsiveness(&mut self, link: LinkId, now: Instant) -> bool {
-        let Some(state) = self.links.get_mut(&link) else { return true };
-        let is_responsive = state.window.is_responsive(now);
-        if !is_responsive && !std::mem::replace(&mut state.is_ack_requested, true) {
-            self.ack_requests.push(link);
-        }
-        is_responsive
+    pub fn is_responsive(&self, link: LinkId, now: Instant) -> bool {
+        self.links.get(&link).is_none_or(|state| state.window.is_responsive(now))
     }
 
     /// Sends a stored envelope at the end of the step. The tag of `transfer` is replaced.
@@ -209,7 +198,6 @@ impl Transmitter {
         acks: Vec<TransferAck>,
     ) -> Vec<(Unanswered<InFlight>, TransferAnswer)> {
         let Some(state) = self.links.get_mut(&link) else { return Vec::new() };
-        state.is_ack_requested = false;
         let answered = state.window.remove_answered(now, acks);
         for (entry, _) in &answered {
             release_memory([&mut state.cut_through_bytes, &mut self.cut_through_bytes], entry);
@@ -280,9 +268,6 @@ impl Transmitter {
     }
 
     pub fn flush(&mut self, io: &mut Io<Reply>) {
-        for link in self.ack_requests.drain(..) {
-            io.send_early(link, RelayFrame::Transfer(Vec::new()));
-        }
         for link in self.active_links.drain(..) {
             let frames = self.links.get_mut(&link).map(|state| state.window.take_frames());
             frames.into_iter().flatten().for_each(|frame| io.send_early(link, frame));

@@ -44,7 +44,7 @@ impl<T> IndexMut<Lane> for PerLane<T> {
 type Flow = (AgentId, AgentId, EnvelopeKind);
 
 /// Lets small envelopes overtake large ones, but keeps each flow in order. So a message does not
-/// arrive before its predecessor, nor a later copy before one whose `redelivered` flag is clear.
+/// arrive before its predecessor.
 ///
 /// Within a step, the caller must send its bulk transfers before its background transfers.
 #[derive(Default)]

@@ -27,7 +27,6 @@ pub const RECEIPT_ACK_DELAY_MS: u16 = 10_000;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum RelayFrame {
-    /// The receiver answers an empty list at once with an `Acknowledge` frame.
     Transfer(Vec<Transfer>),
     Acknowledge(Vec<TransferAck>),
     /// Hub to node: another process serves the group of `hub`, and may lack its mail. The node resends its
@@ -92,8 +91,6 @@ impl StreamId {
 pub struct Transfer {
     /// Counts the sender's transfers and probes on the link.
     pub tag: u64,
-    /// Clear only if no other copy of the envelope can have reached the receiver before.
-    pub redelivered: bool,
     pub queue_tag: QueueTag,
     /// How long the receiver may hold [`TransferAnswer::ACCEPTED`], so that it can accompany another frame.
     pub ack_delay_ms: u16,
@@ -103,7 +100,7 @@ pub struct Transfer {
 impl Transfer {
     /// Returns a transfer for the unnamed queue that asks for a prompt answer.
     pub fn new(tag: u64, envelope: Envelope) -> Self {
-        Self { tag, redelivered: false, queue_tag: 0, ack_delay_ms: 0, envelope }
+        Self { tag, queue_tag: 0, ack_delay_ms: 0, envelope }
     }
 
     pub fn ack_delay(&self) -> Duration {

@@ -115,9 +115,7 @@ impl Driver {
                     recorded.extract_if(.., |(host, _)| *host == receiver && rng.random());
                 let replays: Vec<Transfer> = replays.map(|(_, transfer)| transfer).collect();
                 for transfer in transfers.iter_mut() {
-                    // Exactly-once processing across a restore relies on hubs to set the flag.
-                    let replay =
-                        Transfer { tag: FORGED_TAG, redelivered: true, ..transfer.clone() };
+                    let replay = Transfer { tag: FORGED_TAG, ..transfer.clone() };
                     recorded.push((receiver, replay));
                     if rng.random_ratio(1, 3) {
                         transfer

@@ -83,8 +83,8 @@ impl Fixture {
         Envelope { header, credentials: Default::default(), sealed: vec![0; 1024].into() }
     }
 
-    fn send_envelope(&mut self, envelope: &Envelope, redelivered: bool) -> Result<(), Refusal> {
-        let transfer = Transfer { redelivered, ..Transfer::new(0, envelope.clone()) };
+    fn send_envelope(&mut self, envelope: &Envelope) -> Result<(), Refusal> {
+        let transfer = Transfer::new(0, envelope.clone());
         self.simulation.send_frame(self.link, RelayFrame::Transfer(vec![transfer]));
         match self.wait_for_answer() {
             TransferAnswer::Refused(refusal) => Err(refusal),
@@ -99,16 +99,11 @@ impl Fixture {
         })
     }
 
-    /// Returns each delivered envelope with its `redelivered` flag.
-    fn drain_mailbox(&mut self) -> Vec<(Envelope, bool)> {
+    fn drain_mailbox(&mut self) -> Vec<Envelope> {
         self.simulation.start_stopped_hosts();
         self.simulation.run_for(Duration::from_secs(5));
         assert_eq!(self.simulation.get_hub_status(1).backlog.total.envelope_count, 0);
-        self.deliveries
-            .take()
-            .into_iter()
-            .map(|transfer| (transfer.envelope, transfer.redelivered))
-            .collect()
+        self.deliveries.take().into_iter().map(|transfer| transfer.envelope).collect()
     }
 }
 
@@ -127,7 +122,7 @@ fn invalid_envelopes_are_refused_and_not_stored() {
     for (edit_envelope, expected) in cases {
         let mut envelope = fixture.build_envelope(1, 1);
         edit_envelope(&mut envelope);
-        let refusal = fixture.send_envelope(&envelope, false).unwrap_err();
+        let refusal = fixture.send_envelope(&envelope).unwrap_err();
         assert_eq!(discriminant(&refusal), discriminant(&expected), "{refusal}");
     }
     assert_eq!(fixture.drain_mailbox(), []);
@@ -158,7 +153,7 @@ fn only_a_member_of_the_senders_or_the_recipients_group_may_pass_an_envelope() {
         fixture.link = fixture.simulation.connect(1, Some(peer.public_key()));
         let is_member = groups.iter().any(|group| group.contains(peer));
         let expected = if is_member { Ok(()) } else { Err(Refusal::SenderNotAuthorized) };
-        assert_eq!(fixture.send_envelope(&envelope, false), expected, "peer_index={peer_index}");
+        assert_eq!(fixture.send_envelope(&envelope), expected, "peer_index={peer_index}");
     }
 }
 
@@ -166,8 +161,8 @@ fn only_a_member_of_the_senders_or_the_recipients_group_may_pass_an_envelope() {
 fn envelope_for_a_responsive_node_is_not_stored() {
     let mut fixture = Fixture::start(Quotas::default());
     let envelope = fixture.build_envelope(1, 1);
-    fixture.send_envelope(&envelope, false).unwrap();
-    assert_eq!(fixture.drain_mailbox(), [(envelope, false)]);
+    fixture.send_envelope(&envelope).unwrap();
+    assert_eq!(fixture.drain_mailbox(), [envelope]);
     assert_eq!(fixture.simulation.get_hub_status(1).relay.stored_count, 0);
 }
 
@@ -193,7 +188,7 @@ fn congestion_is_reported_for_a_slow_node_but_not_for_a_fast_or_absent_one() {
 }
 
 #[test]
-fn acknowledged_envelope_survives_a_power_loss_and_is_flagged() {
+fn acknowledged_envelope_survives_a_power_loss() {
     for is_recipient_attached in [false, true] {
         let start_fixture = if is_recipient_attached {
             Fixture::start
@@ -203,35 +198,24 @@ fn acknowledged_envelope_survives_a_power_loss_and_is_flagged() {
         let mut fixture = start_fixture(Quotas::default());
         fixture.record_deliveries(FrameAction::Drop);
         let envelope = fixture.build_envelope(1, 1);
-        fixture.send_envelope(&envelope, false).unwrap();
+        fixture.send_envelope(&envelope).unwrap();
         fixture.simulation.stop_host(HUB, StopKind::PowerLoss);
         fixture.simulation.cut_links(HUB, NODE);
         fixture.deliveries.take();
         fixture.record_deliveries(FrameAction::Deliver);
-        assert_eq!(fixture.drain_mailbox(), [(envelope, true)]);
+        assert_eq!(fixture.drain_mailbox(), [envelope]);
     }
 }
 
 #[test]
-fn later_copy_takes_the_position_and_the_clear_flag_of_a_queued_copy() {
+fn later_copy_takes_the_position_of_a_queued_copy() {
     let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
     let (first, second) = (fixture.build_envelope(1, 1), fixture.build_envelope(1, 2));
     let later_copy = Envelope { sealed: vec![1].into(), ..first.clone() };
-    for (envelope, redelivered) in [(&first, false), (&second, true), (&later_copy, true)] {
-        fixture.send_envelope(envelope, redelivered).unwrap();
+    for envelope in [&first, &second, &later_copy] {
+        fixture.send_envelope(envelope).unwrap();
     }
-    assert_eq!(fixture.drain_mailbox(), [(later_copy, false), (second, true)]);
-}
-
-#[test]
-fn clear_copy_on_an_older_link_is_flagged() {
-    let mut fixture = Fixture::start(Quotas::default());
-    let (older_link, envelope) = (fixture.link, fixture.build_envelope(1, 1));
-    fixture.reconnect();
-    fixture.send_envelope(&envelope, true).unwrap();
-    fixture.link = older_link;
-    fixture.send_envelope(&envelope, false).unwrap();
-    assert_eq!(fixture.drain_mailbox(), [(envelope.clone(), true), (envelope, true)]);
+    assert_eq!(fixture.drain_mailbox(), [later_copy, second]);
 }
 
 #[test]
@@ -252,13 +236,13 @@ fn quotas_refuse_without_evicting_and_hold_across_a_restart() {
         let mut fixture = Fixture::start_with_offline_recipient(quotas);
         let [first, second, third] = [1, 2, 3].map(|number| fixture.build_envelope(1, number));
         for envelope in [&first, &second, &second] {
-            fixture.send_envelope(envelope, true).unwrap();
+            fixture.send_envelope(envelope).unwrap();
         }
         fixture.simulation.restart_host(HUB, StopKind::Kill);
         fixture.reconnect();
-        assert_eq!(fixture.send_envelope(&third, false), Err(refusal));
+        assert_eq!(fixture.send_envelope(&third), Err(refusal));
         assert_eq!(
-            fixture.send_envelope(&fixture.build_envelope(2, 1), false).is_ok(),
+            fixture.send_envelope(&fixture.build_envelope(2, 1)).is_ok(),
             is_other_sender_accepted
         );
         assert_eq!(fixture.drain_mailbox().len(), 2 + usize::from(is_other_sender_accepted));
@@ -270,16 +254,16 @@ fn full_disk_refuses_until_space_is_freed() {
     let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
     let envelope = fixture.build_envelope(1, 1);
     fixture.simulation.set_disk_full(HUB, true);
-    assert_eq!(fixture.send_envelope(&envelope, false), Err(Refusal::DiskFull));
+    assert_eq!(fixture.send_envelope(&envelope), Err(Refusal::DiskFull));
     fixture.simulation.set_disk_full(HUB, false);
-    fixture.send_envelope(&envelope, true).unwrap();
-    assert_eq!(fixture.drain_mailbox(), [(envelope, true)]);
+    fixture.send_envelope(&envelope).unwrap();
+    assert_eq!(fixture.drain_mailbox(), [envelope]);
 }
 
 #[test]
 fn abandoned_mailbox_is_emptied_at_expiry() {
     let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
-    fixture.send_envelope(&fixture.build_envelope(1, 1), false).unwrap();
+    fixture.send_envelope(&fixture.build_envelope(1, 1)).unwrap();
     fixture.simulation.run_for(Duration::from_mins(10));
     let reply = fixture.simulation.call_hub(1, zoweave_hub::Command::ListMailboxes { after: None });
     assert!(matches!(reply, zoweave_hub::Reply::Mailboxes(rows) if rows[0].0 == fixture.bob.id));
@@ -291,13 +275,13 @@ fn abandoned_mailbox_is_emptied_at_expiry() {
 fn queued_flood_does_not_stand_in_front_of_another_sender() {
     let mut fixture = Fixture::start_with_offline_recipient(Quotas::default());
     for number in 0..1000 {
-        fixture.send_envelope(&fixture.build_envelope(1, number), false).unwrap();
+        fixture.send_envelope(&fixture.build_envelope(1, number)).unwrap();
     }
     let other = fixture.build_envelope(2, 0);
-    fixture.send_envelope(&other, false).unwrap();
+    fixture.send_envelope(&other).unwrap();
     let deliveries = fixture.drain_mailbox();
     assert_eq!(deliveries.len(), 1001);
-    assert!(deliveries[..200].contains(&(other, false)));
+    assert!(deliveries[..200].contains(&other));
 }
 
 #[test]
@@ -310,7 +294,7 @@ fn queued_flood_from_many_senders_of_one_hub_delays_no_sender_of_another_hub() {
         if number >= 512 {
             header.kind = EnvelopeKind::Receipt;
         }
-        fixture.send_envelope(&Envelope { header, ..template.clone() }, false).unwrap();
+        fixture.send_envelope(&Envelope { header, ..template.clone() }).unwrap();
     }
     for peer_index in [0, 2, 3, 4] {
         let hub = fixture.simulation.hub_id(peer_index);
@@ -321,11 +305,11 @@ fn queued_flood_from_many_senders_of_one_hub_delays_no_sender_of_another_hub() {
             if number == 16 {
                 envelope.header.kind = EnvelopeKind::Receipt;
             }
-            fixture.send_envelope(&envelope, false).unwrap();
+            fixture.send_envelope(&envelope).unwrap();
         }
     }
 
-    let is_flood = |(envelope, _): &(Envelope, _)| envelope.sealed == template.sealed;
+    let is_flood = |envelope: &Envelope| envelope.sealed == template.sealed;
     let deliveries = fixture.drain_mailbox();
     let overtaken_count = deliveries.iter().rev().take_while(|item| is_flood(item)).count();
     assert_eq!(deliveries.len(), 640 + 4 * 17);

@@ -1,8 +1,7 @@
 //! Turns pending messages into transmissions. Streams take turns, so a backlog delays no other.
 //!
 //! The first transmission fixes the recipient's sequence number, in the commit that precedes it.
-//! A recipient that was restored after processing any copy has a fence above that number, and
-//! every further copy has the `redelivered` flag, so the recipient does not process it again.
+//! A recipient that was restored after processing any copy has a fence above that number.
 
 use zoweave_protocol::content::{MessageBody, MessageContent, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
@@ -333,7 +332,6 @@ impl Outbox {
             queue_tag,
             peer,
             expires_at: message.expires_at,
-            redelivered: earlier_copies != EarlierCopies::None,
             // A restore that loses a task's message must be detected, even if the primary crashes.
             awaited_version: message
                 .task

@@ -205,8 +205,6 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             queue_tag: 0,
             peer,
             expires_at,
-            // Receipts are idempotent, so no rule depends on their flag.
-            redelivered: true,
             awaited_version: None,
             receipt: Some(receipt),
         };

@@ -11,7 +11,6 @@ use zoweave_client::types::EventData;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rejection};
 use zoweave_protocol::sealing::{OpenError, OpenRequest, Opener};
-use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
 use zoweave_protocol::wire::relay::{
     Location, Probe, Refusal, StreamId, Transfer, TransferAnswer, WINDOW_BYTES,
@@ -120,9 +119,6 @@ impl Receiver {
         if self.unanswered_bytes > MAX_UNANSWERED_BYTES {
             tracing::warn!(%link, self.unanswered_bytes, "closing a link that exceeds its window");
             return context.io.close(link);
-        }
-        if transfers.is_empty() {
-            context.io.send(link, RelayFrame::Acknowledge(Vec::new()));
         }
         for transfer in transfers {
             let size_bytes = transfer.envelope.size_bytes();

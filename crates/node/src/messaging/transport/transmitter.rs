@@ -41,7 +41,6 @@ pub struct Transmission {
     pub queue_tag: QueueTag,
     pub peer: Peer,
     pub expires_at: Timestamp,
-    pub redelivered: bool,
     /// The envelope leaves once the hub has confirmed this state version of its sender.
     pub awaited_version: Option<StateVersion>,
     /// `None` for a message.
@@ -234,14 +233,14 @@ impl Transmitter {
     }
 
     fn push_transfer(&mut self, (tag, transmission, envelope): Sealed) {
-        let Transmission { link, lane, key, redelivered, queue_tag, .. } = transmission;
+        let Transmission { link, lane, key, queue_tag, .. } = transmission;
         let Some(window) = self.windows.get_mut(&link) else { return };
         let ack_delay_ms = match key.kind {
             EnvelopeKind::Message => MESSAGE_ACK_DELAY_MS,
             EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
         };
         self.total_bytes[lane] -= window.unanswered_bytes(lane);
-        window.push_transfer(Transfer { tag, redelivered, queue_tag, ack_delay_ms, envelope });
+        window.push_transfer(Transfer { tag, queue_tag, ack_delay_ms, envelope });
         self.total_bytes[lane] += window.unanswered_bytes(lane);
         self.active_links.insert(link);
     }
