@@ -66,6 +66,7 @@ pub(crate) struct Hardware {
     /// If present, each sync adds a backup.
     pub disk_states: Option<Vec<Backup>>,
     pub clock_offset_ms: i64,
+    pub max_step_write_count: usize,
 }
 
 struct Run<M: Machine> {
@@ -142,6 +143,8 @@ impl<M: Machine<Command: Debug, Reply: Debug>> Process<M> {
     fn finish_step(&mut self, world: &mut World, step: Step<M::Reply>) {
         let Some(run) = &mut self.run else { return };
         if let Some(batch) = step.batch {
+            self.hardware.max_step_write_count =
+                self.hardware.max_step_write_count.max(batch.writes.len());
             self.hardware.disk.write_batch(batch);
             run.record_new_alerts(world, self.host);
         }

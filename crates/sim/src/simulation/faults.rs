@@ -106,6 +106,13 @@ impl Simulation {
         clone
     }
 
+    /// Returns the most rows that one step of `host` has written since the previous call.
+    pub fn take_max_step_write_count(&mut self, host: Host) -> usize {
+        self.control_host(host, |process, _| {
+            std::mem::take(&mut process.hardware().max_step_write_count)
+        })
+    }
+
     pub fn set_clock_offset(&mut self, host: Host, offset_ms: i64) {
         self.world.record_observation(Observation::ClockSet { host, offset_ms });
         self.control_host(host, |process, _| process.hardware().clock_offset_ms = offset_ms);

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 
 use zoweave_hub::relay::Quotas;
+use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::MessageId;
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_sim::{ConsumerMode, StopKind};
@@ -166,4 +167,50 @@ fn message_of_a_task_leaves_only_after_its_version_is_confirmed() {
     simulation.clear_frame_filter();
     simulation.assert_delivered(follower);
     assert_eq!(list_handled_payloads(&simulation, 1), ["other", "request", "follower"]);
+}
+
+#[test]
+fn no_step_grows_with_a_backlog_that_is_resent_drained_failed_or_expired() {
+    const MESSAGE_COUNT: usize = 6000;
+    const TTL: Duration = Duration::from_mins(1);
+    type Change = fn(&mut Simulation, &Agent);
+    let changes: [Change; 3] = [
+        |simulation, _| {
+            simulation.restart_host(Host::Hub(0), StopKind::Kill);
+            simulation.run_for(Duration::from_secs(5));
+            simulation.start_host(BOB_NODE);
+        },
+        |simulation, alice| {
+            _ = simulation.submit_command(
+                alice.node,
+                IdentityCommand::Retire { agents: vec![alice.name.clone()], wait: TTL },
+            )
+        },
+        |_, _| {},
+    ];
+    for (index, apply_change) in changes.into_iter().enumerate() {
+        let (mut simulation, alice, bob) = start_pair();
+        // A real process takes its input at a limited rate too.
+        for (sender, receiver) in PATH {
+            simulation.set_bandwidth(sender, receiver, 16 << 20);
+            simulation.set_bandwidth(receiver, sender, 16 << 20);
+        }
+        simulation.stop_host(BOB_NODE, StopKind::Graceful);
+        let request = SendRequest {
+            ttl_ms: Some(TTL.as_millis() as u64),
+            ..SendRequest::new(bob.address, "")
+        };
+        assert_eq!(send_burst(&mut simulation, &alice, &request, MESSAGE_COUNT), MESSAGE_COUNT);
+        simulation.take_max_step_write_count(ALICE_NODE);
+        simulation.run_for(Duration::from_secs(5));
+
+        apply_change(&mut simulation, &alice);
+        simulation.run_for(2 * TTL + simulation.settings().max_clock_skew);
+        assert_eq!(simulation.get_queue_sizes(alice.node).outbox_message_count, 0);
+        assert_eq!(simulation.get_hub_status(1).backlog.total.envelope_count, 0);
+        for host in [ALICE_NODE, Host::Hub(0), BOB_HUB] {
+            let write_count = simulation.take_max_step_write_count(host);
+            assert!(write_count < MESSAGE_COUNT, "change {index}, {host:?}: {write_count} rows");
+        }
+    }
 }
