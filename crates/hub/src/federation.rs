@@ -8,6 +8,7 @@ use zoweave_runtime::federation::{FederationUpdater, PeerKind, build_version_rep
 
 use crate::links::LinkRole;
 use crate::lookup::Limiter;
+use crate::views::Views;
 use crate::witness::{GroupStatus, Witness};
 use crate::{Context, Event};
 
@@ -33,7 +34,6 @@ impl FederationUpdates {
     pub fn handle_hello(
         &mut self,
         context: &mut Context,
-        witness: &Witness,
         limiter: &mut Limiter,
         link: LinkId,
         version: u32,
@@ -42,17 +42,19 @@ impl FederationUpdates {
         emit_announcement(context, link, version);
         if self.unlisted_links.swap_remove(&link) && version < context.federation.version() {
             let request = FederationFrame::Request { version: version + 1 };
-            self.handle_frame(context, witness, limiter, link, request);
+            self.handle_frame(context, limiter, link, request, |_| {
+                unreachable!("it requests no report")
+            });
         }
     }
 
     pub fn handle_frame(
         &mut self,
         context: &mut Context,
-        witness: &Witness,
         limiter: &mut Limiter,
         link: LinkId,
         frame: FederationFrame,
+        build_report: impl FnOnce(&Context) -> FederationReport,
     ) {
         let token_count = context.federation.hubs().len().div_ceil(HUBS_PER_TOKEN) as u64;
         match frame {
@@ -70,7 +72,7 @@ impl FederationUpdates {
                 context.io.send_early(link, reply);
             }
             FederationFrame::RequestReport => {
-                context.io.send(link, FederationFrame::Report(build_report(context, witness)));
+                context.io.send(link, FederationFrame::Report(build_report(context)))
             }
             FederationFrame::Report(_) => {
                 context.reject_link(link, "a hub requests no federation report")
@@ -129,11 +131,15 @@ fn announce_new_version(context: &mut Context) {
     context.emit(Event::FederationChanged);
 }
 
-fn build_report(context: &Context, witness: &Witness) -> FederationReport {
+pub(crate) fn build_report(
+    context: &Context,
+    witness: &Witness,
+    views: &Views,
+) -> FederationReport {
     let groups = (witness.list_groups(context).into_iter().filter(|group| group.is_current))
         .map(|GroupStatus { home, is_settled, agent_count, .. }| GroupReport {
             home,
-            is_settled,
+            is_settled: is_settled && !views.has_obsolete_view(home),
             has_agents: agent_count > 0,
         })
         .collect();

@@ -6,7 +6,7 @@ use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 use crate::broadcast::Broadcast;
 use crate::context::SharedState;
 use crate::directory::Directory;
-use crate::federation::FederationUpdates;
+use crate::federation::{FederationUpdates, build_report};
 use crate::health::{Assessor, DuplicateDetector, Finding, HealthMonitor, NodeRestoreAlerts};
 use crate::inspection::Inspector;
 use crate::lookup::Lookup;
@@ -142,14 +142,14 @@ impl Components {
             Frame::Hello(hello) => {
                 context.handle_hello(link, hello);
                 let (limiter, version) = (&mut self.lookup.limiter, hello.federation_version);
-                self.federation.handle_hello(context, &self.witness, limiter, link, version);
+                self.federation.handle_hello(context, limiter, link, version);
             }
             Frame::Federation(frame) => self.federation.handle_frame(
                 context,
-                &self.witness,
                 &mut self.lookup.limiter,
                 link,
                 frame,
+                |context| build_report(context, &self.witness, &self.views),
             ),
             Frame::Tunnel(frame) => context.handle_tunnel_frame(link, frame),
             Frame::Error(error) => context.handle_link_error(link, error),

@@ -5,7 +5,7 @@ use zoweave_protocol::{
     AgentId, Alert, Federation, HubId, Instant, MessageId, Name, Notice, TaskId,
 };
 
-use crate::{Agent, Backup, Host, MessageRequest, StopKind};
+use crate::{Agent, Backup, Host, LogFact, MessageRequest, StopKind};
 
 /// Numbers the messages of a simulation in the order in which applications sent them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -76,8 +76,13 @@ pub enum Observation {
         agent: AgentId,
         sequence_number: u32,
     },
+    Log {
+        hub: usize,
+        fact: LogFact,
+    },
     LoginSent {
         hub: usize,
+        home: HubId,
         agent: AgentId,
         sequence_number: u32,
     },
@@ -89,6 +94,7 @@ pub enum Observation {
     /// A hub told a running node process that it is attached.
     Attached {
         hub: usize,
+        home: HubId,
         node: usize,
         agent: AgentId,
         sequence_number: u32,
@@ -143,6 +149,10 @@ pub enum Observation {
     /// The consumer died or stopped polling, so its lease may expire.
     ConsumerStopped {
         node: usize,
+    },
+    /// The sender and the id of each claim in the store on which a node starts.
+    ClaimsLoaded {
+        claims: Vec<(AgentId, MessageId)>,
     },
     /// The sender and the id of each durable claim of the node whose key events follow.
     ClaimsHeld {

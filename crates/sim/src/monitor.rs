@@ -1,13 +1,15 @@
-//! Reads the frames that processes send. No other part of the checker knows the wire format.
+//! Reads the frames that processes send. The checker itself does not know the wire format.
 
 use std::collections::BTreeMap;
 
 use zoweave_protocol::wire::group::{GroupBody, GroupReply, GroupRequest};
 use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_protocol::wire::session::{Intent, Login, LoginReply, Verdict};
-use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame};
-use zoweave_protocol::{Frame, Notice};
+use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
+use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame, ViewFrame};
+use zoweave_protocol::{Frame, HubId, Notice};
 
+use crate::log_monitor::LogMonitor;
 use crate::network::Path;
 use crate::{Host, Observation};
 
@@ -22,12 +24,17 @@ pub(crate) enum Activity {
     Cosignature,
     CatchUp,
     Broadcast,
+    ViewChange,
+    Replication,
 }
 
 #[derive(Default)]
 pub(crate) struct FrameMonitor {
     /// The fence that each login presented, by connection and login number.
     presented_fences: BTreeMap<(u64, u64), u32>,
+    /// The group that each node's connection has joined.
+    joined_groups: BTreeMap<u64, HubId>,
+    pub log: LogMonitor,
     /// If present, it collects the activity for the random driver.
     pub activity: Option<Vec<(Activity, Path)>>,
 }
@@ -43,14 +50,24 @@ impl FrameMonitor {
             activity.extend(classify_frame(frame).map(|kind| (kind, path)));
         }
         if let Host::Hub(hub) = path.sender {
+            for fact in self.log.inspect_sent_frame(hub, frame) {
+                record(Observation::Log { hub, fact });
+            }
             for notice in list_notices(frame).into_iter().cloned() {
                 record(Observation::NoticeSent { hub, receiver: path.receiver, notice });
             }
         }
         match (path.sender, path.receiver, frame) {
+            (_, _, Frame::Session(SessionFrame::Join { invitation, .. })) => {
+                self.joined_groups.insert(path.connection, invitation.hub);
+            }
+            (_, _, Frame::Session(SessionFrame::JoinWithTicket { ticket, .. })) => {
+                self.joined_groups.insert(path.connection, ticket.home);
+            }
             (Host::Node(_), Host::Hub(hub), Frame::Session(SessionFrame::Login(logins))) => {
                 for &Login { number, agent, tip, ref intent, .. } in logins {
                     record(Observation::LoginSent {
+                        home: self.joined_groups[&path.connection],
                         hub,
                         agent,
                         sequence_number: tip.sequence_number,
@@ -72,7 +89,14 @@ impl FrameMonitor {
                         && path.is_open
                     {
                         let sequence_number = notice.tip.sequence_number;
-                        record(Observation::Attached { hub, node, agent, sequence_number, fence });
+                        record(Observation::Attached {
+                            hub,
+                            home: notice.home(),
+                            node,
+                            agent,
+                            sequence_number,
+                            fence,
+                        });
                     }
                 }
             }
@@ -134,6 +158,11 @@ fn classify_frame(frame: &Frame) -> Option<Activity> {
         Frame::Relay(RelayFrame::Transfer(_) | RelayFrame::BackgroundTransfer(_)) => {
             Activity::Transfer
         }
+        Frame::View(ViewFrame { body: ViewBody::Request(request), .. }) => match request {
+            ViewRequest::ReadState | ViewRequest::StoreCounter(_) => return None,
+            ViewRequest::StoreReports { .. } => Activity::Replication,
+            _ => Activity::ViewChange,
+        },
         Frame::Broadcast(_) => Activity::Broadcast,
         Frame::Group(frame) => match frame.body {
             GroupBody::Request(GroupRequest::Propose(_) | GroupRequest::Renew(_)) => {

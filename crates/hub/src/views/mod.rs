@@ -36,6 +36,7 @@ use self::member::Member;
 pub use self::replication::BatchIndex;
 use self::requests::InboundRequest;
 use self::rollback_guard::RollbackGuard;
+pub use self::rollback_guard::read_rollback_counter;
 use crate::links::LinkRole;
 use crate::witness::Witness;
 use crate::{Context, Event};
@@ -74,6 +75,13 @@ impl Views {
     /// Returns the latest installed view of the group of `home`.
     pub fn get_view(&self, home: HubId) -> Option<View> {
         self.members.get(&home)?.voter.votes.installed
+    }
+
+    /// Whether only a majority of an earlier version of the group is known to store its view. After
+    /// a further change, a majority might no longer include one of those members.
+    pub fn has_obsolete_view(&self, home: HubId) -> bool {
+        self.get_view(home)
+            .is_some_and(|view| view.group_version != self.members[&home].group.version)
     }
 
     /// Returns the view in which this hub may attach the agents of `home` now.

@@ -57,6 +57,12 @@ struct Replication {
     replica_count: usize,
 }
 
+/// Returns the counter in a hub's store, and whether the store is marked.
+pub fn read_rollback_counter(store: &Store) -> (u64, bool) {
+    let StoredCounter { value, is_marked } = RollbackGuard::load(store).stored;
+    (value, is_marked)
+}
+
 impl RollbackGuard {
     pub fn load(store: &Store) -> Self {
         Self {

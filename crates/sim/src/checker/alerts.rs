@@ -50,9 +50,7 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
                 || model.has_lost_event_beyond(agent, sequence_number)
         }
         AlertKind::Unconfirmed => {
-            let is_hub_restarted = model.list_home_hubs(agent).map(Host::Hub).any(is_restarted);
-            (is_hub_restarted && (is_restarted(host) || model.is_cloned(agent)))
-                || model.get_host(host).restore_index > attach_index
+            (model.may_have_lost_entry(agent) && (is_restarted(host) || model.is_cloned(agent)))
                 || model.has_group_loss(agent)
         }
         _ => true,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zoweave_client::types::EventData;
-use zoweave_protocol::{AgentId, FailureReason, Instant, TaskId, TaskState};
+use zoweave_protocol::{AgentId, FailureReason, Instant, MessageId, TaskId, TaskState};
 
 use super::message_model::Message;
 use super::{Check, Model, ensure};
@@ -20,6 +20,7 @@ pub(super) struct CauseCheck {
     interrupted_nodes: BTreeSet<usize>,
     /// The agents that have recovered or were blocked.
     interrupted_agents: BTreeSet<AgentId>,
+    loaded_claims: BTreeSet<(AgentId, MessageId)>,
     /// The tasks that an application has tried to end.
     closed_tasks: BTreeSet<TaskId>,
 }
@@ -41,13 +42,24 @@ impl Check<'_> for CauseCheck {
                     self.has_cause(model, message, reason, record.time),
                     "{index:?} failed as {reason} without such a cause"
                 );
+                if let (FailureReason::OutcomeUnknown, None, Some(recipient)) =
+                    (reason, message.task, message.recipient)
+                {
+                    ensure!(
+                        self.may_have_claimed(model, recipient, (message.sender.id, outcome.id)),
+                        "{index:?} failed as {reason}, but no process had claimed it"
+                    );
+                }
             }
             Observation::ConsumerStopped { node }
             | Observation::Paused { host: Host::Node(node) } => {
                 self.interrupted_nodes.insert(node);
             }
-            Observation::Attached { agent: id, fence: 1.., .. }
-            | Observation::NodeEvent { event: EventData::AgentState { id, .. }, .. } => {
+            Observation::ClaimsLoaded { ref claims } => self.loaded_claims.extend(claims),
+            Observation::Attached { agent, fence: 1.., .. } => {
+                _ = self.interrupted_agents.insert(agent)
+            }
+            Observation::NodeEvent { event: EventData::AgentState { id, .. }, .. } => {
                 self.interrupted_agents.insert(id);
             }
             _ => {}
@@ -99,6 +111,16 @@ impl CauseCheck {
                         .any(|reason| self.has_cause(model, message, reason, now))
             }
         }
+    }
+
+    /// Whether `recipient` had claimed the message, or a stated limit keeps it from knowing.
+    fn may_have_claimed(
+        &self,
+        model: &Model,
+        recipient: AgentId,
+        message: (AgentId, MessageId),
+    ) -> bool {
+        self.loaded_claims.contains(&message) || model.may_have_logged_claim(recipient, message)
     }
 
     fn may_have_lost_claim(&self, model: &Model, agent: AgentId) -> bool {

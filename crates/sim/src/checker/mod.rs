@@ -7,6 +7,7 @@
 mod alerts;
 mod causes;
 mod duplicity;
+mod log_model;
 mod message_model;
 mod messages;
 mod model;

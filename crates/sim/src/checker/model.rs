@@ -5,13 +5,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::{
-    AgentId, Alert, AlertKind, Federation, HubId, Instant, Name, Notice, Settings,
+    AgentId, Alert, AlertKind, Federation, HubId, Instant, MessageId, Name, Notice, Settings,
 };
 
+use super::log_model::LogModel;
 use super::message_model::MessageModel;
 use crate::history::Record;
-use crate::{Host, Observation, OperatorAction};
+use crate::{Host, LogFact, Observation, OperatorAction};
 
 pub(crate) struct Model<'a> {
     /// The published versions. The first one lists all hubs, in the order of their indexes.
@@ -22,6 +24,7 @@ pub(crate) struct Model<'a> {
     /// The largest offset that any clock has had.
     pub max_clock_offset: Duration,
     pub(super) messages: MessageModel<'a>,
+    pub(super) log: LogModel,
     hosts: BTreeMap<Host, HostModel>,
     groups: BTreeMap<HubId, GroupModel>,
     agents: BTreeMap<AgentId, AgentModel>,
@@ -56,6 +59,7 @@ struct GroupModel {
 
 #[derive(Default)]
 struct AgentModel {
+    name: Option<Name>,
     node: usize,
     /// For each hub, the agent's latest attach there, or else its first login.
     home_hubs: BTreeMap<HubId, usize>,
@@ -91,6 +95,7 @@ impl<'a> Model<'a> {
             index,
             max_clock_offset,
             messages: MessageModel::default(),
+            log: LogModel::default(),
             hosts,
             groups,
             agents,
@@ -163,15 +168,33 @@ impl<'a> Model<'a> {
             }
             Observation::AgentCreated { ref agent } => {
                 let node = self.get_original(agent.node);
-                self.agents.entry(agent.id).or_default().node = node;
+                let model = self.agents.entry(agent.id).or_default();
+                (model.node, model.name) = (node, Some(agent.name.clone()));
                 self.names.insert((node, &agent.name), agent.id);
             }
-            Observation::LoginSent { hub, agent, .. } => {
+            Observation::Log { hub, ref fact } => {
                 let hub = self.get_hub_id(hub);
+                let own_group = self.federations[self.federations.len() - 1].get_group(hub);
+                let find_home = |agent| {
+                    Some(
+                        *self
+                            .agents
+                            .get(&agent)?
+                            .home_hubs
+                            .iter()
+                            .max_by_key(|(_, index)| **index)?
+                            .0,
+                    )
+                };
+                self.log.apply_fact((hub, own_group), fact, index, find_home);
+                if let LogFact::DiskOpened { .. } = fact {
+                    self.mark_unprotected_agents();
+                }
+            }
+            Observation::LoginSent { home: hub, agent, .. } => {
                 self.agents.entry(agent).or_default().home_hubs.entry(hub).or_insert(index);
             }
-            Observation::Attached { hub, node, agent, sequence_number, fence } => {
-                let hub = self.get_hub_id(hub);
+            Observation::Attached { home: hub, node, agent, sequence_number, fence, .. } => {
                 let model = self.agents.entry(agent).or_default();
                 model.home_hubs.insert(hub, index);
                 model.attach_index = index;
@@ -273,6 +296,24 @@ impl<'a> Model<'a> {
         group.is_some_and(|group| group.double_restore_index > index)
     }
 
+    /// Whether a hub received the claim, or `recipient` has imported an entry with dropped claims.
+    pub fn may_have_logged_claim(
+        &self,
+        recipient: AgentId,
+        (sender, id): (AgentId, MessageId),
+    ) -> bool {
+        let name = self.agents.get(&recipient).and_then(|agent| agent.name.as_ref());
+        self.log.has_incomplete_import(recipient)
+            || name.is_none_or(|name| {
+                self.log.was_claim_reported(LoggedClaim::compute_digest(name, sender, id))
+            })
+    }
+
+    pub fn may_have_lost_entry(&self, agent: AgentId) -> bool {
+        self.list_home_hubs(agent)
+            .any(|hub| self.log.may_have_lost_entry(agent, self.get_hub_id(hub)))
+    }
+
     pub fn has_group_loss(&self, agent: AgentId) -> bool {
         self.list_home_hubs(agent).any(|hub| self.has_group_loss_since(hub, 0))
     }
@@ -288,7 +329,8 @@ impl<'a> Model<'a> {
         let has_lost_record =
             |(hub, &index)| self.groups.get(hub).is_some_and(|group| group.loss_index > index);
         let agents = self.agents.iter().filter(|(id, agent)| {
-            agent.home_hubs.iter().any(has_lost_record)
+            (agent.home_hubs.iter().any(has_lost_record)
+                || agent.home_hubs.keys().any(|&home| self.log.has_hidden_rollback(**id, home)))
                 && self.has_diverged_since(**id, agent.attach_index)
         });
         for id in agents.map(|(id, _)| *id).collect::<Vec<_>>() {
@@ -313,6 +355,7 @@ impl<'a> Model<'a> {
     }
 
     fn apply_hub_restore(&mut self, hub: HubId, index: usize) {
+        self.log.apply_restore(hub, index);
         // A restored hub can act under any earlier version.
         let groups = self.federations.iter().flat_map(|federation| federation.groups());
         for group in groups.filter(|group| group.contains(hub)) {

@@ -48,7 +48,7 @@ impl Check<'_> for NoticeCheck {
                 let shown = self.shown_tips.entry((hub, agent)).or_default();
                 *shown = sequence_number.max(*shown);
             }
-            Observation::LoginSent { hub, agent, sequence_number } => {
+            Observation::LoginSent { hub, agent, sequence_number, .. } => {
                 if let Some(signed) = self.signed_tips.get_mut(&(hub, agent))
                     && model.get_host(Host::Hub(hub)).restore_index > signed.index
                 {

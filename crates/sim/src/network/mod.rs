@@ -45,6 +45,8 @@ pub(crate) enum FilterKey {
     TicketJoins,
     Script,
     FrameLoss,
+    ViewRequests,
+    MemberState,
     EnvelopeTampering(Host),
     RecordTampering(Host),
 }

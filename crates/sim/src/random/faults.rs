@@ -327,7 +327,7 @@ impl Driver {
         }
     }
 
-    fn choose_node(&mut self) -> usize {
+    pub(super) fn choose_node(&mut self) -> usize {
         match self.choose_trigger_host(|host| matches!(host, Host::Node(_))) {
             Some(Host::Node(node)) => node,
             _ => self.choose_biased_index(self.simulation.node_count()),
@@ -366,7 +366,7 @@ impl Driver {
 
     /// Any earlier durable state can return, including one that a restore has discarded. The
     /// states at recent actions are preferred: they undo whole operations, and restores too.
-    fn choose_backup(&mut self, host: Host) -> Backup {
+    pub(super) fn choose_backup(&mut self, host: Host) -> Backup {
         let states = match self.checkpoints.get(&host) {
             Some(checkpoints) if self.rng.random_bool(self.profile.checkpoint_bias) => {
                 checkpoints.clone()
@@ -387,7 +387,7 @@ impl Driver {
         }
     }
 
-    fn stop_host(&mut self, host: Host) {
+    pub(super) fn stop_host(&mut self, host: Host) {
         let kind = self.choose_item(&[
             StopKind::Graceful,
             StopKind::Kill,
@@ -402,13 +402,13 @@ impl Driver {
     }
 
     /// Restores the state that the disk had when the history had `history_length` records.
-    fn restore_host_to_index(&mut self, host: Host, history_length: usize) {
+    pub(super) fn restore_host_to_index(&mut self, host: Host, history_length: usize) {
         let mut states = self.simulation.list_disk_states(host).into_iter();
         let backup = states.rfind(|state| state.history_length <= history_length);
         self.restore_host(host, &backup.unwrap_or_default());
     }
 
-    fn restore_host(&mut self, host: Host, backup: &Backup) {
+    pub(super) fn restore_host(&mut self, host: Host, backup: &Backup) {
         self.maybe_lose_sent_frames(host);
         self.simulation.request_stop(host, StopKind::Kill);
         self.discarded_states.push((host, self.simulation.take_backup(host)));
@@ -430,7 +430,7 @@ impl Driver {
         self.schedule_repair(min_length, Repair::Start(host));
     }
 
-    fn block_paths(&mut self, paths: Vec<(Host, Host)>) {
+    pub(super) fn block_paths(&mut self, paths: Vec<(Host, Host)>) {
         for &(sender, receiver) in &paths {
             self.simulation.set_path_blocked(sender, receiver, true);
         }

@@ -13,6 +13,7 @@ mod frame_loss;
 mod healing;
 mod profile;
 mod sweep;
+mod view_faults;
 mod workload;
 
 use std::collections::BTreeMap;

@@ -36,71 +36,82 @@ enum Focus {
     SlowCatchUp,
     /// Restores of a whole group, and of its members while the agents log in again.
     ColdStarts,
+    /// View changes that overlap each other, and restores of the session log.
+    Views,
+    /// No disk is rolled back, so nothing may fail.
+    Crashes,
 }
 
 /// Each action, with the percentage of runs that enable it under each [`Focus`].
 macro_rules! define_actions {
     ($($method:ident $percentages:expr,)*) => {
-        const ACTIONS: &[(Action, [u32; 8])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
+        const ACTIONS: &[(Action, [u32; 10])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
     };
 }
 
 define_actions! {
-    send_message              [ 10,  95, 100,   0, 100,  90, 100,  20],
-    open_task                 [  0,  30,  60,   0,  20,  20,  10,   0],
-    update_task               [  0,  40,  80,   0,   0,  20,   0,   0],
-    rotate_routinely          [ 90,  70,  60,   0,  80,  20,  55, 100],
-    rotate_in_emergency       [ 30,  30,  50,   0,  60,  55,  20,  20],
-    replace_secret            [  5,   8,  20,   0,   0,  30,   0,   0],
-    move_agent                [  8,   8,  25,   0,   0,  95,  20,   0],
-    abandon_hub               [  2,   2,   8,   0,   0,  55,   0,   0],
-    prevent_failover          [ 20,  10,  10,  10,  10,  20,   0,  20],
-    change_federation         [ 20,   6,  30,   0,   0,  55,  20,  10],
-    retire_agent              [  2,   2,   8,   0,   0,  15,   0,   0],
-    resolve_agent             [ 20,   5,  30,   0,   0,   0,   0,   0],
-    query_notices             [ 40,   0,  20,   0,   0,  15,   0,  20],
-    recover_agent             [  0,  10,  20,   0,   0,  15,   0,   0],
-    stop_hub                  [ 30,  45,  50,  30,   0,  50,  20,  20],
-    stop_node                 [ 60,  45,  50,   0,  30,  40,  55,  30],
-    stop_node_and_hub         [  5,  20,  20,   0,   0,   0,   0,   0],
-    pause_host                [ 15,  15,  30,  10,   0,   0,   0,   0],
-    restore_hub               [ 85,  25,  50, 100,   0,  40,  50, 100],
-    restore_several_hubs      [ 55,   3,  15,   0,   0,   0,  20, 100],
-    restore_node              [ 10,  75,  50,   0, 100,  60,  30,   0],
-    restore_node_and_stop_hub [  3,  30,  15,   0,   0,   0,   0,   0],
-    restore_node_and_hub      [  3,  15,  15,   0,   0,  10, 100,   0],
-    undo_restore              [ 10,  20,  20,   0, 100,  20,  20,  30],
-    clone_node                [  2,  20,  20,   0,  20,  55,  10,   0],
-    block_path                [ 50,  25,  40,  50,   0,  40,   0,  20],
-    break_direct_path         [ 40,  30,  60,  20,   0,  40,  20,  10],
-    limit_bandwidth           [ 10,  30,  40,  10,   0,  10,  10,   0],
-    isolate_hub               [ 30,  10,  20,  30,   0,  30,   0,   0],
-    isolate_node              [ 30,  10,  10,   0,  80,   0,   0,  55],
-    cut_links                 [ 15,  35,  40,  20,   0,   0,  20,   0],
-    delay_frames              [ 20,  35,  40,  30,   0,   0,  30,   0],
-    abandon_link              [ 15,  55,  30,  10,   0,  30,   0,   0],
-    stall_pulls               [ 20,  20,  25,   0,   0,  20,  40,  20],
-    overload_cosigner         [  5,   3,  10,   0,   0,   5,  40,   0],
-    drop_log_reads            [ 10,   3,  10,  10,   0,   5,  50, 100],
-    step_clock                [ 10,  10,  25,   0,   0,   0,   0,   0],
-    step_all_clocks           [  2,   2,   5,   0,   0,   0,   0,   0],
-    fill_disk                 [  2,   3,  10,   0,   0,   0,   0,   0],
-    remove_secret             [  0,   5,  10,   0,   0,  30,   0,   0],
-    restart_consumer          [  0,  15,  25,   0,   0,   0,   0,   0],
-    stall_consumer            [  0,  20,  30,   0,   0,   0,   0,   0],
-    disconnect_application    [  0,  20,  25,   0,   0,   0,   0,   0],
-    fork_log                  [  5,   2,  10,   0,   0,   5,   0,   0],
-    forge_envelope            [  5,  10,  30,   0,   0,  15,   0,   0],
-    tamper_with_envelopes     [  0,   5,  15,   0,   0,   0,   0,   0],
-    tamper_with_records       [ 10,  12,  15,   0,   0,  10,   0,   0],
-    suppress_bulletins        [ 55,   0,   0,  55,   0,   0,   0,   0],
-    propose_dishonestly       [  0,   0,   0, 100,   0,   0,   0,   0],
+    send_message              [ 10,  95, 100,   0, 100,  90, 100,  20, 100, 100],
+    open_task                 [  0,  30,  60,   0,  20,  20,  10,   0,  30,  80],
+    update_task               [  0,  40,  80,   0,   0,  20,   0,   0,  30,  80],
+    rotate_routinely          [ 90,  70,  60,   0,  80,  20,  55, 100,  20,  20],
+    rotate_in_emergency       [ 30,  30,  50,   0,  60,  55,  20,  20,  15,   0],
+    replace_secret            [  5,   8,  20,   0,   0,  30,   0,   0,   0,   0],
+    move_agent                [  8,   8,  25,   0,   0,  95,  20,   0,  15,  15],
+    abandon_hub               [  2,   2,   8,   0,   0,  55,   0,   0,   0,   0],
+    prevent_failover          [ 20,  10,  10,  10,  10,  20,   0,  20,   5,  10],
+    change_federation         [ 20,   6,  30,   0,   0,  55,  20,  10,  20,  20],
+    retire_agent              [  2,   2,   8,   0,   0,  15,   0,   0,   0,   0],
+    resolve_agent             [ 20,   5,  30,   0,   0,   0,   0,   0,   0,   0],
+    query_notices             [ 40,   0,  20,   0,   0,  15,   0,  20,  10,   0],
+    recover_agent             [  0,  10,  20,   0,   0,  15,   0,   0,   0,   0],
+    stop_hub                  [ 30,  45,  50,  30,   0,  50,  20,  20,  40,  60],
+    stop_node                 [ 60,  45,  50,   0,  30,  40,  55,  30,  40,  80],
+    stop_node_and_hub         [  5,  20,  20,   0,   0,   0,   0,   0,  20,  60],
+    pause_host                [ 15,  15,  30,  10,   0,   0,   0,   0,   0,   0],
+    restore_hub               [ 85,  25,  50, 100,   0,  40,  50, 100,  55,   0],
+    restore_several_hubs      [ 55,   3,  15,   0,   0,   0,  20, 100,   0,   0],
+    restore_node              [ 10,  75,  50,   0, 100,  60,  30,   0,  80,   0],
+    restore_node_and_stop_hub [  3,  30,  15,   0,   0,   0,   0,   0,  20,   0],
+    restore_node_and_hub      [  3,  15,  15,   0,   0,  10, 100,   0,  20,   0],
+    undo_restore              [ 10,  20,  20,   0, 100,  20,  20,  30,  15,   0],
+    clone_node                [  2,  20,  20,   0,  20,  55,  10,   0,  40,   0],
+    block_path                [ 50,  25,  40,  50,   0,  40,   0,  20,  30,   0],
+    break_direct_path         [ 40,  30,  60,  20,   0,  40,  20,  10,   0,   0],
+    limit_bandwidth           [ 10,  30,  40,  10,   0,  10,  10,   0,   0,   0],
+    isolate_hub               [ 30,  10,  20,  30,   0,  30,   0,   0,  20,   0],
+    isolate_node              [ 30,  10,  10,   0,  80,   0,   0,  55,   0,   0],
+    cut_links                 [ 15,  35,  40,  20,   0,   0,  20,   0,  20,  40],
+    delay_frames              [ 20,  35,  40,  30,   0,   0,  30,   0,  30,  20],
+    abandon_link              [ 15,  55,  30,  10,   0,  30,   0,   0,  15,   0],
+    stall_pulls               [ 20,  20,  25,   0,   0,  20,  40,  20,   0,   0],
+    overload_cosigner         [  5,   3,  10,   0,   0,   5,  40,   0,   0,   0],
+    drop_log_reads            [ 10,   3,  10,  10,   0,   5,  50, 100,   0,   0],
+    step_clock                [ 10,  10,  25,   0,   0,   0,   0,   0,   5,  10],
+    step_all_clocks           [  2,   2,   5,   0,   0,   0,   0,   0,   0,   0],
+    fill_disk                 [  2,   3,  10,   0,   0,   0,   0,   0,  10,   0],
+    remove_secret             [  0,   5,  10,   0,   0,  30,   0,   0,   0,   0],
+    restart_consumer          [  0,  15,  25,   0,   0,   0,   0,   0,   0,   0],
+    stall_consumer            [  0,  20,  30,   0,   0,   0,   0,   0,   0,   0],
+    disconnect_application    [  0,  20,  25,   0,   0,   0,   0,   0,   0,   0],
+    fork_log                  [  5,   2,  10,   0,   0,   5,   0,   0,   0,   0],
+    forge_envelope            [  5,  10,  30,   0,   0,  15,   0,   0,   0,   0],
+    tamper_with_envelopes     [  0,   5,  15,   0,   0,   0,   0,   0,   0,   0],
+    tamper_with_records       [ 10,  12,  15,   0,   0,  10,   0,   0,   0,   0],
+    suppress_bulletins        [ 55,   0,   0,  55,   0,   0,   0,   0,   0,   0],
+    propose_dishonestly       [  0,   0,   0, 100,   0,   0,   0,   0,   0,   0],
+    stop_view_hubs            [  5,  10,  20,   0,   0,  10,   0,   0,  70,  80],
+    stop_all_hosts            [  5,  10,   5,   0,   0,  10,   0,   0,  10,  60],
+    pause_view_hub            [  5,  10,  15,   0,   0,  10,   0,   0,  55,   0],
+    partition_view            [  5,  10,  15,   0,   0,  10,   0,   0,  55,   0],
+    restore_node_and_view     [  0,  10,  15,   0,   0,  10,   0,   0,  55,   0],
+    hold_view_requests        [  5,  10,  15,   0,   0,  10,   0,   0,  60,  30],
+    falsify_member_state      [  5,  10,   5,   0,   0,  10,   0,   0,  15,  10],
 }
 
 const MAIN_ACTION_PERCENTAGE: u32 = 55;
 
 /// From those of nodes to those of groups.
-const TRIGGERS: [Activity; 8] = [
+const TRIGGERS: [Activity; 10] = [
     Activity::Transfer,
     Activity::VersionReport,
     Activity::Verdict,
@@ -109,6 +120,8 @@ const TRIGGERS: [Activity; 8] = [
     Activity::Cosignature,
     Activity::CatchUp,
     Activity::Broadcast,
+    Activity::Replication,
+    Activity::ViewChange,
 ];
 
 /// Fires at a frame of one kind.
@@ -179,12 +192,17 @@ impl Profile {
                 (Focus::DishonestHome, 1),
                 (Focus::SlowCatchUp, 3),
                 (Focus::ColdStarts, 3),
+                (Focus::Views, 8),
+                (Focus::Crashes, 4),
             ],
         );
         let hub_count = match focus {
             Focus::Group => choose_weighted(rng, &[(2, 2), (3, 2), (4, 6), (5, 1), (6, 2), (7, 1)]),
             Focus::Node | Focus::ColdStarts => choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)]),
             Focus::Branches => 2,
+            Focus::Views | Focus::Crashes => {
+                choose_weighted(rng, &[(2, 1), (3, 2), (4, 6), (5, 2), (6, 2)])
+            }
             Focus::DishonestHome | Focus::SlowCatchUp => {
                 choose_weighted(rng, &[(4, 4), (5, 1), (6, 2)])
             }
@@ -245,8 +263,9 @@ impl Profile {
             deferral_probability: choose_weighted(rng, &[(0.0, 1), (0.3, 1), (0.7, 1)]),
             triggers: match focus {
                 Focus::Node | Focus::Branches => &TRIGGERS[..4],
-                Focus::Group | Focus::DishonestHome | Focus::ColdStarts => &TRIGGERS[3..],
-                Focus::Everything | Focus::Moves | Focus::SlowCatchUp => &TRIGGERS,
+                Focus::Group | Focus::DishonestHome | Focus::ColdStarts => &TRIGGERS[3..8],
+                Focus::Views => &TRIGGERS[8..],
+                Focus::Everything | Focus::Moves | Focus::SlowCatchUp | Focus::Crashes => &TRIGGERS,
             },
             max_fault_length: choose_weighted(rng, &[(1, 2), (3, 3), (8, 2), (30, 1)]),
             checkpoint_bias: choose_weighted(rng, &[(0.0, 1), (0.5, 1), (0.9, 2)]),

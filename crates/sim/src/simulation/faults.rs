@@ -27,6 +27,13 @@ impl Simulation {
     }
 
     pub fn start_host(&mut self, host: Host) {
+        let store = self.take_backup(host).snapshot.open_store();
+        self.world.record_observation(if let Host::Hub(hub) = host {
+            let (counter, is_marked) = zoweave_hub::read_rollback_counter(&store);
+            Observation::Log { hub, fact: crate::LogFact::DiskOpened { counter, is_marked } }
+        } else {
+            Observation::ClaimsLoaded { claims: zoweave_node::read_claims(&store) }
+        });
         self.control_host(host, |process, world| process.start(world));
     }
 

@@ -26,7 +26,7 @@ pub use self::commands::Agent;
 pub use self::stranger::StrangerLink;
 use crate::application::{Application, Messages};
 use crate::history::{History, Observation};
-use crate::network::Arrival;
+use crate::network::{Arrival, Packet};
 use crate::process::{Control, Process};
 use crate::world::{START_TIME, World};
 use crate::{Host, Timing};
@@ -290,6 +290,11 @@ impl Simulation {
         if host == Host::Stranger {
             let link = link.and_then(|link| self.stranger_links.get_mut(&link));
             return link.expect("the stranger dialed the link").receive_packet(packet);
+        }
+        if let (Host::Hub(hub), Packet::Frame(frame)) = (host, &packet)
+            && let Some(fact) = self.world.monitor.log.inspect_received_frame(hub, frame)
+        {
+            self.world.record_observation(Observation::Log { hub, fact });
         }
         self.control_host(host, |process, world| {
             let link = link.or_else(|| {

@@ -159,8 +159,14 @@ impl Network {
     /// Gives `hub` the next version of the federation file, as a maintainer does.
     pub fn publish_version(&mut self, hub: usize, file: &FederationFile) {
         let frame = FederationFrame::File(file.clone().into());
-        self.run_components(hub, |witness, updates, context| {
-            updates.handle_frame(context, witness, &mut Default::default(), LinkId(0), frame)
+        self.run_components(hub, |_, updates, context| {
+            updates.handle_frame(
+                context,
+                &mut Default::default(),
+                LinkId(0),
+                frame,
+                |_| unreachable!(),
+            )
         });
     }
 
@@ -237,15 +243,18 @@ impl Network {
                     context.handle_hello(link, hello);
                     updates.handle_hello(
                         context,
-                        witness,
                         &mut Default::default(),
                         link,
                         hello.federation_version,
                     );
                 }
-                Frame::Federation(frame) => {
-                    updates.handle_frame(context, witness, &mut Default::default(), link, frame)
-                }
+                Frame::Federation(frame) => updates.handle_frame(
+                    context,
+                    &mut Default::default(),
+                    link,
+                    frame,
+                    |_| unreachable!(),
+                ),
                 Frame::Group(frame) => witness.handle_frame(context, link, frame),
                 _ => {}
             },

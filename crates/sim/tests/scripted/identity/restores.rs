@@ -35,7 +35,7 @@ fn restored_node_adopts_a_log_of_several_pages() {
 
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 71);
     assert_eq!(list_alert_kinds(&simulation, NODE), [AlertKind::Restored]);
-    assert_eq!(list_alert_kinds(&simulation, HUB), []);
+    assert_eq!(list_alert_kinds(&simulation, HUB), [AlertKind::Restored]);
 }
 
 #[test]

@@ -1,0 +1,134 @@
+//! Where the stated limits of the session log apply. Moments are indexes into the history.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use zoweave_protocol::{AgentId, Group, HubId, View};
+
+use crate::LogFact;
+
+#[derive(Default)]
+pub(super) struct LogModel {
+    groups: BTreeMap<HubId, GroupLog>,
+    hubs: BTreeMap<HubId, HubDisk>,
+    /// For each agent and group, when the last view was proposed in which both hubs had the entry.
+    stored_entries: BTreeMap<(AgentId, HubId), usize>,
+    /// The recovered agents that got no entry, or one with dropped claims.
+    incomplete_imports: BTreeSet<AgentId>,
+    claim_digests: BTreeSet<[u8; 16]>,
+}
+
+#[derive(Default)]
+struct GroupLog {
+    /// The last installed view, and those proposed since. Any may be the next one's source.
+    source_views: Vec<View>,
+    /// Each view's first proposal.
+    proposals: BTreeMap<View, usize>,
+    /// When a view last started empty while a source had not answered.
+    abandoned_index: usize,
+}
+
+#[derive(Default)]
+struct HubDisk {
+    /// The highest counter that each cosigner has acknowledged.
+    stored_counters: BTreeMap<HubId, u64>,
+    is_newly_restored: bool,
+    /// The latest restore, or start on a marked disk.
+    invalid_index: usize,
+    /// The latest restore that the rollback counter cannot show.
+    hidden_restore_index: usize,
+}
+
+impl LogModel {
+    pub fn apply_restore(&mut self, hub: HubId, index: usize) {
+        let disk = self.hubs.entry(hub).or_default();
+        (disk.is_newly_restored, disk.invalid_index) = (true, index);
+    }
+
+    /// `own_group` is the latest group of `hub`, and `find_home` returns an agent's latest group.
+    pub fn apply_fact(
+        &mut self,
+        (hub, own_group): (HubId, Option<&Group>),
+        fact: &LogFact,
+        index: usize,
+        find_home: impl Fn(AgentId) -> Option<HubId>,
+    ) {
+        match *fact {
+            LogFact::DiskOpened { counter, is_marked } => {
+                let disk = self.hubs.entry(hub).or_default();
+                let is_behind = own_group.is_some_and(|group| {
+                    let is_ahead = |peer: &&HubId| disk.stored_counters.get(*peer) > Some(&counter);
+                    2 * (1 + group.cosigners.iter().filter(is_ahead).count())
+                        > group.members().count()
+                });
+                if std::mem::take(&mut disk.is_newly_restored) && !is_behind && !is_marked {
+                    disk.hidden_restore_index = index;
+                }
+                if is_marked {
+                    disk.invalid_index = index;
+                }
+            }
+            LogFact::CounterStored { home, counter } => {
+                self.hubs.entry(home).or_default().stored_counters.insert(hub, counter);
+            }
+            LogFact::ViewProposed { home, view, is_empty, source_count } => {
+                let group = self.groups.entry(home).or_default();
+                let count_remote = |view: &View| {
+                    [view.primary, view.backup].iter().filter(|source| **source != hub).count()
+                };
+                if is_empty
+                    && group.source_views.iter().any(|view| count_remote(view) > source_count)
+                {
+                    group.abandoned_index = index;
+                }
+                group.source_views.push(view);
+                group.proposals.entry(view).or_insert(index);
+            }
+            LogFact::ViewInstalled { home, view } => {
+                self.groups.entry(home).or_default().source_views.retain(|source| *source >= view);
+            }
+            LogFact::EntryStored { agent } => {
+                if let Some(home) = find_home(agent)
+                    && let Some((_, &proposal_index)) =
+                        self.groups[&home].proposals.iter().rfind(|(view, _)| view.primary == hub)
+                {
+                    self.stored_entries.insert((agent, home), proposal_index);
+                }
+            }
+            LogFact::IncompleteEntrySent { agent } => _ = self.incomplete_imports.insert(agent),
+            LogFact::ClaimsReported(ref claims) => {
+                self.claim_digests.extend(claims.iter().map(|claim| claim.digest));
+            }
+            LogFact::VotesCurrent { .. } => {}
+        }
+    }
+
+    /// Whether a hub with the agent's entry was restored, crashed while marked, or was away while
+    /// the group needed its log. Crashes alone never lose an entry.
+    pub fn may_have_lost_entry(&self, agent: AgentId, home: HubId) -> bool {
+        let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
+        self.groups.get(&home).is_some_and(|group| group.abandoned_index > since)
+            || self.list_disks(home, since).flatten().any(|disk| disk.invalid_index > since)
+    }
+
+    /// Whether both hubs of a view have returned to disks whose restore no counter shows.
+    pub fn has_hidden_rollback(&self, agent: AgentId, home: HubId) -> bool {
+        let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
+        (self.list_disks(home, since))
+            .any(|disks| disks.iter().all(|disk| disk.hidden_restore_index > since))
+    }
+
+    pub fn was_claim_reported(&self, digest: [u8; 16]) -> bool {
+        self.claim_digests.contains(&digest)
+    }
+
+    pub fn has_incomplete_import(&self, agent: AgentId) -> bool {
+        self.incomplete_imports.contains(&agent)
+    }
+
+    /// Returns the two disks of each view that was proposed at or after `since`.
+    fn list_disks(&self, home: HubId, since: usize) -> impl Iterator<Item = [&HubDisk; 2]> {
+        let proposals = self.groups.get(&home).into_iter().flat_map(|group| &group.proposals);
+        (proposals.filter(move |(_, index)| **index >= since))
+            .map(|(view, _)| [view.primary, view.backup].map(|hub| &self.hubs[&hub]))
+    }
+}

@@ -1,0 +1,135 @@
+//! Reads the frames of view changes and of the session log, for the checker's model of the log.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::session_log::LoggedClaim;
+use zoweave_protocol::wire::session::{LoginReply, Verdict};
+use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
+use zoweave_protocol::wire::{SessionFrame, ViewFrame};
+use zoweave_protocol::{AgentId, Frame, HubId, Timestamp, View};
+
+/// What a hub did, or found, that decides whether a limit of the session log applies.
+#[derive(Debug, Clone)]
+pub enum LogFact {
+    /// The hub started on a disk with this rollback counter.
+    DiskOpened {
+        counter: u64,
+        is_marked: bool,
+    },
+    /// The hub acknowledged the rollback counter of `home`.
+    CounterStored {
+        home: HubId,
+        counter: u64,
+    },
+    /// The hub reached step 3 of a view change, having received the descriptions of `source_count` logs.
+    ViewProposed {
+        home: HubId,
+        view: View,
+        is_empty: bool,
+        source_count: usize,
+    },
+    ViewInstalled {
+        home: HubId,
+        view: View,
+    },
+    /// The hub showed that it has caught up on the votes of the group of `home`.
+    VotesCurrent {
+        home: HubId,
+    },
+    /// Both hubs of the hub's view have the agent's entry.
+    EntryStored {
+        agent: AgentId,
+    },
+    /// The hub sent a recovered node no entry, or one from which claims were dropped.
+    IncompleteEntrySent {
+        agent: AgentId,
+    },
+    /// The hub received claims.
+    ClaimsReported(Vec<LoggedClaim>),
+}
+
+#[derive(Default)]
+pub(crate) struct LogMonitor {
+    /// The counters that each hub has received, by group and request id.
+    received_counters: BTreeMap<(usize, HubId, u64), u64>,
+    /// The descriptions that each hub has received since its last `Promise` for a group.
+    description_counts: BTreeMap<(usize, HubId), usize>,
+}
+
+impl LogMonitor {
+    pub fn inspect_sent_frame(&mut self, hub: usize, frame: &Frame) -> Vec<LogFact> {
+        match frame {
+            Frame::View(frame) => self.inspect_view_frame(hub, frame).into_iter().collect(),
+            Frame::Session(SessionFrame::ConfirmVersions(versions)) => {
+                versions.iter().map(|&(agent, _)| LogFact::EntryStored { agent }).collect()
+            }
+            Frame::Session(SessionFrame::LoginReplies(replies)) => (replies.iter())
+                .filter_map(|&LoginReply { agent, ref verdict, .. }| match verdict {
+                    Verdict::Attached { needs_entry: false, .. } => {
+                        Some(LogFact::EntryStored { agent })
+                    }
+                    Verdict::ImportEntry(entry) => {
+                        let limits = entry.as_ref().map(|entry| (entry.horizon, entry.mail_fence));
+                        (limits != Some((Timestamp(0), 0)))
+                            .then_some(LogFact::IncompleteEntrySent { agent })
+                    }
+                    _ => None,
+                })
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn inspect_received_frame(&mut self, hub: usize, frame: &Frame) -> Option<LogFact> {
+        match *frame {
+            Frame::Session(SessionFrame::Report { ref reports, .. }) => {
+                let claims =
+                    Vec::from_iter(reports.iter().flat_map(|report| report.entry.claims.clone()));
+                return (!claims.is_empty()).then_some(LogFact::ClaimsReported(claims));
+            }
+            Frame::View(ViewFrame { home, request_id, ref body, .. }) => match body {
+                ViewBody::Request(ViewRequest::StoreCounter(counter)) => {
+                    self.received_counters.insert((hub, home, request_id), counter.value);
+                }
+                ViewBody::Reply(ViewReply::LogDescription(_)) => {
+                    *self.description_counts.entry((hub, home)).or_default() += 1;
+                }
+                _ => {}
+            },
+            _ => {}
+        }
+        None
+    }
+
+    fn inspect_view_frame(&mut self, hub: usize, frame: &ViewFrame) -> Option<LogFact> {
+        let home = frame.home;
+        match frame.body {
+            ViewBody::Request(ViewRequest::Promise { .. }) => {
+                self.description_counts.remove(&(hub, home));
+                None
+            }
+            ViewBody::Request(ViewRequest::InstallLog { view, ref fingerprints, .. }) => {
+                let source_count = self.description_counts.get(&(hub, home)).copied().unwrap_or(0);
+                Some(LogFact::ViewProposed {
+                    home,
+                    view,
+                    is_empty: fingerprints.is_empty(),
+                    source_count,
+                })
+            }
+            ViewBody::Request(ViewRequest::Announce(view)) => {
+                Some(LogFact::ViewInstalled { home, view })
+            }
+            ViewBody::Request(ViewRequest::PreVote)
+            | ViewBody::Reply(ViewReply::Promised { .. }) => Some(LogFact::VotesCurrent { home }),
+            ViewBody::Reply(ViewReply::State(ref state)) => {
+                state.is_current.then_some(LogFact::VotesCurrent { home })
+            }
+            ViewBody::Reply(ViewReply::Granted) => {
+                let counter = self.received_counters.remove(&(hub, home, frame.request_id))?;
+                Some(LogFact::CounterStored { home, counter })
+            }
+            _ => None,
+        }
+    }
+}

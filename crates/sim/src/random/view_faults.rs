@@ -1,0 +1,115 @@
+//! Faults that aim at the two hubs of a view, and at the changes between views.
+
+use rand::RngExt;
+use zoweave_protocol::wire::ViewFrame;
+use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewReply, ViewRequest};
+use zoweave_protocol::{Frame, HubId};
+
+use super::Driver;
+use super::faults::Repair;
+use crate::network::FilterKey;
+use crate::{FrameAction, Host, LogFact, Observation};
+
+impl Driver {
+    pub(super) fn stop_view_hubs(&mut self) {
+        let (_, hubs) = self.choose_view();
+        for hub in self.choose_item(&[&hubs[..1], &hubs[1..], &hubs[..]]) {
+            self.stop_host(*hub);
+        }
+    }
+
+    pub(super) fn stop_all_hosts(&mut self) {
+        self.simulation.hosts().for_each(|host| self.stop_host(host));
+    }
+
+    /// The other hub suspects it falsely, and it resumes with an obsolete view.
+    pub(super) fn pause_view_hub(&mut self) {
+        let (_, hubs) = self.choose_view();
+        let hub = self.choose_item(&hubs);
+        self.simulation.pause_host(hub);
+        self.schedule_repair(1, Repair::Resume(hub));
+    }
+
+    /// Cuts the primary off from the other hubs, alone or with its backup, and with some nodes.
+    pub(super) fn partition_view(&mut self) {
+        let (_, hubs) = self.choose_view();
+        let mut side = self.choose_item(&[&hubs[..1], &hubs[..]]).to_vec();
+        let nodes = (0..self.simulation.node_count()).map(Host::Node);
+        side.extend(nodes.filter(|_| self.rng.random()));
+        let others = self.simulation.hosts().filter(|host| !side.contains(host));
+        let pairs = others.flat_map(|other| side.iter().map(move |&host| (host, other)));
+        self.block_paths(pairs.flat_map(|(host, other)| [(host, other), (other, host)]).collect());
+    }
+
+    /// Restores a node, and restores each hub of its view to the same moment or restarts it.
+    pub(super) fn restore_node_and_view(&mut self) {
+        let (node, hubs) = self.choose_view();
+        let backup = self.choose_backup(node);
+        self.restore_host(node, &backup);
+        for hub in hubs {
+            match self.rng.random_ratio(2, 3) {
+                true => self.restore_host_to_index(hub, backup.history_length),
+                false => self.stop_host(hub),
+            }
+        }
+    }
+
+    /// Prolongs the states that a large log or a distant member causes: a copy, an overdue counter,
+    /// or a vote that only some members have received.
+    pub(super) fn hold_view_requests(&mut self) {
+        let is_held: fn(&ViewRequest) -> bool = self.choose_item(&[
+            |request: &ViewRequest| matches!(request, ViewRequest::ListEntries { .. }),
+            |request: &ViewRequest| matches!(request, ViewRequest::ReadEntries { .. }),
+            |request: &ViewRequest| matches!(request, ViewRequest::StoreCounter(_)),
+            |request: &ViewRequest| {
+                matches!(request, ViewRequest::Accept(_) | ViewRequest::Announce(_))
+            },
+        ]);
+        let probability = self.choose_item(&[0.4, 1.0]);
+        let receivers: Vec<_> =
+            self.simulation.hosts().filter(|_| self.rng.random_bool(probability)).collect();
+        self.set_filter(FilterKey::ViewRequests, move |_, receiver, frame| match frame {
+            Frame::View(ViewFrame { body: ViewBody::Request(request), .. })
+                if is_held(request) && receivers.contains(&receiver) =>
+            {
+                FrameAction::Hold
+            }
+            _ => FrameAction::Deliver,
+        });
+        self.schedule_repair(1, Repair::RemoveFilter(FilterKey::ViewRequests));
+    }
+
+    /// A member claims that every home hub was restored, and that it leads whenever it is asked.
+    pub(super) fn falsify_member_state(&mut self) {
+        let hub = self.choose_hub();
+        let counter = RollbackCounter::new(&crate::Simulation::maintainer_key(), u64::MAX);
+        self.set_filter(FilterKey::MemberState, move |sender, _, frame| {
+            if let Frame::View(ViewFrame { body: ViewBody::Reply(ViewReply::State(state)), .. }) =
+                frame
+                && sender == Host::Hub(hub)
+            {
+                (state.votes.rollback_counter, state.is_leading) = (Some(counter), true);
+            }
+            FrameAction::Deliver
+        });
+        self.schedule_repair(1, Repair::RemoveFilter(FilterKey::MemberState));
+    }
+
+    /// Returns a node, and the primary and the backup of the group in which it attached last.
+    fn choose_view(&mut self) -> (Host, [Host; 2]) {
+        let node = self.choose_node();
+        let (history, federation) = (self.simulation.history(), self.simulation.federation());
+        let group = history.observations().rev().find_map(|observation| match *observation {
+            Observation::Attached { node: attached, home, .. } if attached == node => Some(home),
+            _ => None,
+        });
+        let to_host = |hub: HubId| Host::Hub(federation.get_index(hub).unwrap_or(0));
+        let hubs = history.observations().rev().find_map(|observation| match *observation {
+            Observation::Log { fact: LogFact::ViewProposed { home, view, .. }, .. } => {
+                (Some(home) == group).then(|| [view.primary, view.backup].map(to_host))
+            }
+            _ => None,
+        });
+        (Host::Node(node), hubs.unwrap_or([0, 1].map(Host::Hub)))
+    }
+}

@@ -1,0 +1,81 @@
+# The session log
+
+## Problem
+
+A node's progress was known only to its home hub's memory. When both crashed, the hub could not rule out a restore, so the
+agent recovered: a site with intact disks failed 69% of its backlog and 84% of its tasks. After a real restore the node did not
+know which messages it had processed, and failed 71% of a backlog that no handler had seen. Exactly-once also rested on one
+ordered path, so nothing could fail over.
+
+The design that we built had been model checked for one agent, with atomic copies and without time. These are the decisions that
+the models left open, and the rules that we changed.
+
+## Layout
+
+| Option | Cost per report | Why not |
+|---|---|---|
+| One row per batch of reports | One write per step | A recovery needs one agent's claims, and would scan a day of everyone's. |
+| One row per entry | A read, and a write of up to 700 KiB | A busy agent rewrites its whole entry. |
+| The latest claims in the head row | A read and a write | A read can miss the cache, and the machine's thread waits for it. |
+| **A head row, and a row per report's claims** | Two writes, no read | Chosen. Heads are also in memory, about 110 bytes each. |
+
+We reasoned about these and did not measure them. An entry has at most 32,768 claims, which keeps it below 1 MiB. That limit
+removed all paging within an entry: it is read, sent, merged and imported whole.
+
+## Copies
+
+The design says that step 3 replaces a log atomically. A staged copy with a generation number would do that, but it makes every
+view change cost the size of the log. The models have one agent, so what they need is atomicity per entry. We therefore copy in
+place, one whole entry at a time, and change the tag last. In between, each entry is the old one or the source's, and both cover
+all that was confirmed under the old tag.
+
+Two complete entries with the same version and mail fence cover the same confirmed claims, so a copy compares only those, in 256
+buckets with XOR fingerprints. For the same reason a restored hub need not delete its logs. It sets their tags to 0, and its old
+entries shorten the next copy.
+
+The model lets a backup copy in the background if its tag is below *the installed view*, which no process knows. The last view
+that a proposer reads may be one that only a minority accepted. Marking a log as incomplete on that evidence can lose an entry in a
+run with nothing but crashes. Members therefore also store the highest view that they know to be installed, and only that counts.
+
+## The import follows the rotation
+
+In the design, the recovery's commit merges the entry. That fails for two of the three ways in which a node gets to sign: after
+`InUse` the other process keeps claiming until the rotation revokes it, and an emergency rotation through the cosigners has no
+primary to ask. Each would end in a second recovery and a second rotation, or set the mail fence and fail the whole backlog.
+
+So the recovery stayed as it was, and the hub answers the next login with `ImportEntry` if the node is still behind. By then the
+rotation has ended the last epoch, so the entry is final. It costs one round trip and one sync. The model's `keep_fence_row` trace,
+in which a recovered node attaches without the entry, is our rule removal `RecoveryImportsEntry`.
+
+## An attach confirms nothing
+
+`Attached` used to confirm the presented version. It no longer can, since the log may not have it. We could have logged every
+presented version, at the price of a replicated write for each of 100,000 idle agents. Instead the node remembers whether anything
+waits for a confirmation, and then reports a new version.
+
+## The digest's key
+
+A restored node must compute the same digests as the lost one, even with an empty disk and a replaced rotation secret. No secret
+survives both. The agent's name does, because the node recovers it from its registration, and hubs see it only encrypted. It has
+little entropy, so the digest has 16 bytes and does not rely on the key against collisions. A backup that guesses the name, the
+sender and an idempotency key can confirm that guess.
+
+## The counter ticks only after a write
+
+The design has every hub write and replicate a counter each second. That is six syncs a second on an idle hub, and it would have
+used the simulator's whole event budget in an hour of virtual time. What matters is that a disk without some report has a lower
+counter than the group. So the hub writes a counter with the first report after a pause, and then at most once a second.
+
+## A task's message waits at the node
+
+The design has the primary hold a task's message until it has confirmed the preceding report. A hub cannot tell a task's message
+from another, and the relay would need a queue for it. The node holds the sealed transfer instead, for one more round trip to its hub.
+Without any hold, 1 of 1,200 seeds ended with a task open at one side only.
+
+## A wrong guess
+
+A proposer may start with an empty log if every attachment has a final version or names a connected process. Our first version
+tested that as soon as step 1 was complete. After an ordinary restart of a hub its nodes reconnect faster than the backup answers, so
+it discarded the log every time. No promise broke, and 1,199 of 1,200 seeds passed. We noticed only because a test of a rule that the
+log should have masked still passed. A proposer now gives a source the suspicion timeout first, and the checker accepts a lost entry
+only after a restore, a marked disk, or a source that did not answer.
