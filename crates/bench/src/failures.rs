@@ -18,7 +18,7 @@ const EMERGENCY_ROTATIONS: &str =
     include_str!("../../../scenarios/benchmarks/emergency-rotations.toml");
 const MASS_ROTATION: &str = include_str!("../../../scenarios/benchmarks/mass-rotation.toml");
 
-/// The attached copy gets this long to rotate before the newcomer recovers.
+/// The attached copy gets this long to rotate before the new process recovers.
 const CLONE_RULE_WAIT_MS: f64 = 2000.0;
 
 pub async fn measure_restore(

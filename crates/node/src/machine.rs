@@ -156,7 +156,7 @@ impl Components {
                 self.pins.handle_answers(context, answers)
             }
             // The next answer tells whether the group has stored the events.
-            Frame::Lookup(LookupFrame::Shown(_)) => {}
+            Frame::Lookup(LookupFrame::SubmissionResults(_)) => {}
             Frame::Lookup(_) => context.io.close(link),
             Frame::Access(frame) => self.access.handle_frame(context, &self.identity, link, frame),
             Frame::Directory(frame) => self.directory.handle_frame(context, frame),

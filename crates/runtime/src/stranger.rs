@@ -175,9 +175,11 @@ impl StrangerClient {
             self.next_tag += 1;
             let submission =
                 Submission { tag, agent: page[0].agent(), home, events: page.to_vec() };
-            self.link.send(LookupFrame::Show(vec![submission]));
+            self.link.send(LookupFrame::SubmitEvents(vec![submission]));
             let find_result = |frame| match frame {
-                LookupFrame::Shown(results) => results.into_iter().find(|result| result.tag == tag),
+                LookupFrame::SubmissionResults(results) => {
+                    results.into_iter().find(|result| result.tag == tag)
+                }
                 _ => None,
             };
             let outcome = self.receive_until(find_result).await?.outcome;

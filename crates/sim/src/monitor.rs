@@ -100,7 +100,7 @@ impl FrameMonitor {
                     }
                 }
             }
-            (Host::Node(_), _, Frame::Lookup(LookupFrame::Show(submissions))) => {
+            (Host::Node(_), _, Frame::Lookup(LookupFrame::SubmitEvents(submissions))) => {
                 for event in submissions.iter().flat_map(|submission| submission.events.last()) {
                     let (agent, sequence_number) = (event.agent(), event.sequence_number());
                     record(Observation::EventsSubmitted { agent, sequence_number });

@@ -84,6 +84,6 @@ fn show_fork_to_group(context: &mut Context, evidence: &Evidence) {
     });
     let federation = context.federation.clone();
     for member in federation.get_group(home).into_iter().flat_map(Group::members) {
-        context.send_early_to_hub(member, LookupFrame::Show(submissions.to_vec()));
+        context.send_early_to_hub(member, LookupFrame::SubmitEvents(submissions.to_vec()));
     }
 }

@@ -114,7 +114,7 @@ impl Lookup {
         let tag = self.forwarder.insert(forward, context.io.now.monotonic + FORWARD_TIMEOUT);
         for hub in hubs {
             let submission = Submission { tag, ..submission.clone() };
-            context.send_early_to_hub(hub, LookupFrame::Show(vec![submission]));
+            context.send_early_to_hub(hub, LookupFrame::SubmitEvents(vec![submission]));
         }
         Ok(())
     }
@@ -168,7 +168,7 @@ impl Lookup {
                 (*link, SubmissionResult::from_outcome(submission.tag, result.outcome));
             self.remove_forward(result.tag);
             self.limiter.charge_reply(context, link, &relayed);
-            context.io.send_early(link, LookupFrame::Shown(vec![relayed]));
+            context.io.send_early(link, LookupFrame::SubmissionResults(vec![relayed]));
         }
     }
 
@@ -197,7 +197,7 @@ impl Lookup {
                     }
                     let result =
                         SubmissionResult::from_outcome(tag, SubmissionOutcome::Unreachable);
-                    context.io.send(link, LookupFrame::Shown(vec![result]));
+                    context.io.send(link, LookupFrame::SubmissionResults(vec![result]));
                 }
             }
         }

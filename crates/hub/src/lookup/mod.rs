@@ -54,7 +54,7 @@ impl Lookup {
                     self.relay_answer(context, broadcast, hub, answer);
                 }
             }
-            (LinkRole::OutboundHub(hub), LookupFrame::Shown(results)) => {
+            (LinkRole::OutboundHub(hub), LookupFrame::SubmissionResults(results)) => {
                 for result in results.into_iter().filter(is_relayable) {
                     self.relay_result(context, hub, result);
                 }
@@ -63,7 +63,12 @@ impl Lookup {
                 context.record_view_report(home, hub, view);
             }
             (LinkRole::OutboundHub(_), _)
-            | (_, LookupFrame::Answer(_) | LookupFrame::Shown(_) | LookupFrame::View { .. }) => {
+            | (
+                _,
+                LookupFrame::Answer(_)
+                | LookupFrame::SubmissionResults(_)
+                | LookupFrame::View { .. },
+            ) => {
                 context.reject_link(link, "only the side that dialed may send lookup requests");
             }
             (_, LookupFrame::WatchView { home }) => {
@@ -76,10 +81,10 @@ impl Lookup {
             (_, LookupFrame::Query(queries)) if queries.len() <= MAX_QUERY_COUNT => {
                 self.handle_queries(context, witness, broadcast, link, queries);
             }
-            (_, LookupFrame::Show(submissions)) if is_valid_size(&submissions) => {
+            (_, LookupFrame::SubmitEvents(submissions)) if is_valid_size(&submissions) => {
                 self.handle_submissions(context, witness, link, submissions);
             }
-            (_, LookupFrame::Query(_) | LookupFrame::Show(_)) => {
+            (_, LookupFrame::Query(_) | LookupFrame::SubmitEvents(_)) => {
                 let message = format!(
                     "a lookup frame holds at most {MAX_QUERY_COUNT} queries, or at most \
                      {MAX_PAGE_LENGTH} events with at least one per submission"

@@ -59,7 +59,7 @@ impl Lookup {
             results.push(self.build_result(context, witness, link, submission, outcome));
         }
         for batch in split_into_batches(results) {
-            context.io.send(link, LookupFrame::Shown(batch));
+            context.io.send(link, LookupFrame::SubmissionResults(batch));
         }
     }
 

@@ -1,7 +1,7 @@
 //! Tells a clone from a node that restarted before its old link timed out.
 //!
-//! The hub probes the attached process and the newcomer after it has heard from both. If both
-//! answer, they ran at the same time. The newcomer needs the probe too, because a login can outlive
+//! The hub probes the attached process and the new process after it has heard from both. If both
+//! answer, they ran at the same time. The new process needs the probe too, because a login can outlive
 //! its process in a queue.
 
 use std::time::Duration;
@@ -61,13 +61,13 @@ impl Sessions {
         let clone = (agent, session.attachment.epoch, key);
         self.outgoing.clones.push(session.link, clone);
         if key == CloneKey::Revoked {
-            // The newcomer's verdict alone would look like an ordinary restore.
+            // The new process's verdict alone would look like an ordinary restore.
             self.outgoing.clones.push(pending.link, clone);
         }
-        let (newcomer, attached) = (pending.process_id, session.attachment.process_id);
+        let (new_process, attached) = (pending.process_id, session.attachment.process_id);
         let key_name = if key == CloneKey::Current { "the current key" } else { "a revoked key" };
         let detail = format!(
-            "process {newcomer} logged in with {key_name} while process {attached} is attached"
+            "process {new_process} logged in with {key_name} while process {attached} is attached"
         );
         context.raise_node_alert(AlertKind::Clone, agent, pending.link, detail);
         Some(true)

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 
 use super::Context;
 use super::fork::fork_log;
-use super::impersonation::Thief;
+use super::impersonation::Attacker;
 use crate::application::{Application, Consumer, RotationKind};
 use crate::cluster::Process;
 use crate::history::{Marker, Partition, Time, convert_to_time};
@@ -21,20 +21,20 @@ use crate::plan::random::derive_rng;
 use crate::plan::{ProcessKey, Step};
 use crate::scenario::Action;
 
-/// How long later steps wait for the thief to resolve the agents of a backup.
+/// How long later steps wait for the attacker to resolve the agents of a backup.
 const THEFT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) struct Executor {
     pub context: Arc<Context>,
     pub applications: BTreeMap<u32, Arc<Application>>,
-    thief: Thief,
+    attacker: Attacker,
     background_task_count: AtomicUsize,
 }
 
 impl Executor {
     pub fn new(context: Arc<Context>, applications: BTreeMap<u32, Arc<Application>>) -> Self {
         Self {
-            thief: Thief::new(context.clone()),
+            attacker: Attacker::new(context.clone()),
             context,
             applications,
             background_task_count: AtomicUsize::new(0),
@@ -120,7 +120,7 @@ impl Executor {
         if let Action::Backup { label, .. } = plan.get_action(step) {
             let (executor, label, processes) =
                 (self.clone(), label.clone(), step.processes.clone());
-            let theft = async move { executor.thief.steal_identities(&label, &processes).await };
+            let theft = async move { executor.attacker.steal_identities(&label, &processes).await };
             let theft = tokio::spawn(self.context.stop.clone().run_until_cancelled_owned(theft));
             let _ = tokio::time::timeout(THEFT_TIMEOUT, theft).await;
         }
@@ -232,7 +232,7 @@ impl Executor {
         let executor = self.clone();
         self.context.spawn_until_stopped(async move {
             tokio::select! {
-                () = executor.thief.impersonate_agents(step_index, &label, rate) => {}
+                () = executor.attacker.impersonate_agents(step_index, &label, rate) => {}
                 () = executor.context.recorder.sleep_until(end) => {}
             }
         });

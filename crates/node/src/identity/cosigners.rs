@@ -196,7 +196,7 @@ impl Cosigners {
         for submissions in frames {
             peer.link = peer.link.or_else(|| links::dial_hub(context, hub));
             let Some(link) = peer.link else { return peer.unanswered.clear() };
-            context.io.send(link, LookupFrame::Show(submissions));
+            context.io.send(link, LookupFrame::SubmitEvents(submissions));
             self.timers.set_if_earlier(Timer::Close(link), now + ACK_TIMEOUT);
         }
     }
@@ -214,7 +214,7 @@ impl Identity {
         link: LinkId,
         frame: Frame,
     ) {
-        let (Some(hub), Frame::Lookup(LookupFrame::Shown(results))) =
+        let (Some(hub), Frame::Lookup(LookupFrame::SubmissionResults(results))) =
             (self.cosigners.find_hub(link), frame)
         else {
             return;

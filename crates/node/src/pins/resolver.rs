@@ -304,7 +304,7 @@ impl Pins {
             && let Some(event) = table::get_event(&context.io.store, agent, tip.sequence_number + 1)
         {
             let submission = Submission { tag: 0, agent, home, events: vec![event] };
-            context.io.send(link, LookupFrame::Show(vec![submission]));
+            context.io.send(link, LookupFrame::SubmitEvents(vec![submission]));
         }
     }
 

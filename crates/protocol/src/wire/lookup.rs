@@ -1,4 +1,4 @@
-//! Key queries and shown events, which need no account. docs/protocol/lookup.md specifies them.
+//! Key queries and submitted events, which need no account. docs/protocol/lookup.md specifies them.
 //!
 //! A hub sends one [`Answer`] per [`Query`] and one [`SubmissionResult`] per [`Submission`], in any
 //! order and any grouping.
@@ -24,9 +24,9 @@ pub const MAX_NOTICE_WAIT: Duration = Duration::from_secs(10);
 pub enum LookupFrame {
     Query(Vec<Query>),
     Answer(Vec<Answer>),
-    Show(Vec<Submission>),
-    /// Sent once the shown events are durable.
-    Shown(Vec<SubmissionResult>),
+    SubmitEvents(Vec<Submission>),
+    /// Sent once the submitted events are durable.
+    SubmissionResults(Vec<SubmissionResult>),
     /// From a hub. A member of the group answers with `View`, now and after each change.
     WatchView {
         home: HubId,
@@ -119,13 +119,13 @@ pub struct SubmissionResult {
     pub tip: Option<Tip>,
     /// Whether the answering hub is a current member of the group of `home`.
     pub is_current: bool,
-    /// The first page of the hub's events after the last shown one.
+    /// The first page of the hub's events after the last submitted one.
     pub later_events: Vec<KeyEvent>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum SubmissionOutcome {
-    /// The hub's log contains every shown event.
+    /// The hub's log contains every submitted event.
     Stored,
     /// The hub needs the events from `first_missing` on.
     Gap {

@@ -44,7 +44,7 @@ impl Driver {
         let (hub, home) = (self.choose_hub(), prior.home_hub);
         let link = self.simulation.connect(hub, None);
         let submission = Submission { tag: 0, agent: agent.id, home, events: log.clone() };
-        self.simulation.send_frame(link, LookupFrame::Show(vec![submission]));
+        self.simulation.send_frame(link, LookupFrame::SubmitEvents(vec![submission]));
         self.forks.push(log);
     }
 

@@ -107,7 +107,7 @@ impl Driver {
                     matches!(*observation, Observation::LoginSent { hub: home, agent: id, .. } if (home, id) == (hub, agent))
                 });
                 if is_home {
-                    self.simulation.send_frame(link, LookupFrame::Show(vec![submission]));
+                    self.simulation.send_frame(link, LookupFrame::SubmitEvents(vec![submission]));
                 }
             }
             for hub in self.list_member_hubs() {

@@ -89,9 +89,9 @@ impl Simulation {
     #[track_caller]
     pub fn show_events(&mut self, hub: usize, events: Vec<KeyEvent>) -> SubmissionResult {
         let (agent, home) = (events[0].agent(), events[0].home_hub());
-        let request = LookupFrame::Show(vec![Submission { tag: 0, agent, home, events }]);
+        let request = LookupFrame::SubmitEvents(vec![Submission { tag: 0, agent, home, events }]);
         self.exchange_frames(hub, request, |frame| match frame {
-            Frame::Lookup(LookupFrame::Shown(results)) => results.first().cloned(),
+            Frame::Lookup(LookupFrame::SubmissionResults(results)) => results.first().cloned(),
             _ => None,
         })
     }

@@ -1,6 +1,6 @@
-//! The `impersonate` action: a thief with a node's backup, helped by a dishonest home hub.
+//! The `impersonate` action: an attacker with a node's backup, helped by a dishonest home hub.
 //!
-//! At each backup that an impersonation will use, the thief resolves the agents as a stranger and
+//! At each backup that an impersonation will use, the attacker resolves the agents as a stranger and
 //! takes the signing keys of those tips. It derives them from the node's secret, which yields the
 //! same keys as the backup holds without the lab reading the product's storage format.
 
@@ -34,7 +34,7 @@ const ROUND_INTERVAL: Duration = Duration::from_secs(5);
 const LOOKUP_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RECIPIENT_DRAW_COUNT: usize = 16;
 
-pub(super) struct Thief {
+pub(super) struct Attacker {
     context: Arc<Context>,
     /// By backup label and agent.
     identities: Mutex<HashMap<(String, u32), Arc<StolenIdentity>>>,
@@ -49,7 +49,7 @@ struct StolenIdentity {
     log: Vec<KeyEvent>,
 }
 
-impl Thief {
+impl Attacker {
     pub fn new(context: Arc<Context>) -> Self {
         Self { context, identities: Mutex::default(), destinations: Mutex::default() }
     }

@@ -255,7 +255,7 @@ fn move_completes_once_an_unreachable_cosigner_is_replaced() {
     let alice = simulation.create_agent(0, "alice");
     let command = build_move(&mut simulation, &[], 1, true);
     simulation.set_frame_filter(|_, receiver, frame| match (receiver, frame) {
-        (Host::Hub(3..=5), Frame::Lookup(LookupFrame::Show(_))) => FrameAction::Drop,
+        (Host::Hub(3..=5), Frame::Lookup(LookupFrame::SubmitEvents(_))) => FrameAction::Drop,
         _ => FrameAction::Deliver,
     });
     assert_eq!(call_for_agent(&mut simulation, 0, command).unwrap().cosigner_count, 2);
@@ -319,7 +319,7 @@ fn recorded_move_that_no_hub_has_seen_is_asked_for_once() {
     simulation.set_frame_filter(move |_, _, frame| {
         let sequence_number = match frame {
             Frame::Session(SessionFrame::Login(logins)) => logins[0].tip.sequence_number,
-            Frame::Lookup(LookupFrame::Show(submissions)) => {
+            Frame::Lookup(LookupFrame::SubmitEvents(submissions)) => {
                 counter.update(|count| count + 1);
                 submissions[0].events[0].sequence_number()
             }
