@@ -86,6 +86,13 @@ pub enum Observation {
         agent: AgentId,
         sequence_number: u32,
     },
+    /// A hub answered the stranger with a notice.
+    QueryAnswered {
+        hub: usize,
+        notice: Notice,
+        /// The highest sequence number in any of the agent's notices before the query.
+        signed_before_query: u32,
+    },
     /// A node sent a hub events up to this one, outside a login.
     EventsSubmitted {
         agent: AgentId,

@@ -9,6 +9,7 @@ pub mod checker;
 mod disk;
 pub mod history;
 mod log_monitor;
+mod lookup_monitor;
 mod monitor;
 mod network;
 mod process;

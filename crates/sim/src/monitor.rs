@@ -10,6 +10,7 @@ use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame, 
 use zoweave_protocol::{Frame, HubId, Notice};
 
 use crate::log_monitor::LogMonitor;
+use crate::lookup_monitor::LookupMonitor;
 use crate::network::Path;
 use crate::{Host, Observation};
 
@@ -30,6 +31,7 @@ pub(crate) enum Activity {
 
 #[derive(Default)]
 pub(crate) struct FrameMonitor {
+    pub lookups: LookupMonitor,
     /// The fence that each login presented, by connection and login number.
     presented_fences: BTreeMap<(u64, u64), u32>,
     /// The group that each node's connection has joined.
@@ -46,6 +48,7 @@ impl FrameMonitor {
         frame: &Frame,
         mut record: impl FnMut(Observation),
     ) {
+        self.lookups.inspect_frame(path, frame, &mut record);
         if let Some(activity) = &mut self.activity {
             activity.extend(classify_frame(frame).map(|kind| (kind, path)));
         }
@@ -54,6 +57,7 @@ impl FrameMonitor {
                 record(Observation::Log { hub, fact });
             }
             for notice in list_notices(frame).into_iter().cloned() {
+                self.lookups.record_notice(&notice);
                 record(Observation::NoticeSent { hub, receiver: path.receiver, notice });
             }
         }

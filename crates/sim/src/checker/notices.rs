@@ -35,6 +35,15 @@ impl Check<'_> for NoticeCheck {
                 check_cosignature_count(model, notice)?;
                 self.check_notice(model, hub, notice.agent, notice.tip.sequence_number)?;
             }
+            Observation::QueryAnswered { hub, ref notice, signed_before_query }
+                if notice.home() != model.get_hub_id(hub) =>
+            {
+                let (agent, sequence_number) = (notice.agent, notice.tip.sequence_number);
+                ensure!(
+                    sequence_number >= signed_before_query || model.has_group_loss(agent),
+                    "acting primary {hub} served a notice for tip {sequence_number} of {agent} after one for tip {signed_before_query}"
+                );
+            }
             Observation::CosignaturesCollected { hub, sequence_number, start_index } => {
                 for (later, &(start, end)) in self.collected_rounds.range(sequence_number + 1..) {
                     ensure!(

@@ -1,18 +1,22 @@
 //! What a dishonest relay or cosigner can do, alone or with stolen keys.
 
+use std::sync::Arc;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use zoweave_node::keyring::KeyringStorage;
+use zoweave_protocol::acting::{ActingAttachment, ViewCertificate, expand_attachments};
 use zoweave_protocol::content::MessageContent;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::sealing::{SealRequest, Sealer};
-use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupView};
 use zoweave_protocol::wire::lookup::Submission;
 use zoweave_protocol::wire::relay::Transfer;
 use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame};
 use zoweave_protocol::{
-    AgentId, Credentials, EnvelopeHeader, EnvelopeKind, Frame, KeyEvent, KeyState, MessageId,
-    Notice, OwnerTag, RotationReason, RotationSecret, StateVersion, Statement, codec,
+    AgentId, Credentials, EnvelopeHeader, EnvelopeKind, Frame, HubId, KeyEvent, KeyState,
+    MessageId, Notice, OwnerTag, RotationReason, RotationSecret, SigningKey, StateVersion,
+    Statement, codec,
 };
 
 use super::Driver;
@@ -135,6 +139,7 @@ impl Driver {
     /// For the rest of the run, one hub changes the records that it reports as a cosigner.
     pub(super) fn tamper_with_records(&mut self) {
         let hub = self.rng.random_range(..self.simulation.hub_count());
+        let hub_key = self.simulation.hub_key(hub).clone();
         let (hub_id, mut rng) = (self.simulation.hub_id(hub), ChaCha8Rng::from_rng(&mut self.rng));
         let key = FilterKey::RecordTampering(Host::Hub(hub));
         self.set_filter(key, move |sender, _, frame| {
@@ -146,7 +151,10 @@ impl Driver {
                 | GroupReply::Logs(updates) = reply
             {
                 // The originals stay: a cosigner that withholds one counts as having lost it.
-                let forgeries = updates.iter().map(|update| forge_record(&mut rng, update));
+                let forgeries = updates.iter().map(|update| AgentUpdate {
+                    acting_attachment: forge_acting_attachment(*home, &hub_key, update),
+                    ..forge_record(&mut rng, update)
+                });
                 updates.extend(forgeries.collect::<Vec<_>>());
             }
             FrameAction::Deliver
@@ -185,4 +193,25 @@ fn forge_record(rng: &mut ChaCha8Rng, original: &AgentUpdate) -> AgentUpdate {
         registration.owner_tag = OwnerTag(rng.random());
     }
     update
+}
+
+/// Returns a later attachment than that of `original`, under a view that no cosigner has certified.
+fn forge_acting_attachment(
+    home: HubId,
+    key: &SigningKey,
+    original: &AgentUpdate,
+) -> Option<Arc<ActingAttachment>> {
+    let mut attachment = original.attachment()?;
+    attachment.epoch.view_number += 1;
+    attachment.fence += 1;
+    let view = GroupView { number: attachment.epoch.view_number, primary: key.public_key().into() };
+    let updates = [AgentUpdate {
+        record: attachment.into(),
+        ..AgentUpdate::new(original.agent, original.tip)
+    }];
+    let certificate = ViewCertificate { view, federation_version: 1, cosignatures: Vec::new() };
+    expand_attachments(&updates, &view.sign_attachments(home, &updates, key), &certificate.into())
+        [0]
+    .acting_attachment
+    .clone()
 }

@@ -25,7 +25,7 @@ use rand_chacha::ChaCha8Rng;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::{Query, QueryMode};
-use zoweave_protocol::{AgentId, Federation, KeyEvent, TaskId};
+use zoweave_protocol::{AgentId, Federation, HubId, KeyEvent, TaskId};
 use zoweave_runtime::LinkId;
 
 use self::dishonest_home::DishonestHome;
@@ -96,6 +96,7 @@ struct Driver {
     trigger: Option<Path>,
     /// For each hub, the link on which a stranger asks it for notices.
     probe_links: Vec<Option<LinkId>>,
+    probe_tags: std::ops::RangeFrom<u64>,
 }
 
 impl Driver {
@@ -110,6 +111,7 @@ impl Driver {
         simulation.event_budget = MAX_EVENT_COUNT;
         simulation.world.print_trace(format_args!("{profile:?}"));
         Self {
+            probe_tags: 0..,
             probe_links: vec![None; simulation.hub_count()],
             simulation,
             rng,
@@ -205,6 +207,10 @@ impl Driver {
                 }
             }
         }
+        // A partitioned primary does not know that it has been deposed.
+        if let Some((hub, home)) = self.simulation.world.monitor.lookups.acting_primary {
+            self.probe_group(hub, home);
+        }
         if let Some(dishonest_home) = &mut self.dishonest_home {
             dishonest_home.count_cosignatures(&mut self.simulation);
         }
@@ -216,12 +222,16 @@ impl Driver {
 
     /// Asks `hub` for every agent's notice, as a stranger would. The history records the answers.
     fn probe_hub(&mut self, hub: usize) {
+        self.probe_group(hub, self.simulation.hub_id(hub));
+    }
+
+    fn probe_group(&mut self, hub: usize, home: HubId) {
         let link = self.probe_links[hub].filter(|link| !self.simulation.get_link(*link).is_closed);
         let link = link.unwrap_or_else(|| self.simulation.connect(hub, None));
         self.probe_links[hub] = Some(link);
-        let (home, mode) = (self.simulation.hub_id(hub), QueryMode::AwaitNotice);
-        let queries = (self.agents.iter()).map(|agent| Query {
-            tag: 0,
+        let mode = QueryMode::AwaitNotice;
+        let queries = (self.agents.iter().zip(&mut self.probe_tags)).map(|(agent, tag)| Query {
+            tag,
             agent: agent.id,
             home,
             known_tip: None,

@@ -79,6 +79,12 @@ impl Simulation {
         self.run_query(home, home, agent, QueryMode::Notice)
     }
 
+    /// As [`Self::query_hub`], at any `member` of the group.
+    #[track_caller]
+    pub fn query_member(&mut self, member: usize, home: usize, agent: AgentId) -> Answer {
+        self.run_query(member, home, agent, QueryMode::Notice)
+    }
+
     /// Asks `member` of the group of `home` for an agent's log, and runs until the answer.
     #[track_caller]
     pub fn query_log(&mut self, member: usize, home: usize, agent: AgentId) -> Answer {

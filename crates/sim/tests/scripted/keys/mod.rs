@@ -1,5 +1,6 @@
 //! Key lookups, revocation, the broadcast and the directory.
 
+mod acting_lookups;
 mod broadcast;
 mod broadcast_shares;
 mod bursts;
