@@ -2,7 +2,7 @@
 
 use zoweave_client::types::{ApiError, EventData, Outcome, ReceivedMessage, SettleStatus};
 use zoweave_protocol::{
-    AgentId, Alert, Federation, HubId, Instant, MessageId, Name, Notice, TaskId,
+    AgentId, Alert, Federation, HubId, Instant, MessageId, Name, Notice, TaskId, Timestamp,
 };
 
 use crate::{Agent, Backup, Host, LogFact, MessageRequest, StopKind};
@@ -144,6 +144,8 @@ pub enum Observation {
     /// A consumer started its handler. `message` is absent if no simulated application sent it.
     HandlerStarted {
         node: usize,
+        /// Its index in the node's pool.
+        consumer: usize,
         message: Option<MessageIndex>,
         received: Box<ReceivedMessage>,
     },
@@ -160,6 +162,16 @@ pub enum Observation {
     /// The sender and the id of each claim in the store on which a node starts.
     ClaimsLoaded {
         claims: Vec<(AgentId, MessageId)>,
+    },
+    /// The node's consumers poll again.
+    ConsumerResumed {
+        node: usize,
+        idle_since: Instant,
+        wall_time: Timestamp,
+    },
+    /// The node has several consumers from now on.
+    ConsumerAdded {
+        node: usize,
     },
     /// The sender and the id of each durable claim of the node whose key events follow.
     ClaimsHeld {

@@ -26,8 +26,6 @@ use crate::scenario::Action;
 const LEASE_MILLISECONDS: u64 = 5000;
 /// How long a poll that omits missing agents waits, before they are tried again.
 const PARTIAL_POLL_MILLISECONDS: u64 = 500;
-/// Enough unacknowledged messages for 100,000 a second at 40 ms each.
-const MAX_IN_FLIGHT: usize = 4096;
 
 /// Serves the agents of one node that the same `slow_consumer` and `kill_consumer` steps target.
 #[derive(Default)]
@@ -80,18 +78,18 @@ impl Consumer {
 }
 
 impl Application {
-    pub(super) async fn run_consumer(self: Arc<Self>, index: usize) {
+    pub(super) async fn run_consumer(self: Arc<Self>, index: usize, pool_index: u32) {
         let consumer = &self.consumers[index];
         loop {
             tokio::select! {
-                () = self.consume_messages(consumer) => {}
+                () = self.consume_messages(consumer, pool_index) => {}
                 () = consumer.kill_signal.notified() => {}
             }
         }
     }
 
     /// Plays one consumer process. Dropping the future drops its connections and its memory.
-    async fn consume_messages(self: &Arc<Self>, consumer: &Consumer) {
+    async fn consume_messages(self: &Arc<Self>, consumer: &Consumer, pool_index: u32) {
         let name: Name =
             format!("consumer-{:016x}", rand::random::<u64>()).parse().expect("the name is valid");
         let mut request = PollRequest {
@@ -99,7 +97,7 @@ impl Application {
                 .agents
                 .as_ref()
                 .map(|agents| agents.iter().copied().map(format_agent_name).collect()),
-            max_in_flight: MAX_IN_FLIGHT,
+            max_in_flight: self.context.plan.scenario.consumers.max_in_flight,
             wait_ms: LONG_POLL_MILLISECONDS,
             lease_ms: LEASE_MILLISECONDS,
             ..PollRequest::new(name.clone())
@@ -125,7 +123,7 @@ impl Application {
             request.cursor = Some(response.cursor);
             response.messages.retain(|message| started.insert(message.key()));
             if !response.messages.is_empty() {
-                self.start_handlers(&response.messages);
+                self.start_handlers(&response.messages, pool_index);
                 let messages = response.messages.iter().map(ReceivedMessage::key).collect();
                 let acknowledgement = SettleRequest { consumer: name.clone(), messages };
                 handlers.spawn(self.clone().finish_handlers(acknowledgement, processing_time));
@@ -153,12 +151,12 @@ impl Application {
         }
     }
 
-    fn start_handlers(self: &Arc<Self>, messages: &[ReceivedMessage]) {
+    fn start_handlers(self: &Arc<Self>, messages: &[ReceivedMessage], pool_index: u32) {
         let recorder = &self.context.recorder;
         let time = recorder.now();
         let mut records: Vec<Record> = Vec::with_capacity(messages.len());
         for message in messages {
-            let Some(handler) = self.describe_handler(message, time) else {
+            let Some(handler) = self.describe_handler(message, time, pool_index) else {
                 recorder.record_error(&anyhow!(
                     "node-{} offered message {} with a damaged payload",
                     self.node,
@@ -176,7 +174,12 @@ impl Application {
         recorder.append_all(records);
     }
 
-    fn describe_handler(&self, message: &ReceivedMessage, time: Time) -> Option<Handler> {
+    fn describe_handler(
+        &self,
+        message: &ReceivedMessage,
+        time: Time,
+        consumer: u32,
+    ) -> Option<Handler> {
         let (recorder, topology) = (&self.context.recorder, &self.context.plan.topology);
         let (number, sender_instance) = payload::parse_header(&message.payload)?;
         let sender_node = topology.find_node(sender_instance);
@@ -186,6 +189,7 @@ impl Application {
             time,
             message: number,
             node: self.node,
+            consumer,
             sender,
             sender_node,
             sender_matches: self.context.cluster.keys.get_agent_id(sender) == message.sender,

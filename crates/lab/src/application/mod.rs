@@ -66,7 +66,9 @@ impl Application {
         context.spawn_until_stopped(application.clone().follow_events());
         context.spawn_until_stopped(application.clone().reconcile_on_request());
         for index in 0..application.consumers.len() {
-            context.spawn_until_stopped(application.clone().run_consumer(index));
+            for pool_index in 0..context.plan.scenario.consumers.pool_size.get() {
+                context.spawn_until_stopped(application.clone().run_consumer(index, pool_index));
+            }
         }
         let sender = tokio::spawn(application.clone().run_send_queue(receiver));
         (application, sender)

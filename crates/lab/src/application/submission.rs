@@ -12,8 +12,9 @@ use zoweave_protocol::{MessageId, Payload, TaskId, TaskState};
 
 use super::{Application, OpenTask, TaskSide, build_payload};
 use crate::cluster::format_agent_name;
-use crate::history::{Answer, Record, Submission, Time};
+use crate::history::{Answer, Record, Submission, Time, convert_to_time};
 use crate::plan::MessageNumber;
+use crate::scenario::Traffic;
 
 pub struct Outgoing {
     number: MessageNumber,
@@ -110,6 +111,9 @@ impl Application {
             if error.and_then(Error::code) == Some(ErrorCode::Backpressure) {
                 message.backpressure_refusals += 1;
             }
+            if reply.is_some() {
+                self.schedule_cancellation(&message);
+            }
             accepted.extend(reply);
             match error.map_or(Some(Answer::Accepted), |error| classify_error(&message, error)) {
                 Some(answer) => answers.push((message, answer)),
@@ -129,7 +133,6 @@ impl Application {
     }
 
     fn prepare_messages(&self, messages: &mut [Outgoing]) -> Vec<Payload> {
-        let plan = &self.context.plan;
         let mut tracker = self.tracker.lock().unwrap();
         for message in &*messages {
             tracker.add_message(message.id, message.number);
@@ -145,9 +148,7 @@ impl Application {
         }
         drop(tracker);
         let build = |message: &mut Outgoing| {
-            let instance = plan.topology.get_instance(self.node, message.sender);
-            let payload =
-                build_payload(plan.scenario.seed, message.number, instance, message.size_bytes);
+            let payload = self.build_message_payload(message);
             message.checksum = crc32fast::hash(&payload.bytes);
             payload
         };
@@ -160,6 +161,7 @@ impl Application {
         payloads: Vec<Payload>,
     ) -> Result<BatchResults<Reply>, Error> {
         let (mut sends, mut openings, mut updates) = (Vec::new(), Vec::new(), Vec::new());
+        let mut send_indexes = Vec::new();
         for (message, payload) in messages.iter().zip(payloads) {
             let agent = format_agent_name(message.sender);
             let idempotency_key = Some(message.number.to_idempotency_key());
@@ -172,6 +174,10 @@ impl Application {
                         retry,
                         ..SendRequest::new(get_address(), payload)
                     };
+                    if let Some(request) = self.build_repeated_request(message) {
+                        sends.push(ForAgent { agent: agent.clone(), request });
+                    }
+                    send_indexes.push(sends.len());
                     sends.push(ForAgent { agent, request });
                 }
                 Operation::OpenTask => {
@@ -204,7 +210,10 @@ impl Application {
         let client = &self.process.client;
         if !sends.is_empty() {
             let results = client.send_messages(&sends).await?;
-            return Ok(results.into_iter().map(|result| result.map(Reply::Message)).collect());
+            return Ok(send_indexes
+                .into_iter()
+                .map(|index| results[index].clone().map(Reply::Message))
+                .collect());
         }
         let results = match openings.is_empty() {
             true => client.update_tasks(&updates).await?,
@@ -213,10 +222,60 @@ impl Application {
         Ok(results.into_iter().map(|result| result.map(Reply::Task)).collect())
     }
 
+    /// Returns a retry of the first message between the same agents, while its key is surely in use.
+    fn build_repeated_request(&self, message: &Outgoing) -> Option<SendRequest> {
+        self.get_traffic(message.number).filter(|traffic| traffic.repeat_keys)?;
+        let mut tracker = self.tracker.lock().unwrap();
+        let pair = [message.sender, message.recipient];
+        let first = tracker.first_messages.get(&pair)?;
+        let max_age = convert_to_time(self.context.plan.scenario.settings.message_ttl / 2);
+        if first.scheduled + max_age < self.context.recorder.now() {
+            tracker.first_messages.remove(&pair);
+            return None;
+        }
+        let address = self.context.cluster.keys.get_address(first.recipient);
+        Some(SendRequest {
+            idempotency_key: Some(first.number.to_idempotency_key()),
+            retry: true,
+            ..SendRequest::new(address, self.build_message_payload(first))
+        })
+    }
+
+    fn build_message_payload(&self, message: &Outgoing) -> Payload {
+        let plan = &self.context.plan;
+        let instance = plan.topology.get_instance(self.node, message.sender);
+        build_payload(plan.scenario.seed, message.number, instance, message.size_bytes)
+    }
+
+    pub(super) fn get_traffic(&self, number: MessageNumber) -> Option<&Traffic> {
+        self.context.plan.scenario.traffic.get(number.traffic_index()?)
+    }
+
+    /// Does nothing unless `request` has opened a task whose traffic has `cancel_after`.
+    fn schedule_cancellation(self: &Arc<Self>, request: &Outgoing) -> Option<()> {
+        let traffic = self.get_traffic(request.number)?;
+        let scheduled = request.scheduled + convert_to_time(traffic.cancel_after?);
+        let (task, state) = (self.find_opened_task(request)?.id, TaskState::Canceled);
+        let cancellation = Outgoing::new(
+            MessageNumber(request.number.0 + traffic.step_count() - 1),
+            scheduled,
+            [request.sender, request.recipient],
+            0,
+            Operation::UpdateTask { task, state, _completion: None },
+        );
+        let application = self.clone();
+        self.context.spawn_until_stopped(async move {
+            application.context.recorder.sleep_until(scheduled).await;
+            application.send_message(cancellation);
+        });
+        Some(())
+    }
+
     pub(super) fn record_answers(&self, answers: Vec<(Outgoing, Answer)>) {
         let time = self.context.recorder.now();
         let mut tracker = self.tracker.lock().unwrap();
         tracker.unanswered_count -= answers.len();
+        tracker.answered_call_count += 1;
         let mut records: Vec<Record> = Vec::with_capacity(answers.len());
         for (message, answer) in answers {
             let opened_task = self.find_opened_task(&message);
@@ -238,10 +297,16 @@ impl Application {
                 recipient,
                 scheduled,
                 called,
+                call: tracker.answered_call_count,
                 checksum,
                 answer,
                 backpressure_refusals: message.backpressure_refusals,
             };
+            if submission.answer == Answer::Accepted
+                && self.get_traffic(number).is_some_and(|traffic| traffic.repeat_keys)
+            {
+                tracker.first_messages.entry([sender, recipient]).or_insert(message);
+            }
             records.push(submission.into());
         }
         self.context.recorder.append_all(records);

@@ -15,6 +15,9 @@ pub struct Tracker {
     pub(super) open_tasks: HashMap<TaskSide, OpenTask>,
     /// Messages that are scheduled, and that the node has not yet accepted or refused.
     pub(super) unanswered_count: usize,
+    pub(super) answered_call_count: u64,
+    /// For `repeat_keys`, the first accepted message of each sender and recipient.
+    pub(super) first_messages: HashMap<[u32; 2], super::Outgoing>,
 }
 
 struct SentMessage {

@@ -22,15 +22,11 @@ impl Application {
 
     async fn work_on_task(self: Arc<Self>, side: TaskSide, request: Handler) {
         let scenario = &self.context.plan.scenario;
-        let Some(traffic) =
-            request.message.traffic_index().and_then(|index| scenario.traffic.get(index))
-        else {
-            return;
-        };
+        let Some(traffic) = self.get_traffic(request.message) else { return };
         let mut rng = PlanRng::seed_from_u64(scenario.seed ^ request.message.0);
         let (completion, mut completions) = mpsc::channel(1);
         let mut completion = Some(completion);
-        let last_step = traffic.step_count() - 1;
+        let last_step = u64::from(traffic.task_updates) + 1;
         for step in 1..=last_step {
             let elapsed = traffic.task_duration.mul_f64(step as f64 / last_step as f64);
             let scheduled = request.time + convert_to_time(elapsed);

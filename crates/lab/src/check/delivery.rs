@@ -104,7 +104,13 @@ impl Checker<'_> {
             let is_running = !faults.not_running.overlaps(run_end - FINALITY_DELAY, run_end);
             return is_running.then_some("a message was not final at the end of the drain");
         };
-        let message_ttl = convert_to_time(self.index.scenario.settings.message_ttl);
+        let (scenario, message) = (self.index.scenario, submission.message);
+        let message_ttl = convert_to_time(match message.traffic_index() {
+            Some(index) if message.find_task(scenario) == Some(message) => {
+                scenario.compute_task_timeout(index)
+            }
+            _ => scenario.settings.message_ttl,
+        });
         let expiry = submission.time + message_ttl + faults.compute_clock_range(outcome.time);
         if outcome.time
             > faults.not_running.find_deadline(expiry, FINALITY_DELAY + OBSERVATION_DELAY)
@@ -140,14 +146,15 @@ impl Checker<'_> {
     fn check_order(&mut self, records: &AgentRecords<'_>) {
         let index = self.index;
         // For each stream, the processed message whose call began last.
-        let mut latest: HashMap<[u32; 3], (&Entry<'_, Submission>, usize)> = HashMap::new();
+        let mut latest: HashMap<[u32; 4], (&Entry<'_, Submission>, usize)> = HashMap::new();
         for handler in &records.handlers_as_sender {
             let message = &index.messages[&handler.message];
             let Some(sent) = &message.submission else { continue };
-            let stream = [sent.node, handler.recipient, handler.node];
+            let stream = [sent.node, handler.recipient, handler.node, handler.consumer];
             let (other, other_handler) =
                 *latest.entry(stream).or_insert((sent, handler.line_index));
-            let is_same_call = (sent.called, sent.time) == (other.called, other.time);
+            let is_same_call =
+                (sent.call, sent.called, sent.time) == (other.call, other.called, other.time);
             let is_earlier =
                 sent.time < other.called || (is_same_call && sent.line_index < other.line_index);
             // A message that failed no longer holds back its successors, and a restored sender has

@@ -64,6 +64,7 @@ pub fn check_history(
     checker.check_acceptance();
     checker.check_restores();
     checker.check_task_ends();
+    checker.check_cancellations();
     checker.check_delivery();
     checker.check_failure_causes();
     checker.check_duplicity();

@@ -1,13 +1,45 @@
-//! P3, for the peers: every task ends on each side, at the latest by its deadline.
+//! P3, for the peers: every task ends on each side, at the latest by its deadline. A cancellation
+//! reaches the consumer that runs the task, or keeps it from starting.
 
 use super::{Checker, OBSERVATION_DELAY};
 use crate::history::{Answer, SECOND, Time, convert_to_time};
 use crate::report::Category;
+use crate::scenario::Action;
 
 /// How long after its deadline a task may still be open.
 const DEADLINE_DELAY: Time = 2 * SECOND;
 
 impl Checker<'_> {
+    pub(super) fn check_cancellations(&mut self) {
+        let index = self.index;
+        let kills_consumers = (index.scenario.events.iter())
+            .any(|event| matches!(event.action, Action::KillConsumer { .. }));
+        for handler in
+            index.list_covered_agents().flat_map(|(_, records)| &records.handlers_as_recipient)
+        {
+            // The cancellation is the only later message with the request's recipient.
+            let task =
+                handler.message.find_task(index.scenario).filter(|task| *task != handler.message);
+            let request = task.and_then(|task| index.messages.get(&task)?.handlers.first());
+            let Some(request) = request.filter(|request| {
+                (request.node, request.recipient) == (handler.node, handler.recipient)
+            }) else {
+                continue;
+            };
+            let faults = index.faults.get_node(handler.node);
+            let accepted = handler.accepted + faults.compute_clock_range(handler.time);
+            let problem =
+                if request.time > faults.not_running.find_deadline(accepted, OBSERVATION_DELAY) {
+                    "a canceled task started its handler"
+                } else if handler.consumer != request.consumer && !kills_consumers {
+                    "a cancellation went to another consumer than its task's request"
+                } else {
+                    continue;
+                };
+            self.report(Category::P4, problem, [request.line_index, handler.line_index]);
+        }
+    }
+
     pub(super) fn check_task_ends(&mut self) {
         let index = self.index;
         for (&task, records) in &index.messages {

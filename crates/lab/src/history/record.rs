@@ -182,7 +182,7 @@ pub struct Partition {
     pub from: Vec<u32>,
 }
 
-/// The answer to a send. The records of one call have equal `called` and `time`, in item order.
+/// The answer to a send. The records of one call are in item order.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Submission {
     pub time: Time,
@@ -193,6 +193,9 @@ pub struct Submission {
     pub scheduled: Time,
     /// The start of the first call that the node may have applied.
     pub called: Time,
+    /// Numbers the node's answered calls. Two concurrent calls can have equal `called` and `time`.
+    #[serde(default)]
+    pub call: u64,
     /// The CRC-32 of the payload.
     pub checksum: u32,
     pub answer: Answer,
@@ -233,6 +236,9 @@ pub struct Handler {
     pub time: Time,
     pub message: MessageNumber,
     pub node: u32,
+    /// The consumer's index in its pool.
+    #[serde(default)]
+    pub consumer: u32,
     /// The agent that the payload names.
     pub sender: u32,
     /// The node that the payload names.

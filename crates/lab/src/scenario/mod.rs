@@ -5,6 +5,7 @@ mod selector;
 mod validation;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -39,6 +40,8 @@ pub struct Scenario {
     #[serde(default, rename = "settings")]
     setting_section: SettingSection,
     #[serde(default)]
+    pub consumers: ConsumerSection,
+    #[serde(default)]
     pub traffic: Vec<Traffic>,
     #[serde(default, rename = "event")]
     pub events: Vec<Event>,
@@ -68,6 +71,21 @@ pub struct TopologySection {
     #[serde(default)]
     pub link_per_agent_hubs: Vec<u32>,
     pub history_length: Option<HistoryLength>,
+}
+
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConsumerSection {
+    /// How many consumers compete for each agent's messages.
+    pub pool_size: NonZeroU32,
+    pub max_in_flight: usize,
+}
+
+impl Default for ConsumerSection {
+    fn default() -> Self {
+        // Enough unacknowledged messages for 100,000 a second at 40 ms each.
+        Self { pool_size: NonZeroU32::MIN, max_in_flight: 4096 }
+    }
 }
 
 /// How many rotations an agent makes before the run.
@@ -117,6 +135,12 @@ pub struct Traffic {
     pub task_updates: u32,
     #[serde(default = "get_default_task_duration", with = "humantime_serde")]
     pub task_duration: Duration,
+    /// When the requester cancels each task, counted from its opening.
+    #[serde(default, with = "humantime_serde")]
+    pub cancel_after: Option<Duration>,
+    /// Each send is preceded by a retry of an earlier message between the same agents.
+    #[serde(default)]
+    pub repeat_keys: bool,
     #[serde(default = "get_default_fanout")]
     pub fanout: u32,
     #[serde(default)]
@@ -191,11 +215,13 @@ impl Scenario {
 }
 
 impl Traffic {
-    /// One for a message. For a task: the request, the updates and the result.
+    /// One for a message. For a task: the request, the updates, the result and any cancellation.
     pub fn step_count(&self) -> u64 {
         match self.kind {
             TrafficKind::Message => 1,
-            TrafficKind::Task => u64::from(self.task_updates) + 2,
+            TrafficKind::Task => {
+                u64::from(self.task_updates) + 2 + u64::from(self.cancel_after.is_some())
+            }
         }
     }
 }

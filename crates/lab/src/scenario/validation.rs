@@ -3,10 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_protocol::limits::{MAX_LOG_LENGTH, MAX_PAYLOAD_BYTES};
 
 use super::{
     Action, Event, HistoryLength, PayloadSize, Scenario, ScenarioError, TopologySection, Traffic,
+    TrafficKind,
 };
 
 /// Keeps message numbers below 2^53, which every JSON parser reads exactly.
@@ -27,6 +29,10 @@ pub(super) fn validate_scenario(scenario: &Scenario) -> Result<(), ScenarioError
     }
     validate_topology(&scenario.topology)
         .map_err(|problem| ScenarioError::new("[topology]", problem))?;
+    if !(1..=MAX_BATCH_ITEMS).contains(&scenario.consumers.max_in_flight) {
+        let problem = format!("max_in_flight must be between 1 and {MAX_BATCH_ITEMS}");
+        return Err(ScenarioError::new("[consumers]", problem));
+    }
     let mut names = BTreeSet::new();
     for traffic in &scenario.traffic {
         require_condition(names.insert(&traffic.name), "name must be unique")
@@ -84,6 +90,12 @@ fn validate_topology(topology: &TopologySection) -> Result<(), String> {
 fn validate_traffic(traffic: &Traffic) -> Result<(), String> {
     require_non_negative("rate", traffic.rate)?;
     require_non_negative("end_rate", traffic.end_rate.unwrap_or_default())?;
+    let is_task = traffic.kind == TrafficKind::Task;
+    require_condition(
+        is_task || traffic.cancel_after.is_none(),
+        "cancel_after needs kind = \"task\"",
+    )?;
+    require_condition(!(is_task && traffic.repeat_keys), "repeat_keys needs kind = \"message\"")?;
     require_condition(traffic.fanout > 0, "fanout must be at least 1")?;
     require_condition(traffic.contacts != Some(0), "contacts must be at least 1")?;
     require_condition(

@@ -29,5 +29,7 @@ define_scenario_tests!(
     node_restore,
     partitioned_restore,
     site_crash,
+    repeated_keys,
+    worker_pool,
     rolling_restart
 );

@@ -11,7 +11,7 @@ pub struct Clock {
     origin: tokio::time::Instant,
     offset_file: Option<PathBuf>,
     offset_milliseconds: i64,
-    /// Both clocks, without the offset, at the last call of `measure_gap`.
+    /// Both clocks at the last call of `measure_gap`.
     last_reading: Now,
 }
 
@@ -26,14 +26,14 @@ impl Clock {
     }
 
     pub fn read_time(&self) -> Now {
-        let Now { monotonic, wall } = self.read_system_time();
+        let (monotonic, wall) = (self.read_monotonic_time(), Timestamp::from(SystemTime::now()));
         Now { monotonic, wall: Timestamp(wall.0.saturating_add_signed(self.offset_milliseconds)) }
     }
 
     /// Returns the time since the previous call. It takes the larger advance of the two clocks,
     /// because the monotonic clock stands still while a machine sleeps or is a snapshot.
     pub fn measure_gap(&mut self) -> Duration {
-        let now = self.read_system_time();
+        let now = self.read_time();
         let previous = std::mem::replace(&mut self.last_reading, now);
         now.monotonic.duration_since(previous.monotonic).max(now.wall.duration_since(previous.wall))
     }
@@ -51,9 +51,5 @@ impl Clock {
 
     pub fn read_monotonic_time(&self) -> Instant {
         Instant(0) + self.origin.elapsed()
-    }
-
-    fn read_system_time(&self) -> Now {
-        Now { monotonic: self.read_monotonic_time(), wall: SystemTime::now().into() }
     }
 }

@@ -13,7 +13,7 @@ use crate::Observation;
 use crate::world::World;
 
 const LEASE_MS: u64 = 5000;
-const MAX_IN_FLIGHT: usize = 64;
+pub(crate) const DEFAULT_MAX_IN_FLIGHT: usize = 64;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum ConsumerMode {
@@ -29,7 +29,10 @@ pub enum ConsumerMode {
 #[derive(Default)]
 pub(crate) struct Consumer {
     node: usize,
+    /// Its index in the node's pool.
+    index: usize,
     generation: u32,
+    pub max_in_flight: usize,
     pub mode: ConsumerMode,
     cursor: Option<String>,
     is_polling: bool,
@@ -41,13 +44,16 @@ pub(crate) struct Consumer {
 }
 
 impl Consumer {
-    pub fn new(node: usize) -> Self {
-        Self { node, ..Self::default() }
+    pub fn new(node: usize, index: usize, max_in_flight: usize, mode: ConsumerMode) -> Self {
+        Self { node, index, max_in_flight, mode, ..Self::default() }
     }
 
     /// Replaces the consumer with a new process. The caller cancels its open calls.
     pub fn restart(&mut self) {
-        *self = Self { generation: self.generation + 1, mode: self.mode, ..Self::new(self.node) };
+        *self = Self {
+            generation: self.generation + 1,
+            ..Self::new(self.node, self.index, self.max_in_flight, self.mode)
+        };
     }
 
     pub fn next_handler_end(&self) -> Option<Instant> {
@@ -58,12 +64,12 @@ impl Consumer {
         if self.mode != ConsumerMode::Idle && !std::mem::replace(&mut self.is_polling, true) {
             let request = PollRequest {
                 cursor: self.cursor.clone(),
-                max_in_flight: MAX_IN_FLIGHT,
+                max_in_flight: self.max_in_flight,
                 wait_ms: MAX_WAIT_MS,
                 lease_ms: LEASE_MS,
                 ..PollRequest::new(self.format_id())
             };
-            calls.push((Call::PollInbox, InboxCommand::Poll(request).into()));
+            calls.push((Call::PollInbox(self.index), InboxCommand::Poll(request).into()));
         }
         if self.next_handler_end().is_none_or(|end| end > now) {
             return;
@@ -72,7 +78,7 @@ impl Consumer {
         for (_, key) in self.handlers.extract_if(.., |(end, _)| *end <= now) {
             let request = SettleRequest { consumer: consumer.clone(), messages: vec![key.clone()] };
             let command = InboxCommand::Settle { settlement: Settlement::Acknowledge, request };
-            calls.push((Call::Acknowledge(key), command.into()));
+            calls.push((Call::Acknowledge(self.index, key), command.into()));
         }
     }
 
@@ -95,6 +101,7 @@ impl Consumer {
                     let (node, message) = (self.node, messages.find_index(&received.key()));
                     world.record_observation(Observation::HandlerStarted {
                         node,
+                        consumer: self.index,
                         message,
                         received,
                     });
@@ -131,7 +138,9 @@ impl Consumer {
     }
 
     fn format_id(&self) -> Name {
-        format!("consumer-{}-{}", self.node, self.generation).parse().expect("the name is valid")
+        format!("consumer-{}-{}-{}", self.node, self.index, self.generation)
+            .parse()
+            .expect("the name is valid")
     }
 
     fn forget_settled_keys(&mut self) {

@@ -14,8 +14,8 @@ use zoweave_node::{Command, Reply};
 use zoweave_protocol::Instant;
 use zoweave_runtime::RequestId;
 
-use self::consumer::Consumer;
 pub use self::consumer::ConsumerMode;
+pub(crate) use self::consumer::{Consumer, DEFAULT_MAX_IN_FLIGHT};
 pub use self::sender::MessageRequest;
 pub(crate) use self::sender::Messages;
 use self::sender::Sender;
@@ -29,15 +29,18 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Call {
     PollEvents,
-    PollInbox,
-    Acknowledge(DeliveryKey),
+    /// Both have the consumer's index.
+    PollInbox(usize),
+    Acknowledge(usize, DeliveryKey),
     Submit(Vec<MessageIndex>),
     AwaitOutcomes(Vec<MessageIndex>),
 }
 
 pub(crate) struct Application {
     node: usize,
-    pub consumer: Consumer,
+    pub consumers: Vec<Consumer>,
+    /// Since when the consumers have been in [`ConsumerMode::Idle`].
+    pub idle_since: Option<Instant>,
     pub sender: Sender,
     pub open_calls: BTreeMap<RequestId, Call>,
     event_cursor: Option<String>,
@@ -49,7 +52,8 @@ impl Application {
     pub fn new(node: usize) -> Self {
         Self {
             node,
-            consumer: Consumer::new(node),
+            consumers: vec![Consumer::new(node, 0, DEFAULT_MAX_IN_FLIGHT, ConsumerMode::default())],
+            idle_since: None,
             sender: Sender::default(),
             open_calls: BTreeMap::new(),
             event_cursor: None,
@@ -60,7 +64,8 @@ impl Application {
 
     /// Returns when [`Self::take_due_calls`] has work even if no reply arrives.
     pub fn next_event_time(&self) -> Option<Instant> {
-        self.retry_time.or_else(|| self.consumer.next_handler_end())
+        self.retry_time
+            .or_else(|| self.consumers.iter().filter_map(Consumer::next_handler_end).min())
     }
 
     pub fn take_due_calls(
@@ -79,7 +84,7 @@ impl Application {
                 EventsRequest { cursor, wait_ms: MAX_WAIT_MS, ..EventsRequest::default() };
             calls.push((Call::PollEvents, EventsCommand::Poll(request).into()));
         }
-        self.consumer.add_due_calls(now, &mut calls);
+        self.consumers.iter_mut().for_each(|consumer| consumer.add_due_calls(now, &mut calls));
         self.sender.add_due_calls(messages, &mut calls);
         calls
     }
@@ -95,9 +100,11 @@ impl Application {
         let is_answered = reply.is_some();
         let has_progress = match call {
             Call::PollEvents => self.handle_events(world, reply),
-            Call::PollInbox => self.consumer.handle_poll_reply(world, messages, reply),
-            Call::Acknowledge(key) => {
-                self.consumer.handle_settle_reply(world, messages, key, reply)
+            Call::PollInbox(index) => {
+                self.consumers[index].handle_poll_reply(world, messages, reply)
+            }
+            Call::Acknowledge(index, key) => {
+                self.consumers[index].handle_settle_reply(world, messages, key, reply)
             }
             Call::Submit(batch) => self.sender.handle_submit_reply(world, messages, batch, reply),
             Call::AwaitOutcomes(batch) => {

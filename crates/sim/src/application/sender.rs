@@ -30,7 +30,7 @@ pub enum MessageRequest {
 pub(crate) struct Message {
     pub sender: Agent,
     pub id: MessageId,
-    request: MessageRequest,
+    pub request: MessageRequest,
     /// The final outcome, or the node's refusal.
     pub result: Option<Result<Outcome, ApiError>>,
 }

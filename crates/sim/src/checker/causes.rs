@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use zoweave_client::types::EventData;
+use zoweave_client::types::{EventData, TaskRole};
 use zoweave_protocol::{AgentId, FailureReason, Instant, MessageId, TaskId, TaskState};
 
 use super::message_model::Message;
@@ -50,6 +50,20 @@ impl Check<'_> for CauseCheck {
                         "{index:?} failed as {reason}, but no process had claimed it"
                     );
                 }
+            }
+            // Nothing that the requester's consumers do may fail a task.
+            Observation::NodeEvent { node, event: EventData::Task(ref task) }
+                if task.reason == Some(FailureReason::OutcomeUnknown) =>
+            {
+                let worker = match task.role {
+                    TaskRole::Requester => Some(task.peer),
+                    TaskRole::Worker => model.find_agent(node, &task.agent),
+                };
+                ensure!(
+                    worker.is_none_or(|worker| self.may_have_lost_claim(model, worker)),
+                    "task {} failed as outcome_unknown, but its worker lost no claim",
+                    task.id
+                );
             }
             Observation::ConsumerStopped { node }
             | Observation::Paused { host: Host::Node(node) } => {

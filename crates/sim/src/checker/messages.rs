@@ -25,12 +25,14 @@ pub(super) struct MessageCheck {
     /// The latest handled message from each copy of a sender to each copy of a recipient. A hub's
     /// confirmation of a claim can reach a copy after another has replaced it.
     last_handled: BTreeMap<(AgentCopy, AgentCopy), MessageIndex>,
+    /// Their consumers run concurrently, so only each task's messages have an order.
+    nodes_with_pools: BTreeSet<usize>,
 }
 
 impl<'a> Check<'a> for MessageCheck {
     fn check_record(&mut self, model: &Model<'a>, record: &'a Record) -> Result<(), String> {
         match record.observation {
-            Observation::HandlerStarted { node, message: Some(message), ref received } => {
+            Observation::HandlerStarted { node, message: Some(message), ref received, .. } => {
                 let Some(recipient) = model.find_agent(node, &received.agent) else {
                     return Ok(());
                 };
@@ -38,6 +40,10 @@ impl<'a> Check<'a> for MessageCheck {
             }
             Observation::MessageFinished { message, ref outcome } => {
                 self.check_outcome(model, message, outcome.failure, record.time)
+            }
+            Observation::ConsumerAdded { node } => {
+                self.nodes_with_pools.insert(node);
+                Ok(())
             }
             _ => Ok(()),
         }
@@ -48,7 +54,7 @@ impl MessageCheck {
     fn check_handler_run(
         &mut self,
         model: &Model,
-        recipient_copy @ (_, recipient): AgentCopy,
+        recipient_copy @ (node, recipient): AgentCopy,
         index: MessageIndex,
         received: &ReceivedMessage,
     ) -> Result<(), String> {
@@ -73,6 +79,7 @@ impl MessageCheck {
             received.expires_at <= received.accepted_at + model.max_clock_offset * 2;
         ensure!(
             *last <= index
+                || self.nodes_with_pools.contains(&node)
                 || may_have_expired
                 || is_unfenced
                 || model.has_branched_since(message.sender.node, message.creation_index),

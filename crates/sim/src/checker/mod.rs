@@ -14,6 +14,7 @@ mod model;
 mod notices;
 mod restores;
 mod senders;
+mod tasks;
 
 use std::fmt;
 
@@ -72,12 +73,13 @@ pub fn check_history(
     settings: Settings,
 ) -> Result<(), Violation> {
     let mut model = Model::new(federation, settings);
-    let mut checks: [(Property, &mut dyn Check); 7] = [
+    let mut checks: [(Property, &mut dyn Check); 8] = [
         (Property::P1, &mut notices::NoticeCheck::default()),
         (Property::P2, &mut senders::SenderCheck::default()),
         (Property::P3, &mut restores::RestoreCheck::default()),
         (Property::P4, &mut messages::MessageCheck::default()),
         (Property::P4, &mut causes::CauseCheck::default()),
+        (Property::P4, &mut tasks::TaskCheck::default()),
         (Property::P5, &mut duplicity::DuplicityCheck::default()),
         (Property::NoFalseAlert, &mut alerts::AlertCheck),
     ];

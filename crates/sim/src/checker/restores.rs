@@ -68,7 +68,7 @@ impl<'a> Check<'a> for RestoreCheck {
             Observation::Attached { node, agent, fence, .. } if !model.is_unprotected(agent) => {
                 self.check_attach(node, agent, fence)?;
             }
-            Observation::HandlerStarted { node, message: Some(message), ref received } => {
+            Observation::HandlerStarted { node, message: Some(message), ref received, .. } => {
                 let Some(agent) = model.find_agent(node, &received.agent) else { return Ok(()) };
                 let attach = model.get_attach(node, agent);
                 self.handler_runs.entry(agent).or_default().push(HandlerRun {

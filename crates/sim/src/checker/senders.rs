@@ -45,7 +45,7 @@ impl Check<'_> for SenderCheck {
             Observation::EnvelopeForged { id, has_stolen_key: true, .. } => {
                 self.forgeries.insert(id);
             }
-            Observation::HandlerStarted { node, message, ref received } => {
+            Observation::HandlerStarted { node, message, ref received, .. } => {
                 self.check_notice(model, received)?;
                 self.check_key(node, message, received)?;
             }

@@ -216,6 +216,19 @@ impl Driver {
         }
     }
 
+    /// Sets a node's clock wrong by up to 50 days for a few seconds, in which the node may restart.
+    pub(super) fn glitch_clock(&mut self) {
+        let host = Host::Node(self.choose_node());
+        let sign = choose_weighted(&mut self.rng, &[(1, 3), (-1, 1)]);
+        self.simulation.set_clock_offset(host, sign << self.rng.random_range(22..=32));
+        if self.rng.random_ratio(1, 3) && self.simulation.is_running(host) {
+            self.simulation.restart_host(host, StopKind::Kill);
+        }
+        self.send_message();
+        self.simulation.run_for(Duration::from_secs(3));
+        self.simulation.set_clock_offset(host, 0);
+    }
+
     pub(super) fn fill_disk(&mut self) {
         let host = self.choose_host();
         // A node that cannot commit answers no call, so its outcomes would have no time bound.

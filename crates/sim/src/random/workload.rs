@@ -12,6 +12,7 @@ use zoweave_protocol::{Name, TaskId, TaskState};
 
 use super::Driver;
 use super::profile::choose_weighted;
+use crate::application::DEFAULT_MAX_IN_FLIGHT;
 use crate::{Agent, MessageRequest};
 
 /// Commands take effect whether or not their caller waits for it.
@@ -19,8 +20,42 @@ const NO_WAIT: Duration = Duration::ZERO;
 
 impl Driver {
     pub(super) fn send_message(&mut self) {
-        let [sender, recipient] = self.choose_pair();
-        for _ in 0..choose_weighted(&mut self.rng, &[(1, 6), (3, 1)]) {
+        let agents = self.choose_pair();
+        let count = choose_weighted(&mut self.rng, &[(1, 6), (3, 1)]);
+        self.send_messages(&agents, count);
+    }
+
+    /// Repeats a delivered message between new ones, as an application does that lost its own state.
+    pub(super) fn repeat_key(&mut self) {
+        let mut candidates = self.messages.clone();
+        candidates.retain(|(message, _)| {
+            matches!(self.simulation.get_result(*message), Some(Ok(outcome)) if outcome.failure.is_none())
+                && matches!(self.simulation.get_request(*message), MessageRequest::Send(request) if request.ttl_ms.is_none())
+        });
+        if candidates.is_empty() {
+            return self.send_message();
+        }
+        let (message, agents) = self.choose_item(&candidates);
+        self.send_messages(&agents, 3);
+        self.simulation.repeat_request(message);
+        self.send_messages(&agents, 1);
+    }
+
+    pub(super) fn add_consumer(&mut self) {
+        let node = self.choose_agent().node;
+        let max_in_flight = self.choose_item(&[1, DEFAULT_MAX_IN_FLIGHT]);
+        self.simulation.add_consumer(node, max_in_flight, self.rng.random());
+    }
+
+    pub(super) fn cancel_new_task(&mut self) {
+        self.open_task();
+        let (task, agents) = self.tasks.last().cloned().expect("a task was just opened");
+        let request = UpdateTaskRequest { state: Some(TaskState::Canceled), ..Default::default() };
+        self.send_request(agents, MessageRequest::UpdateTask(task, request));
+    }
+
+    fn send_messages(&mut self, [sender, recipient]: &[Agent; 2], count: usize) {
+        for _ in 0..count {
             let request = SendRequest {
                 ttl_ms: self.draw_ttl_ms(),
                 ..SendRequest::new(recipient.address.clone(), self.format_payload())

@@ -207,6 +207,10 @@ impl Simulation {
         self.run_application(node);
     }
 
+    pub fn get_request(&self, message: MessageIndex) -> &MessageRequest {
+        &self.messages.get_message(message).request
+    }
+
     pub fn get_message_id(&self, message: MessageIndex) -> MessageId {
         self.messages.get_message(message).id
     }

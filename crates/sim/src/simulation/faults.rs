@@ -9,7 +9,7 @@ use zoweave_protocol::Frame;
 use zoweave_protocol::wire::SessionFrame;
 
 use super::{NodeHost, Simulation};
-use crate::application::Call;
+use crate::application::{Call, Consumer};
 use crate::network::FilterKey;
 use crate::process::Control;
 use crate::{
@@ -250,19 +250,44 @@ impl Simulation {
     }
 
     pub fn set_consumer_mode(&mut self, node: usize, mode: ConsumerMode) {
+        let application = &mut self.nodes[node].application;
         if mode == ConsumerMode::Idle {
+            application.idle_since.get_or_insert(self.world.now);
             self.world.record_observation(Observation::ConsumerStopped { node });
+        } else if let Some(idle_since) = application.idle_since.take() {
+            let wall_time = self.wall_time();
+            self.world.record_observation(Observation::ConsumerResumed {
+                node,
+                idle_since,
+                wall_time,
+            });
         }
-        self.nodes[node].application.consumer.mode = mode;
-        self.cancel_calls(node, |call| mode == ConsumerMode::Idle && *call == Call::PollInbox);
+        self.nodes[node].application.consumers.iter_mut().for_each(|consumer| consumer.mode = mode);
+        self.cancel_calls(node, |call| {
+            mode == ConsumerMode::Idle && matches!(call, Call::PollInbox(_))
+        });
         self.run_application(node);
     }
 
-    /// Kills the consumer in its handlers, and starts another. The first one's lease is 5 s.
+    /// Kills the node's first consumer in its handlers, and starts another. Its lease is 5 s.
     pub fn restart_consumer(&mut self, node: usize) {
         self.world.record_observation(Observation::ConsumerStopped { node });
-        self.cancel_calls(node, |call| matches!(call, Call::PollInbox | Call::Acknowledge(_)));
-        self.nodes[node].application.consumer.restart();
+        self.cancel_calls(node, |call| {
+            matches!(call, Call::PollInbox(0) | Call::Acknowledge(0, _))
+        });
+        self.nodes[node].application.consumers[0].restart();
+        self.run_application(node);
+    }
+
+    /// Adds a consumer to the node's pool. With `drains_others`, as in a rolling deployment, the
+    /// earlier ones take only the messages of their tasks from now on.
+    pub fn add_consumer(&mut self, node: usize, max_in_flight: usize, drains_others: bool) {
+        self.world.record_observation(Observation::ConsumerAdded { node });
+        let consumers = &mut self.nodes[node].application.consumers;
+        if drains_others {
+            consumers.iter_mut().for_each(|consumer| consumer.max_in_flight = 0);
+        }
+        consumers.push(Consumer::new(node, consumers.len(), max_in_flight, consumers[0].mode));
         self.run_application(node);
     }
 

@@ -18,10 +18,10 @@ name = "checker"
 duration = "100s"
 topology = { hubs = 2, agents = 2, agents_per_node = 1 }
 settings = { notice_ttl = "60s", message_ttl = "10s" }
-traffic = [{ name = "messages", rate = 1 }, { name = "tasks", rate = 1, kind = "task" }]
+traffic = [{ name = "messages", rate = 1 }, { name = "tasks", rate = 1, kind = "task", cancel_after = "1s" }]
 "#;
 
-/// The number of a task's request. The next number is its result.
+/// The number of a task's request. The next numbers are its result and its cancellation.
 const TASK: u64 = 1 << 40;
 
 fn format_history(records: &[Record]) -> String {
@@ -53,6 +53,7 @@ fn assert_passes(records: &[Record]) -> Value {
 
 fn build_submission(seconds: Time, message: u64) -> Submission {
     Submission {
+        call: 0,
         time: seconds * SECOND,
         message: MessageNumber(message),
         node: 0,
@@ -68,6 +69,7 @@ fn build_submission(seconds: Time, message: u64) -> Submission {
 
 fn build_handler(seconds: Time, message: u64) -> Handler {
     Handler {
+        consumer: 0,
         time: seconds * SECOND,
         message: MessageNumber(message),
         node: 1,

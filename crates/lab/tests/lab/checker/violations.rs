@@ -190,6 +190,41 @@ fn p4_wrong_order() {
 }
 
 #[test]
+fn p4_wrong_order_within_one_call_but_not_between_two_simultaneous_ones() {
+    let build = |call| -> [Record; 6] {
+        [
+            build_submission(1, 0).into(),
+            Submission { call, ..build_submission(1, 1) }.into(),
+            build_handler(2, 1).into(),
+            build_handler(3, 0).into(),
+            build_outcome(4, 0, None),
+            build_outcome(4, 1, None),
+        ]
+    };
+    assert_passes(&build(1));
+    assert_finding(&build(0), "P4", "out of order");
+}
+
+#[test]
+fn p4_cancellation_misses_its_task() {
+    let build = |request_seconds, consumer| -> [Record; 8] {
+        [
+            build_submission(1, TASK).into(),
+            build_submission(2, TASK + 2).into(),
+            build_handler(request_seconds, TASK).into(),
+            Handler { consumer, accepted: 3 * SECOND, ..build_handler(6, TASK + 2) }.into(),
+            build_outcome(7, TASK, None),
+            build_outcome(7, TASK + 2, None),
+            build_task_end(7, 0),
+            build_task_end(7, 1),
+        ]
+    };
+    assert_passes(&build(4, 0));
+    assert_finding(&build(5, 0), "P4", "canceled task started");
+    assert_finding(&build(4, 1), "P4", "another consumer");
+}
+
+#[test]
 fn p5_unreported_fork() {
     let records = build_reported_fork();
     assert_eq!(assert_passes(&records)["checked"]["P5"], 1);

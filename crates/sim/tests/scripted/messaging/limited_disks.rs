@@ -1,7 +1,9 @@
 //! A process whose own work fills its disk still drains it, and then returns to service.
 
+use zoweave_client::types::Settlement;
 use zoweave_sim::{ConsumerMode, StopKind};
 
+use super::consumers::{create_consumer, poll_inbox, settle_message};
 use super::*;
 
 const CAPACITY_BYTES: u64 = 2 << 20;
@@ -68,4 +70,33 @@ fn inbox_drains_after_an_outage_of_the_consumer() {
         |simulation| simulation.set_consumer_mode(1, ConsumerMode::Idle),
         |simulation| simulation.set_consumer_mode(1, ConsumerMode::Acknowledge),
     );
+}
+
+#[test]
+fn dead_letters_stop_their_sender_before_they_fill_the_disk() {
+    const PAYLOAD_BYTES: usize = 8 << 10;
+    let (mut simulation, alice, bob) = start_pair();
+    let carol = simulation.create_agent(2, "carol");
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    simulation.disk_mut(BOB_NODE).use_real_store(0, CAPACITY_BYTES);
+    simulation.start_host(BOB_NODE);
+    let initial_bytes = simulation.disk_mut(BOB_NODE).measure_available_bytes();
+    let consumer = &mut create_consumer("rejecting", 1);
+    consumer.wait_ms = 10_000;
+    loop {
+        simulation.send_message(&alice, &bob, vec![0; PAYLOAD_BYTES]);
+        let Some(message) = poll_inbox(&mut simulation, consumer).pop() else { break };
+        settle_message(&mut simulation, consumer, Settlement::Reject, &message);
+    }
+    let dead_letter_bytes =
+        list_dead_letters(&mut simulation, 1).len() as u64 * PAYLOAD_BYTES as u64;
+    assert!(
+        (initial_bytes / 8..=initial_bytes / 2).contains(&dead_letter_bytes),
+        "{dead_letter_bytes} of {initial_bytes} bytes"
+    );
+
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    let message = simulation.send_message(&carol, &bob, vec![0; PAYLOAD_BYTES]);
+    simulation.assert_delivered(message);
 }

@@ -1,0 +1,92 @@
+//! A task's messages reach the consumer that took its request, in order, and a task that was
+//! canceled while it waited starts no handler.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use zoweave_client::types::{ReceivedMessage, TaskRole};
+use zoweave_protocol::{Instant, TaskId, TaskState, Timestamp};
+
+use super::{Check, Model, ensure};
+use crate::history::Record;
+use crate::{Host, MessageIndex, Observation};
+
+#[derive(Default)]
+pub(super) struct TaskCheck {
+    /// By the worker's node.
+    tasks: BTreeMap<(usize, TaskId), StartedTask>,
+    /// The nodes at which a lease may have expired.
+    interrupted_nodes: BTreeSet<usize>,
+    /// The start and the end of each period in which no consumer of a node polled.
+    idle_periods: BTreeMap<usize, Vec<(Instant, Timestamp)>>,
+}
+
+struct StartedTask {
+    owner: usize,
+    request: MessageIndex,
+    last_message: MessageIndex,
+}
+
+impl Check<'_> for TaskCheck {
+    fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
+        match record.observation {
+            Observation::ConsumerStopped { node }
+            | Observation::Paused { host: Host::Node(node) } => {
+                self.interrupted_nodes.insert(node);
+            }
+            Observation::ConsumerResumed { node, idle_since, wall_time } => {
+                self.idle_periods.entry(node).or_default().push((idle_since, wall_time));
+            }
+            Observation::HandlerStarted {
+                node,
+                consumer,
+                message: Some(message),
+                ref received,
+            } => {
+                self.check_handler_run(model, (node, consumer), message, received)?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl TaskCheck {
+    fn check_handler_run(
+        &mut self,
+        model: &Model,
+        (node, consumer): (usize, usize),
+        message: MessageIndex,
+        received: &ReceivedMessage,
+    ) -> Result<(), String> {
+        let Some(context) = received.task.filter(|task| task.role == TaskRole::Worker) else {
+            return Ok(());
+        };
+        if context.state == Some(TaskState::Submitted) {
+            let task = StartedTask { owner: consumer, request: message, last_message: message };
+            self.tasks.insert((node, context.id), task);
+        }
+        let Some(task) = self.tasks.get_mut(&(node, context.id)) else { return Ok(()) };
+        ensure!(
+            consumer == task.owner || self.interrupted_nodes.contains(&node),
+            "{message:?} went to consumer {consumer}, but consumer {} owns its task",
+            task.owner
+        );
+        let (request, previous) = (model.messages.get_message(task.request), task.last_message);
+        ensure!(
+            previous <= message
+                || model.has_diverged_since(received.sender, request.creation_index),
+            "{message:?} was processed after {previous:?} of the same task"
+        );
+        task.last_message = message;
+        let canceled_at = received.accepted_at + model.max_clock_offset;
+        let mut idle_periods = self.idle_periods.get(&node).into_iter().flatten();
+        ensure!(
+            context.state != Some(TaskState::Canceled)
+                || !idle_periods
+                    .any(|&(start, end)| start < request.created_at && canceled_at < end),
+            "{:?} started a handler, although {message:?} had canceled its task",
+            task.request
+        );
+        Ok(())
+    }
+}
