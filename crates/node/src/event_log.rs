@@ -14,7 +14,8 @@ use zoweave_client::types::{
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{Instant, Now, ProcessId};
 use zoweave_runtime::alerts::AlertLog;
-use zoweave_runtime::{Io, RequestId, Timers};
+use zoweave_runtime::scheduling::Waiters;
+use zoweave_runtime::{Io, RequestId};
 
 use crate::Reply;
 
@@ -31,8 +32,7 @@ const MAX_READER_COUNT: usize = 4096;
 
 pub(crate) struct EventLog {
     buffer: Buffer,
-    readers: HashMap<RequestId, Reader>,
-    deadlines: Timers<RequestId>,
+    readers: Waiters<(), Reader>,
     /// The position that every waiting reader has reached.
     served: Position,
     /// When to drop the events below the given number.
@@ -69,8 +69,7 @@ impl EventLog {
                 first_number: 0,
                 last_dropped_numbers: HashMap::default(),
             },
-            readers: HashMap::default(),
-            deadlines: Timers::new(),
+            readers: Waiters::default(),
             served: Position::default(),
             next_trim: None,
         }
@@ -106,15 +105,13 @@ impl EventLog {
             let message = format!("the node already has {MAX_READER_COUNT} event readers");
             io.reply(id, ApiError::new(ErrorCode::Backpressure, message).into());
         } else {
-            self.deadlines
-                .set(id, io.now.monotonic + Duration::from_millis(reader.request.wait_ms));
-            self.readers.insert(id, reader);
+            let deadline = io.now.monotonic + Duration::from_millis(reader.request.wait_ms);
+            self.readers.insert(id, vec![()], deadline, reader);
         }
     }
 
     pub(crate) fn cancel_poll(&mut self, id: RequestId) {
-        self.readers.swap_remove(&id);
-        self.deadlines.cancel(&id);
+        self.readers.remove(id);
     }
 
     pub(crate) fn flush(&mut self, io: &mut Io<Reply>, alerts: &AlertLog) {
@@ -123,27 +120,24 @@ impl EventLog {
             alert_number: alerts.next_number(),
         };
         if std::mem::replace(&mut self.served, end) != end {
-            self.readers.retain(|&id, reader| {
+            for id in self.readers.list_requests(&()) {
+                let reader = self.readers.get_mut(id).expect("the request is listed");
                 let response = self.buffer.read_events(io, alerts, reader);
-                let keeps_waiting = response.events.is_empty();
-                if !keeps_waiting {
-                    self.deadlines.cancel(&id);
+                if !response.events.is_empty() {
+                    self.readers.remove(id);
                     io.reply(id, response.into());
                 }
-                keeps_waiting
-            });
-        }
-        while let Some(id) = self.deadlines.pop_due(io.now.monotonic) {
-            if let Some(mut reader) = self.readers.swap_remove(&id) {
-                let response = self.buffer.read_events(io, alerts, &mut reader);
-                io.reply(id, response.into());
             }
+        }
+        while let Some((id, mut reader)) = self.readers.pop_due(io.now.monotonic) {
+            let response = self.buffer.read_events(io, alerts, &mut reader);
+            io.reply(id, response.into());
         }
         self.trim_events(io.now.monotonic);
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        self.deadlines.next().into_iter().chain(self.next_trim.map(|(time, _)| time)).min()
+        self.readers.next_deadline().into_iter().chain(self.next_trim.map(|(time, _)| time)).min()
     }
 
     fn trim_events(&mut self, now: Instant) {

@@ -1,4 +1,4 @@
-//! Wall-clock deadlines in the store, for state that is too large to keep timers in memory.
+//! Deadlines in the store, for state that is too large to keep timers in memory.
 
 use std::time::Duration;
 
@@ -37,8 +37,7 @@ impl<K: Key + Copy> ExpiryIndex<K> {
         self.earliest_deadline = Some(self.earliest_deadline.unwrap_or(deadline).min(deadline));
     }
 
-    /// Removes and returns a batch of keys whose deadline has passed. Each flush must call it.
-    pub fn pop_due(&mut self, store: &mut Store, now: Now) -> Vec<K> {
+    fn pop_batch(&mut self, store: &mut Store, now: Now) -> Vec<K> {
         self.last_check = now;
         let Some(earliest_deadline) = self.earliest_deadline else { return Vec::new() };
         if earliest_deadline > now.wall || self.next_scan_at > now.monotonic {
@@ -60,16 +59,19 @@ impl<K: Key + Copy> ExpiryIndex<K> {
         rows.into_iter().map(|((_, key), ())| key).collect()
     }
 
-    /// Like [`Self::pop_due`] for deadlines in run time, within the step's budget.
     pub fn pop_due_by_run_time<R>(&mut self, io: &mut Io<R>) -> Vec<K> {
-        const JOB: Job = Job("pruning");
-        self.last_check = Now { wall: io.clock.run_time(), ..io.now };
+        self.pop_due(io, Job("pruning"), io.clock.run_time())
+    }
+
+    /// Removes and returns a batch of the keys that are due at `time`. Each flush must call it.
+    pub fn pop_due<R>(&mut self, io: &mut Io<R>, job: Job, time: Timestamp) -> Vec<K> {
+        self.last_check = Now { wall: time, ..io.now };
         let is_due = self.next_timeout().is_some_and(|time| time <= io.now.monotonic);
-        if !(is_due && io.budget.try_charge(JOB, Cost::default())) {
+        if !(is_due && io.budget.try_charge(job, Cost::default())) {
             return Vec::new();
         }
-        let keys = self.pop_due(&mut io.store, self.last_check);
-        io.budget.charge(JOB, Cost::of_rows(8 * keys.len()));
+        let keys = self.pop_batch(&mut io.store, self.last_check);
+        io.budget.charge(job, Cost::of_rows(8 * keys.len()));
         keys
     }
 
@@ -112,13 +114,13 @@ mod tests {
         (0..=last_key).for_each(|key| index.insert(store, Timestamp(500), key));
         index.insert(store, Timestamp(9000), 7);
 
-        assert!(index.pop_due(store, create_now(499)).is_empty());
+        assert!(index.pop_batch(store, create_now(499)).is_empty());
         assert_eq!(index.next_timeout(), Some(create_now(500).monotonic));
-        assert_eq!(index.pop_due(store, create_now(500)).len(), MAX_BATCH_SIZE);
-        assert_eq!(index.pop_due(store, create_now(500)), [last_key]);
+        assert_eq!(index.pop_batch(store, create_now(500)).len(), MAX_BATCH_SIZE);
+        assert_eq!(index.pop_batch(store, create_now(500)), [last_key]);
 
         let mut index = ExpiryIndex::load(store, &DEADLINES, 0);
-        assert_eq!(index.pop_due(store, create_now(9000)), [7]);
+        assert_eq!(index.pop_batch(store, create_now(9000)), [7]);
         assert_eq!(index.next_timeout(), None);
     }
 }

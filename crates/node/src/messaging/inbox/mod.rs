@@ -216,7 +216,7 @@ impl Inbox {
         self.continue_sweeps(services);
         self.requeue_delayed_messages(services);
         self.propagate_ordinals(services);
-        self.settlements.answer_timed_out(services.context);
+        self.answer_timed_out_settlements(services);
         self.serve_consumers(services);
         self.claim_collections.flush(services, self.pruned_until);
         self.grant_credit(services);
@@ -225,7 +225,7 @@ impl Inbox {
     pub fn next_timeout(&self) -> Option<Instant> {
         let timeouts = [
             self.consumers.next_timeout(),
-            self.settlements.next_timeout(),
+            self.settlements.next_deadline(),
             self.next_space_check(),
             self.expiry.next_timeout(),
             self.dead_letter_expiry.next_timeout(),

@@ -8,83 +8,45 @@ use std::time::Duration;
 
 use zoweave_client::types::limits::MAX_REDELIVER_DELAY_MS;
 use zoweave_client::types::{SettleRequest, SettleStatus, Settlement};
-use zoweave_protocol::collections::{Entry, HashMap};
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, FailureReason, Instant, Name, StateVersion};
-use zoweave_runtime::scheduling::Backoff;
-use zoweave_runtime::{RequestId, Timers};
+use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion};
+use zoweave_runtime::RequestId;
+use zoweave_runtime::scheduling::{Backoff, Waiters};
 
 use super::tables::{FINISHED, InboxKey, State};
 use super::{Inbox, queue_outcome};
-use crate::Context;
-use crate::identity::Agent;
 use crate::messaging::services::Services;
 
 /// How long a call waits for the hub. It covers a rotation or a quick restart of the hub.
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
-pub(super) struct Settlements {
-    calls: HashMap<RequestId, Call>,
-    parts: HashMap<AgentId, Vec<CallPart>>,
-    timers: Timers<RequestId>,
-}
+/// The open calls, by the agents of their messages.
+pub(super) type Settlements = Waiters<AgentId, SettlementCall>;
 
-struct Call {
+pub(super) struct SettlementCall {
+    consumer: Name,
+    settlement: Settlement,
     statuses: Vec<SettleStatus>,
-    agents: Vec<AgentId>,
-    unconfirmed_part_count: usize,
+    unconfirmed_parts: HashMap<AgentId, CallPart>,
 }
 
 /// The messages of one call that belong to one agent.
+#[derive(Default)]
 struct CallPart {
-    request: RequestId,
-    consumer: Name,
-    settlement: Settlement,
     /// Each message's index in the call, its key, and the status to report after the confirmation.
     items: Vec<(usize, InboxKey, SettleStatus)>,
     /// Absent until the agent is attached and the part is applied.
     version: Option<StateVersion>,
 }
 
-impl Settlements {
-    pub fn answer_timed_out(&mut self, context: &mut Context) {
-        while let Some(request) = self.timers.pop_due(context.io.now.monotonic) {
-            let Some(call) = self.calls.swap_remove(&request) else { continue };
-            for agent in call.agents {
-                if let Entry::Occupied(mut parts) = self.parts.entry(agent) {
-                    parts.get_mut().retain(|part| part.request != request);
-                    if parts.get().is_empty() {
-                        parts.swap_remove();
-                    }
-                }
-            }
-            context.io.reply(request, call.statuses.into());
-        }
-    }
-
-    pub fn next_timeout(&self) -> Option<Instant> {
-        self.timers.next()
-    }
-
-    fn finish_part(&mut self, context: &mut Context, part: CallPart) {
-        let Entry::Occupied(mut entry) = self.calls.entry(part.request) else { return };
-        let call = entry.get_mut();
-        part.items.into_iter().for_each(|(index, _, status)| call.statuses[index] = status);
-        call.unconfirmed_part_count -= 1;
-        if call.unconfirmed_part_count > 0 {
-            return;
-        }
-        self.timers.cancel(&part.request);
-        let reply = entry.swap_remove().statuses.into();
-        if mutation::is_removed(Rule::ConsumerKeepsIdUntilConfirmed) {
-            return context.io.reply(part.request, reply);
-        }
-        context.io.reply_early(part.request, reply);
-    }
-}
-
 impl Inbox {
+    pub(super) fn answer_timed_out_settlements(&mut self, services: &mut Services) {
+        while let Some((request, call)) = self.settlements.pop_due(services.now().monotonic) {
+            services.context.io.reply(request, call.statuses.into());
+        }
+    }
+
     pub(super) fn start_settlement(
         &mut self,
         services: &mut Services,
@@ -97,7 +59,7 @@ impl Inbox {
             consumer.renew_lease(now);
         }
         let mut statuses = vec![SettleStatus::NotClaimed; messages.len()];
-        let mut items_by_agent = HashMap::<_, Vec<_>>::default();
+        let mut unconfirmed_parts = HashMap::<_, CallPart>::default();
         for (index, key) in messages.into_iter().enumerate() {
             let agent = services.identity.find_agent(&key.agent);
             // The store may have lost the agent, and another restore may bring its claim back.
@@ -110,22 +72,20 @@ impl Inbox {
             {
                 statuses[index] = SettleStatus::Unconfirmed;
                 let key = InboxKey { agent, sender: key.sender, id: key.id };
-                items_by_agent.entry(agent).or_default().push((index, key, statuses[index]));
+                unconfirmed_parts.entry(agent).or_default().items.push((
+                    index,
+                    key,
+                    statuses[index],
+                ));
             }
         }
         if !statuses.contains(&SettleStatus::Unconfirmed) {
             return services.context.io.reply(request, statuses.into());
         }
-        let agents: Vec<_> = items_by_agent.keys().copied().collect();
-        let call = Call { statuses, unconfirmed_part_count: agents.len(), agents };
-        self.settlements.calls.insert(request, call);
-        self.settlements.timers.set(request, now + CONFIRMATION_TIMEOUT);
-        for (agent, items) in items_by_agent {
-            let part =
-                CallPart { request, consumer: consumer.clone(), settlement, items, version: None };
-            self.settlements.parts.entry(agent).or_default().push(part);
-            self.advance_settlements(services, agent);
-        }
+        let agents: Vec<_> = unconfirmed_parts.keys().copied().collect();
+        let call = SettlementCall { consumer, settlement, statuses, unconfirmed_parts };
+        self.settlements.insert(request, agents.clone(), now + CONFIRMATION_TIMEOUT, call);
+        agents.into_iter().for_each(|agent| self.advance_settlements(services, agent));
     }
 
     /// Applies the agent's waiting settlements if it is attached, and answers the confirmed ones.
@@ -133,24 +93,43 @@ impl Inbox {
         if !services.is_attached(agent) {
             return services.identity.prioritize_attach(agent);
         }
-        let Some(mut parts) = self.settlements.parts.swap_remove(&agent) else { return };
-        for part in parts.iter_mut().filter(|part| part.version.is_none()) {
+        for request in self.settlements.list_requests(&agent) {
+            self.advance_part(services, request, agent);
+        }
+    }
+
+    fn advance_part(
+        &mut self,
+        services: &mut Services,
+        request: RequestId,
+        agent: AgentId,
+    ) -> Option<()> {
+        let call = self.settlements.get_mut(request)?;
+        let mut part = call.unconfirmed_parts.swap_remove(&agent)?;
+        if part.version.is_none() {
+            let (consumer, settlement) = (call.consumer.clone(), call.settlement);
             for (_, key, status) in &mut part.items {
-                *status = self.settle_message(services, *key, &part.consumer, part.settlement);
+                *status = self.settle_message(services, *key, &consumer, settlement);
             }
             part.version = Some(services.identity.request_confirmation(services.context, agent));
         }
-        let confirmed_version = services.identity.get_agent(agent).map(Agent::confirmed_version);
-        let is_confirmed = |part: &mut CallPart| {
-            part.version <= confirmed_version
-                || mutation::is_removed(Rule::ConsumerKeepsIdUntilConfirmed)
-        };
-        for part in parts.extract_if(.., is_confirmed) {
-            self.settlements.finish_part(services.context, part);
+        let call = self.settlements.get_mut(request)?;
+        let skips_confirmation = mutation::is_removed(Rule::ConsumerKeepsIdUntilConfirmed);
+        if part.version > Some(services.identity.get_agent(agent)?.confirmed_version())
+            && !skips_confirmation
+        {
+            call.unconfirmed_parts.insert(agent, part);
+            return None;
         }
-        if !parts.is_empty() {
-            self.settlements.parts.insert(agent, parts);
+        part.items.into_iter().for_each(|(index, _, status)| call.statuses[index] = status);
+        if call.unconfirmed_parts.is_empty() {
+            let reply = self.settlements.remove(request)?.statuses.into();
+            match skips_confirmation {
+                true => services.context.io.reply(request, reply),
+                false => services.context.io.reply_early(request, reply),
+            }
         }
+        Some(())
     }
 
     /// Removes an idle consumer that has neither claims nor tasks, or whose lease has expired.

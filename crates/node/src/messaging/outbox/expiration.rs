@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use zoweave_client::types::EventData;
-use zoweave_protocol::{Failure, FailureReason, Now, Timestamp};
+use zoweave_protocol::{Failure, FailureReason, Timestamp};
+use zoweave_runtime::scheduling::Job;
 
 use super::Outbox;
 use super::accounts::build_outcome_account;
@@ -74,8 +75,8 @@ impl Outbox {
     }
 
     pub(super) fn expire_messages(&mut self, services: &mut Services) {
-        let now = Now { wall: services.steady_time(), ..services.now() };
-        for key in self.expiry.pop_due(services.store_mut(), now) {
+        let time = services.steady_time();
+        for key in self.expiry.pop_due(services.context.io, Job("outbox expiry"), time) {
             self.expire_message(services, key);
         }
         if self.streams.is_empty() && !std::mem::take(&mut self.cutoffs).is_empty() {
