@@ -141,6 +141,7 @@ the last notice expires.
 | An invitation could fill its group's quota, and the cosigners then refused every shown event. | Four events per agent beyond its last attach are always stored. |
 | A cosigner could add any number of logs to a home hub that was catching up. | A home hub requires its own proof in every state. Only a cosigner has to fear invalid proofs. |
 | Another hub's bulletins and evidence cost signature checks without a limit. | Hubs take turns within the step's budget. |
+| An invitation's logins cost signature checks without a limit, ahead of other invitations' logins. | Invitations take turns within the step's budget. |
 | Cards counted towards no quota. | They have an account in the ledger. |
 
 ## Not fixed
@@ -153,7 +154,6 @@ These were found by reading, and the figures are computed.
 | A hub that fills its group's quota at the cosigners can keep its agents from moving. Each has a reserve of four events, but false verdicts make a node sign 64. | A notice in the verdict `Available`. |
 | A cosigner can add logs to another cosigner that is catching up, until the group's quota there is full. | Cosigners that verify the proofs in each proposal, so that a catch-up can require them. |
 | A hub can publish 64 false events per agent, half of them under an unlisted origin. For a page of 16,384 pins that exceeds the 256 MiB that a link may queue. | Flow control for the answers to a watch list. |
-| An invitation's logins cost signature checks without a rate limit. Such logins also hold back grants. | A share of the CPU per peer. |
 | Envelopes that a hub sends before the receiver has handled the opening of the link wait in the strangers' queue, and the link's control frames behind them. | Authenticating hubs in the link's task. |
 | An allowed sender's key log and deduplication records count towards no [inbox account](inbox-accounts.md). | Durable counters per sender, and deletion of pins. |
 

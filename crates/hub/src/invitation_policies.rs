@@ -10,6 +10,7 @@ use std::sync::Arc;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::group::{InvitationPolicy, SignedPolicy};
 use zoweave_protocol::{HubId, InvitationId, codec};
+use zoweave_runtime::token_bucket::Rate;
 use zoweave_runtime::{Store, Table};
 
 use crate::{Context, Event, HubConfig, SessionLimits, table_ids};
@@ -43,13 +44,16 @@ impl Context<'_> {
         }
     }
 
-    /// Returns the limits that `home` has configured, or this hub's until those have arrived.
-    #[allow(dead_code, reason = "the components for failover call it")]
-    pub(crate) fn get_session_limits(&self, home: HubId) -> SessionLimits {
+    /// Returns this hub's rate, or that of `home` if it is lower. Another hub cannot raise it.
+    pub(crate) fn get_session_rate(&self, home: HubId, select: fn(SessionLimits) -> Rate) -> Rate {
+        let own_rate = select(self.config.session_limits);
         let signed = self.get_policy(home).filter(|_| home != self.hub_id);
-        signed
-            .and_then(|signed| codec::decode(&signed.policy.limits).ok())
-            .unwrap_or(self.config.session_limits)
+        let limits = signed.and_then(|signed| codec::decode(&signed.policy.limits).ok());
+        let home_rate = limits.map_or(own_rate, select);
+        Rate {
+            tokens_per_second: own_rate.tokens_per_second.min(home_rate.tokens_per_second),
+            burst_tokens: own_rate.burst_tokens.min(home_rate.burst_tokens),
+        }
     }
 
     /// Revokes one of this hub's invitations.

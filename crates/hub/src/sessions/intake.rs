@@ -146,7 +146,7 @@ impl Sessions {
             if context.io.store.is_disk_full() {
                 return Err(LoginRefusal::DiskFull);
             }
-            return self.limiter.admit_creation(context, pending.invitation);
+            return self.limiter.admit_creation(context, pending.home, pending.invitation);
         };
         let stored = entry.key_state.tip.sequence_number;
         let event_count =
@@ -158,7 +158,7 @@ impl Sessions {
         {
             return Ok(());
         }
-        self.limiter.admit_rotations(context, pending.invitation, event_count)
+        self.limiter.admit_rotations(context, pending.home, pending.invitation, event_count)
     }
 
     fn add_waiting_login(&mut self, pending: PendingLogin) {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::wire::session::LoginRefusal;
-use zoweave_protocol::{AgentId, Instant, InvitationId};
+use zoweave_protocol::{AgentId, HubId, Instant, InvitationId};
 use zoweave_runtime::descriptors::DescriptorBudget;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
@@ -74,7 +74,7 @@ impl SessionLimits {
         Rate { tokens_per_second: self.agents_per_second.get(), burst_tokens: self.agent_burst }
     }
 
-    fn rotation_rate(self) -> Rate {
+    pub(crate) fn rotation_rate(self) -> Rate {
         Rate {
             tokens_per_second: self.rotations_per_second.get(),
             burst_tokens: self.rotation_burst,
@@ -149,10 +149,11 @@ impl Limiter {
     pub fn admit_creation(
         &mut self,
         context: &mut Context,
+        home: HubId,
         invitation: InvitationId,
     ) -> Result<(), LoginRefusal> {
         let bucket = &mut self.accounts.entry(invitation).or_default().creation_bucket;
-        let rate = context.config.session_limits.creation_rate();
+        let rate = context.get_session_rate(home, SessionLimits::creation_rate);
         if bucket.try_take(rate, context.io.now.monotonic, 1) {
             return Ok(());
         }
@@ -163,11 +164,12 @@ impl Limiter {
     pub fn admit_rotations(
         &mut self,
         context: &mut Context,
+        home: HubId,
         invitation: InvitationId,
         event_count: usize,
     ) -> Result<(), LoginRefusal> {
         let bucket = &mut self.accounts.entry(invitation).or_default().rotation_bucket;
-        let rate = context.config.session_limits.rotation_rate();
+        let rate = context.get_session_rate(home, SessionLimits::rotation_rate);
         if bucket.try_take(rate, context.io.now.monotonic, event_count as u64) {
             return Ok(());
         }

@@ -13,8 +13,8 @@ use zoweave_protocol::{AgentId, Attachment, Epoch, Tip};
 
 use super::cluster::ALL_HUBS;
 use super::network::Network;
-use crate::Event;
 use crate::witness::frames::send_request;
+use crate::{Event, SessionLimits};
 
 const FIRST_VIEW: u64 = 1;
 
@@ -220,4 +220,20 @@ fn tip_check_needs_a_read_quorum_and_finds_a_rotation_that_the_primary_missed() 
     network.rotate_with_minimal_quorum(&mut agent);
     assert!(!passes_check(&mut network, 5));
     assert_eq!(network.get_stored_tip(5, id), Some(agent.tip()));
+}
+
+#[test]
+fn home_hub_can_lower_but_not_raise_the_limits_at_a_member() {
+    let (mut network, ..) = Network::start_with_agent();
+    let (home, own_burst) = (network.get_hub_id(0), SessionLimits::default().rotation_burst);
+    for (home_burst, expected_burst) in [(3, 3), (u64::MAX, own_burst)] {
+        network.kill_hub(0);
+        network.hubs[0].config.session_limits.rotation_burst = home_burst;
+        network.start_hub(0);
+        network.run_for(Duration::from_secs(5));
+
+        let rate = network
+            .run_step(1, |_, context| context.get_session_rate(home, SessionLimits::rotation_rate));
+        assert_eq!(rate.burst_tokens, expected_burst);
+    }
 }
