@@ -63,6 +63,29 @@ async fn receive_takes_only_its_count_and_prints_no_control_sequence() {
 }
 
 #[tokio::test]
+async fn canceled_message_is_neither_listed_nor_received() {
+    let federation = start_federation().await;
+    let directory = federation.path();
+    let [canceled, kept] =
+        ["canceled", "kept"].map(|text| run_command(directory, &format!("{SEND} {text}")));
+    let find_listed = || {
+        let list = run_command(directory, "message list --node node-0");
+        [&canceled, &kept].map(|id| list.contains(id))
+    };
+    assert_eq!(find_listed(), [true, true]);
+
+    let cancel = format!("message cancel {canceled} --node node-0");
+    assert_eq!(run_json_command(directory, &cancel)["failure"]["reason"], "canceled");
+    assert_eq!(find_listed(), [false, true]);
+    // A message to another queue follows the withdrawal on every link.
+    run_command(directory, &format!("{SEND} later --queue other"));
+    run_command(directory, &format!("{RECEIVE} --queue other"));
+    assert!(run_command(directory, RECEIVE).ends_with(": kept"));
+    let unknown = format!("message cancel {} --node node-0", "0".repeat(32));
+    assert_command_fails(directory, &unknown, "no record");
+}
+
+#[tokio::test]
 async fn task_runs_between_two_command_lines() {
     let federation = start_federation().await;
     let directory = federation.path();

@@ -1,6 +1,6 @@
 //! The sender's expiry holds for any number of messages, and no clock error outlasts its correction.
 
-use zoweave_client::types::{MessageState, OutcomesRequest, WaitCondition};
+use zoweave_client::types::{EventData, MessageState, OutcomesRequest, WaitCondition};
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
@@ -52,6 +52,27 @@ fn expiry_is_reported_before_the_scan_reaches_the_message_and_stays_final() {
     simulation.start_host(ALICE_NODE);
     assert!(simulation.get_queue_sizes(0).outbox_message_count > 0);
     assert_eq!(get_message_info(&mut simulation, &alice, &last).outcome, outcome);
+}
+
+#[test]
+fn event_readers_get_a_gap_only_while_the_scan_is_behind() {
+    for (message_count, expects_gap) in [(10, false), (5000, true)] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.stop_host(BOB_NODE, StopKind::Graceful);
+        simulation.isolate_host(ALICE_NODE);
+        send_burst(&mut simulation, &alice, &build_request(&bob, TTL), message_count);
+        simulation.run_for(TTL);
+        // Simulated steps take no time, so a pause after the first one stands for a slow scan.
+        simulation.take_max_step_write_count(ALICE_NODE);
+        while simulation.take_max_step_write_count(ALICE_NODE) < message_count.min(100) {
+            assert!(simulation.run_next_event(simulation.now() + TTL));
+        }
+        simulation.pause_host(ALICE_NODE);
+        simulation.run_for(Duration::from_secs(1));
+        simulation.resume_host(ALICE_NODE);
+        simulation.run_for(SETTLE_TIME);
+        assert_eq!(simulation.history().list_events(0).contains(&&EventData::Gap), expects_gap);
+    }
 }
 
 #[test]

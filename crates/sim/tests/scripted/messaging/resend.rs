@@ -122,12 +122,15 @@ fn timeout_recovers_a_whole_stream_of_lost_messages_or_receipts() {
     }
 }
 
+fn start_pair_with_notice_ttl(notice_ttl: Duration) -> (Simulation, Agent, Agent) {
+    let overrides = SettingOverrides { notice_ttl: Some(notice_ttl), ..Default::default() };
+    start_pair_with(Options { settings: Settings::new(overrides).unwrap(), ..Options::default() })
+}
+
 #[test]
 fn sender_renews_the_notices_of_queued_messages() {
     let notice_ttl = Duration::from_mins(1);
-    let overrides = SettingOverrides { notice_ttl: Some(notice_ttl), ..Default::default() };
-    let settings = Settings::new(overrides).unwrap();
-    let (mut simulation, alice, bob) = start_pair_with(Options { settings, ..Options::default() });
+    let (mut simulation, alice, bob) = start_pair_with_notice_ttl(notice_ttl);
     simulation.stop_host(BOB_NODE, StopKind::Graceful);
     send_numbered(&mut simulation, &alice, &bob, 4);
     simulation.run_for(3 * notice_ttl);
@@ -139,7 +142,22 @@ fn sender_renews_the_notices_of_queued_messages() {
 }
 
 #[test]
-fn link_with_an_unanswered_transfer_is_used_again_after_a_probe() {
+fn mail_that_outlives_its_notice_arrives_without_its_sender() {
+    let notice_ttl = Duration::from_mins(1);
+    let (mut simulation, alice, bob) = start_pair_with_notice_ttl(notice_ttl);
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    send_numbered(&mut simulation, &alice, &bob, 2);
+    simulation.run_for(SETTLE_TIME);
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+    simulation.run_for(3 * notice_ttl);
+
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1"]);
+}
+
+#[test]
+fn link_with_an_unanswered_transfer_still_carries_new_messages() {
     for silent_host in [BOB_NODE, BOB_HUB] {
         let (mut simulation, alice, bob) = start_pair();
         simulation.set_frame_filter(move |sender, _, frame| match frame {
@@ -151,7 +169,7 @@ fn link_with_an_unanswered_transfer_is_used_again_after_a_probe() {
         simulation.clear_frame_filter();
 
         let deadline = simulation.now() + SETTLE_TIME;
-        let message = simulation.send_message(&alice, &bob, "after the probe");
+        let message = simulation.send_message(&alice, &bob, "later");
         simulation.assert_delivered(message);
         assert!(simulation.now() < deadline);
     }
