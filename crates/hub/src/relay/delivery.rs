@@ -102,19 +102,18 @@ impl Relay {
         &mut self,
         context: &mut Context,
         routes: &mut Routes,
-        (link, mut lane): (LinkId, Lane),
+        (link, turn_lane): (LinkId, Lane),
         (queue, start): (QueueId, Position),
     ) -> usize {
         let was_refused = self.scheduler.was_refused(queue);
         let limit = if was_refused { 1 } else { MAX_TURN_ENVELOPE_COUNT };
         let rows = backlog::read_queue(&context.io.store, queue, start, limit);
         let (mut has_more, mut end, mut turn_bytes) = (rows.len() == limit, start, 0);
+        let mut lane = turn_lane;
         for (position, summary) in rows {
             let size_bytes = summary.size_bytes as usize;
             lane = self.transmitter.select_lane(link, summary.key, size_bytes);
-            if turn_bytes >= TARGET_BATCH_BYTES
-                || !self.transmitter.has_backlog_capacity(context.links, link, lane)
-            {
+            if turn_bytes >= TARGET_BATCH_BYTES || lane != turn_lane {
                 has_more = true;
                 break;
             }
