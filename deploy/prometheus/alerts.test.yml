@@ -252,6 +252,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'zoweave_hub_health{instance="failing",check="failover"}', values: "1x60" }
+      - { series: 'zoweave_hub_health{instance="healthy",check="failover"}', values: "1x9 0x50" }
+    alert_rule_test:
+      - { alertname: ZoweaveFailover, eval_time: 14m }
+      - alertname: ZoweaveFailover
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning, check: failover }
+            exp_annotations:
+              summary: failing serves another hub's agents
+              description: They stop once their notices expire. zoweave doctor names their hub.
+
+  - interval: 1m
+    input_series:
       - { series: 'zoweave_hub_peer_oldest_age_seconds{instance="failing",peer="lima"}', values: "301x60" }
       - { series: 'zoweave_hub_peer_oldest_age_seconds{instance="healthy",peer="lima"}', values: "300x60" }
     alert_rule_test:

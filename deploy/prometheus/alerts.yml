@@ -143,6 +143,14 @@ groups:
           summary: "{{ $labels.instance }} serves no agents"
           description: Its group has accepted no view. zoweave doctor names the awaited hubs.
 
+      - alert: ZoweaveFailover
+        expr: zoweave_hub_health{check="failover"} > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} serves another hub's agents"
+          description: They stop once their notices expire. zoweave doctor names their hub.
+
       - alert: ZoweavePeerDelayed
         expr: zoweave_hub_peer_oldest_age_seconds > 300
         for: 5m

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 from playwright.sync_api import Page, expect
 
-from deployment import Deployment, Hub, open_console, read_metrics, run_doctor
+from deployment import OPERATORS, Deployment, Hub, call_node, open_console, read_metrics, run_doctor
 from federation import EXECUTABLE, TIMEOUT, run_zoweave, wait_until
 
 
@@ -60,3 +60,24 @@ def test_both_processes_of_a_copied_hub_raise_an_alert(deployment: Deployment) -
         assert "hub_clone" in run_zoweave("hub", "alerts", hub.directory)
         assert run_doctor(hub, "hub_key").startswith("error: ")
     assert "hub_clone" not in deployment.hubs[1].read_log()
+
+
+def test_failover_is_reported_by_the_node_and_the_acting_primary(
+    deployment: Deployment, page: Page
+) -> None:
+    home = deployment.hubs[0]
+    node, _ = deployment.start_node(0, "alice")
+    assert "primary oslo, backup " in run_zoweave("hub", "status", home.directory)
+    home.kill()
+    wait_until(lambda: run_doctor(node, "process").startswith("warning"))
+    name = call_node(node, "status")["acting_primary"]
+    assert f"oslo, served by {name}" in run_zoweave("node", "status", node.directory)
+    assert read_metrics(node)["zoweave_node_failed_over"] == 1
+    primary = deployment.hubs[list(OPERATORS).index(name)]
+    assert read_metrics(primary)['zoweave_hub_primary{group="oslo"}'] == 1
+    open_console(page, primary)
+    expect(page.locator(".notices")).to_contain_text("serves the agents of oslo")
+
+    home.start()
+    assert "primary oslo" in run_zoweave("hub", "status", home.directory, "--wait")
+    expect(page.locator(".page-header .badge")).to_have_text("Healthy")

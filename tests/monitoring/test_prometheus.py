@@ -109,10 +109,14 @@ def test_real_faults_activate_every_rule_and_fill_every_panel(
         process.kill()
     send_text(carol, "carol", dave_address, "for a dead hub")
     wait_for_rules("Down", "PeerDelayed")
+    assert list_queries_without_value(prometheus) == []
 
+    hubs[1].start()
+    wait_until(hubs[1].is_current)
+    hubs[0].kill()
+    wait_for_rules("Failover")
     for hub in hubs:
         hub.kill()
     hubs[0].start()
     wait_for_rules("NotReady", "NoPrimary")
     assert tested_rules == set(re.findall(r"alert: (\w+)", RULES))
-    assert list_queries_without_value(prometheus) == []

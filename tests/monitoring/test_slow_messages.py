@@ -59,7 +59,7 @@ def start_node(_: Deployment, node: Node) -> None:
         (kill_hub, "sender_hub, peer lima: .* lima does not answer this host: .*refused"),
         (pause_hub, "sender_hub, peer lima: .* lima does not answer this host"),
         (cut_off_hub, "sender_hub, peer lima: waiting for a connection .* lima answers this host"),
-        (deny_quorum, "peer lima: .* at lima, rounds fail"),
+        (deny_quorum, "recipient_hub, .* at lima, rounds fail"),
         (leave_node_down, "recipient_hub, peer BOB: waiting for the recipient's node"),
         (start_node, "recipient_node, peer BOB: waiting for a consumer"),
     ],

@@ -152,13 +152,25 @@ impl HubStatus {
         self.state == WitnessStatus::Current && self.broadcast.is_synchronized
     }
 
-    /// Whether the hub also counts as a cosigner again, so that another hub can be restarted.
+    /// Whether the hub also has all its roles back, so that another hub can be restarted.
     pub fn is_current_in_all_groups(&self) -> bool {
-        self.is_ready() && self.groups.iter().all(|group| group.is_current)
+        self.is_ready()
+            && self.groups.iter().all(|group| group.is_current)
+            && self.has_settled_views()
     }
 
     pub fn describe_readiness(&self) -> String {
-        self.findings.first().map(|finding| finding.message.clone()).unwrap_or_default()
+        let state = self.findings.first().map_or("", |finding| &finding.message);
+        match self.is_ready() && !self.has_settled_views() {
+            true => format!("{state}; a view change is not complete"),
+            false => state.to_owned(),
+        }
+    }
+
+    fn has_settled_views(&self) -> bool {
+        (self.views.iter()).all(|view| {
+            view.is_voting && !view.is_copying && (view.is_serving || view.home != self.id)
+        })
     }
 }
 

@@ -117,7 +117,7 @@ impl AlertKind {
                 "stop the flood or raise the limit; see docs/runbooks/stop-a-flood.md"
             }
             Self::Failover => {
-                "ask that hub's operator to restore it; its agents stop once their notices expire"
+                "ask the absent hub's operator to restore it; its agents stop once their notices expire"
             }
             Self::ColdStart => {
                 "none unless the hubs were restored; then see docs/runbooks/restore.md"

@@ -140,8 +140,9 @@ async fn print_status(directory: &NodeDirectory, should_wait: bool, output: Outp
 fn format_status(status: &NodeStatus) -> String {
     let link_state =
         crate::output::format_link_state(status.hub_connected, status.transit_hub.as_deref());
+    let failover = status.acting_primary.as_ref().map(|primary| format!(", served by {primary}"));
     let summary = [
-        ("hub", format!("{} ({link_state})", status.hub)),
+        ("hub", format!("{}{} ({link_state})", status.hub, failover.unwrap_or_default())),
         ("version", status.version.clone()),
         ("ready", status.ready.to_string()),
         ("disk is full", status.is_disk_full.to_string()),

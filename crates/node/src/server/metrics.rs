@@ -35,6 +35,8 @@ fn add_status_metrics(metrics: &mut Metrics, status: NodeStatus) {
     metrics.add_gauge("ready", "1 if /readyz succeeds", status.ready);
     metrics.add_gauge("federation_version", "The version in force", status.federation_version);
     metrics.add_gauge("node_hub_connected", "1 if the hub link is open", status.hub_connected);
+    let is_failed_over = status.acting_primary.is_some();
+    metrics.add_gauge("node_failed_over", "1 if another hub serves the node", is_failed_over);
     metrics.add_gauge("tunneled_hubs", "Hubs reached by a tunnel", status.transit_hub.is_some());
     metrics.add_gauges("node_agents", "Agents, by state", "state", status.agent_counts);
     metrics.add_gauge(

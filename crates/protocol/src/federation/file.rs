@@ -275,6 +275,13 @@ impl HubDescriptor {
     }
 }
 
+/// The result has no location, which an entry does not hold.
+impl From<HubEntry> for HubDescriptor {
+    fn from(HubEntry { name, id, operator, address, .. }: HubEntry) -> Self {
+        Self { name, id, operator, address, location: HubLocation::default() }
+    }
+}
+
 impl From<HubDescriptor> for HubEntry {
     fn from(HubDescriptor { name, id, operator, address, .. }: HubDescriptor) -> Self {
         Self {

@@ -7,7 +7,7 @@ use rand::RngExt;
 use zoweave_node::keyring::{JournalEntry, KeyringStorage};
 use zoweave_protocol::federation::{FederationChange, FederationFile, Reports, list_unsafe_steps};
 use zoweave_protocol::wire::FederationFrame;
-use zoweave_protocol::{Federation, Frame, HubDescriptor, HubEntry};
+use zoweave_protocol::{Federation, Frame, HubEntry};
 
 use super::Driver;
 use crate::{Host, Observation, Simulation, StopKind};
@@ -89,17 +89,11 @@ impl Driver {
 
     fn draw_change(&mut self, current: &Federation) -> FederationChange {
         let hub = self.rng.random_range(..self.simulation.hub_count());
-        let HubEntry { name, id, operator, address, .. } =
-            self.simulation.federation().hubs()[hub].clone();
+        let entry = self.simulation.federation().hubs()[hub].clone();
+        let HubEntry { name, id, address, .. } = entry.clone();
         let home = &current.hubs()[self.choose_biased_index(current.hubs().len())];
         if current.get_hub(id).is_none() {
-            FederationChange::AddHubs(vec![HubDescriptor {
-                name,
-                id,
-                operator,
-                address,
-                location: Default::default(),
-            }])
+            FederationChange::AddHubs(vec![entry.into()])
         } else if current.hubs().len() > home.cosigners.len() + 1 && self.rng.random() {
             let (hub, cosigner) = (home.name.clone(), self.choose_item(&home.cosigners));
             FederationChange::ReplaceCosigner { hub, cosigner, replacement: None }

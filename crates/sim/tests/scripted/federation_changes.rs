@@ -14,7 +14,7 @@ use zoweave_protocol::federation::{FederationChange, FederationFile};
 use zoweave_protocol::notice::{Cosignature, EntrySet, RoundCertificate, RoundHeader};
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport};
 use zoweave_protocol::wire::lookup::{AnswerStatus, LookupFrame};
-use zoweave_protocol::{AlertKind, Federation, Frame, HubDescriptor, HubEntry, Settings};
+use zoweave_protocol::{AlertKind, Federation, Frame, HubEntry, Settings};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 /// Publishes the first version that `change` needs at `hub`, and returns it.
@@ -84,16 +84,11 @@ fn draw_change(
     all_hubs: &[HubEntry],
     file: &FederationFile,
 ) -> FederationChange {
-    let HubEntry { name, id, operator, address, .. } = all_hubs[2..].choose(rng).unwrap().clone();
+    let entry = all_hubs[2..].choose(rng).unwrap().clone();
+    let HubEntry { name, id, .. } = entry.clone();
     let cosigners = &file.hubs[0].cosigners;
     if file.hubs.iter().all(|hub| hub.id != id) {
-        FederationChange::AddHubs(vec![HubDescriptor {
-            name,
-            id,
-            operator,
-            address,
-            location: Default::default(),
-        }])
+        FederationChange::AddHubs(vec![entry.into()])
     } else if cosigners.contains(&name) && file.hubs.len() > cosigners.len() + 1 && rng.random() {
         FederationChange::ReplaceCosigner { hub: "hub0".into(), cosigner: name, replacement: None }
     } else {

@@ -99,3 +99,18 @@ fn duplicate_hub_needs_the_reports_of_two_cosigners() {
     simulation.run_for(3 * DETECTION_TIME);
     assert_eq!(get_finding(&mut simulation, "hub_key").severity, Severity::Ok);
 }
+
+#[test]
+fn acting_primary_raises_an_alert_after_15_minutes() {
+    let mut simulation = Simulation::start(Options::default());
+    simulation.create_agent(0, "alice");
+    kill_hubs(&mut simulation, &[0]);
+    for (minutes, expected_count) in [(14, 0), (3, 1)] {
+        simulation.run_for(Duration::from_mins(minutes));
+        let alerts = simulation.history().list_alerts().into_iter();
+        assert_eq!(
+            alerts.filter(|(_, alert)| alert.kind == AlertKind::Failover).count(),
+            expected_count
+        );
+    }
+}

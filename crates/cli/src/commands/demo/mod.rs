@@ -40,6 +40,7 @@ impl DemoCommand {
 async fn run_steps(local: &mut LocalFederation, directory: &Path, report: Report) -> Result<()> {
     let mut scenario = Scenario::start(local, directory, report).await?;
     let first_message = scenario.deliver_message().await?;
+    scenario.deliver_message_without_hub().await?;
     scenario.restore_hub_after_rotation(&first_message).await?;
     scenario.restore_node_during_task().await?;
     scenario.fork_log().await?;

@@ -1,6 +1,7 @@
-//! The demo's four parts. Node `i` has its home at hub `i`, and hosts one agent.
+//! The demo's five parts. Node `i` has its home at hub `i`, and hosts one agent.
 
 use std::path::Path;
+use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use zoweave_client::types::{
@@ -60,9 +61,33 @@ impl<'a> Scenario<'a> {
         Ok(message)
     }
 
+    pub async fn deliver_message_without_hub(&mut self) -> Result<()> {
+        self.report.print_heading("2. A hub dies")?;
+        self.local.hubs[BOB].process.kill().await?;
+        let killed_at = Instant::now();
+        self.report.print_result("hub-1, the home of bob, was killed")?;
+        let sent = self.alice.send_text(&self.bob, "failover").await?;
+        self.bob.process_text("failover").await?;
+        self.alice.wait_until_delivered(&[sent]).await?;
+        let elapsed_ms = killed_at.elapsed().as_millis();
+        let status = self.bob.client.get_status().await?;
+        let primary = status.acting_primary.context("bob's node has no acting primary")?;
+        self.report.print_result(format!(
+            "{primary} took over; alice's next message was delivered {elapsed_ms} ms after the kill"
+        ))?;
+        self.local.hubs[BOB].start().await?;
+        retry_until_ok(async || {
+            let status = self.bob.client.get_status().await?;
+            ensure!(status.ready && status.acting_primary.is_none(), "hub-1 is not primary");
+            Ok(())
+        })
+        .await?;
+        self.report.print_result("hub-1 was started, and took bob back")
+    }
+
     /// `genuine` is a message that alice sent with the key that she now revokes.
     pub async fn restore_hub_after_rotation(&mut self, genuine: &ReceivedMessage) -> Result<()> {
-        self.report.print_heading("2. A hub is restored to before an emergency rotation")?;
+        self.report.print_heading("3. A hub is restored to before an emergency rotation")?;
         let backup = self.directory.join("hub-backup");
         self.local.hubs[ALICE].process.copy_data_to(&backup)?;
         self.report.print_result("hub-0 was backed up while alice had key 0")?;
@@ -89,14 +114,14 @@ impl<'a> Scenario<'a> {
 
     async fn send_forgery_to_carol(&mut self, genuine: &ReceivedMessage) -> Result<()> {
         let hubs = self.local.federation.hubs();
-        let thief = StolenIdentity::read_from_node(
+        let attacker = StolenIdentity::read_from_node(
             &self.local.nodes[ALICE],
             &self.alice.agent,
             hubs[ALICE].id,
         )?;
         let carol_keys = resolve_keys(&self.bob, &self.carol).await?;
         let envelope =
-            thief.forge_envelope(genuine, (self.carol.agent.id, hubs[CAROL].id), &carol_keys)?;
+            attacker.forge_envelope(genuine, (self.carol.agent.id, hubs[CAROL].id), &carol_keys)?;
         let forged_id = envelope.header.message_id;
 
         let mut events = self.carol.follow_events().await?;
@@ -112,7 +137,7 @@ impl<'a> Scenario<'a> {
     }
 
     pub async fn restore_node_during_task(&mut self) -> Result<()> {
-        self.report.print_heading("3. A node is restored in the middle of a task")?;
+        self.report.print_heading("4. A node is restored in the middle of a task")?;
         let request = OpenTaskRequest::new(self.bob.agent.address.clone(), "task");
         let task = self.alice.client.open_task(self.alice.name(), &request).await?.task.id;
         self.bob.process_text("task").await?;
@@ -172,7 +197,7 @@ impl<'a> Scenario<'a> {
     }
 
     pub async fn fork_log(&mut self) -> Result<()> {
-        self.report.print_heading("4. A key log is forked")?;
+        self.report.print_heading("5. A key log is forked")?;
         let hubs = self.local.federation.hubs();
         self.carol.rotate_keys(RotateRequest::default()).await?;
         StolenIdentity::read_from_node(
@@ -183,7 +208,7 @@ impl<'a> Scenario<'a> {
         .show_fork(&hubs[5])
         .await?;
         self.report.print_result(
-            "carol rotated; a thief with her rotation secret showed hub-5 a different rotation",
+            "carol rotated; an attacker with her rotation secret showed hub-5 a different rotation",
         )?;
 
         let path = self.directory.join("evidence.cesr");

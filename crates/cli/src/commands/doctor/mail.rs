@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures_util::future::join_all;
 use zoweave_client::Client;
-use zoweave_client::types::{Hop, ListQuery, MessageInfo, StreamInfo, WaitCause, WaitInfo};
+use zoweave_client::types::{Hop, ListQuery, MessageInfo, StreamInfo, WaitInfo};
 use zoweave_hub::health::{Severity, assess_quorum};
 use zoweave_protocol::Federation;
 use zoweave_runtime::config::CommonConfig;
@@ -36,7 +36,8 @@ pub async fn check_mail(
     let delays = group_streams(&streams);
     let hub_states = join_all(delays.iter().map(|delay| delay.inspect_hub(config, federation)));
     for (delay, hub_state) in delays.iter().zip(hub_states.await) {
-        report.add_warning("outbox", delay.format_message(hub_state), select_remedy(delay.wait));
+        let remedy = select_remedy(delay.wait.hop, hub_state.is_some());
+        report.add_warning("outbox", delay.format_message(hub_state), remedy);
     }
     if delays.is_empty() {
         report.add_success("outbox", format!("no sent message has waited {PROBE_DURATION:?}"));
@@ -130,14 +131,16 @@ impl Delay<'_> {
     }
 }
 
-fn select_remedy(wait: &WaitInfo) -> &'static str {
-    match (wait.cause, wait.hop) {
-        (WaitCause::KeyLookup | WaitCause::RecipientHubRecovering, _) | (_, Hop::SenderHub) => {
+fn select_remedy(hop: Hop, concerns_recipient_hub: bool) -> &'static str {
+    match hop {
+        _ if concerns_recipient_hub => {
             "contact the operator of the recipient's hub; if that hub works, contact your hub's"
         }
-        (_, Hop::SenderNode) => "resolve the other findings, or contact your hub's operator",
-        (_, Hop::RecipientHub) => "ask the recipient's owner to run `zoweave doctor` at their node",
-        (_, Hop::RecipientNode | Hop::Consumer) => {
+        Hop::SenderNode | Hop::SenderHub => {
+            "resolve the other findings, or contact your hub's operator"
+        }
+        Hop::RecipientHub => "ask the recipient's owner to run `zoweave doctor` at their node",
+        Hop::RecipientNode | Hop::Consumer => {
             "ask the recipient's owner to check their application; the nodes and hubs work"
         }
     }

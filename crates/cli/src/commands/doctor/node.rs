@@ -8,6 +8,7 @@ use zoweave_client::Client;
 use zoweave_client::types::{AgentState, NodeStatus};
 use zoweave_node::NodeConfig;
 use zoweave_node::server::NodeDirectory;
+use zoweave_protocol::AlertKind;
 
 use super::report::Report;
 use super::{host, mail, network, run_probe};
@@ -50,7 +51,13 @@ fn load_node(path: &Path) -> Result<(NodeDirectory, NodeConfig, Client)> {
 }
 
 fn check_status(report: &mut Report, status: NodeStatus) {
-    if status.hub_connected {
+    if let Some(primary) = status.acting_primary.as_ref().filter(|_| status.hub_connected) {
+        report.add_warning(
+            "process",
+            format!("{primary} serves the node while {} is away; messages flow, but creations and rotations wait", status.hub),
+            AlertKind::Failover.describe_action(),
+        );
+    } else if status.hub_connected {
         report.add_success("process", format!("the node is connected to {}", status.hub));
     } else {
         let cause = status.wait_reason.map(|reason| format!(": {reason}")).unwrap_or_default();
