@@ -74,10 +74,13 @@ fn add_failure_counts(results: &mut Results, name: &str, report: &Report) {
     let all_traffic = report.traffic.values();
     let message_count: u64 = all_traffic
         .clone()
-        .map(|traffic| traffic.scheduled.saturating_sub(traffic.delivered))
+        .map(|traffic| traffic.scheduled.saturating_sub(traffic.refused + traffic.delivered))
         .sum();
     let task_count: u64 = all_traffic.flat_map(|traffic| traffic.tasks.failed.values()).sum();
-    results.add_sample(&format!("{name}: undelivered messages"), message_count as f64);
+    results.add_sample(
+        &format!("{name}: accepted messages that were not delivered"),
+        message_count as f64,
+    );
     results.add_sample(&format!("{name}: failed tasks"), task_count as f64);
 }
 
