@@ -45,5 +45,5 @@ async fn blocked_commands_print_their_reason() {
     ];
     join_all(cases.map(check)).await;
     let log = std::fs::read_to_string(federation.nodes[0].process.log_path()).unwrap();
-    assert_eq!(log.matches("no link to the home hub").count(), 1, "{log}");
+    assert_eq!(log.matches("no link to the serving hub").count(), 1, "{log}");
 }

@@ -51,7 +51,7 @@ export interface Status {
   state: "recovering" | "unverifiable" | "current";
   findings: Finding[];
   groups: [Group, ...Group[]];
-  views: { home: string; view: { primary: string; backup: string } | null }[];
+  views: { home: string; is_serving: boolean; view: { primary: string; backup: string } | null }[];
   cosigner_threshold: number;
   spare_cosigner_count: number;
   attached_agent_count: number;

@@ -98,7 +98,7 @@ export function renderRecovery(status) {
 }
 
 /** @param {Status} status */
-function listRecoverySteps({ groups, state, broadcast }) {
+function listRecoverySteps({ groups, state, broadcast, views }) {
   const [own, ...cosigned] = groups;
   const currentCount = cosigned.filter((group) => group.is_current).length;
   const progress = [
@@ -109,9 +109,10 @@ function listRecoverySteps({ groups, state, broadcast }) {
   return [
     { title: "Merge key state", isDone: own.is_current, detail: progress.join(", ") },
     {
-      title: "Resume signing",
-      isDone: state === "current",
-      detail: "A quorum of cosigners records this start",
+      title: "Resume serving",
+      isDone:
+        state === "current" && views.some((view) => view.home === own.home && view.is_serving),
+      detail: "The group accepts this hub as its primary",
     },
     {
       title: "Fetch revocations",
