@@ -4,6 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Dispatcher, Pool } from "undici";
 
+import { CallStream, canStreamCall } from "./call-stream.js";
 import { ApiError, ClosedError, NodeConnectionError, ZoweaveError } from "./errors.js";
 import type { ErrorJson } from "./types.js";
 
@@ -13,6 +14,8 @@ export const MAX_BATCH_ITEMS = 10_000;
 const RESPONSE_TIMEOUT_MS = 90_000;
 /** Below the node's idle timeout, so that a request rarely meets a connection that is closing. */
 const IDLE_CONNECTION_TIMEOUT_MS = 20_000;
+/** Bounds the attempts to open a call stream behind a proxy that refuses each. */
+const UPGRADE_INTERVAL_MS = 5000;
 const MIN_RETRY_DELAY_MS = 10;
 /** The node is local, so attempts are cheap and a restarted node is noticed quickly. */
 const MAX_RETRY_DELAY_MS = 200;
@@ -21,7 +24,7 @@ const MAX_RETRY_AFTER_MS = 60_000;
 
 interface Response {
   status: number;
-  retryAfter: string;
+  retryAfter?: string;
   content: string;
 }
 
@@ -44,6 +47,8 @@ export class Transport {
   readonly #basePath: string;
   readonly #headers: string[];
   readonly #pool: Pool;
+  #stream?: CallStream;
+  #nextUpgradeAt = 0;
   #isClosed = false;
 
   constructor(url: string, token: string) {
@@ -71,7 +76,11 @@ export class Transport {
     if (this.#isClosed) throw new ClosedError();
     signal?.throwIfAborted();
     const text = typeof body === "object" ? JSON.stringify(body) : body;
-    const { status, retryAfter, content } = await this.#fetchResponse(method, path, text, signal);
+    const {
+      status,
+      retryAfter = "",
+      content,
+    } = await this.#fetchResponse(method, path, text, signal);
     let refusal: ZoweaveError;
     try {
       if (status < 300) return JSON.parse(content) as T;
@@ -105,6 +114,7 @@ export class Transport {
 
   close(): void {
     this.#isClosed = true;
+    this.#stream?.close();
     this.#pool.destroy(() => {});
   }
 
@@ -118,7 +128,43 @@ export class Transport {
     return error;
   }
 
-  #fetchResponse(method: string, path: string, body?: string, signal?: AbortSignal) {
+  /** Returns nothing if the call must use HTTP. Opens a closed stream in the background. */
+  #prepareStream(): CallStream | undefined {
+    if (this.#stream?.isOpen) return this.#stream.hasCapacity ? this.#stream : undefined;
+    if (performance.now() >= this.#nextUpgradeAt) {
+      this.#nextUpgradeAt = performance.now() + UPGRADE_INTERVAL_MS;
+      // A failure needs no report, since the calls continue over HTTP.
+      this.#upgradeConnection().catch(() => {});
+    }
+    return undefined;
+  }
+
+  async #upgradeConnection(): Promise<void> {
+    const path = `${this.#basePath}/v1/stream`;
+    const { socket } = await this.#pool.upgrade({
+      path,
+      headers: this.#headers,
+      protocol: "zoweave",
+    });
+    this.#stream?.close();
+    this.#stream = new CallStream(socket, RESPONSE_TIMEOUT_MS);
+    if (this.#isClosed) this.#stream.close();
+  }
+
+  #fetchResponse(
+    method: string,
+    path: string,
+    body?: string,
+    signal?: AbortSignal,
+  ): Promise<Response> {
+    const stream = method === "POST" && body && canStreamCall(path, body) && this.#prepareStream();
+    if (!stream) return this.#fetchOverHttp(method, path, body, signal);
+    return stream.fetchResponse(path, body, signal).catch((error: Error) => {
+      throw new NodeConnectionError(this.#url, error);
+    });
+  }
+
+  #fetchOverHttp(method: string, path: string, body?: string, signal?: AbortSignal) {
     return new Promise<Response>((resolve, reject) => {
       const chunks: Buffer[] = [];
       let [status, retryAfter] = [0, ""];

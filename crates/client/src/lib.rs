@@ -2,6 +2,7 @@
 
 mod agent;
 mod batcher;
+mod call_stream;
 mod calls;
 mod connector;
 mod consumer;
@@ -12,6 +13,8 @@ mod replies;
 mod retry;
 mod router;
 mod server;
+#[doc(hidden)]
+pub mod stream_frame;
 mod task;
 mod tracker;
 mod transport;

@@ -1,22 +1,24 @@
 //! JSON over pooled HTTP connections, with a timeout on every call.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
+use hyper::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, UPGRADE};
 use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zoweave_types::json::encode_json;
 
+use crate::call_stream::{CallStream, StreamedCall, can_stream_call};
 use crate::connector::{Connector, build_connector};
+use crate::stream_frame::PROTOCOL;
 use crate::types::limits::MAX_BODY_BYTES;
 use crate::types::{ApiError, ErrorCode, ErrorResponse, ROTATION_SECRET_HEADER};
-use crate::{Error, Result};
+use crate::{Error, Result, lock_mutex};
 
 /// How long a call may take beyond its `wait_ms`. It exceeds each wait that the node sets itself.
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -34,6 +36,7 @@ struct Connection {
     pool: Pool,
     /// A connection runs on the runtime that opened it, so the lease thread needs its own.
     lease_pool: Pool,
+    stream: Option<Arc<Mutex<CallStream>>>,
     url: String,
     authorization: HeaderValue,
     rotation_secrets: Option<HeaderValue>,
@@ -61,6 +64,7 @@ impl Client {
         Ok(Self(Arc::new(Connection {
             pool,
             lease_pool,
+            stream: Some(Arc::default()),
             url,
             authorization,
             rotation_secrets: None,
@@ -85,7 +89,11 @@ impl Client {
     }
 
     pub(crate) fn with_lease_pool(&self) -> Self {
-        Self(Arc::new(Connection { pool: self.0.lease_pool.clone(), ..(*self.0).clone() }))
+        Self(Arc::new(Connection {
+            pool: self.0.lease_pool.clone(),
+            stream: None,
+            ..(*self.0).clone()
+        }))
     }
 
     pub fn url(&self) -> &str {
@@ -120,8 +128,57 @@ impl Client {
         wait_ms: u64,
     ) -> Result<T> {
         let timeout = RESPONSE_TIMEOUT + Duration::from_millis(wait_ms);
+        if method == Method::POST
+            && let Some(call) = self.start_streamed_call(path, &body)
+        {
+            return self.finish_streamed_call(call, timeout).await;
+        }
         let call = async { self.read_json(self.fetch_response(method, path, body).await?).await };
         apply_timeout(timeout, call).await
+    }
+
+    /// Returns `None` if the call must use HTTP. Opens a closed stream in the background.
+    fn start_streamed_call(&self, path: &str, body: &[u8]) -> Option<StreamedCall> {
+        let mut stream =
+            lock_mutex(self.0.stream.as_ref().filter(|_| can_stream_call(path, body))?);
+        let call = stream.start_call(path, body);
+        if stream.try_begin_upgrade() {
+            tokio::spawn(tokio::time::timeout(RESPONSE_TIMEOUT, self.clone().upgrade_connection()));
+        }
+        call
+    }
+
+    async fn finish_streamed_call<T: DeserializeOwned>(
+        &self,
+        call: StreamedCall,
+        timeout: Duration,
+    ) -> Result<T> {
+        match tokio::time::timeout(timeout, call.receive_response()).await {
+            Ok(Some((status, body))) if status.is_success() => parse_json(status, &body),
+            Ok(Some((status, body))) => {
+                Err(parse_json::<ErrorResponse>(status, &body)?.error.into())
+            }
+            Ok(None) => Err(Error::Transport {
+                url: self.0.url.clone(),
+                cause: "the call stream was closed".into(),
+            }),
+            Err(_) => {
+                self.0.stream.iter().for_each(|stream| lock_mutex(stream).detach_connection());
+                Err(Error::Timeout { timeout })
+            }
+        }
+    }
+
+    /// A failure needs no report, since the calls continue over HTTP.
+    async fn upgrade_connection(self) -> Option<()> {
+        let request = Request::get(format!("{}/v1/stream", self.0.url))
+            .header(AUTHORIZATION, &self.0.authorization)
+            .header(CONNECTION, "upgrade")
+            .header(UPGRADE, PROTOCOL);
+        let response = self.0.pool.request(request.body(Full::default()).ok()?).await.ok()?;
+        let connection = hyper::upgrade::on(response).await.ok()?;
+        lock_mutex(self.0.stream.as_ref()?).attach_connection(connection);
+        Some(())
     }
 
     /// Returns a successful response, with its body unread.

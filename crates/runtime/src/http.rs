@@ -18,9 +18,12 @@ use crate::descriptors::DescriptorBudget;
 
 /// How long a connection may take to send its next request's headers. It exceeds the time for which
 /// common clients keep an idle connection, so that they close it first.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Further connections wait in the kernel's backlog.
 const MAX_CONNECTIONS: usize = 16_384;
+
+/// An extension of each request. Whoever upgrades the connection must keep it.
+pub type ConnectionPermit = Arc<tokio::sync::OwnedSemaphorePermit>;
 
 /// Serves `router` in the background. Dropping the result stops accepting connections.
 pub fn spawn_server(
@@ -34,17 +37,23 @@ pub fn spawn_server(
     task.spawn(async move {
         while let Ok(permit) = permits.clone().acquire_owned().await {
             let (socket, _) = Listener::accept(&mut listener).await;
-            let service = TowerToHyperService::new(router.clone());
+            let (router, permit) = (TowerToHyperService::new(router.clone()), Arc::new(permit));
+            let service = hyper::service::service_fn(
+                move |mut request: hyper::Request<hyper::body::Incoming>| {
+                    request.extensions_mut().insert(permit.clone());
+                    hyper::service::Service::call(&router, request)
+                },
+            );
             tokio::spawn(async move {
                 let _ = socket.set_nodelay(true);
                 let connection = hyper::server::conn::http1::Builder::new()
                     .timer(TokioTimer::new())
                     .header_read_timeout(IDLE_TIMEOUT)
-                    .serve_connection(TokioIo::new(socket), service);
+                    .serve_connection(TokioIo::new(socket), service)
+                    .with_upgrades();
                 if let Err(error) = connection.await {
                     tracing::debug!(%error, "HTTP connection failed");
                 }
-                drop(permit);
             });
         }
     });

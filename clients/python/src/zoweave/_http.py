@@ -7,17 +7,21 @@ A lone message needs four HTTP calls, so a general client's overhead would domin
 import asyncio
 import ssl
 import time
+from contextlib import suppress
 from typing import NamedTuple
 from urllib.parse import quote, urlsplit
 
 import httptools
 
+from ._call_stream import MAX_FRAME_BODY_BYTES, STREAMED_PATHS, CallStream
 from ._errors import NodeConnectionError
 
 # It exceeds each wait that the client or the node sets.
 _RESPONSE_TIMEOUT = 90
 # Below the node's idle timeout, so that a request rarely meets a connection that is closing.
 _IDLE_TIMEOUT = 20
+# Bounds the attempts to open a call stream behind a proxy that refuses each.
+_UPGRADE_INTERVAL = 5
 
 
 class Response(NamedTuple):
@@ -52,6 +56,8 @@ class _Connection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         try:
             self._parser.feed_data(data)
+        except httptools.HttpParserUpgrade:
+            pass
         except httptools.HttpParserError as error:
             self.connection_lost(ConnectionError(f"invalid HTTP response: {error}"))
 
@@ -94,12 +100,23 @@ class ConnectionPool:
         )
         self._connections: set[_Connection] = set()
         self._idle_connections: list[_Connection] = []
+        self._stream: CallStream | None = None
+        self._upgrading: asyncio.Task[None] | None = None
 
     async def fetch_response(self, method: str, path: str, body: bytes) -> Response:
         """Never repeats the request."""
-        target = quote(self._url.path + path, safe="/?&=%@:+,")
-        head = f"{quote(method.upper())} {target} HTTP/1.1\r\n{self._headers}"
-        request = b"%bContent-Length: %d\r\n\r\n%b" % (head.encode(), len(body), body)
+        is_streamable = method == "POST" and path in STREAMED_PATHS
+        if (
+            is_streamable
+            and len(body) <= MAX_FRAME_BODY_BYTES
+            and (stream := self._prepare_stream())
+        ):
+            try:
+                status, content = await stream.fetch_response(path, body, _RESPONSE_TIMEOUT)
+            except OSError as error:
+                raise self._convert_error(error, may_have_been_applied=True) from error
+            return Response(status, b"", content)
+        request = self._format_request(method, path, body)
         connection = None
         try:
             connection = self._take_idle_connection() or await self._open_connection()
@@ -109,16 +126,54 @@ class ConnectionPool:
                 self._close_connection(connection)
             if not isinstance(error, OSError):
                 raise
-            raise NodeConnectionError(
-                f"no response from the node at {self._url.geturl()}: {str(error) or 'timeout'}",
-                may_have_been_applied=connection is not None,
+            raise self._convert_error(
+                error, may_have_been_applied=connection is not None
             ) from error
         self._idle_connections.append(connection)
         return response
 
     def close(self) -> None:
+        if self._upgrading:
+            self._upgrading.cancel()
+        if self._stream:
+            self._stream.transport.abort()
         for connection in list(self._connections):
             self._close_connection(connection)
+
+    def _format_request(self, method: str, path: str, body: bytes, headers: str = "") -> bytes:
+        target = quote(self._url.path + path, safe="/?&=%@:+,")
+        head = f"{quote(method.upper())} {target} HTTP/1.1\r\n{self._headers}{headers}"
+        return b"%bContent-Length: %d\r\n\r\n%b" % (head.encode(), len(body), body)
+
+    def _convert_error(self, error: OSError, *, may_have_been_applied: bool) -> NodeConnectionError:
+        message = f"no response from the node at {self._url.geturl()}: {str(error) or 'timeout'}"
+        return NodeConnectionError(message, may_have_been_applied=may_have_been_applied)
+
+    def _prepare_stream(self) -> CallStream | None:
+        """Returns None if the call must use HTTP. Opens a closed stream in the background."""
+        if self._stream and self._stream.is_open():
+            return self._stream if self._stream.has_capacity() else None
+        if self._upgrading is None or self._upgrading.done():
+            self._upgrading = asyncio.create_task(self._upgrade_connection())
+        return None
+
+    async def _upgrade_connection(self) -> None:
+        if self._stream:
+            self._stream.transport.abort()
+        request = self._format_request(
+            "GET", "/v1/stream", b"", "Connection: upgrade\r\nUpgrade: zoweave\r\n"
+        )
+        # A failure needs no report, since the calls continue over HTTP.
+        with suppress(OSError):
+            connection = await self._open_connection()
+            try:
+                if (await connection.fetch_response(request)).status == 101:
+                    self._connections.discard(connection)
+                    self._stream = CallStream(connection.transport)
+            finally:
+                if connection in self._connections:
+                    self._close_connection(connection)
+        await asyncio.sleep(_UPGRADE_INTERVAL)
 
     def _take_idle_connection(self) -> _Connection | None:
         while self._idle_connections:

@@ -84,6 +84,17 @@ impl ApiState {
 }
 
 impl Caller {
+    /// Returns the caller of a further call with the same token.
+    pub(super) fn reauthenticate(&self) -> Result<Self, ApiError> {
+        let scope = self.state.authenticate_token(&self.token)?.agent;
+        Ok(Self {
+            state: self.state.clone(),
+            token: self.token.clone(),
+            authenticated_at: Instant::now(),
+            scope,
+        })
+    }
+
     pub(super) async fn run_command<T: TryFrom<Reply, Error = Reply>>(
         &self,
         command: impl Into<Command>,

@@ -74,7 +74,7 @@ impl<S: Send + Sync> FromRequest<S> for SubmissionItems {
 }
 
 impl<T: DeserializeOwned> BatchItems<T> {
-    fn parse(body: &[u8]) -> Result<Self, ApiError> {
+    pub(super) fn parse(body: &[u8]) -> Result<Self, ApiError> {
         let items = match serde_json::from_slice(body) {
             Ok(Batch::<T> { items }) => items.into_iter().map(Ok).collect(),
             Err(_) => parse_items(&parse_json::<Batch<_>>(body)?.items)?,
@@ -85,7 +85,7 @@ impl<T: DeserializeOwned> BatchItems<T> {
 }
 
 impl SubmissionItems {
-    fn parse(body: &[u8]) -> Result<Self, ApiError> {
+    pub(super) fn parse(body: &[u8]) -> Result<Self, ApiError> {
         let batch = if let Ok(SubmissionBatch { agent, blocked_streams, items }) =
             serde_json::from_slice(body)
         {
@@ -106,7 +106,7 @@ fn parse_items<T: DeserializeOwned>(items: &[&RawValue]) -> Result<BatchResults<
 }
 
 /// An empty body is an empty object.
-fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+pub(super) fn parse_json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
     let text = match body.strip_prefix(BYTE_ORDER_MARK).unwrap_or(body) {
         [] => b"{}",
         text => text,

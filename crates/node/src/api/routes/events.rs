@@ -43,7 +43,7 @@ struct StreamQuery {
 /// Waits for the events after a cursor.
 #[utoipa::path(post, path = "/v1/events", request_body = EventsRequest,
     responses((status = OK, body = EventsResponse)))]
-async fn poll_events(
+pub(super) async fn poll_events(
     caller: Caller,
     Json(request): Json<EventsRequest>,
 ) -> JsonResult<EventsResponse> {

@@ -30,7 +30,7 @@ pub(super) fn build_routes() -> Routes {
 /// Claims messages for a consumer, and renews its lease.
 #[utoipa::path(post, path = "/v1/inbox", request_body = PollRequest,
     responses((status = OK, body = PollResponse)))]
-async fn poll_inbox(
+pub(super) async fn poll_inbox(
     caller: Caller,
     Json(mut request): Json<PollRequest>,
 ) -> Result<Response, HttpError> {
@@ -60,7 +60,7 @@ async fn poll_inbox(
 #[utoipa::path(post, path = "/v1/inbox/{settlement}",
     params(("settlement" = inline(Settlement), Path)), request_body = SettleRequest,
     responses((status = OK, body = Batch<SettleStatus>)))]
-async fn settle_messages(
+pub(super) async fn settle_messages(
     caller: Caller,
     Path(settlement): Path<Settlement>,
     Json(mut request): Json<SettleRequest>,

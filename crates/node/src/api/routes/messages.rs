@@ -52,7 +52,7 @@ async fn send_message(
 /// Queues messages of any agents durably, in order.
 #[utoipa::path(post, path = "/v1/batch/messages", request_body = Batch<ForAgent<SendRequest>>,
     responses((status = OK, body = Batch<ItemResult<Outcome>>)))]
-async fn send_messages(
+pub(super) async fn send_messages(
     caller: Caller,
     BatchItems(items): BatchItems<ForAgent<SendRequest>>,
 ) -> JsonResult<Batch<ItemResult<Outcome>>> {

@@ -9,6 +9,7 @@ mod inbox;
 mod messages;
 mod rotations;
 mod status;
+mod stream;
 mod submissions;
 mod tasks;
 
@@ -37,6 +38,7 @@ pub(super) fn build_routes() -> Routes {
         .merge(messages::build_routes())
         .merge(inbox::build_routes())
         .merge(tasks::build_routes())
+        .merge(stream::build_routes())
         .merge(submissions::build_routes())
         .merge(identities::build_routes())
         .merge(contacts::build_routes())

@@ -18,7 +18,7 @@ pub(super) fn build_routes() -> Routes {
 /// Queues one agent's messages, task requests and task updates durably, in order.
 #[utoipa::path(post, path = "/v1/batch/submissions", request_body = SubmissionBatch<Submission>,
     responses((status = OK, body = Batch<SubmissionResult>)))]
-async fn submit_items(
+pub(super) async fn submit_items(
     caller: Caller,
     SubmissionItems(SubmissionBatch { agent, blocked_streams, items }): SubmissionItems,
 ) -> JsonResult<Batch<SubmissionResult>> {
