@@ -70,3 +70,17 @@ The connector read a message's stream to its end without a client, to learn how 
 | Tell the exposer, which closes its connection and keeps the carrier | Chosen. The agent sees what it would see of a direct client. |
 
 Cancellations also got a queue of their own, since connected clients can fill all slots too.
+
+## A call for the wrong kind of agent
+
+A2A calls use the queue `a2a`, and plain tasks the unnamed one. A request for the wrong one looked like a request for an offline
+agent, and waited for a day.
+
+| Option | Problem |
+|---|---|
+| A short timeout for the first answer | Calls could no longer wait for an offline agent. |
+| Each kind of server rejects the other's queue | One agent can have both, and one of them can be offline. |
+| The node records which of the two an agent has ever read, and fails a request after 10 s if that is only the other | Chosen. |
+
+The price: an agent that gets its second kind of server must start it within 10 s of the first request for it. An upgraded store has
+no records, so the same holds once after the upgrade. Plain messages are exempt, since `zoweave receive` may read them at any time.

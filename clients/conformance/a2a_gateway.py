@@ -35,9 +35,9 @@ class Gateway:
         self.exposer, address = self._start_half(self._bob_node, arguments)
         assert address == self.bob_address
 
-    def start_connector(self, node: Node, agent: str, *options: str) -> str:
+    def start_connector(self, node: Node, agent: str, *options: str, peer: str = "") -> str:
         """Returns the URL for A2A clients."""
-        return self._start_half(node, ["connect", agent, self.bob_address, *options])[1]
+        return self._start_half(node, ["connect", agent, peer or self.bob_address, *options])[1]
 
     def list_executed_message_ids(self) -> list[str]:
         return [record["message_id"] for record in self.agent.records["executed"]]

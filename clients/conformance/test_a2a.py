@@ -33,6 +33,7 @@ from a2a.utils.errors import (
 )
 
 from a2a_gateway import Gateway, run_gateway
+from driver import Driver
 from federation import TIMEOUT, Node, reserve_port, wait_until
 from nginx import create_certificates, run_nginx
 
@@ -381,3 +382,21 @@ async def test_client_streams_through_nginx_with_tls(
             local_url = gateway.start_connector(alice_node, "alice", f"--public-url={url}/bob/")
             card = await A2ACardResolver(https, local_url).get_agent_card()
             assert card.supported_interfaces[0].url == f"{url}/bob/rpc"
+
+
+async def test_call_for_the_other_kind_of_agent_fails(
+    gateway: Gateway,
+    http_client: httpx.AsyncClient,
+    alice_node: Node,
+    request: pytest.FixtureRequest,
+) -> None:
+    carol = Driver("rust", "carol", alice_node.environment)
+    request.addfinalizer(carol.kill)
+    carol.start_server()
+    carol.start_task(gateway.bob_address, "1")
+    url = gateway.start_connector(alice_node, "alice", peer=carol.address)
+    message = {"messageId": "1", "role": "ROLE_USER", "parts": [{"text": "echo"}]}
+    response = await http_client.post(f"{url}/rpc", json=build_call("SendMessage", message=message))
+    expected = {"reason": "no_consumer", "may_have_been_processed": True}
+    assert response.json()["result"]["task"]["metadata"]["zoweave"] == expected
+    assert carol.take_result() == expected

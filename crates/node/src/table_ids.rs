@@ -33,6 +33,7 @@ zoweave_runtime::define_table_ids! {
     DEAD_LETTERS = 85,
     DEAD_LETTER_EXPIRY = 86,
     INBOX_ABANDONED_BELOW = 87,
+    INBOX_USED_QUEUES = 89,
     TASKS = 90,
     OPEN_TASKS = 91,
     TASK_EXPIRY = 92,

@@ -54,6 +54,8 @@ pub enum FailureReason {
     Canceled,
     /// The sender's node cannot read the payload from its disk.
     PayloadDamaged,
+    /// An A2A call went to an agent that has served only plain tasks, or the reverse.
+    NoConsumer,
 }
 
 impl FailureReason {

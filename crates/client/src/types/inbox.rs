@@ -21,6 +21,9 @@ use super::{
     TaskContext, TaskState, Timestamp, Tip, is_default,
 };
 
+/// The queue of the A2A gateway's calls.
+pub const A2A_QUEUE: &str = "a2a";
+
 /// Long enough to type an acknowledgement by hand. Programs should choose a shorter lease.
 pub const DEFAULT_LEASE_MS: u64 = 60_000;
 pub const DEFAULT_MAX_ATTEMPTS: u32 = 5;

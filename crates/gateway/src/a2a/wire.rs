@@ -3,7 +3,7 @@
 use hyper::header::{CONTENT_TYPE, HeaderName};
 use hyper::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
-use zoweave_client::types::{Digest, Failure, Name, Payload};
+use zoweave_client::types::{A2A_QUEUE, Digest, Failure, Name, Payload};
 
 /// Tells the agent which verified peer sent a request.
 pub(super) const SENDER_HEADER: &str = "zoweave-sender";
@@ -100,7 +100,7 @@ pub(super) enum Queue {
 impl Queue {
     pub fn to_name(self) -> Name {
         let name = match self {
-            Self::Calls => "a2a",
+            Self::Calls => A2A_QUEUE,
             Self::Cancellations => "a2a-cancel",
         };
         name.parse().expect("the literal is a valid name")

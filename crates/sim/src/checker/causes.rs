@@ -111,8 +111,8 @@ impl CauseCheck {
             UnknownRecipient => (message.recipient).is_none_or(|agent| model.has_group_loss(agent)),
             Duplicitous => message.any_agent(|agent| model.may_be_forked(agent)),
             Retired => message.any_agent(|agent| model.is_retiring(agent)),
-            Blocked | Rejected | HandlerError | TooLarge | TooManyAttempts | Canceled
-            | PayloadDamaged => false,
+            Blocked | Rejected | HandlerError | TooLarge | TooManyAttempts | NoConsumer
+            | Canceled | PayloadDamaged => false,
             _ if message.task.is_none() => false,
             Conflict => model.is_cloned(sender.id) || model.may_be_forked(sender.id),
             Restored => model.may_have_recovered(sender.id),

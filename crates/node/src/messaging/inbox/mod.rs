@@ -24,6 +24,7 @@ mod tables;
 mod task_effects;
 mod task_results;
 mod task_routes;
+mod unused_queues;
 mod validity;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -47,6 +48,7 @@ use self::tables::{
     PRUNED_UNTIL, State, TASK_RESULT_EXPIRY, UNFINISHED,
 };
 use self::task_routes::TaskRoutes;
+use self::unused_queues::UnusedQueues;
 use self::validity::Sweeps;
 use super::expiry::ExpiryIndex;
 use super::paged_scan::PagedScan;
@@ -64,6 +66,7 @@ pub(super) struct Inbox {
     /// The messages whose predecessor may have got its ordinal, by agent.
     ordinal_candidates: HashMap<AgentId, Vec<InboxKey>>,
     task_routes: TaskRoutes,
+    unused_queues: UnusedQueues,
     sweeps: Sweeps,
     /// Each unknown predecessor's key, with a message that waits for it.
     unknown_predecessors: BTreeSet<(InboxKey, MessageId)>,
@@ -103,6 +106,7 @@ impl Inbox {
             delays: Timers::new(),
             ordinal_candidates: HashMap::default(),
             task_routes: TaskRoutes::default(),
+            unused_queues: UnusedQueues::default(),
             sweeps,
             unknown_predecessors: BTreeSet::new(),
             withheld_credit: WithheldCredit::default(),
@@ -215,6 +219,7 @@ impl Inbox {
         self.prune_task_results(services);
         self.continue_sweeps(services);
         self.requeue_delayed_messages(services);
+        self.fail_requests_of_unused_queues(services);
         self.propagate_ordinals(services);
         self.answer_timed_out_settlements(services);
         self.serve_consumers(services);
@@ -231,6 +236,7 @@ impl Inbox {
             self.dead_letter_expiry.next_timeout(),
             self.result_expiry.next_timeout(),
             self.delays.next(),
+            self.unused_queues.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }
@@ -288,6 +294,7 @@ impl Inbox {
                     accepted_at: message.copy.accepted_at,
                 };
                 self.ready.insert((key.agent, queue.clone(), position), ready);
+                self.unused_queues.handle_ready_message(key.agent, message);
                 self.consumers.notify_subscribers(key.agent, |subscribed| subscribed == queue);
             }
             State::Claimed { consumer, lease } => {

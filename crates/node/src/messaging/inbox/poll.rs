@@ -103,6 +103,7 @@ impl Inbox {
             }
         };
         self.release_unseen_claims(services, name, None);
+        self.unused_queues.record_subscription(services.store_mut(), &agents, queue);
         let (agent_names, queue) = (agent_names.clone(), queue.clone());
         let subscription = Subscription { agent_names, agents, queue, max_in_flight_per_agent };
         self.consumers.subscribe(name, subscription, candidates);

@@ -217,3 +217,36 @@ fn both_sides_get_the_headers_and_the_reason_of_a_failed_task() {
     let handled = [0, 1].map(|node| simulation.history().list_handled_messages(node)).concat();
     assert_eq!(Vec::from_iter(handled.iter().map(|message| &message.headers)), [&headers; 4]);
 }
+
+#[test]
+fn a2a_request_fails_only_if_its_agent_has_read_nothing_but_the_unnamed_queue() {
+    let build_poll = |queue: Option<&str>, max_in_flight| PollRequest {
+        agents: Some(vec!["bob".parse().unwrap()]),
+        queue: queue.map(|name| name.parse().unwrap()),
+        ..create_consumer("worker", max_in_flight)
+    };
+    let a2a = Some("a2a");
+    for (queues, expected) in
+        [(&[][..], "01"), (&[None], ""), (&[None, a2a], "01"), (&[Some("other")], "01")]
+    {
+        let (mut simulation, alice, bob, _) = start_with_requests(0);
+        let requests = ["0", "1"].map(|text| {
+            let request = OpenTaskRequest {
+                queue: build_poll(a2a, 0).queue,
+                ..OpenTaskRequest::new(bob.address.clone(), text)
+            };
+            simulation.send_request(&alice, MessageRequest::OpenTask(request))
+        });
+        for &queue in queues {
+            poll_inbox(&mut simulation, &mut PollRequest { wait_ms: 0, ..build_poll(queue, 0) });
+        }
+        simulation.run_for(SETTLE_TIME);
+        simulation.restart_host(BOB_NODE, StopKind::Kill);
+        simulation.run_for(Duration::from_secs(15));
+
+        assert_eq!(poll_payloads(&mut simulation, &mut build_poll(a2a, 9)), expected);
+        if expected.is_empty() {
+            assert_failed(&mut simulation, requests[1], FailureReason::NoConsumer, false);
+        }
+    }
+}
