@@ -46,6 +46,16 @@ def test_failures_are_typed_and_affect_only_their_message(
     ]
 
 
+def test_pending_message_is_listed_and_canceled(alice: Driver, bob: Driver) -> None:
+    bob.start_server()
+    alice.start_sends(bob.address, ["block"])
+    bob.wait_for_records("handled", 1)
+    results = [alice.run_command("cancel_messages"), alice.take_result()]
+    assert [False] in results
+    assert [{"reason": "canceled", "may_have_been_processed": True}] in results
+    assert alice.run_command("cancel_messages") == []
+
+
 def test_repeated_idempotency_key_sends_nothing_new(alice: Driver, bob: Driver) -> None:
     bob.start_server()
     for _ in range(2):

@@ -79,6 +79,11 @@ async def run_command(
         case "cancel_tasks":
             for index in range(command["count"]):
                 await (await agent.open_task(command["to"], str(index))).cancel()
+        case "cancel_messages":
+            return [
+                await agent.cancel_message(message["id"])
+                for message in await agent.list_pending_messages()
+            ]
         case "list_queues":
             return await agent.list_queues()
         case "follow_events":

@@ -70,6 +70,10 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
         case "cancel_tasks":
             for index in range(command["count"]):
                 (agent.open_task(command["to"], str(index))).cancel()
+        case "cancel_messages":
+            return [
+                agent.cancel_message(message["id"]) for message in agent.list_pending_messages()
+            ]
         case "list_queues":
             return agent.list_queues()
         case "follow_events":

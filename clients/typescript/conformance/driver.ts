@@ -29,7 +29,7 @@ type Command =
     }
   | { command: "submit"; calls: Call[] }
   | { command: "cancel_tasks"; to: string; count: number }
-  | { command: "list_queues" }
+  | { command: "list_queues" | "cancel_messages" }
   | { command: "follow_events"; types: string[] }
   | { command: "measure"; to: string; lane_count: number; message_count: number; size: number };
 
@@ -106,6 +106,10 @@ async function runCommand(command: Command): Promise<unknown> {
         await (await agent.openTask(command.to, `${index}`)).cancel();
       }
       return null;
+    case "cancel_messages":
+      return Promise.all(
+        (await agent.listPendingMessages()).map(({ id }) => agent.cancelMessage(id)),
+      );
     case "list_queues":
       return (await agent.listQueues()).map((queue) => ({
         waiting_count: queue.waitingCount,

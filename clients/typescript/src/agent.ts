@@ -9,8 +9,12 @@ import { type ServeOptions, Server } from "./server.js";
 import { Task } from "./task.js";
 import type { Transport } from "./transport.js";
 import {
+  decodePendingMessage,
   decodeQueue,
   type Message,
+  type OutcomeJson,
+  type PendingMessage,
+  type PendingMessageJson,
   type QueueInfo,
   type QueueJson,
   type SendOptions,
@@ -55,6 +59,22 @@ export class Agent {
   async waitForOutcome(messageId: string): Promise<void> {
     const error = await this.#sender.tracker.waitForEnd(`message/${messageId}`);
     if (error) throw error;
+  }
+
+  /** Ends a pending message. Returns whether it is certain that no handler got it. */
+  async cancelMessage(messageId: string): Promise<boolean> {
+    const path = `/v1/agents/${this.name}/messages/${encodeURIComponent(messageId)}`;
+    const { failure } = await this.#sender.transport.retryRequest<OutcomeJson>("DELETE", path);
+    return failure?.may_have_been_processed === false;
+  }
+
+  async listPendingMessages(limit = 1000): Promise<PendingMessage[]> {
+    const path = `/v1/outbox/messages?agent=${this.name}&limit=${limit}`;
+    const page = await this.#sender.transport.retryRequest<{ items: PendingMessageJson[] }>(
+      "GET",
+      path,
+    );
+    return page.items.map(decodePendingMessage);
   }
 
   /** Returns the recipient's reply. Throws `ReplyTimeoutError` after `ttlMs`, by default 60 s. */

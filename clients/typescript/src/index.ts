@@ -9,6 +9,7 @@ export type { Task } from "./task.js";
 export type {
   Message,
   Notice,
+  PendingMessage,
   QueueInfo,
   SendOptions,
   TaskContext,

@@ -60,6 +60,14 @@ export interface TaskContext {
   reason: string | null;
 }
 
+export interface PendingMessage {
+  id: string;
+  recipient: string;
+  expiresAt: number;
+  ageMs: number;
+  waitingFor: string;
+}
+
 export interface QueueInfo {
   /** Absent for the unnamed queue. */
   queue?: string;
@@ -138,6 +146,14 @@ export interface TaskJson {
   result?: MessageJson;
 }
 
+export interface PendingMessageJson {
+  id: string;
+  recipient: string;
+  expires_at: number;
+  age_ms: number;
+  waiting_for: string;
+}
+
 export interface QueueJson {
   queue?: string | null;
   waiting_count: number;
@@ -193,6 +209,11 @@ export function decodeMessage(fields: MessageJson): Message {
     redelivered: fields.redelivered ?? false,
     attempt: fields.attempt ?? 1,
   };
+}
+
+export function decodePendingMessage(fields: PendingMessageJson): PendingMessage {
+  const { id, recipient, expires_at: expiresAt, age_ms: ageMs, waiting_for: waitingFor } = fields;
+  return { id, recipient, expiresAt, ageMs, waitingFor };
 }
 
 export function decodeQueue(fields: QueueJson): QueueInfo {

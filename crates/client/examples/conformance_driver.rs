@@ -49,6 +49,7 @@ enum Command {
         to: Address,
         count: usize,
     },
+    CancelMessages {},
     ListQueues {},
     FollowEvents {
         types: Vec<EventType>,
@@ -188,6 +189,14 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
                     .cancel()
                     .await?;
             }
+        }
+        Command::CancelMessages {} => {
+            let messages = agent.list_pending_messages(1000).await?;
+            return Ok(try_join_all(
+                messages.iter().map(|message| agent.cancel_message(message.outcome.id)),
+            )
+            .await?
+            .into());
         }
         Command::ListQueues {} => return Ok(json!(agent.list_queues().await?)),
         Command::FollowEvents { types } => {

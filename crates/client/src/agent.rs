@@ -103,6 +103,17 @@ impl Agent {
         self.wait_for_end(Subject::Message(id)).await
     }
 
+    /// Ends a pending message. Returns whether it is certain that no handler got it.
+    pub async fn cancel_message(&self, id: MessageId) -> Result<bool> {
+        let outcome = retry_call(|| self.client().cancel_message(self.name(), id)).await?;
+        Ok(outcome.failure.is_some_and(|failure| !failure.may_have_been_processed))
+    }
+
+    pub async fn list_pending_messages(&self, limit: usize) -> Result<Vec<MessageInfo>> {
+        let query = ListQuery { agent: Some(self.name().clone()), limit, ..ListQuery::default() };
+        Ok(retry_call(|| self.client().list_messages(&query)).await?.items)
+    }
+
     /// Sends a message and waits for the recipient's reply, for `request.ttl_ms` or 60 seconds.
     pub fn request(
         &self,

@@ -18,6 +18,7 @@ from ._task import AsyncTask
 from ._types import (
     Message,
     Notice,
+    PendingMessage,
     QueueInfo,
     SendOptions,
     ServeOptions,
@@ -42,6 +43,7 @@ __all__ = [
     "Message",
     "NodeConnectionError",
     "Notice",
+    "PendingMessage",
     "QueueInfo",
     "SendOptions",
     "ServeOptions",

@@ -13,7 +13,15 @@ from ._sender import Sender
 from ._server import AsyncServer, MessageHandler, TaskHandler
 from ._task import AsyncTask
 from ._transport import Transport
-from ._types import JsonObject, Message, QueueInfo, SendOptions, ServeOptions, TaskOptions
+from ._types import (
+    JsonObject,
+    Message,
+    PendingMessage,
+    QueueInfo,
+    SendOptions,
+    ServeOptions,
+    TaskOptions,
+)
 
 _DEFAULT_REQUEST_TTL = 60
 
@@ -47,6 +55,16 @@ class AsyncAgent:
         """Waits until a submitted message is delivered. Raises DeliveryError if it fails."""
         if error := await self._sender.tracker.wait_for_end(("message", message_id)):
             raise error
+
+    async def cancel_message(self, message_id: str) -> bool:
+        """Ends a pending message. Returns whether it is certain that no handler got it."""
+        path = f"/v1/agents/{self.name}/messages/{quote(message_id, safe='')}"
+        outcome = await self._sender.transport.retry_request("DELETE", path)
+        return outcome.get("failure", {}).get("may_have_been_processed") is False
+
+    async def list_pending_messages(self, limit: int = 1000) -> list[PendingMessage]:
+        path = f"/v1/outbox/messages?agent={self.name}&limit={limit}"
+        return list((await self._sender.transport.retry_request("GET", path))["items"])
 
     async def request(self, to: str, payload: object, **options: Unpack[SendOptions]) -> Message:
         """Returns the recipient's reply. Raises TimeoutError after ttl, by default 60 seconds."""

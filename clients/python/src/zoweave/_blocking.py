@@ -19,6 +19,7 @@ from ._task import AsyncTask
 from ._types import (
     JsonObject,
     Message,
+    PendingMessage,
     QueueInfo,
     SendOptions,
     ServeOptions,
@@ -93,6 +94,12 @@ class Agent:
 
     def wait_for_outcome(self, message_id: str) -> None:
         self._thread.run_coroutine(self._agent.wait_for_outcome(message_id))
+
+    def cancel_message(self, message_id: str) -> bool:
+        return self._thread.run_coroutine(self._agent.cancel_message(message_id))
+
+    def list_pending_messages(self, limit: int = 1000) -> list[PendingMessage]:
+        return self._thread.run_coroutine(self._agent.list_pending_messages(limit))
 
     def request(self, to: str, payload: object, **options: Unpack[SendOptions]) -> Message:
         return self._thread.run_coroutine(self._agent.request(to, payload, **options))

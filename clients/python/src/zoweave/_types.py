@@ -63,6 +63,14 @@ class ServeOptions(TypedDict, total=False):
     """Seconds before a message's third attempt, doubled for each later one. By default, 1."""
 
 
+class PendingMessage(TypedDict):
+    id: str
+    recipient: str
+    expires_at: int
+    age_ms: int
+    waiting_for: str
+
+
 class QueueInfo(TypedDict):
     agent: str
     queue: str | None
