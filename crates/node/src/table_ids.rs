@@ -42,6 +42,7 @@ zoweave_runtime::define_table_ids! {
     TASK_RESULT_EXPIRY = 95,
     ALIASES = 100,
     ACCESS_RULES = 101,
+    OUTBOX_UNDETECTED_LOSSES = 107,
     IMPORTS = 108,
     IMPORTED_CLAIMS = 109,
 }

@@ -71,6 +71,8 @@ define_rules! {
     OverdueCounterMarksDisk,
     HorizonCoversDroppedClaims,
     RecoveryImportsEntry,
+    AttachRequiresMailFence,
+    EntryFromBeforeMoveIsIgnored,
     CompleteReportHasImports,
     EntryPrecedesAttachRound,
 }

@@ -197,24 +197,28 @@ impl Sessions {
             unreachable!("the caller has matched the intent")
         };
         let presented = PresentedState { process_id, sequence_number: tip.sequence_number, node };
-        // Only the group that an agent leaves checks the epochs before the move.
+        // What the group has from before the agent's latest arrival lacks the time in between.
         let has_left = has_left_group(home, entry);
-        let is_relevant = |epoch: Epoch| has_left || epoch.move_count >= entry.key_state.move_count;
+        let has_moved_away = entry.key_state.home_hub != home;
+        let move_count = entry.key_state.move_count.saturating_sub(has_moved_away.into());
+        let is_relevant = |epoch: Epoch| epoch.move_count >= move_count;
         let last = self.get_last_attachment(entry).filter(|last| is_relevant(last.epoch));
-        let logged_version = (views.get_entry_summary(home, agent).map(|logged| logged.version))
-            .filter(|version| last.is_some() || is_relevant(version.epoch));
-        let has_attached_elsewhere = entry.key_state.home_hub != home
+        let summary = views.get_entry_summary(home, agent).filter(|summary| {
+            last.is_some()
+                || is_relevant(summary.version.epoch)
+                || mutation::is_removed(Rule::EntryFromBeforeMoveIsIgnored)
+        });
+        let has_attached_elsewhere = has_moved_away
             && last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
         // The round removes the final version, so a crash after it must find an entry.
-        let needs_entry = last
-            .is_none_or(|last| logged_version.is_none() && last.final_version.is_some())
+        let needs_entry = last.is_none_or(|last| summary.is_none() && last.final_version.is_some())
             && !mutation::is_removed(Rule::EntryPrecedesAttachRound);
-        let verdict = match (check_freshness(presented, last, logged_version), node_entry) {
+        let verdict = match (check_freshness(presented, last, summary), node_entry) {
             _ if has_attached_elsewhere => Verdict::StaleState,
             (Freshness::Stale, _) => Verdict::StaleState,
             (Freshness::Unconfirmed, _) => Verdict::Unconfirmed,
             (Freshness::NeedsImport, _) => {
-                let logged = views.read_entry(context, home, agent);
+                let logged = summary.and_then(|_| views.read_entry(context, home, agent));
                 let claim_count = logged.as_ref().map_or(0, |logged| logged.claims.len());
                 context.io.budget.charge(LOGIN_VERDICTS, Cost::of_rows(claim_count));
                 Verdict::ImportEntry(logged.map(Box::new))

@@ -2,7 +2,8 @@
 
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::session::NodeState;
-use zoweave_protocol::{Attachment, ProcessId, StateVersion};
+use zoweave_protocol::wire::view::SessionSummary;
+use zoweave_protocol::{Attachment, ProcessId};
 
 /// What a node presents in a login whose tip is the hub's.
 #[derive(Debug, Clone, Copy)]
@@ -21,11 +22,10 @@ pub(super) enum Freshness {
     Unconfirmed,
 }
 
-/// `logged_version` is that of the agent's entry, if the session log has one.
 pub(super) fn check_freshness(
     presented: PresentedState,
     last: Option<Attachment>,
-    logged_version: Option<StateVersion>,
+    entry: Option<SessionSummary>,
 ) -> Freshness {
     let NodeState { fence, mail_fence, version, is_recovering } = presented.node;
     let has_reached_fence = presented.sequence_number >= fence
@@ -35,9 +35,14 @@ pub(super) fn check_freshness(
     let is_same_process = |last: Attachment| {
         presented.process_id == last.process_id && !mutation::is_removed(Rule::SameProcessAttaches)
     };
-    let freshness = match (logged_version, last) {
+    // Setting the mail fence advances no version, so an equal version does not imply it.
+    let checks_mail_fence = !mutation::is_removed(Rule::AttachRequiresMailFence);
+    let freshness = match (entry, last) {
         (_, Some(last)) if fence < last.fence => Freshness::Stale,
-        (Some(logged_version), _) if version < logged_version => Freshness::Stale,
+        (Some(entry), _) if version < entry.version => Freshness::Stale,
+        (Some(entry), _) if mail_fence < entry.mail_fence && checks_mail_fence => {
+            Freshness::NeedsImport
+        }
         (Some(_), _) => Freshness::Current,
         (None, None) if is_recovering => Freshness::NeedsImport,
         (None, None) => Freshness::Current,
@@ -45,6 +50,9 @@ pub(super) fn check_freshness(
             _ if mail_fence > last.sequence_number => Freshness::Current,
             Some(final_version) if version < final_version => Freshness::Stale,
             None if !is_same_process(last) => Freshness::Unconfirmed,
+            _ if is_recovering && !is_same_process(last) && checks_mail_fence => {
+                Freshness::NeedsImport
+            }
             _ => Freshness::Current,
         },
     };
@@ -59,7 +67,7 @@ pub(super) fn check_freshness(
 
 #[cfg(test)]
 mod tests {
-    use zoweave_protocol::Epoch;
+    use zoweave_protocol::{Epoch, StateVersion};
 
     use super::Freshness::{Current, NeedsImport, Stale, Unconfirmed};
     use super::*;
@@ -109,7 +117,14 @@ mod tests {
                 invitation: zoweave_protocol::InvitationId::MIN,
             };
             let presented = build_state(process_id, numbers, version);
-            let freshness = check_freshness(presented, Some(last), logged.map(build_version));
+            let freshness = check_freshness(
+                presented,
+                Some(last),
+                logged.map(|version| SessionSummary {
+                    version: build_version(version),
+                    mail_fence: 0,
+                }),
+            );
             assert_eq!(freshness, expected, "{name}");
         }
     }

@@ -200,7 +200,10 @@ impl Member {
     }
 
     fn can_take_over(&self, context: &Context) -> bool {
-        let has_capacity = self.roles.has_nodes && !context.io.store.is_disk_full();
+        // With two members, every majority includes the home hub.
+        let has_capacity = self.group.cosigners.len() > 1
+            && self.roles.has_nodes
+            && !context.io.store.is_disk_full();
         (self.hub == self.group.home || has_capacity) && !self.roles.is_stopping
     }
 

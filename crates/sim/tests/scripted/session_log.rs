@@ -2,11 +2,17 @@
 
 use std::time::Duration;
 
-use zoweave_client::types::AgentState;
+use zoweave_client::types::{AgentState, MoveAgentsRequest, MoveRequest};
+use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::Intent;
 use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_protocol::{AlertKind, Frame, View};
-use zoweave_sim::{Agent, FrameAction, Host, Observation, Options, Simulation, StopKind};
+use zoweave_sim::{
+    Agent, Backup, ConsumerMode, FrameAction, Host, MessageIndex, Observation, Options, Simulation,
+    StopKind,
+};
 
 const NODE: Host = Host::Node(1);
 const HOME: Host = Host::Hub(1);
@@ -178,5 +184,165 @@ fn backup_taken_while_the_counter_is_overdue_is_not_trusted() {
             simulation.run_for(SETTLE_TIME);
         }
         restore_all_holders((simulation, alice, bob), Duration::ZERO)
+    });
+}
+
+/// Has a handler start on a message whose receipt never leaves, and kills the node and its consumer.
+fn lose_claim(simulation: &mut Simulation, alice: &Agent, bob: &Agent) -> MessageIndex {
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Hold);
+    let message = simulation.send_message(alice, bob, "once");
+    simulation.run_until(Duration::from_millis(500), |simulation| {
+        simulation.history().count_handler_runs(message) == 1
+    });
+    simulation.stop_host(NODE, StopKind::Kill);
+    simulation.restart_consumer(bob.node);
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+    message
+}
+
+/// Ends all faults, starts the node from `backup`, and returns whether `message` has run at most once.
+fn is_processed_at_most_once(
+    simulation: &mut Simulation,
+    message: MessageIndex,
+    backup: &Backup,
+) -> bool {
+    simulation.restore_disk(NODE, backup);
+    simulation.clear_frame_filter();
+    simulation.start_stopped_hosts();
+    simulation.wait_for_outcome(message);
+    simulation.history().count_handler_runs(message) <= 1
+}
+
+/// Only the attachments remain.
+fn lose_session_log(simulation: &mut Simulation) {
+    let backup = find_backup(simulation);
+    simulation.restart_host(backup, StopKind::Kill);
+    simulation.restore_host(HOME, &Backup::default());
+    simulation.run_for(SETTLE_TIME);
+}
+
+fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) {
+    let request = MoveRequest {
+        invitation: simulation.create_invitation(hub).to_string(),
+        without_old_hub: false,
+    };
+    let request = MoveAgentsRequest { agents: vec![agent.name.clone()], all: false, request };
+    simulation.submit_command(agent.node, IdentityCommand::Move { request, wait: Duration::ZERO });
+    simulation.run_for(SETTLE_TIME);
+}
+
+fn drop_logins(simulation: &mut Simulation, is_dropped: fn(&Intent) -> bool) {
+    simulation.set_frame_filter(move |_, receiver, frame| match frame {
+        Frame::Session(SessionFrame::Login(logins))
+            if receiver == HOME && is_dropped(&logins[0].intent) =>
+        {
+            FrameAction::Drop
+        }
+        _ => FrameAction::Deliver,
+    });
+}
+
+#[test]
+fn claim_that_only_the_primary_stores_runs_no_handler() {
+    assert_rule_is_needed(Rule::BackupStoresBeforeConfirmation, || {
+        let (mut simulation, alice, bob) = start_pair(6);
+        let backup = simulation.take_backup(NODE);
+        drop_requests(&mut simulation, |request| {
+            matches!(request, ViewRequest::StoreReports { .. })
+        });
+        let message = lose_claim(&mut simulation, &alice, &bob);
+        simulation.restore_disk(HOME, &Backup::default());
+        is_processed_at_most_once(&mut simulation, message, &backup)
+    });
+}
+
+#[test]
+fn restarted_hubs_merge_their_logs() {
+    assert_rule_is_needed(Rule::RestartNeedsBothLogs, || {
+        let (mut simulation, alice, bob) = start_pair(6);
+        let backup_hub = find_backup(&mut simulation);
+        let [node_backup, home_backup] = [NODE, HOME].map(|host| simulation.take_backup(host));
+        drop_requests(&mut simulation, |request| matches!(request, ViewRequest::StoreCounter(_)));
+        let message = lose_claim(&mut simulation, &alice, &bob);
+        simulation.restore_disk(HOME, &home_backup);
+        simulation.restart_host(backup_hub, StopKind::PowerLoss);
+        simulation.run_for(SETTLE_TIME);
+        simulation.clear_frame_filter();
+        simulation.start_host(HOME);
+        simulation.run_for(SETTLE_TIME);
+        is_processed_at_most_once(&mut simulation, message, &node_backup)
+    });
+}
+
+#[test]
+fn backup_that_is_still_copying_is_no_source() {
+    assert_rule_is_needed(Rule::CopyingLogIsIncomplete, || {
+        let (mut simulation, alice, bob) = start_pair(6);
+        let (backup_hub, backup) = (find_backup(&mut simulation), simulation.take_backup(NODE));
+        let message = lose_claim(&mut simulation, &alice, &bob);
+        simulation.stop_host(Host::Node(alice.node), StopKind::Graceful);
+        drop_requests(&mut simulation, |request| {
+            matches!(request, ViewRequest::ListEntries { .. })
+        });
+        simulation.start_host(NODE);
+        deliver_message(&mut simulation, &bob, &bob);
+        simulation.stop_host(backup_hub, StopKind::Kill);
+        deliver_message(&mut simulation, &bob, &bob);
+        simulation.restore_disk(HOME, &Backup::default());
+        is_processed_at_most_once(&mut simulation, message, &backup)
+    });
+}
+
+#[test]
+fn crash_after_the_first_attach_causes_no_recovery() {
+    assert_rule_is_needed(Rule::EntryPrecedesAttachRound, || {
+        let (mut simulation, ..) = start_pair(6);
+        simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+            matches!(frame, Frame::Session(SessionFrame::Report { .. }))
+        });
+        let carol = simulation.create_agent(1, "carol");
+        [HOME, NODE].into_iter().for_each(|host| simulation.stop_host(host, StopKind::Kill));
+        simulation.start_stopped_hosts();
+        wait_for_fence(&mut simulation, &carol) == 0
+    });
+}
+
+#[test]
+fn backup_from_between_a_recovery_and_its_import_sets_the_mail_fence() {
+    assert_rule_is_needed(Rule::AttachRequiresMailFence, || {
+        let (mut simulation, alice, bob) = start_pair(6);
+        let backup = simulation.take_backup(NODE);
+        let message = lose_claim(&mut simulation, &alice, &bob);
+        simulation.stop_host(Host::Node(alice.node), StopKind::Graceful);
+        simulation.run_for(SETTLE_TIME);
+        lose_session_log(&mut simulation);
+        drop_logins(
+            &mut simulation,
+            |intent| matches!(intent, Intent::Attach { state, .. } if state.is_recovering),
+        );
+        simulation.restore_host(NODE, &backup);
+        simulation.run_for(SETTLE_TIME);
+        let recovered_backup = simulation.take_backup(NODE);
+        simulation.clear_frame_filter();
+        simulation.restart_host(NODE, StopKind::Kill);
+        assert_eq!(wait_for_fence(&mut simulation, &bob), 1);
+        is_processed_at_most_once(&mut simulation, message, &recovered_backup)
+    });
+}
+
+#[test]
+fn agent_that_moves_back_does_not_import_its_former_entry() {
+    assert_rule_is_needed(Rule::EntryFromBeforeMoveIsIgnored, || {
+        let (mut simulation, alice, bob) = start_pair(6);
+        move_agent(&mut simulation, &bob, 3);
+        let backup = simulation.take_backup(NODE);
+        let message = lose_claim(&mut simulation, &alice, &bob);
+        simulation.stop_host(Host::Node(alice.node), StopKind::Graceful);
+        simulation.start_host(NODE);
+        drop_logins(&mut simulation, |intent| {
+            matches!(intent, Intent::Attach { entry: Some(_), .. })
+        });
+        move_agent(&mut simulation, &bob, 1);
+        is_processed_at_most_once(&mut simulation, message, &backup)
     });
 }

@@ -199,9 +199,10 @@ impl Controller {
             RecoveryCause::Clone => {
                 (AlertKind::Restored, "another process has used this agent's mailbox")
             }
-            RecoveryCause::Unconfirmed => {
-                (AlertKind::Unconfirmed, "the node and its hub stopped together")
-            }
+            RecoveryCause::Unconfirmed => (
+                AlertKind::Unconfirmed,
+                "the node restarted, and the session log has lost this agent's entry",
+            ),
             RecoveryCause::DetachedRotation => return,
         };
         context.raise_alert(kind, Some(id), format!("{reason}; the agent's open tasks are ended"));

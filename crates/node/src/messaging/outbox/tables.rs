@@ -24,7 +24,10 @@ pub(super) const EXPIRY_CUTOFFS: Table<(), Vec<ExpiryCutoff>> =
     Table::new(table_ids::OUTBOX_EXPIRY_CUTOFFS);
 pub(super) const QUEUE_TAG_SECRET: Table<(), [u8; 32]> =
     Table::new(table_ids::OUTBOX_QUEUE_TAG_SECRET);
-/// When each agent last recovered, or attached in a way that can hide lost sends.
+/// The run time until which an agent's retry may repeat a send that an undetected restore erased.
+pub(super) const UNDETECTED_LOSSES: Table<AgentId, Timestamp> =
+    Table::new(table_ids::OUTBOX_UNDETECTED_LOSSES);
+/// When each agent last recovered.
 pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_RECOVERIES);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -12,7 +12,9 @@ use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::stream::StreamKey;
-use super::tables::{BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET, RECOVERIES};
+use super::tables::{
+    BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET, RECOVERIES, UNDETECTED_LOSSES,
+};
 use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
 use crate::messaging::services::Services;
@@ -39,13 +41,15 @@ impl Outbox {
     pub fn record_recovery(&mut self, services: &mut Services, agent: AgentId) {
         // A clone that has attached and stopped causes the same verdict as a restore.
         self.record_possible_clone(agent);
-        self.record_possible_loss(services, agent);
-    }
-
-    /// A restore may have erased some of the agent's sends.
-    pub fn record_possible_loss(&mut self, services: &mut Services, agent: AgentId) {
         let now = services.now().wall;
         services.store_mut().put(&RECOVERIES, &agent, &now);
+    }
+
+    /// A restore may have erased some of the agent's sends without causing a recovery.
+    pub fn record_possible_loss(&mut self, services: &mut Services, agent: AgentId) {
+        let deadline =
+            services.context.io.clock.run_time() + services.context.config.settings.message_ttl;
+        services.store_mut().put(&UNDETECTED_LOSSES, &agent, &deadline);
     }
 
     /// Another process may have a copy of the agent's pending messages.
@@ -61,11 +65,14 @@ impl Outbox {
 
     /// Returns whether a restore may have erased the first call of a send that is being retried.
     /// The stored time covers a restart between the recovery and the retry.
-    pub fn may_have_lost_sends(&self, services: &Services, agent: AgentId) -> bool {
+    pub fn may_have_lost_sends(&self, services: &Services, agent: AgentId, is_task: bool) -> bool {
+        let run_time = services.context.io.clock.run_time();
         let message_ttl = services.context.config.settings.message_ttl;
         let is_recent = |recovered_at| services.now().wall < recovered_at + message_ttl;
         services.identity.get_agent(agent).is_some_and(Agent::has_recovered_since_start)
             || services.store().get(&RECOVERIES, &agent).is_some_and(is_recent)
+// A task's message leaves only after a confirmation, so its loss causes a recovery.
+|| (!is_task && services.store().get(&UNDETECTED_LOSSES, &agent) > Some(run_time))
     }
 
     pub(super) fn transmit_scheduled(
@@ -270,7 +277,10 @@ impl Outbox {
     ) -> EarlierCopies {
         // A recovery ends all tasks, so no restore has erased a call that updated an open task.
         let is_task_update = message.task.is_some_and(|part| part.is_update());
-        if message.is_retry && !is_task_update && self.may_have_lost_sends(services, agent) {
+        if message.is_retry
+            && !is_task_update
+            && self.may_have_lost_sends(services, agent, message.task.is_some())
+        {
             EarlierCopies::OfLostSend
         } else if message.recipient_sequence_number.is_none() && self.is_private(agent, message) {
             EarlierCopies::None

@@ -198,7 +198,7 @@ pub(super) fn open_task(
     };
     services.tasks.open_task(services.context, (agent, id), task);
     // The first call may have opened this task before the restore, and then the worker has ended it.
-    if request.retry && outbox.may_have_lost_sends(services, agent) {
+    if request.retry && outbox.may_have_lost_sends(services, agent, true) {
         services.tasks.fail_task(services.context, (agent, id), FailureReason::Restored);
     }
     build_change(services, id, message)
