@@ -65,5 +65,8 @@ def _is_explained(observations: Observations, alert: Record) -> bool:
         case "restored" | "unconfirmed":
             phases = observations["lossless_phase"]
             return not any(phase.started_at < raised_at < phase.ended_at for phase in phases)
+        case "hub_restored" | "cold_start":
+            faults = observations["restore" if alert["kind"] == "hub_restored" else "stop"]
+            return any(fault.process == alert.process for fault in faults)
         case _:
             return False

@@ -106,6 +106,8 @@ class Process:
         write_record(self.environment.history_file, record)
 
     async def start(self) -> None:
+        if not (self.directory / "data").exists():
+            await self.environment.run_command(self.role, "restore", self.directory, "--empty")
         self._spawn_child()
         await self._wait_until_running()
 
