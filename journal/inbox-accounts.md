@@ -24,7 +24,15 @@ else to claim. That also removes a deadlock: successors could fill the limit, wh
 | Verify the log without pinning it | Not built. It needs a second path through lookups and receipts, and the record remains. |
 | Answer within a budget, and discard the rest unchecked | Chosen. After 4,096 rows, one a second is 600,000 in a week. A discarded message is answered when a later resend finds budget. |
 
-## What is left
+## Finished messages
 
-Finished messages count towards no account, so an allowed sender's deduplication records and key log are limited only by
-blocking it. One in 16 senders of the flooder's hub shares its paused queue at the hub.
+At first they counted towards no account, so a peer whose messages were all rejected filled the disk with dead letters.
+
+| Option | Result |
+|---|---|
+| Drop dead letters beyond a quota | Not built. They are the operator's only copy. |
+| One account per sender for everything | Not built. The exemption above would let one message at a time through for ever. |
+| A second account for dead letters and deduplication records, with no exemption | Chosen. The sender stops at half of the disk, and others continue. |
+
+A block used to apply only on arrival, so the application still got 2,998 of a flooder's 3,000 queued messages. Each claim now checks the
+rules, and a sweep frees the rest.

@@ -1,0 +1,29 @@
+# The inbox and the session log
+
+## The problem
+
+A recovery failed every unfinished message of the agent, in one step and one commit of any size. In `node-restore.toml` that was 71% of the
+backlog. The session log says which messages were claimed, but it moves each confirmation a round trip further away.
+
+## Checks at the claim instead of a scan
+
+| Option | Result |
+|---|---|
+| Scan the backlog in the recovery's commit | The old way. The step grows with the backlog, and the imported claims arrive only after that commit. |
+| Store a marker, check it at each claim, and sweep under the step's budget | Built first. It remains for retired and duplicitous agents, and the same sweep applies a new block. |
+| Fail the claims in memory, and ask the imports at each arrival and claim | Chosen for recoveries and conflicts. No scan is needed. |
+
+`node-restore.toml` now delivers 979 of 983 backlog messages and 10,087 of 10,093 others. `site-crash.toml` fails nothing.
+
+A confirmed version does not imply a confirmed claim: a later epoch confirms the version although the report was lost. So each attach reports
+the stored claims again. Each of the four rules of the inbox has a script that fails without it.
+
+## Claims ahead
+
+With `max_in_flight = 1` and the backup 80 ms away, one confirmation per message allows 12 a second. Claiming a fixed 64 ahead would fail 64
+messages per slow consumer after a restore. The count is therefore the ratio of two measured times, which is 0 for the 300 ms handlers of
+`node-restore.toml`. `serial-consumer.toml` delivers 606 messages a second.
+
+Three details came from pools. All consumers claim for their present demand before any claims ahead. Claims ahead return to the queue when a
+handler takes over a second, or 64 messages would wait behind it while other consumers are idle. And a task's message is never claimed ahead,
+because its claim opens the task and picks its owner.
