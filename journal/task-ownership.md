@@ -60,5 +60,5 @@ redelivered message alone would serialize a pool after each ordinary crash. So o
 
 ## What is left
 
-A queue that is full of requests withholds the credit of their streams, and so also holds back the answers in those streams. With over 32,768
-waiting requests and every worker waiting for input, tasks stall until a deadline passes.
+A full queue withholds its streams' credit, which also held back the answers in them. An agent with an open task now keeps its credit up to the
+inbox's limits. Beyond those, 1.5 million requests of one sender, answers wait again.

@@ -2,6 +2,7 @@
 //!
 //! There it costs the node's other streams nothing. A queue that has messages but no ready one
 //! never withholds credit: what it needs, such as a lost predecessor, may be anywhere in the mailbox.
+//! The same holds for the answer that an open task awaits, up to the inbox's limits.
 
 use std::time::Duration;
 
@@ -109,8 +110,11 @@ impl Inbox {
         let drained_queues =
             full_queues.extract_if(.., |queue, FullQueue { resume_usage, streams }| {
                 let has_refusal = || !streams.is_disjoint(&self.withheld_credit.refused);
-                !(self.has_ready_message(queue) || (self.is_fully_claimed(queue) && has_refusal()))
-                    || !self.get_queue_usage(queue).has_reached(*resume_usage)
+                let is_draining = match self.has_ready_message(queue) {
+                    true => !has_open_task(services, queue.0) || has_refusal(),
+                    false => self.is_fully_claimed(queue) && has_refusal(),
+                };
+                !is_draining || !self.get_queue_usage(queue).has_reached(*resume_usage)
             });
         let mut streams: Vec<_> = drained_queues.flat_map(|(_, queue)| queue.streams).collect();
         self.withheld_credit.full_queues = full_queues;
@@ -158,7 +162,8 @@ impl Inbox {
         if has_reached(
             self.get_queue_usage(queue),
             if is_light_sender { RESERVE_PERCENT } else { 100 },
-        ) {
+        ) && !has_open_task(services, *agent)
+        {
             return Credit::Exhausted;
         }
         match self.get_unfinished(services.store(), next_key) {
@@ -217,4 +222,8 @@ impl Inbox {
     fn get_queue_usage(&self, queue: &QueueKey) -> Usage {
         self.accounts.queues.get_usage(queue)
     }
+}
+
+fn has_open_task(services: &Services, agent: AgentId) -> bool {
+    services.tasks.list_open_tasks(agent).next().is_some()
 }

@@ -58,6 +58,21 @@ fn answer_overtakes_waiting_requests_to_reach_its_busy_owner() {
 }
 
 #[test]
+fn answer_reaches_its_owner_through_a_full_queue() {
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(4);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let (task, _) = simulation.open_task(&alice, &bob, "running");
+    let worker = &mut PollRequest { wait_ms: 1000, ..create_consumer("worker", 1) };
+    assert_eq!(poll_payloads(&mut simulation, worker), "running");
+    send_numbered(&mut simulation, &alice, &bob, 20);
+    simulation.run_for(SETTLE_TIME);
+
+    transmit_update(&mut simulation, &alice, task, None, "answer");
+
+    assert_eq!(poll_payloads(&mut simulation, worker), "answer");
+}
+
+#[test]
 fn draining_owner_keeps_its_task_across_a_restart_of_the_node() {
     let (mut simulation, alice, bob, tasks) = start_with_requests(1);
     let old = &mut create_consumer("old", 1);
