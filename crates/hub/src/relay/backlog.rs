@@ -71,8 +71,14 @@ impl EnvelopeSummary {
     }
 
     pub fn stream(&self) -> StreamId {
-        let Self { key: EnvelopeKey { sender, recipient, .. }, sender_hub, queue_tag, .. } = *self;
-        StreamId { sender, sender_hub, recipient, queue_tag }
+        let Self {
+            key: EnvelopeKey { sender, recipient, .. },
+            sender_hub,
+            recipient_hub,
+            queue_tag,
+            ..
+        } = *self;
+        StreamId { sender, sender_hub, recipient, recipient_hub, queue_tag }
     }
 
     /// It covers `source_hub`, so that one hub cannot replace what another hub queued.

@@ -11,8 +11,6 @@ use zoweave_runtime::store::Key;
 
 /// A peer's message queues. Their senders are this hub's own, authenticated agents.
 const BUCKETS_PER_PEER: u64 = 1024;
-/// Receipts have a separate queue, since they need no credit.
-const RECEIPT_BUCKET: u64 = u64::MAX;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Destination {
@@ -24,6 +22,7 @@ pub(super) enum Destination {
 pub(super) struct QueueId {
     pub destination: Destination,
     pub sender_hub_hash: u16,
+    /// Odd for receipts, which need no credit.
     bucket: u64,
 }
 
@@ -33,18 +32,23 @@ pub(super) type TurnGroup = (Destination, u16, bool);
 impl QueueId {
     pub fn new(destination: Destination, stream: StreamId, kind: EnvelopeKind) -> Self {
         // Identifiers and keys are uniformly distributed, so their first bytes serve as a hash.
-        let [sender_hash, sender_hub_hash] = [stream.sender.0, stream.sender_hub.0]
-            .map(|id| u64::from_le_bytes(*id.first_chunk().expect("an identifier has 32 bytes")));
-        let bucket = match (kind, destination) {
-            (EnvelopeKind::Receipt, _) => RECEIPT_BUCKET,
+        let [sender_hash, sender_hub_hash, recipient_hub_hash] =
+            [stream.sender.0, stream.sender_hub.0, stream.recipient_hub.0].map(|id| {
+                u64::from_le_bytes(*id.first_chunk().expect("an identifier has 32 bytes"))
+            });
+        let stream_hash = match (kind, destination) {
+            (EnvelopeKind::Receipt, _) => 0,
             (_, Destination::Mailbox(_)) => sender_hash ^ u64::from(stream.queue_tag),
             (_, Destination::Peer(_)) => sender_hash % BUCKETS_PER_PEER,
         };
+        // An agent that has moved has mail in two groups, whose primaries change independently.
+        let bucket =
+            (stream_hash ^ recipient_hub_hash) << 1 | u64::from(kind == EnvelopeKind::Receipt);
         Self { destination, sender_hub_hash: sender_hub_hash as u16, bucket }
     }
 
     pub fn turn_group(self) -> TurnGroup {
-        (self.destination, self.sender_hub_hash, self.bucket == RECEIPT_BUCKET)
+        (self.destination, self.sender_hub_hash, self.bucket % 2 == 1)
     }
 }
 
@@ -84,5 +88,28 @@ impl Key for QueueId {
     fn decode_key(bytes: &mut &[u8]) -> Option<Self> {
         let (destination, sender_hub_hash, bucket) = Key::decode_key(bytes)?;
         Some(Self { destination, sender_hub_hash, bucket })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mail_for_an_agent_in_two_groups_shares_no_queue() {
+        let agent = AgentId::MAX;
+        for kind in [EnvelopeKind::Message, EnvelopeKind::Receipt] {
+            let [first, second] = [HubId::MIN, HubId::MAX].map(|recipient_hub| {
+                let stream = StreamId {
+                    sender: agent,
+                    sender_hub: HubId::MIN,
+                    recipient: agent,
+                    recipient_hub,
+                    queue_tag: 0,
+                };
+                QueueId::new(Destination::Mailbox(agent), stream, kind)
+            });
+            assert_ne!(first, second);
+        }
     }
 }

@@ -152,13 +152,11 @@ impl Relay {
         let destination = select_destination(context, summary.recipient_hub, summary.key.recipient);
         self.scheduler.record_first_envelope(queue, &summary);
         self.scheduler.wake_queues(queue..=queue);
-        if destination != queue.destination {
-            let new_queue = QueueId::new(destination, summary.stream(), summary.key.kind);
-            backlog::move_envelope(&mut context.io.store, position, &summary, queue, new_queue);
-            self.shrunk_queues.insert(queue);
-            self.scheduler.add_queue(new_queue, &summary);
-            self.scheduler.schedule_from(new_queue, position);
-            context.io.budget.charge(ROUTING, Cost::of_rows(6));
-        }
+        let new_queue = QueueId::new(destination, summary.stream(), summary.key.kind);
+        backlog::move_envelope(&mut context.io.store, position, &summary, queue, new_queue);
+        self.shrunk_queues.insert(queue);
+        self.scheduler.add_queue(new_queue, &summary);
+        self.scheduler.schedule_from(new_queue, position);
+        context.io.budget.charge(ROUTING, Cost::of_rows(6));
     }
 }

@@ -77,13 +77,14 @@ pub struct StreamId {
     pub sender: AgentId,
     pub sender_hub: HubId,
     pub recipient: AgentId,
+    pub recipient_hub: HubId,
     pub queue_tag: QueueTag,
 }
 
 impl StreamId {
     pub fn new(header: &EnvelopeHeader, queue_tag: QueueTag) -> Self {
-        let EnvelopeHeader { sender, sender_hub, recipient, .. } = *header;
-        Self { sender, sender_hub, recipient, queue_tag }
+        let EnvelopeHeader { sender, sender_hub, recipient, recipient_hub, .. } = *header;
+        Self { sender, sender_hub, recipient, recipient_hub, queue_tag }
     }
 }
 

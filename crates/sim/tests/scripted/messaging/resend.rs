@@ -174,3 +174,27 @@ fn link_with_an_unanswered_transfer_still_carries_new_messages() {
         assert!(simulation.now() < deadline);
     }
 }
+
+#[test]
+fn former_primary_forwards_its_mailboxes_while_the_sender_is_offline() {
+    let options = Options { node_hubs: vec![0, 1, 1], ..Options::default() };
+    let (mut simulation, alice, bob) = start_pair_with(options);
+    // A member takes over only for a node that has joined it.
+    simulation.create_agent(2, "carol");
+    simulation.resolve_agent(alice.node, &bob);
+    simulation.run_for(Duration::from_secs(2));
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    simulation.stop_host(BOB_HUB, StopKind::Kill);
+    send_numbered(&mut simulation, &alice, &bob, 3);
+    simulation.run_for(Duration::from_secs(2));
+    assert!(simulation.get_node_status(2).acting_primary.is_some());
+    assert_eq!(simulation.get_hub_status(0).backlog.queued_for_peers, []);
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+
+    simulation.start_host(BOB_HUB);
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(simulation.get_hub_status(1).backlog.total.envelope_count, 3);
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1", "2"]);
+}
