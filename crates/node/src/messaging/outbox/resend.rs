@@ -125,7 +125,11 @@ impl Stream {
         let max_timeout =
             if self.is_loss_suspected { MIN_PROBE_TIMEOUT } else { MAX_FIRST_PROBE_TIMEOUT };
         let timeout = receipt_time.compute_timeout().clamp(MIN_PROBE_TIMEOUT, max_timeout);
-        Some(self.awaited_since? + self.timeouts.compute_delay(timeout..=MAX_PROBE_TIMEOUT))
+        let delay = self.timeouts.compute_delay(timeout..=MAX_PROBE_TIMEOUT);
+        // Repeated probes are rounded to common times, so that the node's streams share frames.
+        let granularity = (((delay - timeout) / 4).as_micros() as u64).next_power_of_two();
+        let Instant(deadline) = self.awaited_since? + delay;
+        Some(Instant(deadline - deadline % granularity))
     }
 
     /// Handles the receipt of an outcome.
