@@ -2,7 +2,7 @@
 //! directory does not undo them. Nodes write what a restored hub lacks, so nothing is replicated.
 
 use zoweave_protocol::wire::access::{AccessFrame, MAX_ACCESS_ENTRY_BYTES, SealedEntry};
-use zoweave_protocol::wire::split_into_batches;
+use zoweave_protocol::wire::{LinkError, split_into_batches};
 use zoweave_protocol::{Digest, InvitationId};
 use zoweave_runtime::store::{Account, AccountKind, Usage};
 use zoweave_runtime::{LinkId, Store, Table};
@@ -18,9 +18,9 @@ const ENTRIES: Table<([u8; 8], Digest, Digest), SealedEntry> =
 
 pub(crate) fn handle_frame(context: &mut Context, link: LinkId, frame: AccessFrame) {
     let Some(invitation) = context.links.get_invitation(link) else {
-        return context.reject_link(link, "a node must present an invitation first");
+        return context.reject_frame(link, "Access");
     };
-    let is_within_limit = |entry: &SealedEntry| entry.ciphertext.len() <= MAX_ACCESS_ENTRY_BYTES;
+
     match frame {
         AccessFrame::Read { list } => {
             let rows = context.io.store.scan_prefix(&ENTRIES, &(invitation.0, list), usize::MAX);
@@ -36,19 +36,20 @@ pub(crate) fn handle_frame(context: &mut Context, link: LinkId, frame: AccessFra
                 );
             }
         }
-        AccessFrame::Write { list, entries } if entries.iter().all(is_within_limit) => {
+        AccessFrame::Write { list, entries } => {
+            let length = entries.iter().map(|entry| entry.ciphertext.len()).max().unwrap_or(0);
+            if let Err(error) =
+                LinkError::check_limit("bytes in an access entry", length, MAX_ACCESS_ENTRY_BYTES)
+            {
+                return context.reject_link(link, error);
+            }
             if context.charge_reads(link, entries.len()) {
                 entries
                     .iter()
                     .for_each(|entry| store_entry(&mut context.io.store, invitation, list, entry));
             }
         }
-        _ => {
-            let message = format!(
-                "a node may only read its access list, or write entries of at most {MAX_ACCESS_ENTRY_BYTES} bytes"
-            );
-            context.reject_link(link, message);
-        }
+        _ => context.reject_frame(link, "Access"),
     }
 }
 

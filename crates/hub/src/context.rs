@@ -182,10 +182,18 @@ impl Context<'_> {
     }
 
     /// Tells a peer that broke the protocol what it did, and closes its link.
-    pub fn reject_link(&mut self, link: LinkId, message: impl Into<String>) {
-        let message = message.into();
-        tracing::debug!(?link, ?message, "closing link after a protocol error");
-        self.io.send_early(link, LinkError { message });
+    pub fn reject_link(&mut self, link: LinkId, error: LinkError) {
+        tracing::debug!(?link, ?error, "closing link after a protocol error");
+        self.io.send_early(link, error);
         self.close_link(link);
+    }
+
+    /// Rejects a `frame` that the role of `link` does not permit.
+    pub fn reject_frame(&mut self, link: LinkId, frame: &str) {
+        let Some(role) = self.links.get_role(link) else { return };
+        self.reject_link(
+            link,
+            LinkError::UnexpectedFrame { frame: frame.to_owned(), role: format!("{role:?}") },
+        );
     }
 }

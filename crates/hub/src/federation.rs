@@ -2,6 +2,7 @@
 
 use zoweave_protocol::PublicKey;
 use zoweave_protocol::collections::HashSet;
+use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport, GroupReport};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::federation::{FederationUpdater, PeerKind, build_version_reply};
@@ -63,7 +64,10 @@ impl FederationUpdates {
             {
                 // Hubs and nodes repeat an unanswered request.
                 if context.links.get_role(link) == Some(LinkRole::Stranger) {
-                    context.reject_link(link, "the hub is at its rate limit for lookups");
+                    context.reject_link(
+                        link,
+                        crate::lookup::STRANGER_RATE.build_error("lookup tokens"),
+                    );
                 }
             }
             FederationFrame::Request { version } => {
@@ -74,9 +78,7 @@ impl FederationUpdates {
             FederationFrame::RequestReport => {
                 context.io.send(link, FederationFrame::Report(build_report(context)))
             }
-            FederationFrame::Report(_) => {
-                context.reject_link(link, "a hub requests no federation report")
-            }
+            FederationFrame::Report(_) => context.reject_frame(link, "Federation"),
             frame => self.pass_to_updater(context, link, frame),
         }
     }
@@ -99,7 +101,9 @@ impl FederationUpdates {
         match self.updater.handle_frame(&mut context.io.store, context.federation, peer, frame) {
             Ok(true) => announce_new_version(context),
             Ok(false) => {}
-            Err(error) => context.reject_link(link, error.to_string()),
+            Err(error) => {
+                context.reject_link(link, LinkError::from_invalid_value("federation file", error))
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::{AlertKind, Instant, InvitationId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
@@ -95,10 +96,10 @@ impl Context<'_> {
         has_budget
     }
 
-    /// Reports `limit`, and closes `link` with the same `detail`.
-    pub(crate) fn reject_for_limit(&mut self, link: LinkId, limit: Limit, detail: String) {
-        self.report_limit(limit, &detail);
-        self.reject_link(link, detail);
+    /// Reports `limit`, and closes `link` with the same `error`.
+    pub(crate) fn reject_for_limit(&mut self, link: LinkId, limit: Limit, error: LinkError) {
+        self.report_limit(limit, &error);
+        self.reject_link(link, error);
     }
 
     /// Counts one refusal. `detail` names the party that is over `limit`.
@@ -116,10 +117,8 @@ impl Context<'_> {
 
     fn reject_for_reads(&mut self, link: LinkId, invitation: InvitationId) {
         let rate = self.config.session_limits.read_rate();
-        let detail = format!(
-            "the watch lists, listings and searches of invitation {invitation} exceed the hub's \
-             read limit of {rate}"
-        );
-        self.reject_for_limit(link, Limit::Reads, detail);
+        let unit =
+            format!("the reads for watch lists, listings and searches of invitation {invitation}");
+        self.reject_for_limit(link, Limit::Reads, rate.build_error(unit));
     }
 }

@@ -84,6 +84,6 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
 async fn measure_round_trip(link: &mut ClientLink) -> Result<Duration, LinkClosed> {
     let started_at = Instant::now();
-    link.send(LinkError { message: String::new() });
+    link.send(LinkError::from_invalid_value("text", String::new()));
     link.receive().await.map(|_| started_at.elapsed())
 }

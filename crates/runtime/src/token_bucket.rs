@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use zoweave_protocol::Instant;
+use zoweave_protocol::wire::LinkError;
 
 /// A sustained rate, and the burst that an idle bucket admits at once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,6 +46,15 @@ impl TokenBucket {
 }
 
 impl Rate {
+    /// Returns the error for a peer whose `unit` exceed this rate.
+    pub fn build_error(self, unit: impl Into<String>) -> LinkError {
+        LinkError::RateExceeded {
+            unit: unit.into(),
+            per_second: self.tokens_per_second,
+            burst: self.burst_tokens,
+        }
+    }
+
     fn compute_refill_time(self, token_count: u64) -> Duration {
         Duration::from_nanos(token_count.saturating_mul(1_000_000_000) / self.tokens_per_second)
     }

@@ -24,7 +24,7 @@ async fn provoke_link_error(hub: &HubEntry, key: Option<SigningKey>, frame: Fram
     link.send(frame);
     loop {
         if let Frame::Error(error) = run_with_timeout(link.receive()).await.unwrap() {
-            return error.message;
+            return error.to_string();
         }
     }
 }
@@ -36,9 +36,10 @@ async fn bad_input_on_links_and_apis_is_refused() {
 
     const TLS_ALERT_RECORD: u8 = 21;
     assert_eq!(exchange_bytes(hub.listen, "GET / HTTP/1.1\r\n\r\n").await[0], TLS_ALERT_RECORD);
-    let oversized = LinkError { message: "x".repeat(2 * MAX_UNAUTHENTICATED_FRAME_BYTES) };
+    let oversized =
+        LinkError::from_invalid_value("text", "x".repeat(2 * MAX_UNAUTHENTICATED_FRAME_BYTES));
     for (key, frame, expected_message) in [
-        (None, oversized.into(), "a frame exceeds"),
+        (None, oversized.into(), "bytes in a frame exceed"),
         (
             Some(SigningKey::from_seed([1; 32])),
             RelayFrame::Transfer(Vec::new()).into(),

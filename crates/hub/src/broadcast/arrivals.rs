@@ -4,6 +4,7 @@
 use zoweave_protocol::bulletin::{Bulletin, BulletinContent, BulletinId};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
+use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::{HubId, parallel};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, FairQueue, Job};
@@ -94,16 +95,19 @@ impl Broadcast {
         if let Some(byte_count) =
             self.arrivals.queued_bytes.get(&hub).filter(|count| **count > MAX_QUEUED_BYTES)
         {
-            let message = format!(
-                "{byte_count} bytes of bulletins await verification, over {MAX_QUEUED_BYTES}"
+            let error = LinkError::from_limit(
+                "bytes of unverified bulletins",
+                *byte_count as usize,
+                MAX_QUEUED_BYTES as usize,
             );
-            return context.reject_link(link, message);
+            return context.reject_link(link, error);
         }
         for (route, bulletin) in bulletins {
             let (id, content) = match bulletin.decode_content() {
                 Ok(decoded) => decoded,
                 Err(error) => {
-                    return context.reject_link(link, format!("invalid bulletin: {error}"));
+                    return context
+                        .reject_link(link, LinkError::from_invalid_value("bulletin", error));
                 }
             };
             if let BulletinContent::Rotations(events) = &content {
@@ -136,7 +140,8 @@ impl Broadcast {
                 }
             };
             if !is_valid {
-                context.reject_link(link, format!("bulletin {} does not verify", id.digest));
+                let cause = format!("{} does not verify", id.digest);
+                context.reject_link(link, LinkError::from_invalid_value("bulletin", cause));
             } else if self.store_bulletin(context, route, id, &bulletin, &content) {
                 match content {
                     BulletinContent::Rotations(mut events) => {

@@ -1,8 +1,8 @@
 //! Takes evidence of a fork from a node or from the witness, and publishes it.
 
 use zoweave_protocol::bulletin::{BulletinContent, BulletinId};
-use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::lookup::Submission;
+use zoweave_protocol::wire::{LinkError, LookupFrame};
 use zoweave_protocol::{Evidence, Group, InvitationId, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::Rate;
@@ -37,7 +37,7 @@ impl Broadcast {
                 return;
             }
             if let Err(error) = evidence.verify() {
-                return context.reject_link(link, error.to_string());
+                return context.reject_link(link, LinkError::from_invalid_value("evidence", error));
             }
             // This hub's groups must freeze their agent, even if the evidence is not broadcast.
             if self.publish_evidence(context, witness, &evidence, Some(invitation))

@@ -169,11 +169,7 @@ impl Broadcast {
             (Node, BroadcastFrame::Evidence(evidence)) => {
                 self.handle_reported_evidence(context, witness, link, evidence);
             }
-            _ => {
-                let message =
-                    format!("a link with role {role:?} may not send this broadcast frame");
-                context.reject_link(link, message);
-            }
+            _ => context.reject_frame(link, "Broadcast"),
         }
     }
 

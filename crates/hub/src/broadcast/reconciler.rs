@@ -12,7 +12,7 @@ use rand::RngExt;
 use zoweave_protocol::bulletin::BulletinId;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::broadcast::RangeFingerprint;
-use zoweave_protocol::wire::{BroadcastFrame, split_into_batches};
+use zoweave_protocol::wire::{BroadcastFrame, LinkError, split_into_batches};
 use zoweave_protocol::{HubId, Instant, Timestamp};
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{LinkId, Timers};
@@ -123,11 +123,14 @@ impl Reconciler {
         let subscriber = self.subscribers.entry(hub).or_insert((link, TokenBucket::default()));
         subscriber.0 = subscriber.0.max(link);
         if !subscriber.1.try_take(COMPARE_RATE, context.io.now.monotonic, 1) {
-            return context.reject_link(link, format!("comparisons exceed {COMPARE_RATE:?}"));
+            return context.reject_link(link, COMPARE_RATE.build_error("comparisons"));
         }
-        if ranges.len() > MAX_RANGE_COUNT || !ranges.is_sorted_by_key(|range| range.start) {
-            let message = format!("a comparison needs at most {MAX_RANGE_COUNT} ascending ranges");
-            return context.reject_link(link, message);
+        if let Err(error) = LinkError::check_limit("ranges", ranges.len(), MAX_RANGE_COUNT) {
+            return context.reject_link(link, error);
+        }
+        if !ranges.is_sorted_by_key(|range| range.start) {
+            let error = LinkError::from_invalid_value("ranges", "they are not in ascending order");
+            return context.reject_link(link, error);
         }
         let mut ids = Vec::new();
         for (index, range) in ranges.iter().enumerate() {

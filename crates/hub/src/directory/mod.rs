@@ -10,7 +10,7 @@ use zoweave_protocol::collections::Cache;
 use zoweave_protocol::wire::directory::{
     DirectoryFrame, MAX_SEARCH_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT,
 };
-use zoweave_protocol::wire::is_relayable;
+use zoweave_protocol::wire::{LinkError, is_relayable};
 use zoweave_protocol::{AgentId, HubId, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
@@ -64,12 +64,16 @@ impl Directory {
                 }
             }
             (Some(role), DirectoryFrame::Search { tag, hub, query, limit }) => {
-                if query.len() > MAX_SEARCH_QUERY_BYTES || limit > MAX_SEARCH_RESULT_COUNT {
-                    let message = format!(
-                        "a search has at most {MAX_SEARCH_QUERY_BYTES} query bytes and a limit of \
-                         at most {MAX_SEARCH_RESULT_COUNT}"
+                let result =
+                    LinkError::check_limit("query bytes", query.len(), MAX_SEARCH_QUERY_BYTES).and(
+                        LinkError::check_limit(
+                            "search results",
+                            limit as usize,
+                            MAX_SEARCH_RESULT_COUNT as usize,
+                        ),
                     );
-                    return context.reject_link(link, message);
+                if let Err(error) = result {
+                    return context.reject_link(link, error);
                 }
                 let (requester, now) =
                     ((role != LinkRole::Stranger).then_some(link), context.io.now.monotonic);
@@ -95,11 +99,7 @@ impl Directory {
                 }
                 self.buckets.insert(requester, bucket);
             }
-            (role, _) => {
-                let message =
-                    format!("a link with role {role:?} may not send this directory frame");
-                context.reject_link(link, message);
-            }
+            _ => context.reject_frame(link, "Directory"),
         }
     }
 
@@ -132,10 +132,11 @@ fn update_card(
         let entry = witness.get_hosted_agent(context, context.hub_id, agent);
         let Some(entry) = entry.filter(|entry| entry.key_state.tip == card.tip) else { return };
         if let Err(error) = card.content.check_limits() {
-            return context.reject_link(link, error.to_string());
+            return context.reject_link(link, LinkError::from_invalid_value("card", error));
         }
         if card.agent != agent || !card.verify_signature(entry.key_state.signing_key) {
-            return context.reject_link(link, format!("agent {agent} did not sign the card"));
+            let cause = format!("agent {agent} did not sign it");
+            return context.reject_link(link, LinkError::from_invalid_value("card", cause));
         }
     }
     match index::set_card(&mut context.io.store, agent, card) {

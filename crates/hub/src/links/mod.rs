@@ -342,10 +342,9 @@ impl Context<'_> {
 
     /// A peer that rejects a link, for example from a hub that it no longer lists, will reject the
     /// next one too. Its hello must not keep the redial delay at the minimum.
-    pub(crate) fn handle_link_error(&mut self, link: LinkId, mut error: LinkError) {
-        error.truncate_message();
+    pub(crate) fn handle_link_error(&mut self, link: LinkId, error: LinkError) {
         if let Some(LinkRole::OutboundHub(hub)) = self.links.get_role(link) {
-            tracing::warn!(%hub, error = ?error.message, "a peer rejected this hub's link");
+            tracing::warn!(%hub, error = ?error.format_truncated(), "a peer rejected this hub's link");
             let backoff = &mut self.links.peers[&hub].backoff;
             while backoff.record_failure(MIN_REDIAL_DELAY..=MAX_REDIAL_DELAY) < MAX_REDIAL_DELAY {}
         }

@@ -1,7 +1,7 @@
 //! Forwards the tunnels of other hubs and of nodes, and issues the tickets that nodes need for them.
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::TunnelFrame;
+use zoweave_protocol::wire::{LinkError, TunnelFrame};
 use zoweave_protocol::{Digest, HubId, InvitationId, Ticket};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::Rate;
@@ -36,7 +36,7 @@ impl Context<'_> {
                 {
                     return self.issue_tickets(link, invitation);
                 }
-                _ => Err("a tunnel needs a hub's key or a ticket".to_owned()),
+                _ => return self.reject_frame(link, "Tunnel"),
             };
         if let Err(error) = result {
             self.reject_link(link, error);
@@ -44,13 +44,13 @@ impl Context<'_> {
     }
 
     /// Checks that `ticket` admits a node to this hub now.
-    pub(crate) fn check_ticket(&self, ticket: &Ticket) -> Result<NodeCredential, String> {
+    pub(crate) fn check_ticket(&self, ticket: &Ticket) -> Result<NodeCredential, LinkError> {
         let Ticket { home, invitation, member, .. } = *ticket;
         if member != self.hub_id || !self.is_member_of(home) || !ticket.has_valid_signature() {
-            return Err(format!("{ticket:?} is not valid at hub {}", self.hub_id));
+            return Err(LinkError::InvalidTicket { home, invitation });
         }
         if self.is_invitation_revoked(home, invitation) {
-            return Err(format!("invitation {invitation} is revoked"));
+            return Err(LinkError::RevokedInvitation(invitation));
         }
         let index = invitation.0[0] % ACCOUNTS_PER_GUEST_GROUP;
         let digest = Digest::hash_bytes(&[&home.0[..], &[index]].concat());
@@ -63,25 +63,20 @@ impl Context<'_> {
         link: LinkId,
         target: HubId,
         owner @ (hub, invitation): (HubId, Option<InvitationId>),
-    ) -> Result<(), String> {
+    ) -> Result<(), LinkError> {
         let bytes_per_second = self.config.tunnel_bytes_per_second;
-        if bytes_per_second == 0 {
-            return Err("this hub has tunnel_bytes_per_second = 0".to_owned());
-        }
+
         // A node has links only to the members of its group.
-        let is_permitted = target != self.hub_id
+        let is_permitted = bytes_per_second > 0
+            && target != self.hub_id
             && (invitation.is_none()
                 || self.federation.get_group(hub).is_some_and(|group| group.contains(target)));
         let Some(entry) = self.federation.get_hub(target).filter(|_| is_permitted) else {
-            return Err(format!("this link may open no tunnel to {target}"));
+            return Err(LinkError::ForbiddenTarget(target));
         };
         let address = entry.select_address(&self.config.peer_addresses).to_owned();
-        let max_count = self.config.max_tunnel_count;
-        if !has_capacity(&self.links.tunnels, max_count, owner) {
-            let detail = format!("hub {hub} has its share of {max_count} tunnels");
-            self.report_limit(Limit::Links, &detail);
-            return Err(detail);
-        }
+        check_capacity(&self.links.tunnels, self.config.max_tunnel_count, owner)
+            .inspect_err(|error| self.report_limit(Limit::Links, error))?;
         // For all other components the link ends here.
         self.remove_link(link);
         self.links.tunnels.insert(link, owner);
@@ -107,11 +102,16 @@ impl Context<'_> {
 
 /// A hub with its nodes gets at most half of what the others leave, and one invitation a fifth. So
 /// no few of them can exclude the rest.
-fn has_capacity(tunnels: &Tunnels, max_count: usize, owner: (HubId, Option<InvitationId>)) -> bool {
-    let free_count = max_count - tunnels.len();
+fn check_capacity(
+    tunnels: &Tunnels,
+    max_count: usize,
+    owner: (HubId, Option<InvitationId>),
+) -> Result<(), LinkError> {
+    let (free_count, unit) = (max_count - tunnels.len(), format!("tunnels of hub {}", owner.0));
     let hub_tunnels = tunnels.values().filter(|(hub, _)| *hub == owner.0);
-    hub_tunnels.clone().count() < free_count
-        && 4 * hub_tunnels.filter(|other| **other == owner).count() < free_count
+    LinkError::check_limit(&unit, hub_tunnels.clone().count() + 1, free_count)?;
+    let own_count = hub_tunnels.filter(|other| **other == owner).count();
+    LinkError::check_limit(&unit, own_count + 1, free_count.div_ceil(4))
 }
 
 #[cfg(test)]
@@ -126,7 +126,7 @@ mod tests {
             (first_number..)
                 .take_while(|&number| {
                     let owner = (hub, Some(InvitationId(get_invitation(number).to_be_bytes())));
-                    has_capacity(&tunnels, 4096, owner)
+                    check_capacity(&tunnels, 4096, owner).is_ok()
                         && tunnels.insert(LinkId(number), owner).is_none()
                 })
                 .count()

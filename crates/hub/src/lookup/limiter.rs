@@ -13,7 +13,7 @@ use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use crate::Context;
 use crate::links::LinkRole;
 
-const STRANGER_RATE: Rate = Rate { tokens_per_second: 10_000, burst_tokens: 30_000 };
+pub(crate) const STRANGER_RATE: Rate = Rate { tokens_per_second: 10_000, burst_tokens: 30_000 };
 const ALL_STRANGERS_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 75_000 };
 /// A node with 10,000 agents resolves a new peer for each at once.
 const NODE_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 100_000 };

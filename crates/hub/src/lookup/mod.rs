@@ -14,14 +14,15 @@ use std::collections::BTreeSet;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::lookup::{
-    Answer, AnswerStatus, LookupFrame, MAX_PAGE_LENGTH, MAX_QUERY_COUNT, Submission,
+    Answer, AnswerStatus, LookupFrame, MAX_PAGE_LENGTH, MAX_QUERY_COUNT,
 };
-use zoweave_protocol::wire::{is_relayable, split_into_batches};
+use zoweave_protocol::wire::{LinkError, is_relayable, split_into_batches};
 use zoweave_protocol::{HubId, Instant};
 use zoweave_runtime::LinkId;
 
 use self::forwarder::Forwarder;
 pub(crate) use self::limiter::Limiter;
+pub(crate) use self::limiter::STRANGER_RATE;
 use self::queries::HeldQueries;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
@@ -48,6 +49,9 @@ impl Lookup {
         frame: LookupFrame,
     ) {
         let Some(role) = context.links.get_role(link) else { return };
+        if let Err(error) = check_request_size(&frame) {
+            return context.reject_link(link, error);
+        }
         match (role, frame) {
             (LinkRole::OutboundHub(hub), LookupFrame::Answer(answers)) => {
                 for answer in answers.into_iter().filter(is_relayable) {
@@ -69,7 +73,7 @@ impl Lookup {
                 | LookupFrame::SubmissionResults(_)
                 | LookupFrame::View { .. },
             ) => {
-                context.reject_link(link, "only the side that dialed may send lookup requests");
+                context.reject_frame(link, "Lookup");
             }
             (_, LookupFrame::WatchView { home }) => {
                 if context.is_member_of(home)
@@ -78,18 +82,11 @@ impl Lookup {
                     send_view(context, witness, link, home);
                 }
             }
-            (_, LookupFrame::Query(queries)) if queries.len() <= MAX_QUERY_COUNT => {
+            (_, LookupFrame::Query(queries)) => {
                 self.handle_queries(context, witness, broadcast, link, queries);
             }
-            (_, LookupFrame::SubmitEvents(submissions)) if is_valid_size(&submissions) => {
+            (_, LookupFrame::SubmitEvents(submissions)) => {
                 self.handle_submissions(context, witness, link, submissions);
-            }
-            (_, LookupFrame::Query(_) | LookupFrame::SubmitEvents(_)) => {
-                let message = format!(
-                    "a lookup frame holds at most {MAX_QUERY_COUNT} queries, or at most \
-                     {MAX_PAGE_LENGTH} events with at least one per submission"
-                );
-                context.reject_link(link, message);
             }
         }
     }
@@ -169,7 +166,18 @@ fn send_view(context: &mut Context, witness: &Witness, link: LinkId, home: HubId
     }
 }
 
-fn is_valid_size(submissions: &[Submission]) -> bool {
-    let mut event_counts = submissions.iter().map(|submission| submission.events.len());
-    event_counts.clone().sum::<usize>() <= MAX_PAGE_LENGTH && event_counts.all(|count| count > 0)
+fn check_request_size(frame: &LookupFrame) -> Result<(), LinkError> {
+    match frame {
+        LookupFrame::Query(queries) => {
+            LinkError::check_limit("queries", queries.len(), MAX_QUERY_COUNT)
+        }
+        LookupFrame::SubmitEvents(submissions) => {
+            let event_counts = submissions.iter().map(|submission| submission.events.len());
+            if event_counts.clone().any(|count| count == 0) {
+                return Err(LinkError::from_invalid_value("submission", "it has no event"));
+            }
+            LinkError::check_limit("submitted events", event_counts.sum(), MAX_PAGE_LENGTH)
+        }
+        _ => Ok(()),
+    }
 }

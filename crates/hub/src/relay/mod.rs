@@ -133,10 +133,7 @@ impl Relay {
             ) => {
                 restarts::dial_watchers(context, peer, &hubs);
             }
-            _ => context.reject_link(
-                link,
-                format!("this relay frame is not allowed on a link with role {role:?}"),
-            ),
+            _ => context.reject_frame(link, "Relay"),
         }
     }
 

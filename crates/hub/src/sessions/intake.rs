@@ -4,6 +4,7 @@
 //! therefore overlaps with the catch-up.
 
 use zoweave_protocol::key_log::MergeOutcome;
+use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::session::{Login, LoginRefusal, LoginReply, MAX_EVENT_COUNT, Verdict};
 use zoweave_protocol::{Digest, HubId, InvitationId, ProcessId, RotationReason, parallel};
 use zoweave_runtime::LinkId;
@@ -49,9 +50,10 @@ impl Sessions {
         logins: Vec<Login>,
     ) {
         for login in logins {
-            if login.events.len() > MAX_EVENT_COUNT {
-                return context
-                    .reject_link(link, format!("a login has more than {MAX_EVENT_COUNT} events"));
+            if let Err(error) =
+                LinkError::check_limit("events in a login", login.events.len(), MAX_EVENT_COUNT)
+            {
+                return context.reject_link(link, error);
             }
             let Some(charge) = self.charge_link(context, link, 1 + login.events.len()) else {
                 return;

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::{Cache, HashMap};
+use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::session::LoginRefusal;
 use zoweave_protocol::{AgentId, HubId, Instant, InvitationId};
 use zoweave_runtime::descriptors::DescriptorBudget;
@@ -132,9 +133,12 @@ impl Limiter {
         &mut self,
         invitation: InvitationId,
         entry_count: usize,
-    ) -> Option<Charge> {
+    ) -> Result<Charge, LinkError> {
         let total = &self.accounts.entry(invitation).or_default().pending_entry_count;
-        Charge::try_new(total, entry_count, MAX_PENDING_ENTRY_COUNT)
+        Charge::try_new(total, entry_count, MAX_PENDING_ENTRY_COUNT).ok_or_else(|| {
+            let unit = format!("unanswered logins and events of invitation {invitation}");
+            LinkError::from_limit(unit, total.load(Relaxed) + entry_count, MAX_PENDING_ENTRY_COUNT)
+        })
     }
 
     pub fn admit_link(
@@ -194,9 +198,9 @@ mod tests {
     fn pending_entries_are_bounded_per_invitation_until_released() {
         let mut limiter = Limiter::default();
         let charge = limiter.charge_entries(InvitationId::MIN, MAX_PENDING_ENTRY_COUNT).unwrap();
-        assert!(limiter.charge_entries(InvitationId::MIN, 1).is_none());
-        assert!(limiter.charge_entries(InvitationId::MAX, 1).is_some());
+        assert!(limiter.charge_entries(InvitationId::MIN, 1).is_err());
+        assert!(limiter.charge_entries(InvitationId::MAX, 1).is_ok());
         drop(charge);
-        assert!(limiter.charge_entries(InvitationId::MIN, MAX_PENDING_ENTRY_COUNT).is_some());
+        assert!(limiter.charge_entries(InvitationId::MIN, MAX_PENDING_ENTRY_COUNT).is_ok());
     }
 }

@@ -139,9 +139,7 @@ impl Sessions {
                 let credential = context.check_ticket(&ticket);
                 self.handle_join(context, views, link, credential, process_id)
             }
-            _ if !self.nodes.contains_key(&link) => {
-                context.reject_link(link, "a node must present an invitation first")
-            }
+            _ if !self.nodes.contains_key(&link) => context.reject_frame(link, "Session"),
             SessionFrame::Login(logins) => {
                 self.login_grants.close_grant(self.nodes[&link].process_id);
                 self.enqueue_logins(context, link, logins);
@@ -163,7 +161,7 @@ impl Sessions {
             SessionFrame::ProbeReply { number } => self.handle_probe_reply(context, link, number),
             SessionFrame::Leave => self.handle_leave(context, witness, link),
             SessionFrame::ListRegistrations { .. } if self.nodes[&link].home != context.hub_id => {
-                context.reject_link(link, "only the home hub lists registrations")
+                context.reject_frame(link, "ListRegistrations")
             }
             SessionFrame::ListRegistrations { owner_tag, after, known_agents } => {
                 if let Some(charge) = self.charge_link(context, link, 1) {
@@ -187,9 +185,7 @@ impl Sessions {
             | SessionFrame::GrantLogins { .. }
             | SessionFrame::Left
             | SessionFrame::View(_)
-            | SessionFrame::Registrations { .. } => {
-                context.reject_link(link, "only a hub may send this session frame")
-            }
+            | SessionFrame::Registrations { .. } => context.reject_frame(link, "Session"),
         }
     }
 

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
-use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::{LinkError, SessionFrame};
 use zoweave_protocol::{AgentId, Digest, HubId, Invitation, InvitationId, ProcessId};
 use zoweave_runtime::LinkId;
 
-use super::limits::{Charge, MAX_PENDING_ENTRY_COUNT};
+use super::limits::Charge;
 use super::{Sessions, Timer};
 use crate::Context;
 use crate::limits::Limit;
@@ -63,18 +63,22 @@ impl Admission {
         &mut self,
         context: &Context,
         invitation: Invitation,
-    ) -> Result<NodeCredential, String> {
+    ) -> Result<NodeCredential, LinkError> {
         let Invitation { hub, id, .. } = invitation;
         if hub != context.hub_id {
-            return Err(format!("invitation {id} is for hub {hub}, not for {}", context.hub_id));
+            return Err(LinkError::WrongHub {
+                invitation: id,
+                actual: hub,
+                expected: context.hub_id,
+            });
         }
         if context.is_invitation_revoked(hub, id) {
-            return Err(format!(
-                "invitation {id} is revoked; ask the hub's operator for a new one"
-            ));
+            return Err(LinkError::RevokedInvitation(id));
         }
         if self.verified_invitations.get(&invitation).is_none() {
-            invitation.verify_signature().map_err(|error| error.to_string())?;
+            invitation
+                .verify_signature()
+                .map_err(|error| LinkError::from_invalid_value("invitation", error))?;
             self.verified_invitations.insert(invitation, ());
         }
         Ok(NodeCredential { home: hub, invitation: id, account: id })
@@ -88,13 +92,13 @@ impl Sessions {
         context: &mut Context,
         views: &Views,
         link: LinkId,
-        credential: Result<NodeCredential, String>,
+        credential: Result<NodeCredential, LinkError>,
         process_id: ProcessId,
     ) {
         let (Some(binding), Some(LinkRole::Stranger)) =
             (self.admission.bindings.swap_remove(&link), context.links.get_role(link))
         else {
-            return context.reject_link(link, "this link has joined already, or is a hub's");
+            return context.reject_frame(link, "Join");
         };
         if self.is_stopping {
             return context.close_link(link);
@@ -108,13 +112,18 @@ impl Sessions {
         if home != context.hub_id
             && self.groups.get(&home).is_some_and(|group| group.links.len() >= limit)
         {
-            let detail =
-                format!("the nodes of hub {home} are at this hub's limit of {limit} links");
-            return context.reject_for_limit(link, Limit::Links, detail);
+            let error = LinkError::from_limit(
+                format!("links of the nodes of hub {home}"),
+                limit + 1,
+                limit,
+            );
+            return context.reject_for_limit(link, Limit::Links, error);
         }
         let Some(charge) = self.limiter.admit_link(limits, id) else {
-            let detail = format!("invitation {id} is at the hub's limit of {} links", limits.links);
-            return context.reject_for_limit(link, Limit::Links, detail);
+            let limit = limits.links.get();
+            let error =
+                LinkError::from_limit(format!("links of invitation {id}"), limit + 1, limit);
+            return context.reject_for_limit(link, Limit::Links, error);
         };
         if !context.require_read_budget(link, id) {
             return;
@@ -158,13 +167,7 @@ impl Sessions {
         entry_count: usize,
     ) -> Option<Charge> {
         let charge = self.limiter.charge_entries(self.nodes[&link].invitation, entry_count);
-        if charge.is_none() {
-            let message = format!(
-                "the invitation has over {MAX_PENDING_ENTRY_COUNT} unanswered logins and events"
-            );
-            context.reject_link(link, message);
-        }
-        charge
+        charge.map_err(|error| context.reject_link(link, error)).ok()
     }
 
     pub(super) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {

@@ -168,10 +168,7 @@ impl Views {
             (Some(LinkRole::OutboundHub(peer)), ViewBody::Reply(reply)) => {
                 member.handle_reply(context, &mut self.guard, peer, request_id, reply);
             }
-            _ => context.reject_link(
-                link,
-                "view requests must come from the hub that dialed, and replies from the other",
-            ),
+            _ => context.reject_frame(link, "View"),
         }
     }
 

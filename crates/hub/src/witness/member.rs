@@ -317,7 +317,7 @@ impl Member {
     fn process_frame(&mut self, context: &mut Context, job: Job, mut inbound: InboundFrame) {
         context.io.budget.charge(job, Cost::of_rows(2));
         if let Err(error) = check_limits(&inbound.frame.body) {
-            return context.reject_link(inbound.link, error.to_string());
+            return context.reject_link(inbound.link, error);
         }
         if let GroupBody::Request(GroupRequest::Propose(proposal)) = &inbound.frame.body
             && self.replica.refuses_view(proposal.authority.view_number())

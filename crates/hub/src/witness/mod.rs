@@ -196,9 +196,7 @@ impl Witness {
 
     pub(crate) fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: GroupFrame) {
         let Some(inbound) = InboundFrame::authenticate(context, link, frame) else {
-            let message =
-                "group requests must come from the hub that dialed, and replies from the other";
-            return context.reject_link(link, message);
+            return context.reject_frame(link, "Group");
         };
         if let Some(stop) = &mut self.stop {
             stop.idle_at = context.io.now.monotonic + STOP_IDLE_TIMEOUT;

@@ -3,6 +3,7 @@
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::record::MAX_ENCRYPTED_NAME_BYTES;
+use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::group::{
     AgentUpdate, GroupBody, GroupReply, GroupRequest, SignedCounters,
 };
@@ -11,17 +12,10 @@ use zoweave_protocol::wire::group::{
 /// so this is twice what fits into a full batch.
 const MAX_ITEM_COUNT: usize = TARGET_BATCH_BYTES / 32;
 
-#[derive(Debug, thiserror::Error)]
-#[error("a group frame has {count} {items}, and the limit is {limit}")]
-pub(super) struct LimitExceeded {
-    items: &'static str,
-    count: usize,
-    limit: usize,
-}
-
-pub(super) fn check_limits(body: &GroupBody) -> Result<(), LimitExceeded> {
-    let check_entries = |count| check_count("entries", count, MAX_ROUND_ENTRY_COUNT);
-    let check_counters = |count| check_count("counters", count, SignedCounters::MAX_COUNT);
+pub(super) fn check_limits(body: &GroupBody) -> Result<(), LinkError> {
+    let check_entries = |count| LinkError::check_limit("entries", count, MAX_ROUND_ENTRY_COUNT);
+    let check_counters =
+        |count| LinkError::check_limit("counters", count, SignedCounters::MAX_COUNT);
     match body {
         GroupBody::Request(request) => match request {
             GroupRequest::Propose(proposal) => {
@@ -36,7 +30,7 @@ pub(super) fn check_limits(body: &GroupBody) -> Result<(), LimitExceeded> {
             GroupRequest::ReadLogs(logs) => check_entries(logs.len()),
             GroupRequest::Renew(page) => check_entries(page.entries.len()),
             GroupRequest::StoreNotices { batches, .. } => {
-                check_count("batches", batches.len(), MAX_ITEM_COUNT)?;
+                LinkError::check_limit("batches", batches.len(), MAX_ITEM_COUNT)?;
                 batches.iter().try_for_each(|batch| check_entries(batch.entries.len()))
             }
             GroupRequest::Compare { .. } | GroupRequest::ConfirmRenewal { .. } => Ok(()),
@@ -58,18 +52,14 @@ pub(super) fn check_limits(body: &GroupBody) -> Result<(), LimitExceeded> {
     }
 }
 
-fn check_updates(updates: &[AgentUpdate]) -> Result<(), LimitExceeded> {
+fn check_updates(updates: &[AgentUpdate]) -> Result<(), LinkError> {
     let item_count = updates.iter().map(|update| 1 + update.events.len()).sum();
-    check_count("updates and events", item_count, MAX_ITEM_COUNT)?;
+    LinkError::check_limit("updates and events", item_count, MAX_ITEM_COUNT)?;
     updates.iter().flat_map(|update| &update.record.registration).try_for_each(|registration| {
-        check_count(
+        LinkError::check_limit(
             "bytes in a name",
             registration.encrypted_name.0.len(),
             MAX_ENCRYPTED_NAME_BYTES,
         )
     })
-}
-
-fn check_count(items: &'static str, count: usize, limit: usize) -> Result<(), LimitExceeded> {
-    if count <= limit { Ok(()) } else { Err(LimitExceeded { items, count, limit }) }
 }

@@ -336,11 +336,11 @@ impl Links {
         }
     }
 
-    pub(crate) fn handle_error(&mut self, link: LinkId, mut error: LinkError) {
-        error.truncate_message();
+    pub(crate) fn handle_error(&mut self, link: LinkId, error: LinkError) {
+        let message = error.format_truncated();
         if let Some(connection) = self.connections.get_mut(&link) {
-            tracing::warn!(%link, error = ?error.message, "the home hub refused the link");
-            connection.refusal = Some(error.message);
+            tracing::warn!(%link, error = ?message, "the home hub refused the link");
+            connection.refusal = Some(message);
         }
     }
 

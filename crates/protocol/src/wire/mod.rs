@@ -6,6 +6,7 @@
 pub mod access;
 pub mod broadcast;
 pub mod directory;
+mod error;
 pub mod federation;
 pub mod group;
 pub mod lane;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::access::AccessFrame;
 pub use self::broadcast::BroadcastFrame;
 pub use self::directory::DirectoryFrame;
+pub use self::error::LinkError;
 pub use self::federation::FederationFrame;
 pub use self::group::GroupFrame;
 pub use self::lane::Lane;
@@ -115,20 +117,6 @@ pub struct Hello {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DuplicateHub {
     pub other_process: ProcessId,
-}
-
-/// Says why the sender is about to close the link.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkError {
-    pub message: String,
-}
-
-impl LinkError {
-    /// Bounds a peer's text before it is logged, or copied into each agent's status.
-    pub fn truncate_message(&mut self) {
-        const MAX_MESSAGE_BYTES: usize = 1024;
-        self.message = self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)].into();
-    }
 }
 
 /// Whether a peer's `entry` fits in a frame after any batch. Passing on a larger one could exceed the

@@ -83,7 +83,8 @@ mod tests {
             if invitation.is_some() {
                 network.mark_authenticated(link, invitation);
             }
-            network.send(link, &LinkError { message: "x".repeat(byte_count) }.into());
+            network
+                .send(link, &LinkError::from_invalid_value("text", "x".repeat(byte_count)).into());
         }
         (network, clients)
     }

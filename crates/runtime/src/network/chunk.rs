@@ -9,6 +9,7 @@ use bytes::buf::Chain;
 use bytes::{Buf, BufMut, Bytes};
 use zoweave_protocol::Frame;
 use zoweave_protocol::codec::SplitEncoding;
+use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 
 use super::error::ConnectionError;
@@ -146,7 +147,8 @@ impl Reassembler {
                 continue;
             }
             let Some(frame) = self.partial_frames.get_mut(usize::from(flags & !FINAL_FLAG)) else {
-                return Err(ConnectionError::UnknownChunkFlags { flags });
+                let cause = format!("unknown flags {flags:#04x}");
+                return Err(LinkError::from_invalid_value("chunk", cause).into());
             };
             let missing_length = usize::from(u16::from_be_bytes(length)) - self.body_length;
             let (body, remainder) = input.split_at(missing_length.min(input.len()));

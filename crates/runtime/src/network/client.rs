@@ -80,7 +80,9 @@ impl ClientLink {
         loop {
             let frame = tokio::time::timeout_at(deadline, self.receive()).await;
             match frame.map_err(|_| ReplyError::Timeout { timeout })?? {
-                Frame::Error(error) => return Err(ReplyError::Refused { message: error.message }),
+                Frame::Error(error) => {
+                    return Err(ReplyError::Refused { message: error.format_truncated() });
+                }
                 frame => {
                     if let Some(reply) = select_reply(frame) {
                         return Ok(reply);

@@ -14,7 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 use zoweave_protocol::Frame;
 use zoweave_protocol::limits::MAX_FRAME_BYTES;
-use zoweave_protocol::wire::{Lane, LinkError, TunnelFrame};
+use zoweave_protocol::wire::{Lane, TunnelFrame};
 
 use super::chunk::Reassembler;
 use super::connector::connect_socket;
@@ -68,12 +68,8 @@ pub async fn run_link(
     };
     if let Err(error) = connection.exchange_frames().await {
         connection.sink.push_closed(&error, false);
-        use ConnectionError::{FrameTooLarge, InvalidFrame, UnknownChunkFlags};
-        if !matches!(error, FrameTooLarge { .. } | InvalidFrame(_) | UnknownChunkFlags { .. }) {
-            return;
-        }
-        let frame = Frame::Error(LinkError { message: error.to_string() });
-        connection.sink.shared.lock().send_queue.push_frame(&frame);
+        let ConnectionError::Protocol(error) = error else { return };
+        connection.sink.shared.lock().send_queue.push_frame(&error.into());
     }
     // The machine already considers the link closed, so it is not told of a failure here.
     let _ = tokio::time::timeout(CLOSE_TIMEOUT, connection.close_gracefully()).await;
@@ -246,7 +242,10 @@ impl Connection {
         }
         let is_oversized = self.reassembler.partial_frame_bytes() > limit;
         if is_oversized && state.unhandled_bytes == 0 {
-            return Err(ConnectionError::FrameTooLarge { limit });
+            return Err(ConnectionError::from_frame_size(
+                self.reassembler.partial_frame_bytes(),
+                limit,
+            ));
         }
         state.is_read_paused = is_oversized
             || state.unhandled_bytes >= max_unhandled_bytes

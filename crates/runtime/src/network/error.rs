@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use zoweave_protocol::InvitationId;
 use zoweave_protocol::codec::DecodeError;
+use zoweave_protocol::wire::LinkError;
 
 use super::tls::{UPGRADE_STEP, WIRE_PROTOCOLS};
 
@@ -32,12 +33,9 @@ pub enum ConnectionError {
     ClosedByPeer,
     #[error("closed locally")]
     ClosedLocally,
-    #[error("a chunk has the unknown flags {flags:#04x}")]
-    UnknownChunkFlags { flags: u8 },
-    #[error("a frame exceeds this link's limit of {limit} bytes")]
-    FrameTooLarge { limit: usize },
-    #[error("invalid frame: {0}")]
-    InvalidFrame(#[from] DecodeError),
+    /// The peer gets this error before the link closes.
+    #[error(transparent)]
+    Protocol(#[from] LinkError),
     #[error("the peer reads too slowly: over {limit} bytes are queued for it")]
     SendQueueFull { limit: usize },
     #[error("the limit on open files allows only {limit} links; raise it")]
@@ -52,7 +50,17 @@ pub enum ConnectionError {
     InvitationBuffersFull { invitation: InvitationId, limit: usize },
 }
 
+impl From<DecodeError> for ConnectionError {
+    fn from(error: DecodeError) -> Self {
+        LinkError::from_invalid_value("frame", error).into()
+    }
+}
+
 impl ConnectionError {
+    pub fn from_frame_size(size_bytes: usize, limit: usize) -> Self {
+        LinkError::from_limit("bytes in a frame", size_bytes, limit).into()
+    }
+
     /// Whether a dial that failed with this error found no process at the address. A TCP proxy in
     /// front of a stopped hub accepts the connection, and then closes it.
     pub fn is_refusal(&self) -> bool {

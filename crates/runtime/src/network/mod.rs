@@ -344,7 +344,7 @@ fn enqueue_frame(
 ) -> Result<(), ConnectionError> {
     let encoded_frame = frame.encode_split();
     if encoded_frame.size_bytes() > MAX_FRAME_BYTES {
-        return Err(ConnectionError::FrameTooLarge { limit: MAX_FRAME_BYTES });
+        return Err(ConnectionError::from_frame_size(encoded_frame.size_bytes(), MAX_FRAME_BYTES));
     }
     let mut state = shared.lock();
     let limit =

@@ -76,14 +76,13 @@ pub async fn request_tunnel(
             Some(Frame::Tunnel(TunnelFrame::Unreachable { is_refused })) => {
                 return Err(ConnectionError::TargetUnreachable { is_refused });
             }
-            Some(Frame::Error(mut error)) => {
-                error.truncate_message();
-                return Err(ConnectionError::Rejected(error.message));
+            Some(Frame::Error(error)) => {
+                return Err(ConnectionError::Rejected(error.format_truncated()));
             }
             _ => {}
         }
     }
-    Err(ConnectionError::FrameTooLarge { limit })
+    Err(ConnectionError::from_frame_size(reassembler.partial_frame_bytes(), limit))
 }
 
 /// Copies bytes in both directions until both have ended, or one fails.

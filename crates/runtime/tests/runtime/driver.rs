@@ -86,7 +86,7 @@ async fn large_frame_needs_authentication_and_close_delivers_queued_frames() {
     let mut stranger = server.connect(None).await;
     stranger.send(large_frame.clone());
     let Ok(Frame::Error(error)) = stranger.receive().await else { panic!("expected an error") };
-    assert!(error.message.starts_with("a frame exceeds"));
+    assert!(error.to_string().contains("bytes in a frame exceed"));
 
     let mut member = server.connect(None).await;
     let frames = [build_frame(LOGIN), large_frame, build_frame(LOGOUT)];

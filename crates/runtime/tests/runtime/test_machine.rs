@@ -72,7 +72,7 @@ impl Machine for TestMachine {
 }
 
 pub fn build_frame(text: &str) -> Frame {
-    LinkError { message: text.to_owned() }.into()
+    LinkError::from_invalid_value("text", text).into()
 }
 
 pub fn increment_counter(io: &mut Io<u64>, request: RequestId) {

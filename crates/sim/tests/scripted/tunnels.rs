@@ -196,7 +196,7 @@ fn transit_hub_needs_its_own_ticket_and_a_target_in_the_group() {
     let mut changed_ticket = ticket.clone();
     changed_ticket.invitation = InvitationId::MAX;
     for (hub, target, ticket, expected) in [
-        (members[0], ticket.home, None, "needs a hub's key or a ticket"),
+        (members[0], ticket.home, None, "not allowed"),
         (members[0], ticket.home, Some(&changed_ticket), "not valid"),
         (members[1], ticket.home, Some(&ticket), "not valid"),
         (others[0], ticket.home, Some(&other_ticket), "not valid"),
@@ -253,7 +253,7 @@ fn request_tunnel(
     simulation.send_frame(link, TunnelFrame::Open { target, ticket });
     simulation.wait_for_frame(link, |frame| match frame {
         Frame::Tunnel(TunnelFrame::Opened) => Some(Ok(link)),
-        Frame::Error(error) => Some(Err(error.message.clone())),
+        Frame::Error(error) => Some(Err(error.to_string())),
         _ => None,
     })
 }

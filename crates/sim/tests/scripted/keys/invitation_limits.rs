@@ -34,7 +34,7 @@ fn link_beyond_the_limit_is_refused_until_another_closes() {
 
     let refusal = join_hub(&mut simulation, invitation.clone()).unwrap_err();
 
-    assert!(refusal.contains("limit of 2 links"), "{refusal}");
+    assert!(refusal.starts_with("3 links") && refusal.ends_with("limit of 2"), "{refusal}");
     assert_eq!(count_refusals(&mut simulation, ALICE_HUB, Limit::Links), 1);
     join_hub(&mut simulation, other).unwrap();
     simulation.close_link(first_link);
@@ -68,7 +68,7 @@ fn watches_listings_and_searches_share_a_budget_that_new_links_do_not_renew() {
 
         assert!(simulation.get_link(link).is_closed, "{request:?}");
         let refusal = join_hub(&mut simulation, invitation.clone()).unwrap_err();
-        assert!(refusal.contains("read limit of 10 per second"), "{refusal}");
+        assert!(refusal.contains("limit of 10 per second"), "{refusal}");
         simulation.run_for(15 * SECOND);
         join_hub(&mut simulation, invitation).unwrap();
     }

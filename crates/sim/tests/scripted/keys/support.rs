@@ -241,7 +241,7 @@ pub fn join_hub(simulation: &mut Simulation, invitation: Invitation) -> Result<L
     simulation.send_frame(link, SessionFrame::Join { invitation, process_id: ProcessId::MIN });
     simulation.wait_for_frame(link, |frame| match frame {
         Frame::Session(SessionFrame::Joined) => Some(Ok(link)),
-        Frame::Error(error) => Some(Err(error.message.clone())),
+        Frame::Error(error) => Some(Err(error.to_string())),
         _ => None,
     })
 }

@@ -11,6 +11,7 @@ use zoweave_protocol::content::{MessageContent, TaskPart};
 use zoweave_protocol::limits::MAX_ENVELOPE_BYTES;
 use zoweave_protocol::payload::MAX_CONTENT_TYPE_LENGTH;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
+use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::broadcast::Publication;
 use zoweave_protocol::wire::group::{AgentUpdate, GroupReply};
 use zoweave_protocol::wire::lookup::AnswerStatus;
@@ -169,7 +170,7 @@ fn oversized_answer_of_another_hub_is_not_relayed() {
 fn error_text_of_the_home_hub_is_truncated() {
     let (mut simulation, alice, _) = start_federation();
     simulation.prevent_failover();
-    let error = LinkError { message: "é".repeat(1 << 20) };
+    let error = LinkError::from_invalid_value("text", "é".repeat(1 << 20));
     simulation.inject_frame(Host::Hub(ALICE_HUB), Host::Node(0), error);
     simulation.run_for(SECOND);
     simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
@@ -242,7 +243,9 @@ fn oversized_group_reply_closes_its_link() {
     let updates = vec![AgentUpdate::new(alice.id, simulation.get_agent_info(&alice).tip); 10_000];
     let (home, body) = (simulation.hub_id(ALICE_HUB), GroupReply::Corrections(updates).into());
     let error_count = sum_frames(&mut simulation, |_, frame| {
-        usize::from(matches!(frame, Frame::Error(error) if error.message.contains("10000 updates")))
+        usize::from(
+            matches!(frame, Frame::Error(error) if error.to_string().contains("10000 updates")),
+        )
     });
     let frame = GroupFrame { home, federation_version: 1, request_id: 0, body };
     simulation.inject_frame(Host::Hub(1), Host::Hub(ALICE_HUB), frame);
