@@ -29,7 +29,7 @@ fn wait_until_final(simulation: &mut Simulation, message: &Outcome, timeout: Dur
 fn expiry_is_reported_before_the_scan_reaches_the_message_and_stays_final() {
     const MESSAGE_COUNT: usize = 10_000;
     let (mut simulation, alice, bob) = start_pair();
-    simulation.stop_host(Host::Hub(0), StopKind::Graceful);
+    simulation.isolate_host(ALICE_NODE);
     let item = ForAgent { agent: alice.name.clone(), request: build_request(&bob, TTL) };
     let results: BatchResults<Outcome> =
         simulation.call_node(0, OutboxCommand::Send(vec![item; MESSAGE_COUNT]));
