@@ -71,6 +71,7 @@ define_rules! {
     OverdueCounterMarksDisk,
     HorizonCoversDroppedClaims,
     RecoveryImportsEntry,
+    OutdatedEntryIsReportedAgain,
     AttachRequiresMailFence,
     EntryFromBeforeMoveIsIgnored,
     CompleteReportHasImports,

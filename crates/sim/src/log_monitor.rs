@@ -6,7 +6,7 @@ use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::wire::{SessionFrame, ViewFrame};
-use zoweave_protocol::{AgentId, Frame, HubId, Timestamp, View};
+use zoweave_protocol::{AgentId, Frame, HubId, StateVersion, Timestamp, View};
 
 /// What a hub did, or found, that decides whether a limit of the session log applies.
 #[derive(Debug, Clone)]
@@ -15,6 +15,16 @@ pub enum LogFact {
     DiskOpened {
         counter: u64,
         is_marked: bool,
+    },
+    /// The hub started with a log of this tag. `source_count` is that of its last proposal.
+    LogOpened {
+        home: HubId,
+        tag: u64,
+        source_count: usize,
+    },
+    /// The hub answered a login with `Unconfirmed`.
+    EntryMissing {
+        agent: AgentId,
     },
     /// The hub acknowledged the rollback counter of `home`.
     CounterStored {
@@ -32,10 +42,6 @@ pub enum LogFact {
         home: HubId,
         view: View,
     },
-    /// The hub showed that it has caught up on the votes of the group of `home`.
-    VotesCurrent {
-        home: HubId,
-    },
     /// Both hubs of the hub's view have the agent's entry.
     EntryStored {
         agent: AgentId,
@@ -50,6 +56,7 @@ pub enum LogFact {
 
 #[derive(Default)]
 pub(crate) struct LogMonitor {
+    confirmed_versions: BTreeMap<AgentId, StateVersion>,
     /// The counters that each hub has received, by group and request id.
     received_counters: BTreeMap<(usize, HubId, u64), u64>,
     /// The descriptions that each hub has received since its last `Promise` for a group.
@@ -57,15 +64,23 @@ pub(crate) struct LogMonitor {
 }
 
 impl LogMonitor {
+    pub fn count_descriptions(&self, hub: usize, home: HubId) -> usize {
+        self.description_counts.get(&(hub, home)).copied().unwrap_or(0)
+    }
+
     pub fn inspect_sent_frame(&mut self, hub: usize, frame: &Frame) -> Vec<LogFact> {
         match frame {
             Frame::View(frame) => self.inspect_view_frame(hub, frame).into_iter().collect(),
             Frame::Session(SessionFrame::ConfirmVersions(versions)) => {
+                self.confirmed_versions.extend(versions.iter().copied());
                 versions.iter().map(|&(agent, _)| LogFact::EntryStored { agent }).collect()
             }
             Frame::Session(SessionFrame::LoginReplies(replies)) => (replies.iter())
                 .filter_map(|&LoginReply { agent, ref verdict, .. }| match verdict {
-                    Verdict::Attached { needs_entry: false, .. } => {
+                    Verdict::Unconfirmed => Some(LogFact::EntryMissing { agent }),
+                    Verdict::Attached { logged_version: Some(version), .. }
+                        if Some(version) >= self.confirmed_versions.get(&agent) =>
+                    {
                         Some(LogFact::EntryStored { agent })
                     }
                     Verdict::ImportEntry(entry) => {
@@ -109,7 +124,7 @@ impl LogMonitor {
                 None
             }
             ViewBody::Request(ViewRequest::InstallLog { view, ref fingerprints, .. }) => {
-                let source_count = self.description_counts.get(&(hub, home)).copied().unwrap_or(0);
+                let source_count = self.count_descriptions(hub, home);
                 Some(LogFact::ViewProposed {
                     home,
                     view,
@@ -119,11 +134,6 @@ impl LogMonitor {
             }
             ViewBody::Request(ViewRequest::Announce(view)) => {
                 Some(LogFact::ViewInstalled { home, view })
-            }
-            ViewBody::Request(ViewRequest::PreVote)
-            | ViewBody::Reply(ViewReply::Promised { .. }) => Some(LogFact::VotesCurrent { home }),
-            ViewBody::Reply(ViewReply::State(ref state)) => {
-                state.is_current.then_some(LogFact::VotesCurrent { home })
             }
             ViewBody::Reply(ViewReply::Granted) => {
                 let counter = self.received_counters.remove(&(hub, home, frame.request_id))?;

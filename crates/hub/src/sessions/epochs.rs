@@ -196,8 +196,9 @@ impl Sessions {
             {
                 session.state = SessionState::Attached;
                 let Session { home, login_number: number, predecessor, .. } = *session;
-                let needs_entry = views.get_entry_summary(home, agent).is_none();
-                let verdict = Verdict::Attached { epoch, notice, predecessor, needs_entry };
+                let logged_version =
+                    views.get_entry_summary(home, agent).map(|entry| entry.version);
+                let verdict = Verdict::Attached { epoch, notice, predecessor, logged_version };
                 self.outgoing.replies.push(session.link, LoginReply { number, agent, verdict });
                 context.emit(Event::AgentAttached { agent, link: session.link });
                 self.wake_logins(agent);

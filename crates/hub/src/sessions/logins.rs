@@ -203,11 +203,12 @@ impl Sessions {
         let move_count = entry.key_state.move_count.saturating_sub(has_moved_away.into());
         let is_relevant = |epoch: Epoch| epoch.move_count >= move_count;
         let last = self.get_last_attachment(entry).filter(|last| is_relevant(last.epoch));
-        let summary = views.get_entry_summary(home, agent).filter(|summary| {
-            last.is_some()
-                || is_relevant(summary.version.epoch)
-                || mutation::is_removed(Rule::EntryFromBeforeMoveIsIgnored)
-        });
+        let summary = views.get_entry_summary(home, agent);
+        let is_entry_relevant = last.is_some()
+            || summary.is_some_and(|summary| is_relevant(summary.version.epoch))
+            || mutation::is_removed(Rule::EntryFromBeforeMoveIsIgnored);
+        // Any entry can show that the node is behind.
+        let summary = summary.filter(|summary| is_entry_relevant || node.version < summary.version);
         let has_attached_elsewhere = has_moved_away
             && last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
         // The round removes the final version, so a crash after it must find an entry.
@@ -218,7 +219,10 @@ impl Sessions {
             (Freshness::Stale, _) => Verdict::StaleState,
             (Freshness::Unconfirmed, _) => Verdict::Unconfirmed,
             (Freshness::NeedsImport, _) => {
-                let logged = summary.and_then(|_| views.read_entry(context, home, agent));
+                let mut logged = views.read_entry(context, home, agent);
+                if let Some(logged) = logged.as_mut().filter(|_| !is_entry_relevant) {
+                    logged.mail_fence = node.fence;
+                }
                 let claim_count = logged.as_ref().map_or(0, |logged| logged.claims.len());
                 context.io.budget.charge(LOGIN_VERDICTS, Cost::of_rows(claim_count));
                 Verdict::ImportEntry(logged.map(Box::new))

@@ -69,9 +69,13 @@ pub(super) struct SessionLog {
     scan_cursor: AgentId,
 }
 
-/// Lists the home hubs of the groups for which the store has a log.
-pub(super) fn list_groups(store: &Store) -> Vec<HubId> {
-    store.scan(&TAGS, .., usize::MAX).into_iter().map(|(home, _)| home).collect()
+/// Lists the home hub and the view number of each session log in a hub's store.
+pub fn read_log_tags(store: &Store) -> Vec<(HubId, u64)> {
+    store
+        .scan(&TAGS, .., usize::MAX)
+        .into_iter()
+        .map(|(home, tag)| (home, tag.view_number))
+        .collect()
 }
 
 pub(super) fn summarize_entry(entry: &SessionEntry) -> SessionSummary {

@@ -32,6 +32,7 @@ use zoweave_protocol::wire::view::{SessionSummary, ViewBody, ViewFrame};
 use zoweave_protocol::{AgentId, Group, HubId, Instant, View};
 use zoweave_runtime::LinkId;
 
+pub use self::log::read_log_tags;
 use self::member::Member;
 pub use self::replication::BatchIndex;
 use self::requests::InboundRequest;
@@ -217,7 +218,8 @@ impl Views {
         let (federation, hub) = (context.federation.clone(), context.hub_id);
         let joined =
             federation.groups().filter(|group| group.contains(hub)).map(|group| group.home);
-        for home in [hub].into_iter().chain(joined).chain(log::list_groups(&context.io.store)) {
+        let stored = read_log_tags(&context.io.store).into_iter().map(|(home, _)| home);
+        for home in [hub].into_iter().chain(joined).chain(stored) {
             // A removed hub's group has no cosigners, so it reaches no quorum.
             let group = federation.get_group(home).cloned().unwrap_or(Group {
                 home,

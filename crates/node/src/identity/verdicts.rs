@@ -96,13 +96,13 @@ impl Identity {
         let is_departing = controller.departure().is_some();
         let mut has_progress = !controller.needs_secret();
         match verdict {
-            Verdict::Attached { epoch, notice, predecessor, needs_entry }
+            Verdict::Attached { epoch, notice, predecessor, logged_version }
                 if controller.can_attach_with(&notice) =>
             {
                 match Attachment::verify(context, login.link, epoch, notice) {
                     Ok(attachment) => {
                         controller.handle_attach(context, &attachment.notice);
-                        self.sessions.attach(context, controller, attachment, needs_entry);
+                        self.sessions.attach(context, controller, attachment, logged_version);
                         if predecessor != Predecessor::Same {
                             let may_have_lost_sends = predecessor == Predecessor::Uncompared;
                             context

@@ -172,8 +172,8 @@ pub enum Verdict {
         epoch: Epoch,
         notice: Notice,
         predecessor: Predecessor,
-        /// The session log has no entry for the agent, so its next report must be complete.
-        needs_entry: bool,
+        /// The version of the agent's entry. Without one, the next report must be complete.
+        logged_version: Option<StateVersion>,
     },
     /// Replaces `Attached` if the tip moves the agent to another hub or retires it.
     Released {

@@ -50,7 +50,8 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
                 || model.has_lost_event_beyond(agent, sequence_number)
         }
         AlertKind::Unconfirmed => {
-            (model.may_have_lost_entry(agent) && (is_restarted(host) || model.is_cloned(agent)))
+            (model.log.is_lost_entry_explained(agent)
+                && (is_restarted(host) || model.is_cloned(agent)))
                 || model.has_group_loss(agent)
         }
         _ => true,

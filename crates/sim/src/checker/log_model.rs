@@ -14,6 +14,8 @@ pub(super) struct LogModel {
     stored_entries: BTreeMap<(AgentId, HubId), usize>,
     /// The recovered agents that got no entry, or one with dropped claims.
     incomplete_imports: BTreeSet<AgentId>,
+    /// For each agent, whether a stated limit explains its latest verdict `Unconfirmed`.
+    explained_losses: BTreeMap<AgentId, bool>,
     claim_digests: BTreeSet<[u8; 16]>,
 }
 
@@ -36,6 +38,15 @@ struct HubDisk {
     invalid_index: usize,
     /// The latest restore that the rollback counter cannot show.
     hidden_restore_index: usize,
+}
+
+impl GroupLog {
+    fn lacks_source(&self, proposer: HubId, description_count: usize) -> bool {
+        self.source_views.iter().any(|view| {
+            [view.primary, view.backup].iter().filter(|source| **source != proposer).count()
+                > description_count
+        })
+    }
 }
 
 impl LogModel {
@@ -72,16 +83,29 @@ impl LogModel {
             }
             LogFact::ViewProposed { home, view, is_empty, source_count } => {
                 let group = self.groups.entry(home).or_default();
-                let count_remote = |view: &View| {
-                    [view.primary, view.backup].iter().filter(|source| **source != hub).count()
-                };
-                if is_empty
-                    && group.source_views.iter().any(|view| count_remote(view) > source_count)
-                {
+                if is_empty && group.lacks_source(hub, source_count) {
                     group.abandoned_index = index;
                 }
                 group.source_views.push(view);
                 group.proposals.entry(view).or_insert(index);
+            }
+            // A crash kept a step 3 that no frame has shown.
+            LogFact::LogOpened { home, tag, source_count } => {
+                let group = self.groups.entry(home).or_default();
+                if tag != 0
+                    && group.proposals.keys().all(|view| view.number != tag)
+                    && group.lacks_source(hub, source_count)
+                {
+                    group.abandoned_index = index;
+                }
+            }
+            LogFact::EntryMissing { agent } => {
+                let is_explained = self.groups.keys().any(|&home| {
+                    self.stored_entries.contains_key(&(agent, home))
+                        && self.may_have_lost_entry(agent, home)
+                }) || find_home(agent)
+                    .is_some_and(|home| self.may_have_lost_entry(agent, home));
+                self.explained_losses.insert(agent, is_explained);
             }
             LogFact::ViewInstalled { home, view } => {
                 self.groups.entry(home).or_default().source_views.retain(|source| *source >= view);
@@ -98,13 +122,12 @@ impl LogModel {
             LogFact::ClaimsReported(ref claims) => {
                 self.claim_digests.extend(claims.iter().map(|claim| claim.digest));
             }
-            LogFact::VotesCurrent { .. } => {}
         }
     }
 
     /// Whether a hub with the agent's entry was restored, crashed while marked, or was away while
     /// the group needed its log. Crashes alone never lose an entry.
-    pub fn may_have_lost_entry(&self, agent: AgentId, home: HubId) -> bool {
+    fn may_have_lost_entry(&self, agent: AgentId, home: HubId) -> bool {
         let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
         self.groups.get(&home).is_some_and(|group| group.abandoned_index > since)
             || self.list_disks(home, since).flatten().any(|disk| disk.invalid_index > since)
@@ -115,6 +138,10 @@ impl LogModel {
         let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
         (self.list_disks(home, since))
             .any(|disks| disks.iter().all(|disk| disk.hidden_restore_index > since))
+    }
+
+    pub fn is_lost_entry_explained(&self, agent: AgentId) -> bool {
+        self.explained_losses.get(&agent) == Some(&true)
     }
 
     pub fn was_claim_reported(&self, digest: [u8; 16]) -> bool {

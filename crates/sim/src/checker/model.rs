@@ -309,11 +309,6 @@ impl<'a> Model<'a> {
             })
     }
 
-    pub fn may_have_lost_entry(&self, agent: AgentId) -> bool {
-        self.list_home_hubs(agent)
-            .any(|hub| self.log.may_have_lost_entry(agent, self.get_hub_id(hub)))
-    }
-
     pub fn has_group_loss(&self, agent: AgentId) -> bool {
         self.list_home_hubs(agent).any(|hub| self.has_group_loss_since(hub, 0))
     }

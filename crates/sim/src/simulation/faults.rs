@@ -28,12 +28,18 @@ impl Simulation {
 
     pub fn start_host(&mut self, host: Host) {
         let store = self.take_backup(host).snapshot.open_store();
-        self.world.record_observation(if let Host::Hub(hub) = host {
+        let observation = if let Host::Hub(hub) = host {
+            for (home, tag) in zoweave_hub::read_log_tags(&store) {
+                let source_count = self.world.monitor.log.count_descriptions(hub, home);
+                let fact = crate::LogFact::LogOpened { home, tag, source_count };
+                self.world.record_observation(Observation::Log { hub, fact });
+            }
             let (counter, is_marked) = zoweave_hub::read_rollback_counter(&store);
             Observation::Log { hub, fact: crate::LogFact::DiskOpened { counter, is_marked } }
         } else {
             Observation::ClaimsLoaded { claims: zoweave_node::read_claims(&store) }
-        });
+        };
+        self.world.record_observation(observation);
         self.control_host(host, |process, world| process.start(world));
     }
 

@@ -346,3 +346,17 @@ fn agent_that_moves_back_does_not_import_its_former_entry() {
         is_processed_at_most_once(&mut simulation, message, &backup)
     });
 }
+
+#[test]
+fn running_node_repairs_the_log_after_a_restore_of_every_hub() {
+    assert_rule_is_needed(Rule::OutdatedEntryIsReportedAgain, || {
+        let (mut simulation, alice, bob) = start_pair(2);
+        let hosts = [Host::Hub(0), HOME, NODE];
+        let backups = hosts.map(|host| simulation.take_backup(host));
+        deliver_message(&mut simulation, &alice, &bob);
+        (0..2).for_each(|index| simulation.restore_host(hosts[index], &backups[index]));
+        simulation.run_for(SETTLE_TIME);
+        simulation.restore_host(NODE, &backups[2]);
+        wait_for_fence(&mut simulation, &bob) == 1
+    });
+}

@@ -109,6 +109,7 @@ impl Sessions {
         import.claims_deadline = entry.claims.last().map(|_| compute_lifetime_end(io));
         io.store.put(&IMPORTS, &id, import);
         self.write_version(&mut io.store, id, entry.version);
+        self.sessions[&id].loaded_version = entry.version;
         self.collected_entries.swap_remove(&id);
     }
 

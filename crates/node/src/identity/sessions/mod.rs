@@ -14,6 +14,7 @@ use std::ops::Index;
 use std::time::Duration;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::{AgentId, Epoch, HubId, Instant, StateVersion};
@@ -86,7 +87,8 @@ impl Sessions {
         // A new home hub may have an earlier part of the log, without the old hub's receipts.
         let is_moving = !controller.is_tip_acknowledged() && controller.key_state().move_count > 0;
         let first_login_event = is_moving.then_some(0);
-        let session = Session { version, first_login_event, ..Session::default() };
+        let session =
+            Session { version, loaded_version: version, first_login_event, ..Session::default() };
         self.sessions.insert(controller.id(), session);
         self.schedule(controller.id());
     }
@@ -142,21 +144,30 @@ impl Sessions {
         context: &mut Context,
         controller: &Controller,
         attachment: Attachment,
-        needs_entry: bool,
+        logged_version: Option<StateVersion>,
     ) {
         if !attachment.has_valid_time(context) {
             self.schedule_notice_retry(context);
         }
         let id = controller.id();
         let session = &mut self.sessions[&id];
+        // A new process cannot know which of its store's versions were confirmed.
+        let required_version = session.confirmed_version.max(session.loaded_version);
         (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
         if session.confirmed_version < session.awaited_version {
             self.request_confirmation(context, id, None);
         }
         self.complete_import(&mut context.io.store, controller);
         self.collected_entries.swap_remove(&id);
-        if needs_entry {
-            self.request_claims(context, id);
+        match logged_version {
+            None => self.request_claims(context, id),
+            Some(version)
+                if version < required_version
+                    && !mutation::is_removed(Rule::OutdatedEntryIsReportedAgain) =>
+            {
+                context.emit(Event::ClaimsRequired { agent: id })
+            }
+            Some(_) => {}
         }
     }
 

@@ -14,6 +14,8 @@ pub struct Session {
     /// Absent while the node has no invitation for the agent's group.
     pub(super) slot: Option<SlotId>,
     pub(super) version: StateVersion,
+    /// The version that this process took from its store or from an import.
+    pub(super) loaded_version: StateVersion,
     /// The latest version whose confirmation was requested.
     pub(super) awaited_version: StateVersion,
     pub(super) confirmed_version: StateVersion,

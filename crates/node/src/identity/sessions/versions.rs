@@ -74,7 +74,7 @@ impl Sessions {
 
     /// Completes the agent's entry with the claims and the horizon of its inbox.
     pub fn supply_claims(&mut self, context: &mut Context, id: AgentId, mut entry: SessionEntry) {
-        if self.collected_entries.swap_remove(&id).is_none() {
+        if self.collected_entries.swap_remove(&id).is_none() && self[id].attachment().is_none() {
             return;
         }
         if !mutation::is_removed(Rule::CompleteReportHasImports) {
