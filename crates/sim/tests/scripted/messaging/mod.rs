@@ -3,6 +3,7 @@
 mod backpressure;
 mod clock_errors;
 mod consumers;
+mod damaged_payloads;
 mod delivery;
 mod expiry;
 mod flow_control;
