@@ -152,8 +152,8 @@ impl Sessions {
                     login_count as usize,
                 )
             }
-            SessionFrame::Report { reports, needs_confirmation } => {
-                self.handle_reports(context, views, link, reports, needs_confirmation)
+            SessionFrame::Report { reports, confirmation } => {
+                self.handle_reports(context, views, link, reports, confirmation)
             }
             SessionFrame::RefreshNotices(agents) => {
                 self.refresh_notices(context, witness, link, agents)

@@ -2,6 +2,7 @@
 
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
 use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::Confirmation;
 use zoweave_protocol::{AgentId, HubId, StateVersion};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::store::CommitNumber;
@@ -24,7 +25,7 @@ impl Sessions {
         views: &mut Views,
         link: LinkId,
         reports: Vec<SessionReport>,
-        needs_confirmation: bool,
+        confirmation: Confirmation,
     ) {
         let (home, now) = (self.nodes[&link].home, context.io.now.monotonic);
         let (mut versions, mut batch) = (Vec::new(), None);
@@ -34,10 +35,11 @@ impl Sessions {
                 && self.record_version(link, agent, version)
             {
                 versions.push((agent, version));
-                batch = views.append_report(now, home, report, needs_confirmation);
+                batch =
+                    views.append_report(now, home, report, confirmation == Confirmation::Immediate);
             }
         }
-        if let Some(batch) = batch.filter(|_| needs_confirmation) {
+        if let Some(batch) = batch.filter(|_| confirmation != Confirmation::Never) {
             let waiter = BatchWaiter::Confirmation { link, versions };
             self.groups[&home].batch_waiters.push_back((batch, waiter));
         }

@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use zoweave_client::types::ApiError;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
+use zoweave_protocol::wire::session::Confirmation;
 use zoweave_protocol::{AgentId, DecryptionKey, Instant, KeyEvent, StateVersion};
 use zoweave_runtime::{LinkId, Store, Timers};
 
@@ -109,7 +110,16 @@ impl Identity {
 
     /// See [`Sessions::request_confirmation`].
     pub fn request_confirmation(&mut self, context: &mut Context, id: AgentId) -> StateVersion {
-        self.sessions.request_confirmation(context, id, None)
+        self.sessions.request_confirmation(context, id, None, Confirmation::Immediate)
+    }
+
+    /// As [`Self::request_confirmation`], for a version that no message waits for.
+    pub fn request_deferred_confirmation(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+    ) -> StateVersion {
+        self.sessions.request_confirmation(context, id, None, Confirmation::Deferred)
     }
 
     /// Adds a message to the attached agent's entry, and returns the version that confirms it.
@@ -119,7 +129,7 @@ impl Identity {
         id: AgentId,
         claim: LoggedClaim,
     ) -> StateVersion {
-        self.sessions.request_confirmation(context, id, Some(claim))
+        self.sessions.request_confirmation(context, id, Some(claim), Confirmation::Immediate)
     }
 
     /// Answers [`Event::ClaimsRequired`].

@@ -34,7 +34,7 @@ pub enum SessionFrame {
     /// Node to hub: these versions are durable.
     Report {
         reports: Vec<SessionReport>,
-        needs_confirmation: bool,
+        confirmation: Confirmation,
     },
     /// Hub to node: the primary and the backup store the reports up to these versions.
     ConfirmVersions(Vec<(AgentId, StateVersion)>),
@@ -87,6 +87,16 @@ pub enum SessionFrame {
         ticket: Ticket,
         process_id: ProcessId,
     },
+}
+
+/// When the node needs [`SessionFrame::ConfirmVersions`] for a report.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Confirmation {
+    #[default]
+    Never,
+    /// The report may wait to share the syncs of a later one.
+    Deferred,
+    Immediate,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -17,6 +17,7 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
 use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::Confirmation;
 use zoweave_protocol::{AgentId, Epoch, HubId, Instant, StateVersion};
 use zoweave_runtime::scheduling::Coalescer;
 use zoweave_runtime::{LinkId, Timers};
@@ -54,7 +55,7 @@ pub struct Sessions {
     /// The agents that have recovered.
     imports: HashMap<AgentId, Import>,
     /// Whether a caller waits for the confirmation of an unreported version.
-    needs_confirmation: bool,
+    confirmation: Confirmation,
     notice_checks: notices::NoticeChecks,
     timers: Timers<Timer>,
     /// Set by a graceful stop: the links whose hub has yet to confirm the detach.
@@ -155,7 +156,7 @@ impl Sessions {
         let required_version = session.confirmed_version.max(session.loaded_version);
         (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
         if session.confirmed_version < session.awaited_version {
-            self.request_confirmation(context, id, None);
+            self.request_confirmation(context, id, None, Confirmation::Immediate);
         }
         self.complete_import(&mut context.io.store, controller);
         self.collected_entries.swap_remove(&id);

@@ -4,7 +4,7 @@
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry, SessionReport};
-use zoweave_protocol::wire::session::LinkBatches;
+use zoweave_protocol::wire::session::{Confirmation, LinkBatches};
 use zoweave_protocol::wire::{SessionFrame, split_into_batches};
 use zoweave_protocol::{AgentId, StateVersion};
 use zoweave_runtime::{LinkId, Store, Table};
@@ -42,10 +42,12 @@ impl Sessions {
         context: &mut Context,
         id: AgentId,
         claim: Option<LoggedClaim>,
+        confirmation: Confirmation,
     ) -> StateVersion {
         let version = self.advance_version(context, id);
         self.unsent_reports[&id].entry.claims.extend(claim);
-        (self.sessions[&id].awaited_version, self.needs_confirmation) = (version, true);
+        self.sessions[&id].awaited_version = version;
+        self.confirmation = self.confirmation.max(confirmation);
         version
     }
 
@@ -82,7 +84,7 @@ impl Sessions {
         }
         entry.normalize_claims();
         if self[id].attachment().is_some() {
-            self.request_confirmation(context, id, None);
+            self.request_confirmation(context, id, None, Confirmation::Immediate);
             self.unsent_reports[&id].entry.merge(entry);
             self.unsent_reports[&id].is_complete = true;
         } else {
@@ -104,10 +106,10 @@ impl Sessions {
                 batches.push(attachment.link, report);
             }
         }
-        let needs_confirmation = std::mem::take(&mut self.needs_confirmation);
+        let confirmation = std::mem::take(&mut self.confirmation);
         for (link, batch) in batches.drain() {
             for reports in split_into_batches(batch) {
-                context.io.send(link, SessionFrame::Report { reports, needs_confirmation });
+                context.io.send(link, SessionFrame::Report { reports, confirmation });
             }
         }
     }

@@ -42,6 +42,10 @@ pub(super) struct Consumer {
     /// Absent until the consumer's first poll to this process.
     pub subscription: Option<Subscription>,
     pub poll: Option<OpenPoll>,
+    pub last_settlement: Option<RequestId>,
+    /// Whether its latest poll overlapped a settlement call. It then gets its next messages without
+    /// the answer to such a call.
+    pub is_pipelined: bool,
     /// The cursor of the latest poll response.
     pub cursor: Option<String>,
     /// By the message's position.

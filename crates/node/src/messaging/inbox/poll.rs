@@ -43,6 +43,8 @@ impl Inbox {
         let deadline = services.now().monotonic + Duration::from_millis(poll.wait_ms);
         let open_poll = OpenPoll { request, max_in_flight: poll.max_in_flight, deadline };
         let consumer = self.consumers.open_poll(name, open_poll);
+        consumer.is_pipelined =
+            consumer.last_settlement.is_some_and(|call| self.settlements.get(call).is_some());
         consumer.lease = Lease {
             duration_ms: poll.lease_ms,
             redeliver: poll.redeliver,

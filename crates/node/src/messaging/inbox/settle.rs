@@ -57,6 +57,9 @@ impl Inbox {
         let now = services.now().monotonic;
         if let Some(consumer) = self.consumers.get_mut(&consumer) {
             consumer.renew_lease(now);
+            consumer.last_settlement = Some(request);
+            consumer.is_pipelined |=
+                consumer.poll.as_ref().is_some_and(|poll| poll.max_in_flight > 0);
         }
         let mut statuses = vec![SettleStatus::NotClaimed; messages.len()];
         let mut unconfirmed_parts = HashMap::<_, CallPart>::default();
@@ -111,7 +114,12 @@ impl Inbox {
             for (_, key, status) in &mut part.items {
                 *status = self.settle_message(services, *key, &consumer, settlement);
             }
-            part.version = Some(services.identity.request_confirmation(services.context, agent));
+            let consumer = self.consumers.get(&consumer);
+            part.version = Some(if consumer.is_some_and(|consumer| consumer.is_pipelined) {
+                services.identity.request_deferred_confirmation(services.context, agent)
+            } else {
+                services.identity.request_confirmation(services.context, agent)
+            });
         }
         let call = self.settlements.get_mut(request)?;
         let skips_confirmation = mutation::is_removed(Rule::ConsumerKeepsIdUntilConfirmed);

@@ -341,3 +341,28 @@ fn claims_ahead_hide_the_confirmation_and_return_when_a_handler_stalls() {
     simulation.submit_command(1, InboxCommand::Poll(consumer.clone()));
     assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("other", 1)), "501");
 }
+
+#[test]
+fn settlement_waits_for_a_later_batch_only_if_its_consumer_polls_meanwhile() {
+    let (mut simulation, messages) = start_with_backlog(2);
+    let mut consumer = PollRequest { wait_ms: 1000, ..create_consumer("worker", 3) };
+    let received = poll_inbox(&mut simulation, &mut consumer);
+    for (index, is_polling) in [false, true].into_iter().enumerate() {
+        if is_polling {
+            simulation.submit_command(1, InboxCommand::Poll(consumer.clone()));
+        }
+        let request = SettleRequest {
+            consumer: consumer.consumer.clone(),
+            messages: vec![received[index].key()],
+        };
+        let settlement = Settlement::Acknowledge;
+        let call = simulation.submit_command(1, InboxCommand::Settle { settlement, request });
+
+        simulation.run_for(Duration::from_millis(100));
+
+        assert!(simulation.get_result(messages[index]).is_some());
+        assert_eq!(simulation.is_request_finished(call), !is_polling);
+        simulation.run_for(SETTLE_TIME);
+        assert!(simulation.is_request_finished(call));
+    }
+}
