@@ -221,8 +221,14 @@ impl<M: Machine> Driver<M> {
     async fn wait_for_input(&mut self) {
         let has_capacity = self.writer.has_capacity();
         let connection = self.listener.as_mut().map(LinkListener::wait_for_connection);
+        // Any other result of the writer can wait for the next step.
+        let awaits_writer = self.runner.has_held_output()
+            || self.writer.is_checkpoint_running()
+            || self.is_writer_blocked
+            || !has_capacity;
+        self.timed_commit.take_if(|_| !awaits_writer);
         tokio::select! {
-            _ = self.writer_status.changed() => {}
+            _ = self.writer_status.changed(), if awaits_writer => {}
             () = self.network.wait_for_event(), if has_capacity => {}
             () = self.worker_pool.wait_for_completion() => {}
             () = self.requests.wait_for_request(), if has_capacity || self.is_writer_blocked => {}

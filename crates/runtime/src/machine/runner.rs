@@ -122,6 +122,11 @@ impl<M: Machine> Runner<M> {
         self.awaited_commit().is_some()
     }
 
+    /// Returns whether a sync would release an output, and not only satisfy [`Io::request_sync`].
+    pub fn has_held_output(&self) -> bool {
+        self.io.held_outputs.iter().any(|(_, outputs)| !outputs.is_empty())
+    }
+
     /// Returns the commit whose sync releases every held output.
     pub fn awaited_commit(&self) -> Option<CommitNumber> {
         self.io.held_outputs.back().map(|(commit, _)| *commit)
@@ -137,7 +142,7 @@ impl<M: Machine> Runner<M> {
 
     /// Returns whether the machine has stopped and all its outputs are released.
     pub fn is_stopped(&self) -> bool {
-        self.is_stop_requested && self.machine.is_stopped() && self.io.held_outputs.is_empty()
+        self.is_stop_requested && self.machine.is_stopped() && !self.has_held_output()
     }
 
     pub fn machine(&self) -> &M {
