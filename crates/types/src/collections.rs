@@ -63,6 +63,11 @@ impl<K: std::hash::Hash + Eq, V> Cache<K, V> {
         self.older.swap_remove(key);
     }
 
+    pub fn retain(&mut self, is_kept: impl Fn(&K) -> bool) {
+        self.newer.retain(|key, _| is_kept(key));
+        self.older.retain(|key, _| is_kept(key));
+    }
+
     fn advance_generation(&mut self) {
         self.older = std::mem::take(&mut self.newer);
     }

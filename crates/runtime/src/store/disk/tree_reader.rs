@@ -53,6 +53,16 @@ impl TreeReader {
         Self { tree, data_blocks, index_blocks, filters: Cache::new(filter_count).into() }
     }
 
+    /// Returns the previous tree. The caches keep the blocks of the runs that both trees have.
+    pub fn replace_tree(&mut self, tree: Arc<Tree>) -> Arc<Tree> {
+        let is_live =
+            |block: &Pointer| tree.runs.iter().any(|(run, _)| run.segment == block.segment);
+        self.data_blocks.get_mut().retain(is_live);
+        self.index_blocks.get_mut().retain(is_live);
+        self.filters.get_mut().retain(is_live);
+        std::mem::replace(&mut self.tree, tree)
+    }
+
     /// Converts the newest value of `key` in the runs from `first_run_index` on.
     pub fn find_value<T>(
         &self,

@@ -230,9 +230,9 @@ impl Writer {
         let mut layers = self.layers.lock();
         if !Arc::ptr_eq(tree, &layers.runs.tree) {
             let memtable = layers.frozen.take_if(|_| tree.generation + 1 == self.generation);
-            let runs = std::mem::replace(&mut layers.runs, TreeReader::new(tree.clone()));
+            let old_tree = layers.runs.replace_tree(tree.clone());
             drop(layers);
-            self.submit_task(TaskKind::Release(Some(Box::new((memtable, runs)))));
+            self.submit_task(TaskKind::Release(Some(Box::new((memtable, old_tree)))));
         }
     }
 
