@@ -64,17 +64,63 @@ backlog its checkpoints fall behind, and then it stops all commits for seconds, 
 A to C returns disk space, so a hub that once filled its disk would stay full.
 
 E writes sequentially, answers a lookup of an absent id from Bloom filters, and keeps only bounded caches and
-one index entry per 2,048 rows in memory. It costs about 900 lines of our own in place of a library. The
-library candidate was fjall, which brings its own log and has no online backup. We did not measure it behind
-this interface.
+one index entry per 2,048 rows in memory. It costs about 900 lines of our own in place of a [library](#fjall).
 
 What E costs elsewhere:
 
-- A compaction needs free space for the keys that it merges. Without that space it is skipped.
+- A compaction needs free space for the keys that it merges. [The ledger](disk-ledger.md) reserves it.
 - Deleted rows stay in their files until a compaction, which starts once three eighths of a run are deleted.
-- Each segment holds a file descriptor. Values in segments under 4 MiB are moved, which bounds the count.
 - A drain from a cold cache reads each envelope separately. D's figure includes a start that reads all
   segments sequentially.
+
+## fjall
+
+Commit `5bb6cbd` puts fjall 3.1.14 behind the same interface, with 16 MiB memtables, no compression, and our cache of empty ranges. Its
+commits ran on the caller's thread, which favors it. These are single runs of `store_benchmark` on 8 cores, within fifteen minutes. The
+drain and the outcomes of the last column overlapped a build.
+
+| | E | fjall, one keyspace | One keyspace per table | The same, with values among the keys |
+|---|---|---|---|---|
+| Queue and deliver, 1 per commit, thousand/s | 3.8 | 3.0 | 3.0 | 3.1 |
+| The same, 250 per commit | 71 | 21 | 22 | 21 |
+| Its CPU per envelope, µs, and its slowest commit, ms | 16, 13 | 51, 64 | 49, 144 | 50, 184 |
+| The same with 16 MiB envelopes, per second | 49 | 21 | 22 | 18 |
+| Queue 1,000,000, thousand/s | 156 | 43 | 42 | 40 |
+| Start with 1,000,000, ms | 84 | 193 | 465 | 421 |
+| Drain them, thousand/s | 36 | 22 | 20 | 16 |
+| Slowest commit of the drain, ms | 35 | **225** | **312** | 334 |
+| Peak memory of the drain, MiB | 94 | 165 | 228 | 232 |
+| Disk at the end of the drain, MiB | 351 | 953 | **1,629** | **1,607** |
+| Add outcome records, thousand/s | 328 | 94 | 106 | 53 |
+
+The first attempt queued only 6,200 a second. Pinning the filters and indexes of all levels gave the figures above, at the price of memory that grows
+with the store. That attempt also had the best single commits, 4,000 a second, so we count that row as equal.
+
+E stays. fjall loses on the relay rate, the slowest commit and memory. Its source also shows that a failed write poisons the database, where
+E waits for space. And E's reader would have had to stay for old backups.
+
+## The simulated file system
+
+The store's files are behind a trait, and its threads only run tasks, so the simulator can run the same code. The model keeps any subset of
+the unsynced sectors and names at a power loss, fails any operation, and lets a failed sync drop its data. It found no lost commit in 3,000
+seeds of the store alone. To see what it can find, we removed one safeguard at a time:
+
+| Removed | First failing seed |
+|---|---|
+| The sync of a commit, a segment, the manifest, or the manifest's name | 0 |
+| Writing the last record again at the start | 1 |
+| The sync of a segment's name | 3 |
+| The sync of a new generation's header | 38 |
+| The sync of the names at the start | 59 |
+| The sync after the log grows | None of 1,000; seed 11 once values were eight times as large |
+| Keeping new segments after a failed rename | None of 1,000; seed 0 once a single operation could fail without a crash |
+
+## Damaged payloads
+
+Any failed checksum used to stop the process. A damaged payload then stopped it again at each start, until the operator discarded the
+whole store. Payloads are now read through `get_deferred`, whose caller drops or fails that one message. Two more readers had to
+change: a compaction that moves the value, and the start, which read the last payload only for its key. Damage to keys still stops the process,
+because a missing row could make a handler run twice.
 
 ## The review of the redo log
 
