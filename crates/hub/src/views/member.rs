@@ -331,7 +331,7 @@ impl Member {
 
     fn send_reply(&self, context: &mut Context, inbound: &InboundRequest, reply: ViewReply) {
         // No quorum counts a state as a vote, so it may include writes that a crash will lose.
-        let is_early = matches!(reply, ViewReply::State(_) | ViewReply::ReportsStored { .. });
+        let is_early = matches!(reply, ViewReply::State(_));
         let frame = build_frame(&self.group, inbound.request_id, ViewBody::Reply(reply));
         match is_early {
             true => context.io.send_early(inbound.link, frame),

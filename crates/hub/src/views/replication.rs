@@ -132,7 +132,7 @@ impl Member {
         primary.next_batch.0 += 1;
         let reports: Vec<_> = std::mem::take(&mut primary.unstored_reports).into_values().collect();
         self.write_reports(context, guard, reports.clone());
-        let commit = 0;
+        let commit = context.io.request_sync();
         let mut frames: Vec<_> = split_into_batches(reports).collect();
         let last_reports = frames.pop().unwrap_or_default();
         for reports in frames {
