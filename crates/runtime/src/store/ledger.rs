@@ -117,14 +117,27 @@ impl Store {
         account: &Account,
         byte_count: u64,
     ) -> Result<(), AdmissionError> {
+        let levels = account.iterate_keys().zip(&account.levels);
+        self.check_levels(
+            levels.map(|(key, level)| (level.kind, self.read_usage(&key), level.quota)),
+            byte_count,
+        )
+    }
+
+    /// As [`Self::check_admission`], for a component that counts its items itself. `levels` has the
+    /// kind, usage and quota of each account from the root's child down.
+    pub fn check_levels(
+        &self,
+        levels: impl IntoIterator<Item = (AccountKind, Usage, Usage)>,
+        byte_count: u64,
+    ) -> Result<(), AdmissionError> {
         let available = ByteSize(self.ledger.available_bytes);
         let required = ByteSize(COPIES_PER_WRITE * (byte_count + ITEM_OVERHEAD_BYTES));
         if required > available {
             return Err(AdmissionError::DiskFull { required, available });
         }
         let mut share = ByteSize(available.0.saturating_mul(TOP_LEVEL_MULTIPLE));
-        for (key, &Level { kind, quota, .. }) in account.iterate_keys().zip(&account.levels) {
-            let usage = self.read_usage(&key);
+        for (kind, usage, quota) in levels {
             let Usage { item_count, byte_count } = usage.add_item(byte_count);
             if item_count > quota.item_count || byte_count > quota.byte_count {
                 return Err(AdmissionError::QuotaExceeded { kind, usage, quota });

@@ -142,7 +142,7 @@ impl Inbox {
         self.next_body_number += 1;
         services.store_mut().put(&BODIES, &message.body_number, &body);
         services.context.counters.received_count += 1;
-        self.accounts.charge_message(services.store_mut(), key, &message.copy);
+        self.accounts.charge_message(key, &message.copy);
         apply_cancellation(services, key, &mut message);
         self.enqueue_message(services, key, &mut message, link.predecessor);
     }
@@ -194,10 +194,10 @@ impl Inbox {
             self.remove_from_indexes(key, &mut message);
         }
         if is_replaced {
-            self.accounts.release_message(services.store_mut(), key, &message.copy);
+            self.accounts.release_message(key, &message.copy);
             message.is_extended |= copy.expires_at > message.copy.expires_at;
             message.copy = copy;
-            self.accounts.charge_message(services.store_mut(), key, &message.copy);
+            self.accounts.charge_message(key, &message.copy);
             services.store_mut().put(&BODIES, &message.body_number, &body);
         }
         if message.is_claimed() {

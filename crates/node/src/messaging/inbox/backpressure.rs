@@ -1,7 +1,7 @@
 //! Keeps one sender or hub from taking the space of all others.
 
 use super::Inbox;
-use super::accounts::{build_finished_account, build_unfinished_account};
+use super::accounts::build_finished_account;
 use super::arrival::build_link;
 use super::tables::InboxKey;
 use crate::messaging::services::Services;
@@ -41,14 +41,17 @@ impl Inbox {
             (self.accounts.sender_hubs.get_usage(&hub), SENDER_HUB_QUARTERS),
             (self.accounts.recipients.get_usage(&agent), RECIPIENT_QUARTERS),
         ];
-        let (store, account) = (services.store(), build_unfinished_account(hub, sender));
+        let store = services.store();
         let exceeds_share = |extra_quarters, headroom_bytes| {
             shares.iter().any(|(usage, quarters)| {
                 usage.has_reached(scale_capacity(
                     services,
                     LIMIT_PERCENT / 4 * (quarters + extra_quarters),
                 ))
-            }) || store.check_admission(&account, size_bytes + headroom_bytes).is_err()
+            }) || self
+                .accounts
+                .check_disk_share(store, hub, sender, size_bytes + headroom_bytes)
+                .is_err()
         };
         let key = InboxKey { agent, sender, id: message.header.message_id };
         exceeds_share(0, store.available_bytes() / 8)

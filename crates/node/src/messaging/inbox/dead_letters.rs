@@ -101,7 +101,7 @@ impl Inbox {
         message.dead_letter_reason.get_or_insert(reason);
         remove_dead_letter(services.store_mut(), key, &dead_letter);
         self.retried_messages.insert(key);
-        self.accounts.charge_message(services.store_mut(), key, &message.copy);
+        self.accounts.charge_message(key, &message.copy);
         self.set_state(services.store_mut(), key, &mut message, State::Ready);
         Ok(())
     }

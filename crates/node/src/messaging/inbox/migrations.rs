@@ -10,7 +10,7 @@ use zoweave_protocol::{
 use zoweave_runtime::Table;
 use zoweave_runtime::store::Migration;
 
-use super::accounts::{build_finished_account, build_unfinished_account};
+use super::accounts::build_finished_account;
 use super::dead_letters::RETENTION;
 use super::tables::{
     AcceptedCopy, DEAD_LETTERS, FINISHED, FinishedMessage, InboxKey, InboxMessage, Lease, Link,
@@ -28,8 +28,6 @@ pub const CONVERT_UNFINISHED: Migration = Migration {
     name: "inbox_unfinished",
     run_batch: |batch| {
         batch.rewrite_rows(&OLD_UNFINISHED, |store, key, old| {
-            let account = build_unfinished_account(old.copy.sender_hub, key.sender);
-            store.charge_account(&account, old.copy.size_bytes.into());
             store.put(&UNFINISHED, &key, &old.into());
         })
     },

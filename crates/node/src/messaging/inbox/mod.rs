@@ -129,7 +129,7 @@ impl Inbox {
             for (key, message) in rows {
                 let last_position = message.position.max(message.ordinal).unwrap_or(0);
                 inbox.next_position = inbox.next_position.max(last_position + 1);
-                inbox.accounts.count_message(key, &message.copy);
+                inbox.accounts.charge_message(key, &message.copy);
                 if message.may_get_ordinal() {
                     inbox.add_ordinal_candidate(key);
                 }
@@ -355,7 +355,7 @@ impl Inbox {
     ) {
         let awaited_predecessor = message.awaited_predecessor();
         self.remove_from_indexes(key, message);
-        self.accounts.release_message(services.store_mut(), key, &message.copy);
+        self.accounts.release_message(key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
         if message.dead_letter_reason.is_some() {
             self.retried_messages.remove(&key);

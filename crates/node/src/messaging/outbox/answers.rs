@@ -76,7 +76,7 @@ impl Outbox {
         match answer {
             TransferAnswer::Accepted(credit) => {
                 let (now, recipient) = (services.now().monotonic, key.recipient);
-                let count_pending = || self.streams.count_messages_to_recipient(recipient);
+                let count_pending = || self.accounts.recipients.get_usage(&recipient).message_count;
                 self.congestion.handle_answer(
                     now,
                     recipient,

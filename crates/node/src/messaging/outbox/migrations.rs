@@ -6,8 +6,7 @@ use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
 use zoweave_runtime::Table;
 use zoweave_runtime::store::Migration;
 
-use super::accounts::{build_outcome_account, build_stream_account};
-use super::stream::StreamKey;
+use super::accounts::build_outcome_account;
 use super::tables::{FINISHED, OutboxKey};
 use crate::table_ids;
 
@@ -20,9 +19,7 @@ pub const EXTEND_PENDING_MESSAGES: Migration = Migration {
     format_version: 2,
     name: "extend_pending_messages",
     run_batch: |batch| {
-        batch.rewrite_rows(&OLD_PENDING, |store, key @ (agent, _), old| {
-            let stream = StreamKey { agent, recipient: old.recipient, queue: old.queue.clone() };
-            store.charge_account(&build_stream_account(&stream), old.size_bytes.into());
+        batch.rewrite_rows(&OLD_PENDING, |store, key, old| {
             store.put(&EXTENDED_PENDING, &key, &(old, None, false));
         })
     },

@@ -29,7 +29,7 @@ use zoweave_protocol::{AgentId, Failure, FailureReason, HubId, Instant, MessageI
 use zoweave_runtime::scheduling::{RoundTripEstimator, Waiters};
 use zoweave_runtime::{RequestId, Store, Timers};
 
-use self::accounts::{build_outcome_account, build_stream_account};
+use self::accounts::{PendingAccounts, build_outcome_account};
 use self::clock_correction::ClockCorrection;
 use self::congestion::CongestionControl;
 use self::expiration::EXPIRED;
@@ -51,7 +51,7 @@ use crate::command::OutboxCommand;
 
 pub(super) struct Outbox {
     streams: Streams,
-    usage: Usage,
+    accounts: PendingAccounts,
     congestion: CongestionControl,
     /// Messages at lower positions were created by an earlier process.
     first_own_position: u64,
@@ -84,7 +84,7 @@ pub(super) struct Outbox {
 
 impl Outbox {
     pub fn load(store: &Store) -> Self {
-        let (mut streams, mut usage) = (Streams::default(), Usage::default());
+        let (mut streams, mut accounts) = (Streams::default(), PendingAccounts::default());
         let mut clock_correction = ClockCorrection::load(store);
         let cutoffs = store.get(&EXPIRY_CUTOFFS, &()).unwrap_or_default();
         let mut next_position = cutoffs.last().map_or(1, |cutoff| cutoff.end_position);
@@ -104,14 +104,14 @@ impl Outbox {
                     (*last, stream.tail) = (message.position, Some(id));
                 }
                 stream.register_message(&message);
-                usage.add_message(message.size_bytes);
+                accounts.add_message(message.recipient, message.size_bytes);
                 clock_correction.record_reading(message.min_created_at());
                 next_position = next_position.max(message.position + 1);
             }
         }
         let mut outbox = Self {
             streams,
-            usage,
+            accounts,
             congestion: CongestionControl::default(),
             first_own_position: next_position,
             first_private_positions: HashMap::default(),
@@ -176,7 +176,7 @@ impl Outbox {
     }
 
     pub fn usage(&self) -> Usage {
-        self.usage
+        self.accounts.total
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
@@ -201,16 +201,13 @@ impl Outbox {
             self.stream_timers.cancel(&stream_key);
         }
         self.canceled_messages.swap_remove(&key);
-        self.usage.remove_message(message.size_bytes);
+        self.accounts.remove_message(message.recipient, message.size_bytes);
         let now = services.now();
         self.congestion.finish_message(now.monotonic, message.recipient, message.size_bytes);
 
         let task_key = message.compute_task_key(key);
         let result = if self.is_cut_off(message) { Err(EXPIRED) } else { result };
         let finished = message.to_finished(key, result, now.wall);
-        services
-            .store_mut()
-            .release_account(&build_stream_account(&stream_key), message.size_bytes.into());
         services.store_mut().charge_account(&build_outcome_account(), 0);
         services.store_mut().delete(&BODIES, &message.position);
         services.store_mut().put(&FINISHED, &key, &finished);

@@ -327,11 +327,6 @@ impl Streams {
         keys.take_while(|key| key.agent == agent).cloned().collect()
     }
 
-    pub fn count_messages_to_recipient(&self, recipient: AgentId) -> u64 {
-        let keys = self.list_to_recipient(recipient);
-        keys.iter().filter_map(|key| self.get(key)).map(|stream| stream.usage.message_count).sum()
-    }
-
     pub fn list_to_recipient(&self, recipient: AgentId) -> Vec<StreamKey> {
         self.by_recipient
             .range((recipient, AgentId::MIN, None)..)

@@ -8,7 +8,7 @@ use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
 
 use super::Outbox;
-use super::accounts::{build_stream_account, check_admission};
+use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
 use super::expiration::MessageRecord;
 use super::stream::StreamKey;
 use super::tables::{BODIES, PendingMessage};
@@ -175,11 +175,10 @@ impl Outbox {
             is_expiry_lowered: false,
         };
         self.next_position += 1;
-        self.usage.add_message(message.size_bytes);
+        self.accounts.add_message(recipient, message.size_bytes);
         self.congestion.add_message(recipient);
         let store = services.store_mut();
         store.put(&BODIES, &message.position, &submission.body);
-        store.charge_account(&build_stream_account(&stream_key), size_bytes.into());
         self.expiry.insert(store, message.deadline(), (agent, id));
         self.streams.get_or_create(&stream_key).append(store, (agent, id), message);
         self.streams.schedule(&stream_key);
@@ -203,11 +202,16 @@ impl Outbox {
         let is_backlogged = self.streams.count_scheduled(lane) >= MAX_SATURATED_STREAM_COUNT
             || (awaited_lane.is_some() && usage.has_reached(MAX_SATURATED_STREAM_USAGE));
 
+        let store = services.store();
+        let admission = self
+            .accounts
+            .check_admission(store, OUTBOX_QUOTA, recipient, usage, size_bytes)
+            .and_then(|()| store.check_admission(&build_outcome_account(), 0));
         if let Some(reason) = self.refusing_streams.get(key) {
             Err(reason.clone())
         } else if services.store().is_disk_full() {
             Err("the node's disk is full".into())
-        } else if let Err(error) = check_admission(services.store(), key, size_bytes) {
+        } else if let Err(error) = admission {
             Err(format!("the node cannot store a message for recipient {recipient}: {error}"))
         } else if stream.is_none() && self.streams.len() >= MAX_STREAM_COUNT {
             Err(format!(
