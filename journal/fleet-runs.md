@@ -121,3 +121,17 @@ failures rather than found bad machines. 4,938 messages expired, and the burst h
 92 expiries, on 64 hosts, were observed after 3 to 12 s, all during or just after the burst. We do not know whether the
 nodes or the lab were late: the history has only the lab's time of an outcome. Recording the node's time too is the first
 step. The next run should have 2 cores a machine, which costs twice the machine time, a third of it for starting them.
+
+## Late expiries, with the node's time
+
+The history now has the time of each outcome's event at the node. We ran the first 50 s of `uneven.toml` with 20,000 agents and a
+`message_ttl` of 10 s on two cores, beside four busy loops. That is about 120 processes, and 27,964 messages expired.
+
+| | Median | p99 | Maximum | Over 2 s |
+|---|---|---|---|---|
+| From the expiry to the node's event, counted from the lab's receipt of the send's answer | 0.24 s | 1.3 s | 2.9 s | 54 |
+| The same, counted from the start of the lab's call | 0.64 s | 4.5 s | 10.3 s | 2,476 |
+| From the node's event to the lab | 0.29 s | 7.3 s | 9.9 s | 2,896 |
+
+The checker reported 1,258 late outcomes: 1,202 that the lab read late, and 56 that a node published late. So the finding is mostly the
+lab's, but a starved node misses the bound too. The node's true expiry lies between the first two rows, since the lab does not record it.
