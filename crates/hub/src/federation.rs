@@ -63,10 +63,10 @@ impl FederationUpdates {
                 if !limiter.admit_request(context, link, token_count) =>
             {
                 // Hubs and nodes repeat an unanswered request.
-                if context.links.get_role(link) == Some(LinkRole::Stranger) {
+                if context.links.get_role(link) == Some(LinkRole::Unauthenticated) {
                     context.reject_link(
                         link,
-                        crate::lookup::STRANGER_RATE.build_error("lookup tokens"),
+                        crate::lookup::UNAUTHENTICATED_RATE.build_error("lookup tokens"),
                     );
                 }
             }

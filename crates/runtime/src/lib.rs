@@ -18,9 +18,9 @@ pub mod process;
 pub mod random;
 pub mod scheduling;
 pub mod store;
-pub mod stranger;
 pub mod timers;
 pub mod token_bucket;
+pub mod unauthenticated;
 
 pub use driver::{Handle, RequestError};
 pub use machine::{Input, Io, LinkId, Machine, Output, RequestId, StepTracker};

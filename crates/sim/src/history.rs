@@ -86,7 +86,7 @@ pub enum Observation {
         agent: AgentId,
         sequence_number: u32,
     },
-    /// A hub answered the stranger with a notice.
+    /// A hub answered the client with a notice.
     QueryAnswered {
         hub: usize,
         notice: Notice,

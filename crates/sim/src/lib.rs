@@ -23,5 +23,5 @@ pub use history::{MessageIndex, Observation, OperatorAction};
 pub use log_monitor::LogFact;
 pub use network::{FrameAction, PathFault};
 pub use process::{Backup, StopKind};
-pub use simulation::{Agent, Options, Simulation, StrangerLink};
+pub use simulation::{Agent, Options, Simulation, UnauthenticatedLink};
 pub use world::{Host, Timing};

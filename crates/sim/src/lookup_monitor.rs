@@ -14,7 +14,7 @@ use crate::{Host, Observation};
 pub(crate) struct LookupMonitor {
     /// The sequence number of each agent's highest notice, by home hub.
     signed_tips: BTreeMap<(HubId, AgentId), u32>,
-    /// The same when each of the stranger's open queries was sent, by connection and tag.
+    /// The same when each of the client's open queries was sent, by connection and tag.
     queries: BTreeMap<(u64, u64), u32>,
     /// The latest hub that proposed as an acting primary, and the home hub of that group.
     pub acting_primary: Option<(usize, HubId)>,
@@ -33,7 +33,7 @@ impl LookupMonitor {
         mut record: impl FnMut(Observation),
     ) {
         match (path.sender, frame) {
-            (Host::Stranger, Frame::Lookup(LookupFrame::Query(queries))) => {
+            (Host::Unauthenticated, Frame::Lookup(LookupFrame::Query(queries))) => {
                 for query in queries {
                     let signed = self.signed_tips.get(&(query.home, query.agent));
                     self.queries

@@ -27,7 +27,7 @@ pub enum Host {
     Hub(usize),
     Node(usize),
     /// The test itself, on the links that it opens with `Simulation::connect`.
-    Stranger,
+    Unauthenticated,
 }
 
 /// The ranges from which each delay is drawn. A test may change them at any time.

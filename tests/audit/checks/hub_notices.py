@@ -22,7 +22,7 @@ def check_signed_tips(observations: Observations) -> Iterator[Case]:
 
 
 def check_served_tips(observations: Observations) -> Iterator[Case]:
-    """No stranger gets a notice for a tip shorter than one that was signed before it asked."""
+    """No client gets a notice for a tip shorter than one that was signed before it asked."""
     signed_tips = group_records(_list_signed_tips(observations), "id")
     for answer in observations["identity"]:
         if answer["status"] == "verified":
@@ -36,7 +36,7 @@ def check_known_agents(observations: Observations) -> Iterator[Case]:
 
 
 def check_lookup_errors(observations: Observations) -> Iterator[Case]:
-    """No hub gives a stranger an answer that fails verification."""
+    """No hub gives an unauthenticated client an answer that fails verification."""
     for command in observations["command"]:
         if command["words"][0] == "resolve":
             yield "does not verify" not in command["stderr"], [command]

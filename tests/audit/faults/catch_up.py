@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from audit.faults.context import Context
 from audit.history import get_time_ms
 
-STRANGER_COUNT = 3
+CLIENT_COUNT = 3
 
 
 async def restore_behind_stale_cosigners(context: Context) -> None:
@@ -35,9 +35,9 @@ async def restore_behind_stale_cosigners(context: Context) -> None:
             )
         await asyncio.gather(*(process.restore_backup(backups[process]) for process in restored))
         started_at = get_time_ms()
-        async with asyncio.TaskGroup() as strangers:
-            for _ in range(STRANGER_COUNT):
-                strangers.create_task(federation.wait_for_lookup(agent, "verified"))
+        async with asyncio.TaskGroup() as lookups:
+            for _ in range(CLIENT_COUNT):
+                lookups.create_task(federation.wait_for_lookup(agent, "verified"))
             await asyncio.gather(*(process.start() for process in restored))
             await asyncio.sleep(0.5 + context.draw_outage_s())
             await federation.resolve_agent(agent)

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use zoweave_client::types::{Address, IdentityInfo, IdentityStatus};
 use zoweave_protocol::Settings;
 use zoweave_runtime::config::load_federation;
-use zoweave_runtime::stranger::{ResolvedStatus, resolve_agent};
+use zoweave_runtime::unauthenticated::{ResolvedStatus, resolve_agent};
 
 use super::connection::NodeArguments;
 use super::wait_reason::report_delay;

@@ -18,7 +18,7 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::files;
 use zoweave_runtime::network::ClientLink;
-use zoweave_runtime::stranger::StrangerClient;
+use zoweave_runtime::unauthenticated::UnauthenticatedClient;
 
 use crate::local::{LocalNode, WAIT_TIMEOUT};
 
@@ -83,7 +83,7 @@ impl StolenIdentity {
             RotationKind::ReplaceSecret(&RotationSecret::from_bytes(rand::random())),
             Statement { fence: 0, reason: RotationReason::Routine },
         )?;
-        let mut client = StrangerClient::connect(&hub.address, hub.id).await?;
+        let mut client = UnauthenticatedClient::connect(&hub.address, hub.id).await?;
         client.show_events(self.home, &[inception, fork]).await?;
         Ok(())
     }
@@ -116,7 +116,7 @@ pub async fn inject_envelope(
 pub async fn query_evidence(hub: &HubEntry, agent: AgentId, home: HubId) -> Result<Evidence> {
     let query =
         Query { tag: 0, agent, home, known_tip: None, mode: QueryMode::Log { member: hub.id } };
-    let mut client = StrangerClient::connect(&hub.address, hub.id).await?;
+    let mut client = UnauthenticatedClient::connect(&hub.address, hub.id).await?;
     match client.send_queries(&[query]).await?.remove(0).status {
         AnswerStatus::Duplicitous(evidence) => Ok(evidence),
         status => bail!("{} answered {status:?}, without evidence", hub.name),

@@ -7,7 +7,7 @@ use zoweave_client::Agent;
 use zoweave_client::types::RotateRequest;
 use zoweave_protocol::Settings;
 use zoweave_runtime::config::load_federation;
-use zoweave_runtime::stranger::{ResolvedStatus, resolve_agent};
+use zoweave_runtime::unauthenticated::{ResolvedStatus, resolve_agent};
 
 use crate::support::*;
 use crate::traffic::Traffic;

@@ -154,14 +154,14 @@ async fn refusals_name_their_cause_and_batch_items_fail_alone() {
 #[tokio::test]
 async fn every_documented_operation_needs_a_token_and_has_its_schemas() {
     let (_federation, client) = start_federation().await;
-    let stranger = HttpClient { token: "wrong".into(), ..client };
-    let document = stranger.send_text("GET /openapi.json", "", "");
+    let unauthenticated = HttpClient { token: "wrong".into(), ..client };
+    let document = unauthenticated.send_text("GET /openapi.json", "", "");
     let paths = document["paths"].as_object().unwrap();
     assert!(paths.contains_key("/v1/inbox"));
     for (path, operations) in paths.iter().filter(|(path, _)| path.starts_with("/v1/")) {
         for method in operations.as_object().unwrap().keys() {
             let target = format!("{} {}", method.to_uppercase(), path.replace(['{', '}'], ""));
-            stranger.assert_refusal(&target, "", "unauthorized", "token");
+            unauthenticated.assert_refusal(&target, "", "unauthorized", "token");
         }
     }
     for reference in document.to_string().split("\"$ref\":\"#").skip(1) {

@@ -35,7 +35,7 @@ pub(crate) struct Directory {
     /// The requester's link and tag, by the target hub and this hub's tag.
     forwards: Cache<(HubId, u64), (LinkId, u64)>,
     next_tag: u64,
-    /// By link. All strangers share the key `None`.
+    /// By link. All unauthenticated clients share the key `None`.
     buckets: Cache<Option<LinkId>, TokenBucket>,
 }
 
@@ -76,7 +76,7 @@ impl Directory {
                     return context.reject_link(link, error);
                 }
                 let (requester, now) =
-                    ((role != LinkRole::Stranger).then_some(link), context.io.now.monotonic);
+                    ((role != LinkRole::Unauthenticated).then_some(link), context.io.now.monotonic);
                 let mut bucket = self.buckets.get(&requester).copied().unwrap_or_default();
                 let is_admitted = bucket.try_take(SEARCH_RATE, now, SEARCH_COST);
                 if is_admitted && hub == context.hub_id {

@@ -36,7 +36,7 @@ const MAX_PENDING_BYTES: usize = 32 << 20;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LinkRole {
     /// Anyone. It may query and show key logs.
-    Stranger,
+    Unauthenticated,
     /// A node that presented this hub's invitation, or a ticket.
     Node,
     /// A hub of the federation that dialed this one. It sends requests and envelopes.
@@ -246,9 +246,9 @@ impl Context<'_> {
         }
     }
 
-    /// Records that the stranger on `link` has presented a valid invitation.
+    /// Records that the client on `link` has presented a valid invitation.
     pub fn admit_node(&mut self, link: LinkId, credential: NodeCredential) {
-        if let Some(role @ LinkRole::Stranger) = self.links.roles.get_mut(&link) {
+        if let Some(role @ LinkRole::Unauthenticated) = self.links.roles.get_mut(&link) {
             *role = LinkRole::Node;
             self.links.invitations.insert(link, credential);
             self.io.mark_authenticated(link, Some(credential.account));
@@ -288,16 +288,16 @@ impl Context<'_> {
         self.io.send_early(link, hello);
         let peer_hub =
             peer_key.map(HubId::from).filter(|&hub| self.federation.get_hub(hub).is_some());
-        let inbound_role = peer_hub.map_or(LinkRole::Stranger, LinkRole::InboundHub);
+        let inbound_role = peer_hub.map_or(LinkRole::Unauthenticated, LinkRole::InboundHub);
         let role = *self.links.roles.entry(link).or_insert(inbound_role);
-        if role != LinkRole::Stranger {
+        if role != LinkRole::Unauthenticated {
             self.io.mark_authenticated(link, None);
         }
         // A busy hub has links to most others, and their keepalives would cost more than its traffic.
         let is_passive = match role {
             LinkRole::InboundHub(_) => true,
             LinkRole::OutboundHub(hub) => !self.links.peers[&hub].is_persistent,
-            LinkRole::Stranger | LinkRole::Node => false,
+            LinkRole::Unauthenticated | LinkRole::Node => false,
         };
         if is_passive {
             self.io.set_liveness(link, Liveness::Passive);

@@ -26,7 +26,7 @@ impl Context<'_> {
                 }
                 (
                     TunnelFrame::Open { target, ticket: Some(ticket) },
-                    Some(LinkRole::Stranger),
+                    Some(LinkRole::Unauthenticated),
                     _,
                 ) => self.check_ticket(&ticket).and_then(|_| {
                     self.open_tunnel(link, target, (ticket.home, Some(ticket.invitation)))

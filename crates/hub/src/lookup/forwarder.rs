@@ -23,7 +23,7 @@ const FORWARD_TIMEOUT: Duration = Duration::from_secs(4);
 /// After this time without an answer, the hub asks whether another member serves the group. It waits
 /// as long again for that if it cannot reach the primary.
 const SUSPICION_TIMEOUT: Duration = Duration::from_millis(500);
-/// A forwarded event is sent to and verified by each member of a group. At this cost all strangers
+/// A forwarded event is sent to and verified by each member of a group. At this cost all unauthenticated clients
 /// together keep under 5 MiB of events in memory.
 const TOKENS_PER_FORWARDED_EVENT: u64 = 20;
 

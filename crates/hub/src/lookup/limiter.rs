@@ -1,6 +1,6 @@
 //! Bounds the CPU, bandwidth and memory that each link can spend on lookups.
 //!
-//! A token is about 10 µs of work: one query, or 1 KiB of a reply. All strangers share a second
+//! A token is about 10 µs of work: one query, or 1 KiB of a reply. All unauthenticated clients share a second
 //! budget, and so do the links of each invitation, so more links gain nothing. Shown events have a
 //! budget of their own per link, so no one else's traffic can block an emergency rotation.
 
@@ -13,8 +13,9 @@ use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use crate::Context;
 use crate::links::LinkRole;
 
-pub(crate) const STRANGER_RATE: Rate = Rate { tokens_per_second: 10_000, burst_tokens: 30_000 };
-const ALL_STRANGERS_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 75_000 };
+pub(crate) const UNAUTHENTICATED_RATE: Rate =
+    Rate { tokens_per_second: 10_000, burst_tokens: 30_000 };
+const SHARED_UNAUTHENTICATED_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 75_000 };
 /// A node with 10,000 agents resolves a new peer for each at once.
 const NODE_RATE: Rate = Rate { tokens_per_second: 25_000, burst_tokens: 100_000 };
 const INVITATION_RATE: Rate = Rate { tokens_per_second: 50_000, burst_tokens: 300_000 };
@@ -31,13 +32,13 @@ const BYTES_PER_TOKEN: usize = 1024;
 /// Requests that are held or forwarded. A query takes about 300 bytes meanwhile.
 const MAX_OPEN_COUNT_PER_LINK: usize = 32_768;
 const MAX_OPEN_COUNT: usize = 524_288;
-/// Strangers may open requests only while fewer than this many are open in total.
-const MAX_OPEN_COUNT_FOR_STRANGERS: usize = 65_536;
+/// Unauthenticated clients may open requests only while fewer than this many are open in total.
+const MAX_UNAUTHENTICATED_OPEN_COUNT: usize = 65_536;
 const AGENT_BUCKET_CAPACITY: usize = 16_384;
 
 pub(crate) struct Limiter {
     links: HashMap<LinkId, LinkBudget>,
-    /// By invitation. All strangers share the key `None`.
+    /// By invitation. All unauthenticated clients share the key `None`.
     shared_buckets: HashMap<Option<InvitationId>, TokenBucket>,
     extensions: Cache<AgentId, TokenBucket>,
     fallbacks: TokenBucket,
@@ -105,9 +106,9 @@ impl Limiter {
 
     /// Counts a request that is answered later, or returns false if too many are open.
     pub fn open_request(&mut self, context: &Context, link: LinkId) -> bool {
-        let is_stranger = context.links.get_role(link) == Some(LinkRole::Stranger);
+        let is_unauthenticated = context.links.get_role(link) == Some(LinkRole::Unauthenticated);
         let max_open_count =
-            if is_stranger { MAX_OPEN_COUNT_FOR_STRANGERS } else { MAX_OPEN_COUNT };
+            if is_unauthenticated { MAX_UNAUTHENTICATED_OPEN_COUNT } else { MAX_OPEN_COUNT };
         let budget = self.links.entry(link).or_default();
         let is_admitted =
             budget.open_count < MAX_OPEN_COUNT_PER_LINK && self.open_count < max_open_count;
@@ -142,13 +143,13 @@ impl Limiter {
     ) -> impl Iterator<Item = (&mut TokenBucket, Rate)> {
         let role = context.links.get_role(link);
         let rate = role.map(|role| match role {
-            LinkRole::Stranger => STRANGER_RATE,
+            LinkRole::Unauthenticated => UNAUTHENTICATED_RATE,
             LinkRole::Node => NODE_RATE,
             LinkRole::InboundHub(_) | LinkRole::OutboundHub(_) => HUB_RATE,
         });
         let own = rate.map(|rate| (&mut self.links.entry(link).or_default().requests, rate));
         let shared_rate = match role {
-            Some(LinkRole::Stranger) => Some(ALL_STRANGERS_RATE),
+            Some(LinkRole::Unauthenticated) => Some(SHARED_UNAUTHENTICATED_RATE),
             Some(LinkRole::Node) => Some(INVITATION_RATE),
             _ => None,
         };

@@ -22,7 +22,7 @@ use zoweave_runtime::LinkId;
 
 use self::forwarder::Forwarder;
 pub(crate) use self::limiter::Limiter;
-pub(crate) use self::limiter::STRANGER_RATE;
+pub(crate) use self::limiter::UNAUTHENTICATED_RATE;
 use self::queries::HeldQueries;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;

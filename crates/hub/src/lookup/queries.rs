@@ -131,7 +131,7 @@ impl Lookup {
                 self.held_queries.insert(request, context.io.now.monotonic + timeout);
                 // A node awaits a notice only because it has a message for the agent.
                 if request.query.mode == QueryMode::AwaitNotice
-                    && context.links.get_role(request.link) != Some(LinkRole::Stranger)
+                    && context.links.get_role(request.link) != Some(LinkRole::Unauthenticated)
                 {
                     context.emit(Event::MailWaiting {
                         home: request.query.home,

@@ -95,7 +95,7 @@ impl Sessions {
         credential: Result<NodeCredential, LinkError>,
         process_id: ProcessId,
     ) {
-        let (Some(binding), Some(LinkRole::Stranger)) =
+        let (Some(binding), Some(LinkRole::Unauthenticated)) =
             (self.admission.bindings.swap_remove(&link), context.links.get_role(link))
         else {
             return context.reject_frame(link, "Join");

@@ -1,6 +1,6 @@
 //! P1: no notice for a tip behind one that was already signed.
 //!
-//! A tip is known to be signed once a stranger got its notice, a node reported it as witnessed, or
+//! A tip is known to be signed once an unauthenticated client got its notice, a node reported it as witnessed, or
 //! a recipient accepted a message with it. Any request that starts later must not yield less.
 
 use super::Checker;

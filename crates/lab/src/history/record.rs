@@ -296,7 +296,7 @@ pub struct Pin {
     pub advanced: Time,
 }
 
-/// A hub's answer to a stranger's key query.
+/// A hub's answer to an unauthenticated client's key query.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Lookup {
     pub time: Time,

@@ -10,7 +10,7 @@ use zoweave_protocol::wire::lookup::SubmissionOutcome;
 use zoweave_protocol::{KeyEvent, KeyState, RotationReason, RotationSecret, Statement};
 
 use super::Context;
-use super::lookup::{HubLookup, connect_as_stranger};
+use super::lookup::{HubLookup, connect_unauthenticated};
 use crate::application::{Application, RotationKind};
 use crate::cluster::{format_agent_name, read_secrets};
 use crate::history::{Fork, SECOND, Time};
@@ -88,7 +88,7 @@ async fn show_branch(context: &Context, agent: u32, hub: u32, log: &[KeyEvent]) 
     context.sync_history_if_resumable().await;
     loop {
         let show = async {
-            connect_as_stranger(context, hub).await?.show_events(event.home_hub(), log).await
+            connect_unauthenticated(context, hub).await?.show_events(event.home_hub(), log).await
         };
         match show.await {
             Err(_)

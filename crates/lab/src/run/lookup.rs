@@ -1,11 +1,13 @@
-//! Queries one hub as a stranger would, verifies the answers and records them.
+//! Queries one hub as an unauthenticated client would, verifies the answers and records them.
 
 use std::collections::HashMap;
 
 use zoweave_protocol::key_log::{MergeOutcome, merge_events};
 use zoweave_protocol::wire::lookup::{Answer, AnswerStatus, Query, QueryMode};
 use zoweave_protocol::{KeyEvent, KeyState, Notice, NoticeVerifier};
-use zoweave_runtime::stranger::{MAX_PIPELINED_QUERY_COUNT, StrangerClient, StrangerError};
+use zoweave_runtime::unauthenticated::{
+    MAX_PIPELINED_QUERY_COUNT, UnauthenticatedClient, UnauthenticatedError,
+};
 
 use super::Context;
 use crate::history::{Lookup, LookupAnswer};
@@ -16,7 +18,7 @@ const MAX_CACHED_LOG_COUNT: usize = 2048;
 pub(super) struct HubLookup<'a> {
     context: &'a Context,
     hub: u32,
-    client: Option<StrangerClient>,
+    client: Option<UnauthenticatedClient>,
     logs: HashMap<u32, Vec<KeyEvent>>,
     verifier: NoticeVerifier,
 }
@@ -28,12 +30,12 @@ pub(super) struct LookupResult {
     pub verified: Option<(Notice, Vec<KeyEvent>)>,
 }
 
-pub(super) async fn connect_as_stranger(
+pub(super) async fn connect_unauthenticated(
     context: &Context,
     hub: u32,
-) -> Result<StrangerClient, StrangerError> {
+) -> Result<UnauthenticatedClient, UnauthenticatedError> {
     let entry = &context.cluster.keys.federation.hubs()[hub as usize];
-    StrangerClient::connect(&entry.address, entry.id).await
+    UnauthenticatedClient::connect(&entry.address, entry.id).await
 }
 
 impl<'a> HubLookup<'a> {
@@ -83,10 +85,10 @@ impl<'a> HubLookup<'a> {
         results
     }
 
-    async fn send_queries(&mut self, agents: &[u32]) -> Result<Vec<Answer>, StrangerError> {
+    async fn send_queries(&mut self, agents: &[u32]) -> Result<Vec<Answer>, UnauthenticatedError> {
         let mut client = match self.client.take() {
             Some(client) => client,
-            None => connect_as_stranger(self.context, self.hub).await?,
+            None => connect_unauthenticated(self.context, self.hub).await?,
         };
         let keys = &self.context.cluster.keys;
         let build_query = |agent: &u32| Query {

@@ -1,4 +1,4 @@
-//! The frames that travel on links between hubs, nodes and strangers.
+//! The frames that travel on links between hubs, nodes and unauthenticated clients.
 //!
 //! A hub's first frame on every link is [`Hello`]. A hub sends requests and envelopes to another
 //! hub only on a link that it dialed, and replies on the link that carried the request.

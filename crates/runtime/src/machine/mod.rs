@@ -63,7 +63,7 @@ pub enum Input<C> {
     /// A dialed or accepted link completed its handshake.
     LinkOpened {
         link: LinkId,
-        /// The key that the peer proved. Nodes and strangers present none.
+        /// The key that the peer proved. Nodes and unauthenticated clients present none.
         peer_key: Option<PublicKey>,
         /// A TLS exporter value that is equal at both ends and unique to this connection.
         binding: Digest,
@@ -198,7 +198,7 @@ impl<R> Io<R> {
     }
 
     /// Raises the inbound frame size limit of an accepted link, which starts small so that
-    /// strangers cannot consume memory. Dialed links start with the full limit. The links of one
+    /// unauthenticated clients cannot consume memory. Dialed links start with the full limit. The links of one
     /// `invitation` share a buffer limit.
     pub fn mark_authenticated(&mut self, link: LinkId, invitation: Option<InvitationId>) {
         self.early_outputs.push(Output::MarkAuthenticated { link, invitation });

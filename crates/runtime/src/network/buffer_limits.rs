@@ -1,4 +1,4 @@
-//! Bounds the memory that all strangers, or all links of one invitation, take together.
+//! Bounds the memory that all unauthenticated clients, or all links of one invitation, take together.
 
 use zoweave_protocol::InvitationId;
 use zoweave_protocol::collections::HashMap;

@@ -83,9 +83,11 @@ async fn large_frame_needs_authentication_and_close_delivers_queued_frames() {
     let server = Server::start(directory.path()).await;
     let large_frame = build_frame(&"x".repeat(8 * MAX_UNAUTHENTICATED_FRAME_BYTES));
 
-    let mut stranger = server.connect(None).await;
-    stranger.send(large_frame.clone());
-    let Ok(Frame::Error(error)) = stranger.receive().await else { panic!("expected an error") };
+    let mut unauthenticated = server.connect(None).await;
+    unauthenticated.send(large_frame.clone());
+    let Ok(Frame::Error(error)) = unauthenticated.receive().await else {
+        panic!("expected an error")
+    };
     assert!(error.to_string().contains("bytes in a frame exceed"));
 
     let mut member = server.connect(None).await;

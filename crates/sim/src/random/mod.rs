@@ -94,7 +94,7 @@ struct Driver {
     deferred_actions: Vec<(Trigger, Action)>,
     /// The frame that ended the last wait, or that a deferred action waited for.
     trigger: Option<Path>,
-    /// For each hub, the link on which a stranger asks it for notices.
+    /// For each hub, the link on which an unauthenticated client asks it for notices.
     probe_links: Vec<Option<LinkId>>,
     probe_tags: std::ops::RangeFrom<u64>,
 }
@@ -220,7 +220,7 @@ impl Driver {
         self.simulation.world.monitor.activity.as_mut()?.pop()
     }
 
-    /// Asks `hub` for every agent's notice, as a stranger would. The history records the answers.
+    /// Asks `hub` for every agent's notice, as an unauthenticated client would. The history records the answers.
     fn probe_hub(&mut self, hub: usize) {
         self.probe_group(hub, self.simulation.hub_id(hub));
     }

@@ -22,7 +22,7 @@ impl Simulation {
         match host {
             Host::Hub(hub) => self.hubs[hub].is_running(),
             Host::Node(node) => self.nodes[node].process.is_running(),
-            Host::Stranger => true,
+            Host::Unauthenticated => true,
         }
     }
 

@@ -2,7 +2,7 @@
 
 mod commands;
 mod faults;
-mod stranger;
+mod unauthenticated;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use zoweave_runtime::machine::Runner;
 use zoweave_runtime::{LinkId, RequestId};
 
 pub use self::commands::Agent;
-pub use self::stranger::StrangerLink;
+pub use self::unauthenticated::UnauthenticatedLink;
 use crate::application::{Application, Messages};
 use crate::history::{History, Observation};
 use crate::network::{Arrival, Packet};
@@ -60,7 +60,7 @@ pub struct Simulation {
     hubs: Vec<Process<Hub>>,
     nodes: Vec<NodeHost>,
     messages: Messages,
-    stranger_links: BTreeMap<LinkId, StrangerLink>,
+    unauthenticated_links: BTreeMap<LinkId, UnauthenticatedLink>,
     request_count: u64,
     /// How many more events may run. It turns a livelock into a panic.
     pub(crate) event_budget: u64,
@@ -118,7 +118,7 @@ impl Simulation {
             settings,
             nodes: Vec::new(),
             messages: Messages::default(),
-            stranger_links: BTreeMap::new(),
+            unauthenticated_links: BTreeMap::new(),
             request_count: 0,
             event_budget: u64::MAX,
             hub_replies: BTreeMap::new(),
@@ -287,9 +287,9 @@ impl Simulation {
     }
 
     fn deliver_packet(&mut self, Arrival { end, host, link, packet }: Arrival) {
-        if host == Host::Stranger {
-            let link = link.and_then(|link| self.stranger_links.get_mut(&link));
-            return link.expect("the stranger dialed the link").receive_packet(packet);
+        if host == Host::Unauthenticated {
+            let link = link.and_then(|link| self.unauthenticated_links.get_mut(&link));
+            return link.expect("the client dialed the link").receive_packet(packet);
         }
         if let (Host::Hub(hub), Packet::Frame(frame)) = (host, &packet)
             && let Some(fact) = self.world.monitor.log.inspect_received_frame(hub, frame)
@@ -334,7 +334,7 @@ impl Simulation {
                 self.run_application(node);
                 result
             }
-            Host::Stranger => panic!("the stranger has no process"),
+            Host::Unauthenticated => panic!("the client has no process"),
         }
     }
 

@@ -40,7 +40,7 @@ fn silent_peer_is_noticed_by_the_keepalive_timeout() {
     let faults: [fn(&mut Simulation); 3] = [
         |simulation| simulation.stop_host(HUB, StopKind::PowerLoss),
         |simulation| simulation.pause_host(HUB),
-        |simulation| simulation.set_path_blocked(HUB, Host::Stranger, true),
+        |simulation| simulation.set_path_blocked(HUB, Host::Unauthenticated, true),
     ];
     for inject_fault in faults {
         let elapsed = measure_time_to_close(inject_fault);

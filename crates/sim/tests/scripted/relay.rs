@@ -129,7 +129,7 @@ fn invalid_envelopes_are_refused_and_not_stored() {
 }
 
 #[test]
-fn stranger_that_sends_an_envelope_is_disconnected_with_an_error() {
+fn unauthenticated_client_that_sends_an_envelope_is_disconnected_with_an_error() {
     let mut fixture = Fixture::start(Quotas::default());
     let transfer = Transfer::new(0, fixture.build_envelope(1, 1));
     let link = fixture.simulation.connect(1, None);

@@ -8,14 +8,14 @@ use zoweave_client::types::AgentInfo;
 use zoweave_node::NodeConfig;
 use zoweave_protocol::HubEntry;
 use zoweave_protocol::wire::lookup::{AnswerStatus, Query, QueryMode};
-use zoweave_runtime::stranger::StrangerClient;
+use zoweave_runtime::unauthenticated::UnauthenticatedClient;
 
 /// A broadcast reaches a connected hub within a few round trips.
 const HUB_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Stays well below the usual limit of 1,024 open files.
 const MAX_CONCURRENT_HUB_COUNT: usize = 256;
-/// A hub answers this many queries from a stranger at once. Beyond it, an even sample is checked.
+/// A hub answers this many queries from an unauthenticated client at once. Beyond it, an even sample is checked.
 const MAX_CHECKED_COUNT: usize = 10_000;
 const MAX_PRINTED_HUB_COUNT: usize = 10;
 
@@ -59,7 +59,7 @@ async fn poll_hub(
     agents: &[&AgentInfo],
     missing_count: &mut Option<usize>,
 ) {
-    let Ok(mut client) = StrangerClient::connect(address, hub.id).await else { return };
+    let Ok(mut client) = UnauthenticatedClient::connect(address, hub.id).await else { return };
     let build_query = |agent: &&AgentInfo| Query {
         tag: 0,
         agent: agent.id,

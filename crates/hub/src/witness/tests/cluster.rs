@@ -176,7 +176,7 @@ impl Network {
         })
     }
 
-    /// Asks the home hub for a notice, as a stranger's lookup does, and returns its tip.
+    /// Asks the home hub for a notice, as an unauthenticated client's lookup does, and returns its tip.
     pub fn request_notice_tip(&mut self, agent: AgentId) -> Option<Tip> {
         self.run_until_settled();
         self.run_step(0, |witness, context| witness.request_notice(context, context.hub_id, agent));

@@ -186,7 +186,7 @@ fn long_log_is_replicated_in_pages_and_every_event_gets_a_receipt() {
 #[test]
 fn shown_events_create_no_agent() {
     let mut network = Network::start_federation(6);
-    let agent = TestAgent::new("stranger", network.get_hub_id(1));
+    let agent = TestAgent::new("carol", network.get_hub_id(1));
     assert_eq!(network.show_events(0, &agent.log), None);
     assert_eq!(network.get_agent_status(agent.id), AgentStatus::Unknown);
 }

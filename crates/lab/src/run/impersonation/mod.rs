@@ -1,6 +1,6 @@
 //! The `impersonate` action: an attacker with a node's backup, helped by a dishonest home hub.
 //!
-//! At each backup that an impersonation will use, the attacker resolves the agents as a stranger and
+//! At each backup that an impersonation will use, the attacker resolves the agents as an unauthenticated client and
 //! takes the signing keys of those tips. It derives them from the node's secret, which yields the
 //! same keys as the backup holds without the lab reading the product's storage format.
 

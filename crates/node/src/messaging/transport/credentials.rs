@@ -63,7 +63,7 @@ impl CredentialCache {
         {
             return select_encoding(encodings);
         }
-        // A short log saves a stranger the lookup. Of a long log, the last event is enough for a
+        // A short log saves a new contact the lookup. Of a long log, the last event is enough for a
         // peer that the latest rotation's broadcast has not yet reached.
         let is_short = (tip.sequence_number as usize) < Credentials::MAX_EVENT_COUNT;
         let first = if is_short { 0 } else { tip.sequence_number };

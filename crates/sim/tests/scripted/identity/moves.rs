@@ -62,8 +62,8 @@ fn agent_moves_on_and_back_with_its_tasks_and_its_old_address() {
         assert_messages_flow(&mut simulation, &alice, &neighbor);
     }
 
-    let stranger = simulation.create_agent(2, "stranger");
-    let first_contact = simulation.send_message(&stranger, &alice, "to the old address");
+    let carol = simulation.create_agent(2, "carol");
+    let first_contact = simulation.send_message(&carol, &alice, "to the old address");
     simulation.assert_delivered(first_contact);
     assert!(!is_task_ended(&mut simulation, &alice, task));
     assert_no_alerts(&simulation);

@@ -23,7 +23,7 @@ use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use super::support::*;
 
-/// Returns how many bytes a stranger receives for `count` copies of `request`.
+/// Returns how many bytes an unauthenticated client receives for `count` copies of `request`.
 fn measure_reply_bytes(simulation: &mut Simulation, request: Frame, count: usize) -> usize {
     let link = simulation.connect(ALICE_HUB, None);
     (0..count).for_each(|_| simulation.send_frame(link, request.clone()));

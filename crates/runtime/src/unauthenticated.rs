@@ -19,11 +19,11 @@ const REPLY_TIMEOUT: Duration = MAX_NOTICE_WAIT.saturating_add(Duration::from_se
 /// The pause before a rate-limited page is requested again.
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(100);
 
-/// The answers to one frame take at most about 2 MiB, and a hub queues 8 MiB for a stranger.
+/// The answers to one frame take at most about 2 MiB, and a hub queues 8 MiB for an unauthenticated client.
 pub const MAX_PIPELINED_QUERY_COUNT: usize = 3 * MAX_QUERY_COUNT;
 
 /// A link to one hub.
-pub struct StrangerClient {
+pub struct UnauthenticatedClient {
     link: ClientLink,
     /// From the hub's hello, once that has been read.
     federation_version: u32,
@@ -50,7 +50,7 @@ pub enum ResolvedStatus {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum StrangerError {
+pub enum UnauthenticatedError {
     #[error(transparent)]
     Reply(#[from] ReplyError),
     #[error("the hub is at its rate limit for lookups")]
@@ -69,7 +69,7 @@ pub async fn resolve_agent(
     settings: &Settings,
     agent: AgentId,
     mut home: HubId,
-) -> Result<ResolvedAgent, StrangerError> {
+) -> Result<ResolvedAgent, UnauthenticatedError> {
     let (mut log, mut key_state) = (Vec::new(), None::<KeyState>);
     let mut federation = federation.clone();
     let status = loop {
@@ -97,13 +97,13 @@ pub async fn resolve_agent(
                 let expected = ExpectedNotice { agent, tip: state.tip, home };
                 let notice = NoticeVerifier::default()
                     .verify(&notice, expected, &federation, settings, SystemTime::now().into())
-                    .map_err(StrangerError::InvalidNotice)?;
+                    .map_err(UnauthenticatedError::InvalidNotice)?;
                 ResolvedStatus::Verified(notice.into_inner())
             }
             (AnswerStatus::Withheld, _) => ResolvedStatus::Withheld,
             (AnswerStatus::Unverifiable, _) => ResolvedStatus::Unverifiable,
             (AnswerStatus::Unknown, _) => ResolvedStatus::Unknown,
-            _ => return Err(StrangerError::InvalidAnswer),
+            _ => return Err(UnauthenticatedError::InvalidAnswer),
         };
     };
     Ok(ResolvedAgent { log, key_state, status })
@@ -114,10 +114,10 @@ async fn connect_to_primary(
     federation: &Federation,
     home: HubId,
     agent: AgentId,
-) -> Result<(&HubEntry, StrangerClient), StrangerError> {
+) -> Result<(&HubEntry, UnauthenticatedClient), UnauthenticatedError> {
     let connect = async |hub| {
-        let entry = federation.get_hub(hub).ok_or(StrangerError::UnknownHub { hub })?;
-        Ok((entry, StrangerClient::connect(&entry.address, hub).await?))
+        let entry = federation.get_hub(hub).ok_or(UnauthenticatedError::UnknownHub { hub })?;
+        Ok((entry, UnauthenticatedClient::connect(&entry.address, hub).await?))
     };
     let result = connect(home).await;
     let Some(group) = federation.get_group(home).filter(|_| result.is_err()) else { return result };
@@ -135,15 +135,18 @@ async fn connect_to_primary(
     result
 }
 
-impl StrangerClient {
-    pub async fn connect(address: &str, hub: HubId) -> Result<Self, StrangerError> {
+impl UnauthenticatedClient {
+    pub async fn connect(address: &str, hub: HubId) -> Result<Self, UnauthenticatedError> {
         let link =
             ClientLink::connect(address, hub.public_key(), None).await.map_err(ReplyError::from)?;
         Ok(Self { link, federation_version: 0, next_tag: 0 })
     }
 
     /// Returns the hub's unverified answers in the order of `queries`, whose tags are ignored.
-    pub async fn send_queries(&mut self, queries: &[Query]) -> Result<Vec<Answer>, StrangerError> {
+    pub async fn send_queries(
+        &mut self,
+        queries: &[Query],
+    ) -> Result<Vec<Answer>, UnauthenticatedError> {
         let mut answers = Vec::with_capacity(queries.len());
         for batch in queries.chunks(MAX_PIPELINED_QUERY_COUNT) {
             let tags = self.next_tag..self.next_tag + batch.len() as u64;
@@ -169,7 +172,7 @@ impl StrangerClient {
         &mut self,
         home: HubId,
         events: &[KeyEvent],
-    ) -> Result<SubmissionOutcome, StrangerError> {
+    ) -> Result<SubmissionOutcome, UnauthenticatedError> {
         for page in events.chunks(MAX_PAGE_LENGTH) {
             let tag = self.next_tag;
             self.next_tag += 1;
@@ -197,7 +200,7 @@ impl StrangerClient {
         agent: AgentId,
         log: &mut Vec<KeyEvent>,
         key_state: &mut Option<KeyState>,
-    ) -> Result<AnswerStatus, StrangerError> {
+    ) -> Result<AnswerStatus, UnauthenticatedError> {
         let mut cursor = PageCursor::new(log.last().map(KeyEvent::tip));
         loop {
             let (known_tip, mode) = (cursor.known_tip, QueryMode::Notice);
@@ -212,13 +215,13 @@ impl StrangerClient {
                     return Ok(AnswerStatus::Duplicitous(evidence));
                 }
                 (Continuation::Complete, _) => return Ok(answer.status),
-                (Continuation::Invalid, _) => return Err(StrangerError::InvalidAnswer),
+                (Continuation::Invalid, _) => return Err(UnauthenticatedError::InvalidAnswer),
                 (Continuation::QueryAgain, _) => {}
             }
         }
     }
 
-    async fn fetch_page(&mut self, query: Query) -> Result<Answer, StrangerError> {
+    async fn fetch_page(&mut self, query: Query) -> Result<Answer, UnauthenticatedError> {
         let deadline = tokio::time::Instant::now() + REPLY_TIMEOUT;
         while tokio::time::Instant::now() < deadline {
             let answer = self.send_queries(&[query]).await?.remove(0);
@@ -227,7 +230,7 @@ impl StrangerClient {
             }
             tokio::time::sleep(RATE_LIMIT_DELAY).await;
         }
-        Err(StrangerError::RateLimited)
+        Err(UnauthenticatedError::RateLimited)
     }
 
     /// Passes lookup frames to `handle_frame` until it returns a value.

@@ -9,9 +9,9 @@ use super::Simulation;
 use crate::Host;
 use crate::network::Packet;
 
-/// The stranger's end of a link.
+/// The client's end of a link.
 #[derive(Debug, Default)]
-pub struct StrangerLink {
+pub struct UnauthenticatedLink {
     /// Present once the link has opened.
     pub binding: Option<Digest>,
     /// The received frames that the test has not taken.
@@ -19,7 +19,7 @@ pub struct StrangerLink {
     pub is_closed: bool,
 }
 
-impl StrangerLink {
+impl UnauthenticatedLink {
     pub(super) fn receive_packet(&mut self, packet: Packet) {
         match packet {
             Packet::Open { binding, .. } => self.binding = Some(binding),
@@ -33,26 +33,31 @@ impl StrangerLink {
 impl Simulation {
     /// Dials `hub`. With another hub's key as `own_key`, the test acts as that hub. No time passes.
     pub fn connect(&mut self, hub: usize, own_key: Option<PublicKey>) -> LinkId {
-        let link = LinkId(self.stranger_links.len() as u64);
-        self.stranger_links.insert(link, StrangerLink::default());
-        self.world.dial_hub((Host::Stranger, link), self.hub_key(hub).public_key(), own_key, None);
+        let link = LinkId(self.unauthenticated_links.len() as u64);
+        self.unauthenticated_links.insert(link, UnauthenticatedLink::default());
+        self.world.dial_hub(
+            (Host::Unauthenticated, link),
+            self.hub_key(hub).public_key(),
+            own_key,
+            None,
+        );
         link
     }
 
     pub fn close_link(&mut self, link: LinkId) {
-        self.world.network.close_link(Host::Stranger, link, self.world.now);
+        self.world.network.close_link(Host::Unauthenticated, link, self.world.now);
     }
 
-    pub fn get_link(&self, link: LinkId) -> &StrangerLink {
-        &self.stranger_links[&link]
+    pub fn get_link(&self, link: LinkId) -> &UnauthenticatedLink {
+        &self.unauthenticated_links[&link]
     }
 
     pub fn send_frame(&mut self, link: LinkId, frame: impl Into<Frame>) {
-        self.world.send_frame(Host::Stranger, link, frame.into());
+        self.world.send_frame(Host::Unauthenticated, link, frame.into());
     }
 
     pub fn take_frames(&mut self, link: LinkId) -> Vec<Frame> {
-        let link = self.stranger_links.get_mut(&link);
+        let link = self.unauthenticated_links.get_mut(&link);
         link.map(|link| std::mem::take(&mut link.frames)).unwrap_or_default()
     }
 
@@ -69,7 +74,7 @@ impl Simulation {
         let Some((index, value)) = find_frame(self) else {
             panic!("the link closed after the frames {:?}", self.get_link(link).frames);
         };
-        self.stranger_links.entry(link).and_modify(|link| drop(link.frames.remove(index)));
+        self.unauthenticated_links.entry(link).and_modify(|link| drop(link.frames.remove(index)));
         value
     }
 
