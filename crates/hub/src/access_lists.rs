@@ -2,7 +2,7 @@
 //! directory does not undo them. Nodes write what a restored hub lacks, so nothing is replicated.
 
 use zoweave_protocol::wire::access::{AccessFrame, MAX_ACCESS_ENTRY_BYTES, SealedEntry};
-use zoweave_protocol::wire::{LinkError, split_into_batches};
+use zoweave_protocol::wire::{EarlyFrame, LinkError, split_into_batches};
 use zoweave_protocol::{Digest, InvitationId};
 use zoweave_runtime::store::{Account, AccountKind, Usage};
 use zoweave_runtime::{LinkId, Store, Table};
@@ -26,13 +26,18 @@ pub(crate) fn handle_frame(context: &mut Context, link: LinkId, frame: AccessFra
             let rows = context.io.store.scan_prefix(&ENTRIES, &(invitation.0, list), usize::MAX);
             if context.charge_reads(link, 1 + rows.len()) {
                 for entries in split_into_batches(rows.into_iter().map(|(_, entry)| entry)) {
-                    context
-                        .io
-                        .send_early(link, AccessFrame::Entries { list, entries, is_last: false });
+                    context.io.send_early(
+                        link,
+                        EarlyFrame::new(AccessFrame::Entries { list, entries, is_last: false }),
+                    );
                 }
                 context.io.send_early(
                     link,
-                    AccessFrame::Entries { list, entries: Vec::new(), is_last: true },
+                    EarlyFrame::new(AccessFrame::Entries {
+                        list,
+                        entries: Vec::new(),
+                        is_last: true,
+                    }),
                 );
             }
         }

@@ -2,8 +2,8 @@
 
 use zoweave_protocol::PublicKey;
 use zoweave_protocol::collections::HashSet;
-use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::federation::{FederationFrame, FederationReport, GroupReport};
+use zoweave_protocol::wire::{EarlyFrame, LinkError};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::federation::{FederationUpdater, PeerKind, build_version_reply};
 
@@ -73,7 +73,7 @@ impl FederationUpdates {
             FederationFrame::Request { version } => {
                 let reply = build_version_reply(&context.io.store, version);
                 limiter.charge_reply(context, link, &reply);
-                context.io.send_early(link, reply);
+                context.io.send_early(link, EarlyFrame::new(reply));
             }
             FederationFrame::RequestReport => {
                 context.io.send(link, FederationFrame::Report(build_report(context)))
@@ -125,7 +125,7 @@ fn emit_announcement(context: &mut Context, link: LinkId, version: u32) {
 fn announce_new_version(context: &mut Context) {
     let version = context.federation.version();
     for (link, role) in context.links.list_links() {
-        context.io.send_early(link, FederationFrame::Announce { version });
+        context.io.send_early(link, EarlyFrame::new(FederationFrame::Announce { version }));
         if let LinkRole::InboundHub(hub) | LinkRole::OutboundHub(hub) = role
             && context.federation.get_hub(hub).is_none()
         {

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::LookupFrame;
 use zoweave_protocol::wire::group::GroupView;
+use zoweave_protocol::wire::{EarlyFrame, LookupFrame};
 use zoweave_protocol::{Group, HubId};
 
 use crate::{Context, Event};
@@ -38,7 +38,7 @@ impl Context<'_> {
             let reports = &mut self.primaries.0.entry(home).or_default().reports;
             if member != self.hub_id && !reports.contains_key(&member) {
                 reports.insert(member, None);
-                self.send_early_to_hub(member, LookupFrame::WatchView { home });
+                self.send_early_to_hub(member, EarlyFrame::new(LookupFrame::WatchView { home }));
             }
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use zoweave_protocol::Instant;
 use zoweave_protocol::collections::HashSet;
-use zoweave_protocol::wire::{FederationFrame, Hello};
+use zoweave_protocol::wire::{EarlyFrame, FederationFrame, Hello};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::federation::{FederationUpdater, PeerKind, build_version_reply};
 
@@ -54,9 +54,10 @@ impl FederationUpdates {
     pub fn handle_frame(&mut self, context: &mut Context, link: LinkId, frame: FederationFrame) {
         match frame {
             FederationFrame::Request { version } if self.outdated_links.contains(&link) => {
-                return context
-                    .io
-                    .send_early(link, build_version_reply(&context.io.store, version));
+                return context.io.send_early(
+                    link,
+                    EarlyFrame::new(build_version_reply(&context.io.store, version)),
+                );
             }
             FederationFrame::Missing { .. } => {
                 self.target_version =
@@ -82,7 +83,7 @@ impl FederationUpdates {
             self.has_home_link = link.is_some();
             if let Some(link) = link.filter(|link| self.outdated_links.contains(link)) {
                 let version = context.federation.version();
-                context.io.send_early(link, FederationFrame::Announce { version });
+                context.io.send_early(link, EarlyFrame::new(FederationFrame::Announce { version }));
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use zoweave_protocol::bulletin::{BulletinContent, BulletinId};
 use zoweave_protocol::wire::lookup::Submission;
-use zoweave_protocol::wire::{LinkError, LookupFrame};
+use zoweave_protocol::wire::{EarlyFrame, LinkError, LookupFrame};
 use zoweave_protocol::{Evidence, Group, InvitationId, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::Rate;
@@ -84,6 +84,9 @@ fn show_fork_to_group(context: &mut Context, evidence: &Evidence) {
     });
     let federation = context.federation.clone();
     for member in federation.get_group(home).into_iter().flat_map(Group::members) {
-        context.send_early_to_hub(member, LookupFrame::SubmitEvents(submissions.to_vec()));
+        context.send_early_to_hub(
+            member,
+            EarlyFrame::new(LookupFrame::SubmitEvents(submissions.to_vec())),
+        );
     }
 }

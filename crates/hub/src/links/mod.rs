@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::wire::{Hello, LinkError};
+use zoweave_protocol::wire::{EarlyFrame, Hello, LinkError};
 use zoweave_protocol::{Frame, HubId, Instant, InvitationId, ProcessId, PublicKey, codec};
 use zoweave_runtime::Io;
 use zoweave_runtime::dialer::{Destination, Dialer, Route};
@@ -212,10 +212,10 @@ impl Context<'_> {
     }
 
     /// As [`Self::send_to_hub`], but on an open link the frame does not wait for the disk.
-    pub fn send_early_to_hub(&mut self, hub: HubId, frame: impl Into<Frame>) {
+    pub fn send_early_to_hub(&mut self, hub: HubId, frame: impl Into<EarlyFrame>) {
         match self.connect_to_hub(hub) {
             Some(link) => self.io.send_early(link, frame),
-            None => self.send_to_hub(hub, frame),
+            None => self.send_to_hub(hub, frame.into()),
         }
     }
 

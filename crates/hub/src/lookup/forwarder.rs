@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, LookupFrame, MAX_NOTICE_WAIT, MAX_QUERY_COUNT, Query, QueryMode,
     Submission, SubmissionOutcome, SubmissionResult,
@@ -114,7 +115,10 @@ impl Lookup {
         let tag = self.forwarder.insert(forward, context.io.now.monotonic + FORWARD_TIMEOUT);
         for hub in hubs {
             let submission = Submission { tag, ..submission.clone() };
-            context.send_early_to_hub(hub, LookupFrame::SubmitEvents(vec![submission]));
+            context.send_early_to_hub(
+                hub,
+                EarlyFrame::new(LookupFrame::SubmitEvents(vec![submission])),
+            );
         }
         Ok(())
     }
@@ -168,7 +172,9 @@ impl Lookup {
                 (*link, SubmissionResult::from_outcome(submission.tag, result.outcome));
             self.remove_forward(result.tag);
             self.limiter.charge_reply(context, link, &relayed);
-            context.io.send_early(link, LookupFrame::SubmissionResults(vec![relayed]));
+            context
+                .io
+                .send_early(link, EarlyFrame::new(LookupFrame::SubmissionResults(vec![relayed])));
         }
     }
 
@@ -240,7 +246,7 @@ impl Forwarder {
                 context.emit(Event::PeerAwaited { hub });
             }
             for chunk in queries.chunks(MAX_QUERY_COUNT) {
-                context.send_early_to_hub(hub, LookupFrame::Query(chunk.to_vec()));
+                context.send_early_to_hub(hub, EarlyFrame::new(LookupFrame::Query(chunk.to_vec())));
             }
         }
     }

@@ -16,7 +16,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, LookupFrame, MAX_PAGE_LENGTH, MAX_QUERY_COUNT,
 };
-use zoweave_protocol::wire::{LinkError, is_relayable, split_into_batches};
+use zoweave_protocol::wire::{EarlyFrame, LinkError, is_relayable, split_into_batches};
 use zoweave_protocol::{HubId, Instant};
 use zoweave_runtime::LinkId;
 
@@ -141,7 +141,7 @@ impl Lookup {
         self.forwarder.send_queries(context);
         for (link, answers) in self.queued_answers.drain(..) {
             for batch in split_into_batches(answers) {
-                context.io.send_early(link, LookupFrame::Answer(batch));
+                context.io.send_early(link, EarlyFrame::new(LookupFrame::Answer(batch)));
             }
         }
     }
@@ -162,7 +162,7 @@ impl Lookup {
 
 fn send_view(context: &mut Context, witness: &Witness, link: LinkId, home: HubId) {
     if let Some(view) = witness.get_view(home) {
-        context.io.send_early(link, LookupFrame::View { home, view });
+        context.io.send_early(link, EarlyFrame::new(LookupFrame::View { home, view }));
     }
 }
 

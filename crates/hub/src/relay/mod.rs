@@ -19,6 +19,7 @@ mod transfers;
 mod transmitter;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame};
 use zoweave_protocol::{AgentId, EnvelopeKind, HubId, Instant};
 use zoweave_runtime::flow_control::{AckQueue, Unanswered};
@@ -196,7 +197,7 @@ impl Relay {
         self.transmitter.flush(context.io);
         let now = context.io.now.monotonic;
         while let Some((link, frame)) = self.early_acks.pop_due(now) {
-            context.io.send_early(link, frame);
+            context.io.send_early(link, EarlyFrame::new(frame));
         }
         while let Some((link, frame)) = self.durable_acks.pop_due(now) {
             context.io.send(link, frame);

@@ -8,6 +8,7 @@
 //! new process. journal/hub-starts.md compares this with a broadcast.
 
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::relay::{MIN_PROBE_TIMEOUT, RelayFrame};
 use zoweave_protocol::{HubId, Instant, ProcessId};
 use zoweave_runtime::LinkId;
@@ -46,7 +47,7 @@ impl RestartNotifier {
     pub fn notify_senders(&mut self, context: &mut Context, hub: HubId) {
         let links = self.peers.get_mut(&hub).map(|peer| std::mem::take(&mut peer.sender_links));
         for link in links.into_iter().flatten() {
-            context.io.send_early(link, RelayFrame::HubRestarted { hub });
+            context.io.send_early(link, EarlyFrame::new(RelayFrame::HubRestarted { hub }));
         }
     }
 
@@ -66,7 +67,10 @@ impl RestartNotifier {
         {
             registrations.push(cosigner);
             let known_process = hello.map(|(process_id, _)| process_id);
-            context.send_early_to_hub(cosigner, RelayFrame::WatchHub { hub, known_process });
+            context.send_early_to_hub(
+                cosigner,
+                EarlyFrame::new(RelayFrame::WatchHub { hub, known_process }),
+            );
         }
     }
 
@@ -132,7 +136,7 @@ impl RestartNotifier {
             let outdated = watchers.extract_if(.., |_, known| *known != Some(process_id));
             let hubs: Vec<HubId> = outdated.map(|(watcher, _)| watcher).collect();
             if !hubs.is_empty() {
-                context.io.send_early(link, RelayFrame::Watchers(hubs));
+                context.io.send_early(link, EarlyFrame::new(RelayFrame::Watchers(hubs)));
             }
         }
     }

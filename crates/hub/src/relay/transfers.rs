@@ -1,9 +1,9 @@
 //! One transfer, from its arrival to the next hop's answer: forwarded from memory, or stored.
 
-use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{
     Credit, Refusal, RelayFrame, Transfer, TransferAck, TransferAnswer,
 };
+use zoweave_protocol::wire::{EarlyFrame, Lane};
 use zoweave_protocol::{EnvelopeKey, EnvelopeKind};
 use zoweave_runtime::LinkId;
 
@@ -170,7 +170,9 @@ impl Relay {
             && let TransferAnswer::Refused(refusal) = answer
             && let Some(sender_link) = routes.sessions.get_attached_link(key.sender)
         {
-            context.io.send_early(sender_link, RelayFrame::Bounced { key, refusal });
+            context
+                .io
+                .send_early(sender_link, EarlyFrame::new(RelayFrame::Bounced { key, refusal }));
         }
     }
 

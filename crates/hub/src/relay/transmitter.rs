@@ -5,6 +5,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
     CUT_THROUGH_TIMEOUT, MAX_QUEUEING_DELAY, Probe, RECEIPT_ACK_DELAY_MS, Transfer, TransferAck,
@@ -270,7 +271,10 @@ impl Transmitter {
     pub fn flush(&mut self, io: &mut Io<Reply>) {
         for link in self.active_links.drain(..) {
             let frames = self.links.get_mut(&link).map(|state| state.window.take_frames());
-            frames.into_iter().flatten().for_each(|frame| io.send_early(link, frame));
+            frames
+                .into_iter()
+                .flatten()
+                .for_each(|frame| io.send_early(link, EarlyFrame::new(frame)));
         }
     }
 

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashSet;
-use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::MAX_BATCH_LENGTH;
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, HubId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
@@ -43,7 +43,7 @@ impl Sessions {
             && std::mem::replace(&mut group.announced_view_number, view.number) != view.number
         {
             for &link in &group.links {
-                context.io.send_early(link, SessionFrame::View(view));
+                context.io.send_early(link, EarlyFrame::new(SessionFrame::View(view)));
             }
         }
         self.due_agents.extend(self.waiting_logins.keys());

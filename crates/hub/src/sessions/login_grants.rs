@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{HubId, Instant, ProcessId};
 
 use super::Sessions;
@@ -73,7 +73,10 @@ impl Sessions {
                 self.groups[&home].grant_requests.pop_request(max_count)
         {
             self.login_grants.open_grant(now, self.nodes[&link].process_id, expected_count);
-            context.io.send_early(link, SessionFrame::GrantLogins { max_count: max_count as u32 });
+            context.io.send_early(
+                link,
+                EarlyFrame::new(SessionFrame::GrantLogins { max_count: max_count as u32 }),
+            );
         }
     }
 

@@ -25,7 +25,7 @@ use std::collections::VecDeque;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginReply};
-use zoweave_protocol::wire::{SessionFrame, split_into_batches};
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame, split_into_batches};
 use zoweave_protocol::{AgentId, Digest, Epoch, HubId, Instant, InvitationId, Notice};
 use zoweave_runtime::scheduling::FairQueue;
 use zoweave_runtime::scheduling::Job;
@@ -297,8 +297,9 @@ impl Outgoing {
             build_frame: fn(Vec<T>) -> SessionFrame,
         ) {
             for (link, entries) in batches.drain() {
-                split_into_batches(entries)
-                    .for_each(|batch| context.io.send_early(link, build_frame(batch)));
+                split_into_batches(entries).for_each(|batch| {
+                    context.io.send_early(link, EarlyFrame::new(build_frame(batch)))
+                });
             }
         }
         send_batches(context, &mut self.detached, SessionFrame::Detached);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap, HashSet};
-use zoweave_protocol::wire::{LinkError, SessionFrame};
+use zoweave_protocol::wire::{EarlyFrame, LinkError, SessionFrame};
 use zoweave_protocol::{AgentId, Digest, HubId, Invitation, InvitationId, ProcessId};
 use zoweave_runtime::LinkId;
 
@@ -143,9 +143,9 @@ impl Sessions {
         context.admit_node(link, credential);
         self.nodes.insert(link, node);
         self.admission.latest_links.insert(process_id, link);
-        context.io.send_early(link, SessionFrame::Joined);
+        context.io.send_early(link, EarlyFrame::new(SessionFrame::Joined));
         if let Some(view) = views.get_view(home) {
-            context.io.send_early(link, SessionFrame::View(view));
+            context.io.send_early(link, EarlyFrame::new(SessionFrame::View(view)));
         }
         let group = self.groups.entry(home).or_default();
         group.links.insert(link);

@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::CloneKey;
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, AlertKind, Attachment};
 use zoweave_runtime::LinkId;
 
@@ -112,7 +112,10 @@ impl Sessions {
         for link in self.unprobed_links.drain(..) {
             let Some(node) = self.nodes.get_mut(&link) else { continue };
             node.sent_probe = self.probe_count;
-            context.io.send_early(link, SessionFrame::Probe { number: self.probe_count });
+            context.io.send_early(
+                link,
+                EarlyFrame::new(SessionFrame::Probe { number: self.probe_count }),
+            );
             self.timers
                 .set_if_earlier(Timer::Probe(link), context.io.now.monotonic + PROBE_TIMEOUT);
         }

@@ -1,7 +1,7 @@
 //! Lists the agents of one rotation secret, for a node that may have lost some.
 
-use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{AgentSetDigest, MAX_BATCH_LENGTH, RegisteredAgent};
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, OwnerTag};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
@@ -53,7 +53,10 @@ impl Sessions {
             })
         };
         let agents = page.into_iter().filter_map(describe_agent).collect();
-        context.io.send_early(link, SessionFrame::Registrations { owner_tag, agents, next });
+        context.io.send_early(
+            link,
+            EarlyFrame::new(SessionFrame::Registrations { owner_tag, agents, next }),
+        );
         context.io.budget.charge(LISTING, Cost::of_rows(read_count));
         context.charge_reads(link, read_count);
     }

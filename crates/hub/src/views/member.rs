@@ -2,6 +2,7 @@
 
 use zoweave_protocol::wire::group::GroupView;
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest, VoterState};
+use zoweave_protocol::wire::{EarlyFrame, Frame};
 use zoweave_protocol::{Group, HubId, Instant, View};
 
 use super::ViewStatus;
@@ -330,12 +331,11 @@ impl Member {
     }
 
     fn send_reply(&self, context: &mut Context, inbound: &InboundRequest, reply: ViewReply) {
-        // No quorum counts a state as a vote, so it may include writes that a crash will lose.
-        let is_early = matches!(reply, ViewReply::State(_));
-        let frame = build_frame(&self.group, inbound.request_id, ViewBody::Reply(reply));
-        match is_early {
-            true => context.io.send_early(inbound.link, frame),
-            false => context.io.send(inbound.link, frame),
+        let frame =
+            Frame::from(build_frame(&self.group, inbound.request_id, ViewBody::Reply(reply)));
+        match frame.requires_commit() {
+            true => context.io.send(inbound.link, frame),
+            false => context.io.send_early(inbound.link, EarlyFrame::new(frame)),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::view::{ViewBody, ViewFrame, ViewRequest};
 use zoweave_protocol::{Group, HubId, Instant};
 use zoweave_runtime::LinkId;
@@ -103,7 +104,7 @@ impl OpenRequest {
         match self.purpose {
             // The sender's own counter, vote or log must be durable first.
             Purpose::Counter | Purpose::Proposal => context.io.send(link, frame),
-            _ => context.io.send_early(link, frame),
+            _ => context.io.send_early(link, EarlyFrame::new(frame)),
         }
     }
 }

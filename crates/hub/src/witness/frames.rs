@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply, GroupRequest};
+use zoweave_protocol::wire::{EarlyFrame, Frame};
 use zoweave_protocol::{Group, HubId, codec, key_log};
 use zoweave_runtime::LinkId;
 
@@ -59,19 +60,12 @@ pub(super) fn send_request(
     request: GroupRequest,
 ) -> bool {
     let Some(link) = context.links.get_outbound_link(peer) else { return false };
-    // These state that the sender stores their tips.
-    let needs_durability = matches!(
-        request,
-        GroupRequest::Propose(_)
-            | GroupRequest::Confirm(_)
-            | GroupRequest::Renew(_)
-            | GroupRequest::ConfirmRenewal { .. }
-    );
     let (home, federation_version) = (group.home, group.version);
-    let frame = GroupFrame { home, federation_version, request_id, body: request.into() };
-    match needs_durability {
+    let frame =
+        Frame::from(GroupFrame { home, federation_version, request_id, body: request.into() });
+    match frame.requires_commit() {
         true => context.io.send(link, frame),
-        false => context.io.send_early(link, frame),
+        false => context.io.send_early(link, EarlyFrame::new(frame)),
     }
     true
 }

@@ -8,8 +8,8 @@
 //! So a store from before the change also asks the former default hubs.
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{AgentSetDigest, RegisteredAgent};
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, HubId, Instant, KeyState, OwnerTag, RotationSecret, key_log};
 use zoweave_runtime::{LinkId, Table};
 
@@ -79,7 +79,7 @@ impl Discovery {
                     .collect();
                 let request =
                     SessionFrame::ListRegistrations { owner_tag, after: None, known_agents };
-                services.context.io.send_early(link, request);
+                services.context.io.send_early(link, EarlyFrame::new(request));
             }
         }
     }
@@ -112,7 +112,7 @@ impl Discovery {
         if next.is_some() {
             let known_agents = AgentSetDigest::default();
             let request = SessionFrame::ListRegistrations { owner_tag, after: next, known_agents };
-            return context.io.send_early(link, request);
+            return context.io.send_early(link, EarlyFrame::new(request));
         }
         self.pending.swap_remove(&key);
         self.completed.insert(key);

@@ -9,7 +9,7 @@ use std::io;
 use zoweave_client::types::{AccessRule, Address, ApiError, ErrorCode};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
-use zoweave_protocol::wire::split_into_batches;
+use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
 use zoweave_protocol::{AlertKind, HubId};
 use zoweave_runtime::machine::WorkerTask;
 use zoweave_runtime::{LinkId, RequestId, Table};
@@ -184,7 +184,10 @@ impl AccessReplication {
                 links.get_hub(link).filter(|hub| !self.hub_copies.contains_key(&hub.member))
             {
                 self.hub_copies.insert(hub.member, HubCopy { link, revisions: HashMap::default() });
-                context.io.send_early(link, AccessFrame::Read { list: key.derive_list_id() });
+                context.io.send_early(
+                    link,
+                    EarlyFrame::new(AccessFrame::Read { list: key.derive_list_id() }),
+                );
             }
         }
     }

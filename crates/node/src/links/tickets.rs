@@ -1,7 +1,7 @@
 //! Stores the tickets with which the node reaches the other members of its groups.
 
 use zoweave_protocol::ticket::EncryptedTicket;
-use zoweave_protocol::wire::{SessionFrame, TunnelFrame};
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame, TunnelFrame};
 use zoweave_protocol::{HubId, Invitation, Ticket};
 use zoweave_runtime::{LinkId, Table};
 
@@ -52,9 +52,14 @@ impl GroupLinks {
         let process_id = context.process_id;
         if member == self.invitation.hub {
             let invitation = self.invitation.clone();
-            context.io.send_early(link, SessionFrame::Join { invitation, process_id });
+            context
+                .io
+                .send_early(link, EarlyFrame::new(SessionFrame::Join { invitation, process_id }));
         } else if let Some(ticket) = self.find_ticket(member).cloned() {
-            context.io.send_early(link, SessionFrame::JoinWithTicket { ticket, process_id });
+            context.io.send_early(
+                link,
+                EarlyFrame::new(SessionFrame::JoinWithTicket { ticket, process_id }),
+            );
         }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::key_log::start_verification;
 use zoweave_protocol::notice::{ExpectedNotice, NoticeError, check_notice_age};
+use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, Continuation, LookupFrame, MAX_NOTICE_WAIT, MAX_QUERY_COUNT, PageCursor,
     Query, QueryMode, Submission,
@@ -419,7 +420,7 @@ impl Resolver {
                 Some(Query { tag, agent, home, known_tip: cursor.known_tip, mode })
             };
             let queries = tags.iter().filter_map(build_query).collect();
-            context.io.send_early(link, LookupFrame::Query(queries));
+            context.io.send_early(link, EarlyFrame::new(LookupFrame::Query(queries)));
         }
     }
 

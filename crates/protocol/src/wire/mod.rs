@@ -6,6 +6,7 @@
 pub mod access;
 pub mod broadcast;
 pub mod directory;
+mod early;
 mod error;
 pub mod federation;
 pub mod group;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use self::access::AccessFrame;
 pub use self::broadcast::BroadcastFrame;
 pub use self::directory::DirectoryFrame;
+pub use self::early::EarlyFrame;
 pub use self::error::LinkError;
 pub use self::federation::FederationFrame;
 pub use self::group::GroupFrame;

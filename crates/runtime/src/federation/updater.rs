@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use zoweave_protocol::federation::FederationError;
-use zoweave_protocol::wire::FederationFrame;
+use zoweave_protocol::wire::{EarlyFrame, FederationFrame};
 use zoweave_protocol::{Federation, Instant};
 
 use super::versions::store_version;
@@ -94,7 +94,10 @@ impl FederationUpdater {
             let mut sources = self.sources.range(first_link..).chain(&self.sources);
             if let Some((&link, _)) = sources.find(|(_, source)| source.0 == kind) {
                 self.requests.insert(kind, (link, now + REQUEST_TIMEOUT));
-                io.send_early(link, FederationFrame::Request { version: own_version + 1 });
+                io.send_early(
+                    link,
+                    EarlyFrame::new(FederationFrame::Request { version: own_version + 1 }),
+                );
             }
         }
     }

@@ -7,6 +7,7 @@ mod workers;
 
 use std::collections::VecDeque;
 
+use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::{Digest, Frame, HubId, Instant, InvitationId, Now, PublicKey, Ticket};
 
 pub use self::runner::{Runner, Step};
@@ -241,8 +242,8 @@ impl<R> Io<R> {
     }
 
     /// Sends `frame` at the end of this step. It can overtake frames passed to [`Io::send`].
-    pub fn send_early(&mut self, link: LinkId, frame: impl Into<Frame>) {
-        self.early_outputs.push(Output::Send { link, frame: frame.into() });
+    pub fn send_early(&mut self, link: LinkId, frame: impl Into<EarlyFrame>) {
+        self.early_outputs.push(Output::Send { link, frame: Frame::from(frame.into()) });
     }
 
     /// Replies at the end of this step, so `reply` can describe state that a crash will lose.

@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use zoweave_protocol::federation::{FederationChange, FederationFile};
 use zoweave_protocol::key_log::RotationKind;
-use zoweave_protocol::wire::FederationFrame;
 use zoweave_protocol::wire::group::{GroupBody, GroupReply};
+use zoweave_protocol::wire::{EarlyFrame, FederationFrame};
 use zoweave_protocol::{Attachment, InvitationId};
 use zoweave_protocol::{Federation, Settings};
 
@@ -174,7 +174,7 @@ fn announce_version(network: &mut Network, version: u32) {
     let home = network.get_hub_id(0);
     network.run_step(1, |_, context| {
         let link = context.links.get_outbound_link(home).unwrap();
-        context.io.send_early(link, FederationFrame::Announce { version });
+        context.io.send_early(link, EarlyFrame::new(FederationFrame::Announce { version }));
     });
     network.run_until_settled();
 }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, HubId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Coalescer, Spacing};
@@ -88,7 +88,9 @@ impl Sessions {
                 let rotation_count = queue.rotating_agents.len().max(queue.last_batch_length);
                 let login_count = (rotation_count + queue.compute_idle_cost()) as u32;
                 queue.open_request = Some((link, login_count));
-                context.io.send_early(link, SessionFrame::RequestLogins { login_count });
+                context
+                    .io
+                    .send_early(link, EarlyFrame::new(SessionFrame::RequestLogins { login_count }));
             }
         }
     }

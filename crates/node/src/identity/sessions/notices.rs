@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::RngExt;
-use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::LinkBatches;
+use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{Epoch, Notice, NoticeError, Now};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Backoff;
@@ -110,7 +110,7 @@ impl Sessions {
             are_all_valid &= is_valid;
         }
         for (link, batch) in requests.drain() {
-            context.io.send_early(link, SessionFrame::RefreshNotices(batch));
+            context.io.send_early(link, EarlyFrame::new(SessionFrame::RefreshNotices(batch)));
         }
         self.schedule_notice_refresh(context);
         if are_all_valid {
