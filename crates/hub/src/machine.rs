@@ -125,8 +125,8 @@ impl Components {
                 self.federation.handle_link_opened(context, link, peer_key);
                 context.handle_link_opened(link, peer_key);
             }
-            Input::LinkClosed { link, is_refused, .. } => {
-                context.handle_link_closed(link, is_refused)
+            Input::LinkClosed { link, reason, is_refused } => {
+                context.handle_link_closed(link, reason, is_refused)
             }
             Input::LinkStatus { link, status } => context.handle_link_status(link, status),
             Input::Frame { link, .. } if context.links.get_role(link).is_none() => {}

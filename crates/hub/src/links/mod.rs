@@ -84,6 +84,8 @@ struct Peer {
     is_dial_requested: bool,
     is_persistent: bool,
     backoff: Backoff,
+    /// Logged once per outage and cause.
+    dial_error: Option<String>,
     opened_at: Instant,
     last_used_at: Instant,
     /// From the hello on the outbound link.
@@ -308,7 +310,7 @@ impl Context<'_> {
             return self.close_link(link);
         }
         (peer.state, peer.opened_at) = (DialState::Connected(link), self.io.now.monotonic);
-        peer.pending_bytes = 0;
+        (peer.pending_bytes, peer.dial_error) = (0, None);
         for frame in std::mem::take(&mut peer.pending_frames) {
             self.io.send(link, frame);
         }
@@ -356,13 +358,22 @@ impl Context<'_> {
         }
     }
 
-    pub(crate) fn handle_link_closed(&mut self, link: LinkId, is_refused: bool) {
+    pub(crate) fn handle_link_closed(&mut self, link: LinkId, reason: String, is_refused: bool) {
         self.links.tunnels.swap_remove(&link);
         self.remove_link(link);
         if let Some(hub) = self.links.attempts.swap_remove(&link)
             && self.links.peers[&hub].dialer.handle_attempt_failure(link, is_refused)
             && self.links.peers[&hub].state == DialState::Dialing
         {
+            let dial_error = &mut self.links.peers[&hub].dial_error;
+            if dial_error.as_ref() != Some(&reason) {
+                tracing::info!(
+                    hub = self.federation.format_hub_name(hub),
+                    reason,
+                    "cannot dial a hub"
+                );
+                *dial_error = Some(reason);
+            }
             self.start_backoff(hub);
         }
     }

@@ -236,7 +236,7 @@ impl Network {
                 updates.handle_link_opened(context, link, Some(peer.public_key()));
                 context.handle_link_opened(link, Some(peer.public_key()));
             }
-            Delivery::Closed => context.handle_link_closed(link, false),
+            Delivery::Closed => context.handle_link_closed(link, String::new(), false),
             Delivery::Frame(_) if context.links.get_role(link).is_none() => {}
             Delivery::Frame(frame) => match *frame {
                 Frame::Hello(hello) => {
