@@ -239,7 +239,8 @@ impl Pipeline {
             Event::AgentKeysAdded { .. } => self.transmitter.sealing.sealer.discard_keys(),
             Event::AgentDetached { agent } => {
                 // A crash of this node before the next attach can end the agent's tasks.
-                if services.tasks.list_open_tasks(agent).next().is_some() {
+                let has_open_tasks = services.tasks.list_open_tasks(agent).next().is_some();
+                if has_open_tasks || self.outbox.awaits_receipts(agent) {
                     services.identity.prioritize_attach(agent);
                 }
                 services.receipts.handle_detach(agent);

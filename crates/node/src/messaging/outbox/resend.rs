@@ -31,6 +31,12 @@ impl Outbox {
         self.rewind_streams(self.streams.list_from_agent(agent));
     }
 
+    /// Returns whether `agent` has transmitted messages that its next attach would resend.
+    pub fn awaits_receipts(&self, agent: AgentId) -> bool {
+        (self.streams.list_from_agent(agent).iter())
+            .any(|key| self.streams.get(key).is_some_and(|stream| stream.awaited_since.is_some()))
+    }
+
     /// After a change of the recipient's keys: it may have recovered or moved.
     pub fn resend_to_recipient(&mut self, recipient: AgentId) {
         self.rewind_streams(self.streams.list_to_recipient(recipient));

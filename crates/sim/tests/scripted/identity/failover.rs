@@ -117,12 +117,23 @@ fn agent_with_work_precedes_the_idle_agents_of_its_node() {
         let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
         assert_messages_flow(&mut simulation, &alice, &bob);
         simulation.run_for(2 * SECOND);
+        simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+            matches!(frame, Frame::Session(SessionFrame::GrantLogins { .. }))
+        });
 
+        // Node 1 transmits the message before it learns that its link has closed.
         simulation.stop_host(HUB, StopKind::Kill);
+        let deadline = simulation.now() + SECOND / 3;
         let message = simulation.send_message(&bob, &alice, "work");
         simulation.assert_delivered(message);
 
-        assert!(simulation.get_node_status(0).agent_counts[&AgentState::Attaching] > 0);
+        assert!(simulation.now() < deadline);
+        assert_eq!(simulation.get_node_status(0).agent_counts[&AgentState::Attached], 1);
+
+        // The next acting primary grants the logins of the idle agents.
+        simulation.clear_frame_filter();
+        let acting_primary = find_acting_primary(&mut simulation).unwrap();
+        simulation.restart_host(acting_primary, StopKind::Kill);
         simulation.run_for(5 * SECOND);
         assert!(simulation.get_node_status(0).ready);
     }
