@@ -78,6 +78,8 @@ struct GroupLinks {
     view: Option<View>,
     /// Of the views that this process has received. The stored one may predate a restore of the group.
     max_view_number: u64,
+    /// The primary's own view while that is below `max_view_number`, and when the node follows it.
+    lower_view: Option<(View, Instant)>,
     /// The member that the slots dial.
     primary: HubId,
     standbys: HashMap<HubId, Standby>,
@@ -204,6 +206,7 @@ impl Links {
             tickets: Vec::new(),
             view: context.io.store.get(&views::VIEWS, &home),
             max_view_number: 0,
+            lower_view: None,
             primary: home,
             standbys: HashMap::default(),
             takeover_deadline: None,
@@ -416,6 +419,7 @@ impl Links {
         }
         for group_index in 0..self.groups.len() {
             self.groups[group_index].update_tickets(context);
+            self.discard_lost_view(context, group_index);
             self.follow_primary(context, group_index);
             self.start_due_dials(context, group_index);
             self.update_standbys(context, group_index);
@@ -425,7 +429,12 @@ impl Links {
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         let groups = self.groups.values().filter(|_| !self.is_stopping);
         let dial_times = groups.flat_map(|group| {
-            [group.get_next_dial_time(), group.dialer.next_timeout(), group.next_standby_update]
+            [
+                group.get_next_dial_time(),
+                group.dialer.next_timeout(),
+                group.next_standby_update,
+                group.lower_view.map(|(_, deadline)| deadline),
+            ]
         });
         dial_times.flatten().chain(self.join_timers.next()).min()
     }

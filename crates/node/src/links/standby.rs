@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{Digest, Frame, HubId, Instant, ProcessId};
+use zoweave_protocol::{Digest, Frame, HubId, Instant, ProcessId, View};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::Backoff;
 
@@ -24,6 +24,7 @@ pub(super) struct Standby {
     pub binding: Option<Digest>,
     pub hub_process_id: Option<ProcessId>,
     pub is_joined: bool,
+    pub view: Option<View>,
     failures: Backoff,
     next_dial_at: Instant,
 }
@@ -47,7 +48,10 @@ impl Links {
                 standby.failures.reset();
                 self.join_timers.cancel(&link);
             }
-            Frame::Session(SessionFrame::View(view)) => self.adopt_view(context, group_index, view),
+            Frame::Session(SessionFrame::View(view)) => {
+                standby.view = Some(view);
+                self.adopt_view(context, group_index, view);
+            }
             _ => {}
         }
     }

@@ -1,30 +1,51 @@
 //! Moves a group's links to the primary of its latest view.
 
+use std::time::Duration;
+
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{HubId, View};
 use zoweave_runtime::dialer::{Dialer, Route};
 use zoweave_runtime::{LinkId, Table};
 
 use super::standby::Standby;
-use super::{Connection, Links, Outage, SlotId};
+use super::{Connection, GroupLinks, Links, Outage, SlotId};
 use crate::{Context, table_ids};
 
 /// By home hub. It only tells a new process which members to dial first.
 pub(super) const VIEWS: Table<HubId, View> = Table::new(table_ids::GROUP_VIEWS);
+/// A member that was restored alone learns its group's view well within this time.
+const LOST_VIEW_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Links {
     pub(crate) fn handle_view(&mut self, context: &mut Context, link: LinkId, view: View) {
-        self.adopt_view(context, self.connections[&link].slot.group_index, view);
+        let group_index = self.connections[&link].slot.group_index;
+        self.groups[group_index].record_primary_view(context, view);
+        self.adopt_view(context, group_index, view);
     }
 
-    /// A process never returns to a lower view, whose primary may not know that it is deposed.
+    /// Overlapping restores of a majority can erase a view. Its own primary then stays below it.
+    pub(super) fn discard_lost_view(&mut self, context: &mut Context, group_index: usize) {
+        let (group, now) = (&mut self.groups[group_index], context.io.now.monotonic);
+        let Some((view, _)) = group.lower_view.take_if(|(_, deadline)| *deadline <= now) else {
+            return;
+        };
+        tracing::warn!(hub = %group.primary, "the primary has lost its view; following an earlier one");
+        // New links repeat the announcements that were ignored.
+        for (_, standby) in std::mem::take(&mut group.standbys) {
+            standby.link.inspect(|&link| context.io.close(link));
+        }
+        group.max_view_number = 0;
+        self.adopt_view(context, group_index, view);
+    }
+
+    /// Ignores a lower view, whose primary may not know that it is deposed.
     pub(super) fn adopt_view(&mut self, context: &mut Context, group_index: usize, view: View) {
         let group = &mut self.groups[group_index];
         if view.number <= group.max_view_number && !mutation::is_removed(Rule::NodeKeepsHighestView)
         {
             return;
         }
-        group.max_view_number = view.number;
+        (group.max_view_number, group.lower_view) = (view.number, None);
         if group.view.replace(view) != Some(view) {
             context.io.store.put(&VIEWS, &group.invitation.hub, &view);
         }
@@ -49,7 +70,7 @@ impl Links {
         group.primary = primary;
         group.outage = Some(Outage { started_at: now, next_dial_at: now });
         (group.dialer, group.last_error, group.takeover_deadline) = Default::default();
-        let Some(Standby { link: Some(link), binding, hub_process_id, is_joined, .. }) =
+        let Some(Standby { link: Some(link), binding, hub_process_id, is_joined, view, .. }) =
             group.standbys.swap_remove(&primary)
         else {
             return;
@@ -62,6 +83,9 @@ impl Links {
         self.connections
             .insert(link, Connection { slot, route, binding, hub_process_id, refusal: None });
         self.handle_joined(context, link);
+        if let Some(view) = view {
+            self.groups[group_index].record_primary_view(context, view);
+        }
     }
 
     fn close_group_links(&mut self, context: &mut Context, group_index: usize) {
@@ -75,5 +99,13 @@ impl Links {
             context.io.close(link);
             self.remove_link(context, link, reason.clone());
         }
+    }
+}
+
+impl GroupLinks {
+    fn record_primary_view(&mut self, context: &Context, view: View) {
+        let deadline = (self.lower_view)
+            .map_or(context.io.now.monotonic + LOST_VIEW_TIMEOUT, |(_, deadline)| deadline);
+        self.lower_view = (view.number < self.max_view_number).then_some((view, deadline));
     }
 }

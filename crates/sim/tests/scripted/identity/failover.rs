@@ -213,3 +213,24 @@ fn node_does_not_return_to_a_lower_view() {
         old_view_count.get() == 1 && find_acting_primary(&mut simulation).is_some()
     });
 }
+
+#[test]
+fn node_discards_a_view_that_its_primary_does_not_know() {
+    let (mut simulation, alice, bob) = start_with_one_group();
+    let primary = simulation.hub_id(1);
+    simulation.set_frame_filter(move |sender, _, frame| {
+        if let (HUB, Frame::Session(SessionFrame::View(view))) = (sender, frame) {
+            *view = View { number: u64::MAX, primary, ..*view };
+        }
+        FrameAction::Deliver
+    });
+    simulation.restart_host(HUB, StopKind::Kill);
+    simulation.run_for(3 * SECOND);
+    simulation.clear_frame_filter();
+    assert_eq!(find_acting_primary(&mut simulation), Some(Host::Hub(1)));
+
+    assert_delivery_within(&mut simulation, [&alice, &bob], 10 * SECOND);
+
+    assert_eq!(find_acting_primary(&mut simulation), None);
+    assert_no_rotation(&mut simulation, [&alice, &bob]);
+}
