@@ -10,7 +10,7 @@
 //! | The node is restored | It offers nothing before its hub's verdict. Acknowledgements are answered only once the hub has confirmed them, so a restore past an answered one is detected. |
 //! | The consumer dies | Its lease expires, and its claims become dead letters with `outcome_unknown`. |
 //!
-//! The consumer's duty: skip a message whose [`DeliveryKey`] it remembers. It may forget a key once
+//! The consumer's duty: skip a message whose [`DeliveryKey`] it has stored. It may discard a key once
 //! the acknowledgement is answered and each poll that was open at that moment has returned.
 
 use serde::{Deserialize, Serialize};
@@ -194,11 +194,11 @@ pub struct DeliveryKey {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Settlement {
-    /// The message was processed. The sender learns `delivered`.
+    /// The message was processed. The sender's outcome is `delivered`.
     Acknowledge,
     /// The consumer has not acted on the message. It returns to its position in the queue.
     Release,
-    /// The handler failed. The message becomes a dead letter, and the sender learns
+    /// The handler failed. The message becomes a dead letter, and the sender's outcome is
     /// `failed: rejected` with `may_have_been_processed`.
     Reject,
 }
@@ -241,7 +241,7 @@ pub struct QueueInfo {
     pub consumer_count: usize,
 }
 
-/// A received message that no consumer acknowledged. Its sender was told `reason`.
+/// A received message that no consumer acknowledged. Its sender's outcome has `reason`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DeadLetter {
     pub reason: FailureReason,

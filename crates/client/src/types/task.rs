@@ -81,7 +81,7 @@ pub struct TaskUpdate {
     pub request: UpdateTaskRequest,
 }
 
-/// A task after it was opened or updated, and the message that tells the peer.
+/// A task after it was opened or updated, and its message to the peer.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct TaskChange {
     pub task: TaskInfo,

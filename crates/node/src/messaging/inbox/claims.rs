@@ -175,7 +175,7 @@ impl Inbox {
             return self.set_state(services.store_mut(), key, &mut message, State::AwaitingCopy);
         }
         if message.dead_letter_reason.is_none() && expires_at <= services.now().wall {
-            // Either the wall clock is wrong, or the node was suspended. The steady time will tell.
+            // Either the wall clock is wrong, or the node was suspended. The steady time decides later.
             let delay =
                 expires_at.duration_since(services.steady_time()).min(Duration::from_secs(1));
             let deadline = services.now().monotonic + delay;

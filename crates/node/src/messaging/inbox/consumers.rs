@@ -287,7 +287,7 @@ impl Consumers {
         self.iter_subscribers(agent).map(|(_, queue)| queue)
     }
 
-    /// Tells the consumers of the matching queues of `agent` that it may have a ready message.
+    /// Makes `agent` a candidate of each consumer of its matching queues.
     /// Their order rotates, so that competing consumers share the load.
     pub fn notify_subscribers(&mut self, agent: AgentId, is_match: impl Fn(&Option<Name>) -> bool) {
         for key in [Some(agent), None] {

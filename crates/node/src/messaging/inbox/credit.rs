@@ -27,7 +27,7 @@ const SCARCE_CREDIT_PERCENT: u64 = 25;
 /// A full queue still gives credit to senders below the first size, up to the second.
 const LIGHT_SENDER_PERCENT: u64 = 2;
 const RESERVE_PERCENT: u64 = 200;
-/// No input tells the node that disk space was freed.
+/// Freed disk space causes no input, so the node polls for it.
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Credit belongs to a link, and both ends reset it with the link.

@@ -70,7 +70,7 @@ impl Inbox {
         }
     }
 
-    /// Puts the message at the end of its queue. The outcome that its sender learned stays final.
+    /// Puts the message at the end of its queue. Its sender's outcome stays final.
     fn retry_dead_letter(
         &mut self,
         services: &mut Services,

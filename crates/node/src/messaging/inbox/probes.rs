@@ -1,4 +1,4 @@
-//! Tells a sender what the inbox has of a message, so that it need not transmit the payload again.
+//! Answers a probe with its message's state, so that the sender need not transmit the payload again.
 
 use zoweave_protocol::wire::relay::{Location, Probe, ProbePurpose};
 

@@ -1,6 +1,6 @@
 //! Ends claims: by a consumer's acknowledgement, release or rejection, or by its death.
 //!
-//! A consumer forgets a message once its call is answered with `confirmed` or `not_claimed`. Both
+//! A consumer discards a message's key once its call is answered with `confirmed` or `not_claimed`. Both
 //! answers therefore wait for the hub to confirm a state version in which the claim has ended.
 //! Otherwise an undetected restore could bring the claim back, and the handler would run again.
 

@@ -96,7 +96,7 @@ pub(super) struct InboxMessage {
     pub is_extended: bool,
     /// How many consumers may have acted on the message without acknowledging it.
     pub failed_attempt_count: u32,
-    /// Present for a retried dead letter. Its sender was already told this reason.
+    /// Present for a retried dead letter. Its receipt had this reason.
     pub dead_letter_reason: Option<FailureReason>,
 }
 

@@ -76,7 +76,7 @@ pub(super) fn apply_worker_update(
     apply_before_claim(services, key, message, TaskRole::Requester);
 }
 
-/// Returns whether the message's task has ended in a way that makes the message pointless.
+/// Returns whether the message's task has ended in a way that excludes offering it.
 pub(super) fn is_obsolete(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
     let Some(context) = message.task_context else { return false };
     services.tasks.get_ended_task(services.store(), (key.agent, context.id)).is_some_and(|task| {

@@ -1,5 +1,5 @@
 //! Keeps each task's result or open question readable after its message is finished, for a requester
-//! that restarts. A finished message has had its chance to be read, so the oldest yield their space.
+//! that restarts. Beyond their quota, those with the earliest deadline are evicted.
 
 use zoweave_client::types::{ReceivedMessage, TaskDetails};
 use zoweave_protocol::MessageId;

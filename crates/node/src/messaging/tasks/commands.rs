@@ -1,4 +1,4 @@
-//! Applications' calls on tasks. Each change and the message that tells the peer commit together.
+//! Applications' calls on tasks. Each change and its message to the peer commit together.
 
 use std::time::Duration;
 
