@@ -83,7 +83,7 @@ impl TaskCheck {
         ensure!(
             context.state != Some(TaskState::Canceled)
                 || !idle_periods
-                    .any(|&(start, end)| start < request.created_at && canceled_at < end),
+                    .any(|&(start, end)| start <= request.created_at && canceled_at < end),
             "{:?} started a handler, although {message:?} had canceled its task",
             task.request
         );

@@ -54,6 +54,7 @@ define_actions! {
     open_task                 [  0,  30,  60,   0,  20,  20,  10,   0,  30,  80],
     update_task               [  0,  40,  80,   0,   0,  20,   0,   0,  30,  80],
     cancel_new_task           [  0,  20,  40,   0,   0,   0,   0,   0,   0,   0],
+    restart_requester         [  0,  10,  20,   0,   0,   0,   0,   0,   0,   0],
     repeat_key                [  0,  40,  40,   0,  40,  20,   0,   0,  20,   0],
     add_consumer              [  0,  15,  25,   0,   0,   0,   0,   0,  10,  10],
     rotate_routinely          [ 90,  70,  60,   0,  80,  20,  55, 100,  20,  20],

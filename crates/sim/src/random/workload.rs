@@ -11,9 +11,10 @@ use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
 use zoweave_protocol::{Name, TaskId, TaskState};
 
 use super::Driver;
+use super::faults::Repair;
 use super::profile::choose_weighted;
 use crate::application::DEFAULT_MAX_IN_FLIGHT;
-use crate::{Agent, MessageRequest};
+use crate::{Agent, ConsumerMode, MessageRequest};
 
 /// Commands take effect whether or not their caller waits for it.
 const NO_WAIT: Duration = Duration::ZERO;
@@ -50,8 +51,29 @@ impl Driver {
     pub(super) fn cancel_new_task(&mut self) {
         self.open_task();
         let (task, agents) = self.tasks.last().cloned().expect("a task was just opened");
+        if self.rng.random() {
+            self.simulation.set_consumer_mode(agents[1].node, ConsumerMode::Idle);
+            self.schedule_repair(1, Repair::ResumeConsumer(agents[1].node));
+        }
         let request = UpdateTaskRequest { state: Some(TaskState::Canceled), ..Default::default() };
         self.send_request(agents, MessageRequest::UpdateTask(task, request));
+    }
+
+    /// Kills the consumer of a new task's requester while it holds a progress update.
+    pub(super) fn restart_requester(&mut self) {
+        self.open_task();
+        let (task, [requester, worker]) =
+            self.tasks.last().cloned().expect("a task was just opened");
+        let (node, delivery_time) = (requester.node, self.profile.compute_hop_time() * 15);
+        self.simulation.run_for(delivery_time);
+        self.simulation.set_consumer_mode(node, ConsumerMode::Hold);
+        self.send_request(
+            [worker, requester],
+            MessageRequest::UpdateTask(task, Default::default()),
+        );
+        self.simulation.run_for(delivery_time);
+        self.simulation.restart_consumer(node);
+        self.simulation.set_consumer_mode(node, ConsumerMode::Acknowledge);
     }
 
     fn send_messages(&mut self, [sender, recipient]: &[Agent; 2], count: usize) {
