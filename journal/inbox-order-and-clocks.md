@@ -4,7 +4,7 @@
 
 A restored sender sent 1, 2, 3, a retry of the processed message `old`, and 4. The recipient offered 1, 4, 2, 3: message 4 named `old`, whose
 record said that nothing preceded it. Every workload repeated a key only directly after a lost response, when no later message existed. So the
-simulator, the lab and the audit all missed it. The first two now repeat old keys among new messages.
+simulator, the lab and the audit all missed it. The first two now repeat old keys among new messages, and 12 of 3,000 seeds fail without the fix.
 
 | Option | Result |
 |---|---|

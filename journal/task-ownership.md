@@ -13,6 +13,7 @@ Three faults were seen on real processes in version 0.1.
 The simulator, the lab and the audit missed them because each played one consumer per agent that acknowledged everything.
 None had a handler with state, so an answer at the wrong process looked like a delivery. The simulator did cancel tasks, but
 checked only that each message ran at most once. Both now have pools and early cancellations, and check who gets a task's messages.
+With one fix removed at a time, the simulator fails 10 of 3,000 seeds for ownership, 20 of 1,388 for cancellation and 5 of 1,500 for updates.
 
 ## Ownership
 

@@ -1,7 +1,7 @@
-//! P4: without a rolled-back disk, a dead consumer or an expiry, no message fails and no task ends.
-//! Crashes, pauses and partitions explain nothing, outside the limits of the session log.
+//! P4: without a rolled-back disk, a dead consumer, a cancellation or an expiry, no message fails and
+//! no task ends. Crashes, pauses and partitions explain nothing, outside the limits of the session log.
 
-use zoweave_protocol::FailureReason;
+use zoweave_protocol::{FailureReason, TaskState};
 
 use super::Checker;
 use super::faults::Intervals;
@@ -23,10 +23,14 @@ impl Checker<'_> {
             else {
                 continue;
             };
+            let traffic =
+                message.traffic_index().and_then(|number| index.scenario.traffic.get(number));
+            let is_canceled = traffic.is_some_and(|traffic| traffic.cancel_after.is_some());
             // `check_delivery` covers `sender_restored`.
             if let Some(outcome) = records.get_outcome()
                 && let Some(failure) = outcome.failure
                 && failure.reason != FailureReason::SenderRestored
+                && !(is_canceled && failure.reason == FailureReason::TaskEnded)
                 && !index.may_fail(sent, outcome.time)
             {
                 let problem = format!("no fault explains a failure as {}", failure.reason);
@@ -34,6 +38,7 @@ impl Checker<'_> {
             }
             let mut ends = index.task_ends.get(message).into_iter().flatten();
             if let Some(end) = ends.find(|end| end.node == sent.node && end.reason.is_some())
+                && !(is_canceled && end.reason == Some(TaskState::Canceled.to_string()))
                 && !index.may_fail(sent, end.time)
             {
                 let line_indexes = [sent.line_index, end.line_index];
