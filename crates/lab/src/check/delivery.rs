@@ -168,7 +168,10 @@ impl Checker<'_> {
                     [sent.line_index, other.line_index, other_handler, handler.line_index];
                 self.report(Category::P4, "two messages were processed out of order", line_indexes);
             }
-            if (sent.called, sent.line_index) > (other.called, other.line_index) {
+            // A cancellation may overtake the messages that its task's busy owner cannot take.
+            if (sent.called, sent.line_index) > (other.called, other.line_index)
+                && !sent.message.is_cancellation(index.scenario)
+            {
                 latest.insert(stream, (sent, handler.line_index));
             }
         }

@@ -17,13 +17,12 @@ impl Checker<'_> {
         for handler in
             index.list_covered_agents().flat_map(|(_, records)| &records.handlers_as_recipient)
         {
-            // The cancellation is the only later message with the request's recipient.
-            let task =
-                handler.message.find_task(index.scenario).filter(|task| *task != handler.message);
+            let task = handler
+                .message
+                .find_task(index.scenario)
+                .filter(|_| handler.message.is_cancellation(index.scenario));
             let request = task.and_then(|task| index.messages.get(&task)?.handlers.first());
-            let Some(request) = request.filter(|request| {
-                (request.node, request.recipient) == (handler.node, handler.recipient)
-            }) else {
+            let Some(request) = request.filter(|request| request.node == handler.node) else {
                 continue;
             };
             let faults = index.faults.get_node(handler.node);

@@ -67,6 +67,12 @@ impl MessageNumber {
         (source < FORGERY_SOURCE).then_some(source as usize)
     }
 
+    pub fn is_cancellation(self, scenario: &Scenario) -> bool {
+        self.find_task(scenario).zip(self.traffic_index()).is_some_and(|(task, index)| {
+            self.0 - task.0 == u64::from(scenario.traffic[index].task_updates) + 2
+        })
+    }
+
     /// Returns the task that the message belongs to, if any.
     pub fn find_task(self, scenario: &Scenario) -> Option<Self> {
         let traffic = scenario.traffic.get(self.traffic_index()?)?;
