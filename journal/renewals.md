@@ -33,3 +33,20 @@ The price is 32 bytes and one hash per doubling beyond 256 agents, in every enve
 Deletion follows only times that the home hub sent. A cosigner whose own clock jumped would otherwise delete everything, and
 be useless for an hour. For the same reason the home hub compares its last renewal with its clock once a minute,
 instead of setting a timer.
+
+## Under load
+
+Commit `21098af` against the last release, one run each, on 8 cores that `hub-restore` saturates. The commit also has the session
+log and failover.
+
+| Scenario | Metric | Release | `21098af` |
+|---|---|---|---|
+| `mass-rotation` | 5,000 rotations | 2.1 s | 2.8 s |
+| | CPU time of the hubs | 87 s | 141 s |
+| `hub-restore` | Recovery, p99 | 2.0 s | 5.7 s |
+| | Notice recovery, maximum | 2.7 s | 4.6 s |
+| | CPU time of the hubs | 149 s | 190 s |
+| | Peak memory of the hubs | 2.1 GiB | 2.7 GiB |
+
+The profile of `hub-restore` is flat: 34% kernel, 8% allocator, 6% signature checks and 1.2% X25519. Reusing a message's
+transport key for its receipt would therefore gain under 1%, and was not built.
