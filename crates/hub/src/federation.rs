@@ -133,6 +133,7 @@ fn announce_new_version(context: &mut Context) {
         }
     }
     context.emit(Event::FederationChanged);
+    context.discard_former_primaries();
 }
 
 pub(crate) fn build_report(

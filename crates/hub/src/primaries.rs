@@ -69,6 +69,19 @@ impl Context<'_> {
         }
     }
 
+    /// Discards the views whose primary has left the group. No member tells that hub of a later one.
+    pub(crate) fn discard_former_primaries(&mut self) {
+        self.primaries.0.retain(|&home, group| {
+            let is_member =
+                |hub| self.federation.get_group(home).is_some_and(|group| group.contains(hub));
+            let is_valid = group.primary.is_none_or(is_member);
+            if !is_valid {
+                self.events.push_back(Event::PrimaryChanged { home });
+            }
+            is_valid
+        });
+    }
+
     /// Discards the reports of `hub`, whose link has closed.
     pub(crate) fn discard_view_reports(&mut self, hub: HubId) {
         self.primaries.0.retain(|&home, group| {

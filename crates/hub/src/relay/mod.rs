@@ -178,6 +178,8 @@ impl Relay {
             Event::BroadcastSynchronized | Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.scheduler.wake_queues(..)
             }
+            // The hub may have left a group whose mailboxes it holds.
+            Event::FederationChanged => self.scheduler.wake_queues(..),
             Event::LinkClosed { link } => self.handle_closed_link(context, link),
             _ => {}
         }

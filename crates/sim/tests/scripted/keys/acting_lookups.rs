@@ -1,6 +1,7 @@
 //! Lookups of an agent whose home hub is away.
 
 use zoweave_client::types::IdentityStatus;
+use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::LookupFrame;
@@ -10,6 +11,7 @@ use zoweave_protocol::{AgentId, Frame};
 use zoweave_sim::{FrameAction, Host, Options, Simulation, StopKind};
 
 use super::support::*;
+use crate::federation_changes::publish_change;
 
 /// Stops Alice's hub, and returns the only cosigner that then answers for it.
 fn fail_over(simulation: &mut Simulation) -> usize {
@@ -83,4 +85,28 @@ fn one_cosigner_cannot_divert_a_groups_lookups() {
         FrameAction::Deliver
     });
     assert_eq!(simulation.resolve_agent(1, &alice).status, IdentityStatus::Verified);
+}
+
+#[test]
+fn acting_primary_that_leaves_the_group_forwards_its_mail_again() {
+    let node_hubs = (0..=5).collect();
+    let mut simulation =
+        Simulation::start(Options { hub_count: 8, node_hubs, ..Options::default() });
+    let agents = Vec::from_iter((0..=5).map(|node| simulation.create_agent(node, "agent")));
+    agents[1..].iter().for_each(|agent| exchange_message(&mut simulation, agent, &agents[0]));
+    let primary = fail_over(&mut simulation);
+    // As if the hub had never suspected the home hub, and so had asked no member for reports.
+    simulation.filter_frames(FrameAction::Drop, move |_, receiver, frame| {
+        receiver == Host::Hub(primary) && matches!(frame, Frame::Lookup(LookupFrame::View { .. }))
+    });
+    let base = simulation.federation().file().clone();
+    let change = FederationChange::RemoveHubs(vec![format!("hub{primary}")]);
+    publish_change(&mut simulation, primary, &base, change);
+    simulation.run_for(SECOND);
+    simulation.start_host(Host::Hub(ALICE_HUB));
+    simulation.run_for(10 * SECOND);
+
+    let sent_at = simulation.now();
+    exchange_message(&mut simulation, &agents[primary], &agents[0]);
+    assert!(simulation.now() < sent_at + SECOND);
 }
