@@ -79,3 +79,18 @@ tested that as soon as step 1 was complete. After an ordinary restart of a hub i
 it discarded the log every time. No promise broke, and 1,199 of 1,200 seeds passed. We noticed only because a test of a rule that the
 log should have masked still passed. A proposer now gives a source the suspicion timeout first, and the checker accepts a lost entry
 only after a restore, a marked disk, or a source that did not answer.
+
+## What the simulator found
+
+The design's models have no moves, no import after the rotation, and no node that outlives a restore of its whole group. Each of these
+gaps held a bug. The first three ran a handler twice, or after `outcome_unknown`.
+
+| Frequency | Trace | Rule |
+|---|---|---|
+| Rare | A backup is taken between a recovery and its import. The node sets its mail fence, and is restored to that backup. Its version equals the entry's, so it attaches without the mail fence. | `AttachRequiresMailFence` |
+| 1 in 6,000 | An agent moves away and back. The first group still has its entry, and a recovery imports that one. | `EntryFromBeforeMoveIsIgnored` |
+| 1 in 6,000 | All hubs are restored while the node runs. The old entry exists, so the node sends only new claims. The entry then has a current version and lacks the claims in between. | `OutdatedEntryIsReportedAgain` |
+| 11 in 6,000 | A task that was opened with `retry` fails as `restored` after a mere crash. | The node records the losses that no recovery followed. |
+
+Our first `Attached` had a flag, "the hub has no entry". The third bug showed that only the node can judge an entry, so it now gets
+the entry's version.

@@ -1,17 +1,18 @@
 //! Views and the session log, for bob on node 1 and hub 1.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use zoweave_client::types::{AgentState, MoveAgentsRequest, MoveRequest};
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::Intent;
-use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
+use zoweave_protocol::wire::session::{Intent, Verdict};
+use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::{AlertKind, Frame, View};
 use zoweave_sim::{
-    Agent, Backup, ConsumerMode, FrameAction, Host, MessageIndex, Observation, Options, Simulation,
-    StopKind,
+    Agent, Backup, ConsumerMode, FrameAction, Host, LogFact, MessageIndex, Observation, Options,
+    Simulation, StopKind,
 };
 
 const NODE: Host = Host::Node(1);
@@ -358,5 +359,116 @@ fn running_node_repairs_the_log_after_a_restore_of_every_hub() {
         simulation.run_for(SETTLE_TIME);
         simulation.restore_host(NODE, &backups[2]);
         wait_for_fence(&mut simulation, &bob) == 1
+    });
+}
+
+/// The members of bob's group, except for `excluded`.
+fn list_other_hubs(excluded: &[Host]) -> Vec<Host> {
+    (0..6).map(Host::Hub).filter(|hub| !excluded.contains(hub)).collect()
+}
+
+#[test]
+fn restored_voters_do_not_elect_a_former_backup() {
+    assert_rule_is_needed(Rule::VoterCatchesUp, || {
+        let (mut simulation, alice, bob) = start_pair(6);
+        let former_backup = find_backup(&mut simulation);
+        let node_backup = simulation.take_backup(NODE);
+        let hubs = list_other_hubs(&[HOME, former_backup]);
+        let backups: Vec<_> = hubs.iter().map(|&hub| simulation.take_backup(hub)).collect();
+        simulation.isolate_host(former_backup);
+        deliver_message(&mut simulation, &alice, &bob);
+        simulation.run_for(SETTLE_TIME);
+        let current_backup = find_backup(&mut simulation);
+        let message = lose_claim(&mut simulation, &alice, &bob);
+
+        simulation.stop_host(HOME, StopKind::Kill);
+        for (&hub, backup) in hubs.iter().zip(&backups) {
+            match hub == current_backup {
+                true => simulation.stop_host(hub, StopKind::Kill),
+                false => simulation.restore_host(hub, backup),
+            }
+        }
+        simulation.heal_partitions();
+        simulation.restore_host(NODE, &node_backup);
+        simulation.run_for(SETTLE_TIME * 5);
+        is_processed_at_most_once(&mut simulation, message, &node_backup)
+    });
+}
+
+#[test]
+fn vote_of_a_restored_member_installs_no_view() {
+    assert_rule_is_needed(Rule::VotersAnswerAgain, || {
+        let (mut simulation, ..) = start_pair(6);
+        let (first_view, voters) = (get_view(&mut simulation), list_other_hubs(&[HOME]));
+        let limit_voters = |simulation: &mut Simulation, voters: &[Host]| {
+            let voters = voters.to_vec();
+            simulation.filter_frames(FrameAction::Hold, move |_, receiver, frame| {
+                !voters.contains(&receiver)
+                    && matches!(frame, Frame::View(frame)
+                        if matches!(frame.body, ViewBody::Request(ViewRequest::Accept(_))))
+            });
+        };
+        let backup = simulation.take_backup(voters[4]);
+        limit_voters(&mut simulation, &voters[4..]);
+        simulation.restart_host(HOME, StopKind::Kill);
+        simulation.run_for(Duration::from_millis(400));
+        simulation.restore_disk(voters[4], &backup);
+        limit_voters(&mut simulation, &voters[..2]);
+        simulation.run_for(Duration::from_millis(400));
+
+        // Three of six members have the view.
+        !simulation.history().observations().any(|observation| {
+            matches!(observation, Observation::Log { fact: LogFact::ViewInstalled { view, .. }, .. }
+                if view.primary == first_view.primary && view.number > first_view.number)
+        })
+    });
+}
+
+#[test]
+fn deposed_primary_confirms_no_claim() {
+    assert_rule_is_needed(Rule::BackupRefusesLowerView, || {
+        let (mut simulation, _, bob) = start_pair(6);
+        deliver_message(&mut simulation, &bob, &bob);
+        // The home hub and the node learn nothing of the takeover.
+        simulation.filter_frames(FrameAction::Drop, |sender, receiver, frame| match frame {
+            Frame::View(frame) => {
+                [sender, receiver].contains(&HOME)
+                    && !matches!(
+                        frame.body,
+                        ViewBody::Request(ViewRequest::StoreReports { .. })
+                            | ViewBody::Reply(ViewReply::ReportsStored { .. })
+                    )
+            }
+            _ => (receiver == NODE && sender != HOME) || (receiver == HOME && sender != NODE),
+        });
+        simulation.run_for(SETTLE_TIME);
+        let message = simulation.send_message(&bob, &bob, "late");
+        simulation.run_for(SETTLE_TIME);
+        simulation.history().count_handler_runs(message) == 0
+    });
+}
+
+#[test]
+fn epoch_does_not_repeat_after_a_restore_of_every_host() {
+    assert_rule_is_needed(Rule::EpochsNeverRepeat, || {
+        let (mut simulation, _, bob) = start_pair(2);
+        let hosts = [Host::Hub(0), HOME, NODE];
+        let backups = hosts.map(|host| simulation.take_backup(host));
+        let (sender, epochs) = mpsc::channel();
+        simulation.set_frame_filter(move |_, receiver, frame| {
+            if let (NODE, Frame::Session(SessionFrame::LoginReplies(replies))) = (receiver, frame)
+                && let Verdict::Attached { epoch, .. } = replies[0].verdict
+            {
+                sender.send(epoch).unwrap();
+            }
+            FrameAction::Deliver
+        });
+        let [first_epoch, second_epoch] = [(); 2].map(|()| {
+            (0..3).for_each(|index| simulation.restore_disk(hosts[index], &backups[index]));
+            simulation.start_stopped_hosts();
+            simulation.wait_for_state(&bob, AgentState::Attached);
+            epochs.try_iter().last().unwrap()
+        });
+        first_epoch != second_epoch
     });
 }
