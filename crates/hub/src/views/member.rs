@@ -176,9 +176,10 @@ impl Member {
             self.send_reply(context, &inbound, self.describe_state());
         }
         if !self.try_answer_request(context, guard, &mut inbound) {
-            let kind = (inbound.peer, std::mem::discriminant(&inbound.request));
+            // A late request on a peer's former link must not replace its repetition on the new one.
+            let kind = (inbound.link, std::mem::discriminant(&inbound.request));
             (self.deferred_requests)
-                .retain(|other| (other.peer, std::mem::discriminant(&other.request)) != kind);
+                .retain(|other| (other.link, std::mem::discriminant(&other.request)) != kind);
             self.deferred_requests.push(inbound);
         }
     }

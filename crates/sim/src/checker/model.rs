@@ -53,6 +53,8 @@ struct GroupModel {
     /// The latest restore of the home hub that overlapped those of `t` cosigners. The hub still holds
     /// what it has signed since, also before it caught up on all agents.
     loss_index: usize,
+    /// The last restore of such an overlap. It loses what an acting primary has signed.
+    overlap_index: usize,
     /// When two cosigners were last among those.
     double_restore_index: usize,
 }
@@ -64,6 +66,7 @@ struct AgentModel {
     /// For each hub, the agent's latest attach there, or else its first login.
     home_hubs: BTreeMap<HubId, usize>,
     attach_index: usize,
+    is_attached_by_acting_primary: bool,
     /// The highest sequence number that a node has sent to a hub.
     sent_sequence_number: u32,
     /// The same at the latest restore of the agent's node.
@@ -194,10 +197,11 @@ impl<'a> Model<'a> {
             Observation::LoginSent { home: hub, agent, .. } => {
                 self.agents.entry(agent).or_default().home_hubs.entry(hub).or_insert(index);
             }
-            Observation::Attached { home: hub, node, agent, sequence_number, fence, .. } => {
+            Observation::Attached { hub, home, node, agent, sequence_number, fence } => {
+                let is_acting = self.get_hub_id(hub) != home;
                 let model = self.agents.entry(agent).or_default();
-                model.home_hubs.insert(hub, index);
-                model.attach_index = index;
+                model.home_hubs.insert(home, index);
+                (model.attach_index, model.is_attached_by_acting_primary) = (index, is_acting);
                 let attach = self.attaches.entry((node, agent)).or_default();
                 let fence_index = if fence == attach.fence { attach.fence_index } else { index };
                 *attach = Attach { index, fence_index, sequence_number, fence };
@@ -321,9 +325,13 @@ impl<'a> Model<'a> {
     }
 
     fn mark_unprotected_agents(&mut self) {
-        let has_lost_record =
-            |(hub, &index)| self.groups.get(hub).is_some_and(|group| group.loss_index > index);
         let agents = self.agents.iter().filter(|(id, agent)| {
+            let has_lost_record = |(hub, &index)| {
+                let is_acting = agent.is_attached_by_acting_primary && index == agent.attach_index;
+                self.groups.get(hub).is_some_and(|group| {
+                    index < if is_acting { group.overlap_index } else { group.loss_index }
+                })
+            };
             (agent.home_hubs.iter().any(has_lost_record)
                 || agent.home_hubs.keys().any(|&home| self.log.has_hidden_rollback(**id, home)))
                 && self.has_diverged_since(**id, agent.attach_index)
@@ -364,7 +372,7 @@ impl<'a> Model<'a> {
             if let Some(&home_restore_index) = model.restored_members.get(&group.home)
                 && cosigner_count >= group.threshold()
             {
-                model.loss_index = home_restore_index;
+                (model.loss_index, model.overlap_index) = (home_restore_index, index);
             }
             if cosigner_count >= group.cosigners.len().min(2) {
                 model.double_restore_index = index;

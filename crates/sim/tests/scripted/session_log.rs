@@ -354,11 +354,14 @@ fn running_node_repairs_the_log_after_a_restore_of_every_hub() {
         let (mut simulation, alice, bob) = start_pair(2);
         let hosts = [Host::Hub(0), HOME, NODE];
         let backups = hosts.map(|host| simulation.take_backup(host));
-        deliver_message(&mut simulation, &alice, &bob);
+        simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+            sender == NODE && matches!(frame, Frame::Relay(_))
+        });
+        let message = simulation.send_message(&alice, &bob, "once");
+        simulation.run_for(SETTLE_TIME);
         (0..2).for_each(|index| simulation.restore_host(hosts[index], &backups[index]));
         simulation.run_for(SETTLE_TIME);
-        simulation.restore_host(NODE, &backups[2]);
-        wait_for_fence(&mut simulation, &bob) == 1
+        is_processed_at_most_once(&mut simulation, message, &backups[2])
     });
 }
 
@@ -367,19 +370,25 @@ fn list_other_hubs(excluded: &[Host]) -> Vec<Host> {
     (0..6).map(Host::Hub).filter(|hub| !excluded.contains(hub)).collect()
 }
 
+/// The primary of `earlier` must be its group's home hub.
+fn has_installed_successor(simulation: &Simulation, earlier: View) -> bool {
+    simulation.history().observations().any(|observation| {
+        matches!(observation, Observation::Log { fact: LogFact::ViewInstalled { home, view }, .. }
+            if *home == earlier.primary && view.number > earlier.number)
+    })
+}
+
 #[test]
 fn restored_voters_do_not_elect_a_former_backup() {
     assert_rule_is_needed(Rule::VoterCatchesUp, || {
         let (mut simulation, alice, bob) = start_pair(6);
         let former_backup = find_backup(&mut simulation);
-        let node_backup = simulation.take_backup(NODE);
         let hubs = list_other_hubs(&[HOME, former_backup]);
         let backups: Vec<_> = hubs.iter().map(|&hub| simulation.take_backup(hub)).collect();
         simulation.isolate_host(former_backup);
         deliver_message(&mut simulation, &alice, &bob);
         simulation.run_for(SETTLE_TIME);
-        let current_backup = find_backup(&mut simulation);
-        let message = lose_claim(&mut simulation, &alice, &bob);
+        let (current_backup, last_view) = (find_backup(&mut simulation), get_view(&mut simulation));
 
         simulation.stop_host(HOME, StopKind::Kill);
         for (&hub, backup) in hubs.iter().zip(&backups) {
@@ -388,10 +397,11 @@ fn restored_voters_do_not_elect_a_former_backup() {
                 false => simulation.restore_host(hub, backup),
             }
         }
+        simulation.hosts().for_each(|host| simulation.cut_links(former_backup, host));
         simulation.heal_partitions();
-        simulation.restore_host(NODE, &node_backup);
+        simulation.restart_host(NODE, StopKind::Kill);
         simulation.run_for(SETTLE_TIME * 5);
-        is_processed_at_most_once(&mut simulation, message, &node_backup)
+        !has_installed_successor(&simulation, last_view)
     });
 }
 
@@ -417,10 +427,7 @@ fn vote_of_a_restored_member_installs_no_view() {
         simulation.run_for(Duration::from_millis(400));
 
         // Three of six members have the view.
-        !simulation.history().observations().any(|observation| {
-            matches!(observation, Observation::Log { fact: LogFact::ViewInstalled { view, .. }, .. }
-                if view.primary == first_view.primary && view.number > first_view.number)
-        })
+        !has_installed_successor(&simulation, first_view)
     });
 }
 
@@ -471,4 +478,22 @@ fn epoch_does_not_repeat_after_a_restore_of_every_host() {
         });
         first_epoch != second_epoch
     });
+}
+
+#[test]
+fn idle_agent_that_recovered_elsewhere_moves_back_without_a_recovery() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let backup = simulation.take_backup(NODE);
+    deliver_message(&mut simulation, &alice, &bob);
+    move_agent(&mut simulation, &bob, 3);
+    simulation.restore_disk(NODE, &backup);
+    let other_backup = simulation.get_hub_status(3).views[0].view.unwrap().backup;
+    for hub in [3, simulation.federation().get_index(other_backup).unwrap()] {
+        simulation.restore_disk(Host::Hub(hub), &Backup::default());
+    }
+    simulation.start_stopped_hosts();
+    let fence = wait_for_fence(&mut simulation, &bob);
+
+    move_agent(&mut simulation, &bob, 1);
+    assert_eq!(wait_for_fence(&mut simulation, &bob), fence);
 }
