@@ -90,6 +90,9 @@ gaps held a bug. The first three ran a handler twice, or after `outcome_unknown`
 | Rare | A backup is taken between a recovery and its import. The node sets its mail fence, and is restored to that backup. Its version equals the entry's, so it attaches without the mail fence. | `AttachRequiresMailFence` |
 | 1 in 6,000 | An agent moves away and back. The first group still has its entry, and a recovery imports that one. | `EntryFromBeforeMoveIsIgnored` |
 | 1 in 6,000 | All hubs are restored while the node runs. The old entry exists, so the node sends only new claims. The entry then has a current version and lacks the claims in between. | `OutdatedEntryIsReportedAgain` |
+| 1 in 10,000 | An agent recovers without an entry in another group, stays idle, and moves back. Its version is below the old entry's, so it recovers again. | The first attach after a move advances the version. |
+| 1 in 5,000 | A deferred `PreVote` is repeated on a new link. The first one arrives late, replaces it, and gets the answer on its dead link. | Deferred requests are kept per link. |
+| 1 in 30,000 | A restored home hub waits 15 minutes for the log of a backup that has left the group. | A former member gets only the suspicion timeout. |
 | 11 in 6,000 | A task that was opened with `retry` fails as `restored` after a mere crash. | The node records the losses that no recovery followed. |
 
 Our first `Attached` had a flag, "the hub has no entry". The third bug showed that only the node can judge an entry, so it now gets

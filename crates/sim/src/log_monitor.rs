@@ -26,7 +26,7 @@ pub enum LogFact {
     EntryMissing {
         agent: AgentId,
     },
-    /// The hub acknowledged the rollback counter of `home`.
+    /// The hub acknowledged or reported the rollback counter of `home`.
     CounterStored {
         home: HubId,
         counter: u64,
@@ -61,11 +61,20 @@ pub(crate) struct LogMonitor {
     received_counters: BTreeMap<(usize, HubId, u64), u64>,
     /// The descriptions that each hub has received since its last `Promise` for a group.
     description_counts: BTreeMap<(usize, HubId), usize>,
+    /// The hubs that have started since a group's last `Promise`, and whether each has described its
+    /// log. A proposer may have given up on such a source before its `InstallLog` is durable.
+    late_hubs: BTreeMap<HubId, BTreeMap<usize, bool>>,
 }
 
 impl LogMonitor {
     pub fn count_descriptions(&self, hub: usize, home: HubId) -> usize {
-        self.description_counts.get(&(hub, home)).copied().unwrap_or(0)
+        let late_sources = self.late_hubs.get(&home).into_iter().flatten().filter(|hub| *hub.1);
+        let received_count = self.description_counts.get(&(hub, home)).copied().unwrap_or(0);
+        received_count.saturating_sub(late_sources.count())
+    }
+
+    pub fn record_start(&mut self, hub: usize, home: HubId) {
+        self.late_hubs.entry(home).or_default().entry(hub).or_default();
     }
 
     pub fn inspect_sent_frame(&mut self, hub: usize, frame: &Frame) -> Vec<LogFact> {
@@ -121,6 +130,7 @@ impl LogMonitor {
         match frame.body {
             ViewBody::Request(ViewRequest::Promise { .. }) => {
                 self.description_counts.remove(&(hub, home));
+                self.late_hubs.remove(&home);
                 None
             }
             ViewBody::Request(ViewRequest::InstallLog { view, ref fingerprints, .. }) => {
@@ -134,6 +144,13 @@ impl LogMonitor {
             }
             ViewBody::Request(ViewRequest::Announce(view)) => {
                 Some(LogFact::ViewInstalled { home, view })
+            }
+            ViewBody::Reply(ViewReply::State(ref state)) => {
+                Some(LogFact::CounterStored { home, counter: state.votes.rollback_counter?.value })
+            }
+            ViewBody::Reply(ViewReply::LogDescription(_)) => {
+                *self.late_hubs.get_mut(&home)?.get_mut(&hub)? = true;
+                None
             }
             ViewBody::Reply(ViewReply::Granted) => {
                 let counter = self.received_counters.remove(&(hub, home, frame.request_id))?;

@@ -118,8 +118,9 @@ impl Member {
                 *self.roles.log_deadline.get_or_insert(context.io.now.monotonic + timeout);
             let timeout = self.compute_suspicion_timeout();
             let is_waiting = sources.sources.iter().any(|(source, log)| {
+                // A former member may never answer.
                 log.is_none()
-                    && (sources.is_needed
+                    && ((sources.is_needed && self.group.contains(*source))
                         || self.poll_peer(context, *source, Purpose::Proposal, timeout).is_none())
             });
             (!is_waiting || self.wakeup.poll_deadline(context, deadline)).then_some(())?;

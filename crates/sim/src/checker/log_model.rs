@@ -31,7 +31,7 @@ struct GroupLog {
 
 #[derive(Default)]
 struct HubDisk {
-    /// The highest counter that each cosigner has acknowledged.
+    /// The highest counter that each cosigner has shown since its own last restore.
     stored_counters: BTreeMap<HubId, u64>,
     is_newly_restored: bool,
     /// The latest restore, or start on a marked disk.
@@ -53,6 +53,7 @@ impl LogModel {
     pub fn apply_restore(&mut self, hub: HubId, index: usize) {
         let disk = self.hubs.entry(hub).or_default();
         (disk.is_newly_restored, disk.invalid_index) = (true, index);
+        self.hubs.values_mut().for_each(|disk| _ = disk.stored_counters.remove(&hub));
     }
 
     /// `own_group` is the latest group of `hub`, and `find_home` returns an agent's latest group.

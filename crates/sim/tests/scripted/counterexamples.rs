@@ -180,9 +180,11 @@ fn claim_whose_report_was_lost_is_reported_before_its_offer() {
             .drop_node_frames(|frame| matches!(frame, Frame::Session(SessionFrame::Report { .. })));
         script.simulation.send_message(&script.sender, &script.recipient, "payload");
         script.simulation.run_for(Duration::from_millis(200));
+        script.simulation.filter_frames(FrameAction::Drop, |_, receiver, _| receiver == NODE);
+        script.simulation.send_message(&script.recipient, &script.sender, "a later version");
+        script.simulation.run_for(Duration::from_millis(500));
         script.simulation.clear_frame_filter();
-        script.simulation.cut_links(NODE, HUB);
-        script.run_until_idle();
+        script.restart_host(NODE, StopKind::Kill);
         script.simulation.restart_consumer(script.recipient.node);
         script.restore_node(&backup);
     });
