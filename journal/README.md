@@ -13,9 +13,14 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | Entry | Subject |
 |---|---|
 | [state-machines](state-machines.md) | One state machine without I/O per process |
+| [identity-split](identity-split.md) | Splitting the node's identity into keys, sessions and a planner |
 | [storage](storage.md) | SQLite, a segment log, or sorted runs |
+| [store-migrations](store-migrations.md) | Migrating and creating stores |
+| [disk-ledger](disk-ledger.md) | One ledger for the disk, and a budget for descriptors |
 | [backup-and-restore](backup-and-restore.md) | Copying a running store, and surviving storage faults |
 | [monitoring](monitoring.md) | Metrics and alerts that do not slow the message path |
+| [health](health.md) | Health as whether rounds complete |
+| [build-profiles](build-profiles.md) | A quick build for the first run |
 
 ## Keys and restores
 
@@ -31,6 +36,22 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [rotation-path](rotation-path.md) | The cost of a rotation, and flow control for bursts of them |
 | [broadcast](broadcast.md) | Spreading rotations by a tree, direct fan-out, or both |
 | [federation-changes](federation-changes.md) | Changing groups without consensus |
+| [renewals](renewals.md) | Renewing every notice under one certificate |
+| [revocations](revocations.md) | Revocations and blocks that survive a restore |
+| [key-material](key-material.md) | Randomness, weak keys and damaged secrets |
+| [pins-and-removed-hubs](pins-and-removed-hubs.md) | Pins after wrong clocks, full disks and removed hubs |
+| [hub-clocks](hub-clocks.md) | One wrong clock reading at a hub |
+
+## Failover
+
+| Entry | Subject |
+|---|---|
+| [session-log](session-log.md) | Storing each node's progress at two hubs |
+| [report-cost](report-cost.md) | What that costs, in two memories and on two disks |
+| [inbox-session-log](inbox-session-log.md) | What the inbox logs, and what a recovery fails |
+| [views](views.md) | View changes and failure detection |
+| [acting-primaries](acting-primaries.md) | A cosigner as the primary |
+| [node-failover](node-failover.md) | How a node follows its group's primary |
 
 ## Messages
 
@@ -41,6 +62,10 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [forwarding](forwarding.md) | Forwarding before, after or without the hub's sync |
 | [outbox-and-inbox](outbox-and-inbox.md) | What a node keeps in memory, and what a timeout resends |
 | [backpressure](backpressure.md) | Slowing senders to their recipient's rate |
+| [flow-control](flow-control.md) | Credit per stream, and probes without payloads |
+| [sender-expiry](sender-expiry.md) | Many expiries at once, and wrong clocks at the sender |
+| [inbox-order-and-clocks](inbox-order-and-clocks.md) | Reordered messages, and wrong clocks at the recipient |
+| [task-ownership](task-ownership.md) | Who gets a task's messages |
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |
 | [sparse-links](sparse-links.md) | What 2,000 nearly idle links cost a hub |
@@ -58,6 +83,9 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | Entry | Subject |
 |---|---|
 | [clients](clients.md) | How the libraries send, and the latency that they add |
+| [client-order](client-order.md) | One order without one queue |
+| [client-leases](client-leases.md) | Leases that survive a blocked event loop |
+| [call-stream](call-stream.md) | One connection between an application and its node |
 | [a2a-gateway](a2a-gateway.md) | How A2A calls are mapped, and why none is replayed |
 | [mcp-gateway](mcp-gateway.md) | When a model's message counts as delivered |
 | [directory](directory.md) | Where agents' cards are stored and searched |
