@@ -1,0 +1,92 @@
+# Whether the replaced tests are as strict
+
+## The problem
+
+Failover changed behavior that existing tests asserted, so many tests changed together with the code that they check.
+Such a change can hide a regression. This entry compares the tests, scenarios and checkers of `276abe4` with those of `dd54cba5`.
+
+The verdicts are model-labelled, from reading the differences independently of writing them. Nothing was run, so a proposed
+edit may expose a fault or need adjustment. The comparison covers the simulator, the lab, the tests of the command line,
+the runtime and the witness, and the node's test of large bodies. It omits renames, adaptations to an API and new tests.
+
+A change is **justified** if the design removes the asserted behavior, and **weakened** if it loses more than the design requires.
+
+## Weakened
+
+Most serious first.
+
+| Test or check | What it no longer detects | The edit that restores it |
+|---|---|---|
+| The simulator's `has_hidden_rollback` | It exempts an agent for the rest of the run once both hubs of a view return to disks with current counters, even if these hold the agent's last report. The stated limit requires that both lose it. A handler that runs twice then passes. | Record the index of each agent's last `EntryStored`, and each hidden restore's `history_length`. Count a restore only if its backup is not later than that index. |
+| The simulator's `overlap_index` | Any member's restore after an acting primary's attach can complete the exemption, although the primary still holds the attachment. For a home hub, its own restore must follow the attach. | Keep each member's restore index of an overlap, and compare the attach with that of the hub that signed it. |
+| The lab's `may_have_lost_entry` | A hub's restore, any other member's outage and a node's restart excuse `unconfirmed` however far apart they are. They also excuse each later failed message. `has_joint_failure` required faults within 5 s of unimpaired time, or a restored group. Its test of a late crash was deleted. | Require the three faults to fall into one period without 5 s in which the node and the group are unimpaired, plus 1 ms per agent. Test a late crash again. |
+| The simulator's order check | After `ConsumerAdded`, it checks no order of plain messages at that node. The API still promises offers in order, and the lab checks each consumer. | Delete `nodes_with_pools`, and add the consumer to the key of `last_handled`. In a pool, a task's update must not advance that entry. |
+| `promises_hold_under_random_faults` | Two new profiles raised the total weight from 31 to 43, so the earlier profiles get about 865 of the 1,200 seeds. | Run 1,665 seeds. |
+| `restore_to_the_middle_of_a_move_is_reported_as_a_restore` | It now exchanges messages before the restore, so the restore of an idle agent is untested. | Run it with and without the messages. |
+| `power_loss_of_the_former_hub_delays_no_lookup` | The lookup's bound fell from 1 s to 0.5 s, but the delivery lost its bound. A silent backup explains 1 s more. | Assert delivery within 2 s. |
+| `random_changes_and_restores_lose_no_event_and_no_message` | It allows `hub_restored` from any hub, and does not run the checker. | Allow it only from restored hubs, as `assert_no_alerts` does. |
+| `background_reconciliation_repairs_a_missed_round_and_is_cheap_when_idle` | The bound of 100 B/s holds because the tests set `health_check_interval` to 1 h. The default of 2 s [costs 1.6 KB/s](health.md), which is intended, but which this test does not bound. | Add a case with the default interval and a bound of 2,000 B/s. |
+| The test of `large_bodies` | Both replacements send chunked bodies. A body with `Content-Length` computes its reservation differently, and lost its test. | Run the first test with both framings. |
+
+## Justified
+
+| Test or check | Change | Reason |
+|---|---|---|
+| `clear_copy_that_a_resend_overtook_is_fenced`, `clear_copy_on_an_older_link_is_flagged`, the relay's assertions on `redelivered` | Deleted | The flag is gone. Counterexamples for the session log's rules replace them. |
+| `frequent_counterexamples_are_found` | `RecoveryImportsEntry` replaces `FenceRejectsRedelivery`. | The same. |
+| `first_message_between_two_hubs_waits_for_one_dial_only` | Exactly 16 hops instead of 14 | The backup stores each claim. |
+| `sender_is_checked_through_its_cosigners_while_its_hub_is_away` | An earlier outage keeps the hub from being a backup. | A silent backup delays claims by 1 s. The deadline is unchanged, and `failed_backup_is_replaced_without_a_login` bounds the other case. |
+| `assert_no_alerts` | Allows `hub_restored` from a restored hub only | A new alert |
+| `whole_federation_stops_at_once_and_reports_no_restore`, `restored_node_adopts_a_log_of_several_pages` | Require `cold_start`, or the hub's `restored` | New alerts. The lists are still exact. |
+| Tests of pacing, rotations, lookups, bulletins and dials that call `prevent_failover` | No member takes over. | That keeps their original condition, a group without a primary. |
+| `invalid_envelopes_are_refused_and_not_stored` | Lost its case of a wrong `sender_hub` | Members may pass envelopes. A new test checks 12 peers of 14 hubs. |
+| `notices_are_renewed_within_a_sixth_of_their_lifetime` | The first renewal has no lower bound. | A hub renews all notices together. |
+| The expiry of bulletins | Waits 121 s instead of 61 s | A clock step counts only after a minute. |
+| `doctor_finds_problems_of_the_group` | Corrects the clocks before it stops hubs | A cosigner with a wrong clock no longer counts, which the test now asserts. |
+| Removals of hubs | Two versions each. One test waits 1 s before it kills a hub. | A leaving cosigner stays a source until its groups are settled. |
+| `hub_transmits_nothing_to_a_full_inbox` | No transfer instead of 9 to 11 | Credit replaces probes with a payload. |
+| The lab's bound for a task's request | The task's deadline instead of `message_ttl` | The owner holds the request's claim while the task runs. |
+| The lab's order check | Per consumer and per numbered call. A cancellation may overtake. | Earlier scenarios have one consumer and no cancellation. Concurrent calls never had an order. |
+| The lab's recovery time | At least 0 | An acting primary delivers before the hub starts. |
+| The simulator's `has_lost_event_beyond` | One more cause of `restored` | It needs a real restore, and ends when the node attaches at the lost event or beyond. |
+| Wiped directories in the lab and the command line's tests | `restore --empty` | A missing store is refused. |
+
+## As strict or stricter
+
+| Test or check | Change |
+|---|---|
+| The eight scenarios from `broken-paths` to `two-hubs` that define the targets | They equal their specifications byte for byte. |
+| `all-actions`, small `emergency-rotations` | One more fault, or more traffic with an expectation |
+| Small `federation-restart`, the lab's test of several hosts, the crash of a node with its hub | No `unconfirmed`, and the scenario requires every delivery. A new test keeps the verdict for a lost entry. |
+| `unconfirmed_needs_a_lost_log_and_a_second_hub` | Four rejected histories instead of one |
+| Counterexamples with new scripts, `forged_records` | They lose the session log, so that the rule under test decides. Each counterexample still asserts a failure without its rule. |
+| `start_number_does_not_repeat_after_a_restore_with_an_earlier_clock` | The same assertion. The counterexample is now `epoch_does_not_repeat_after_a_restore_of_every_host`. |
+| `mail_behind_a_silent_link_survives_the_recipients_restore` | Requires delivery instead of `outcome_unknown` |
+| `fenced_retry_does_not_let_its_successor_overtake_earlier_messages` | The retry fails through an imported claim. The order is asserted as before. |
+| Both `queued_flood` tests | The same load and bounds |
+| `slow_consumer_causes_no_resend`, `wait_names_the_hop_and_the_cause_within_seconds_of_a_change` | They replace two tests, with no duplicate instead of 10, and eight states instead of four. |
+| The assertion on `no_spare_cosigner` | Moved to the simulator's health tests |
+| A group over its quota, an expired notice | The refusals are still asserted, beside the exact reserve and the renewal. |
+| Floods of lookups | A longer warm-up, and a refusal at any index of a frame. The loads and the counts are unchanged. |
+| `memory_and_store_do_not_grow_after_the_warm_up` | Compares peaks instead of samples, with the same 10% |
+| The random generator's test | Requires the kernel's generator instead of a reseed |
+| The other checks | P2 covers a node's own rotations, and a removed hub no longer excuses `unknown_recipient`. `outcome_unknown` needs a claim. |
+| The random driver | It keeps every action and its weights. Frame faults now compose, and a lagging cosigner loses all, half or none of its confirmations. |
+
+## The guarantees
+
+The sentence "A signer that has left the group counts as restored" is gone, and three tests in `former_cosigners` cover the case.
+
+These limits in `docs/guarantees.md` are new, and are not among those that the failover design listed:
+
+| Limit | Verdict |
+|---|---|
+| A task's update can overtake messages that its busy owner cannot take. | Narrows the order. [Ownership](task-ownership.md) needs it. |
+| A message that was sent while the clock was ahead counts its lifetime from the correction. | Extends P4's bound by the duration of the clock's error. |
+| A backup that goes silent delays claims by about a second. | Follows from the suspicion timeout. |
+| Without its home hub, an agent that rotates or recovers gets no mail, and the others work until their notices expire. | Follows from the rule that only the home hub signs notices. |
+| An absent hub is not awaited if all nodes were running at the view change. | In the design, but wider than its listed limit: a node that crashes before it reports again loses its waiting mail. |
+| Four more rotations or moves at a full quota; a claimed message ends as `outcome_unknown`; old mail needs a new notice | Each replaces a wider limit. |
+
+The page omits two limits. A task's request expires at its deadline, where P4's row names only `message_ttl`. And a group that needs a
+cold start [waits for a dead former cosigner](simulator-bugs.md#a-signer-that-has-left-the-group).
