@@ -40,6 +40,10 @@ An account may hold 4, 2, 1 or ½ times the available space, by its depth. The u
 211. Both left redo log files large for ever, because the writer inferred their lengths from the generations' sizes. The first fix
 only lowered the threshold. The second uses the real lengths, and 3,000 seeds pass.
 
+These changes have a cost. With 16 MiB envelopes, `store_benchmark` fell from 32-34 to 23-25 per second, in three alternating runs each. It writes as many bytes
+as before. The extra time is the kernel's initialization of new pages in the store's tasks, and we have not found the cause. With glibc's heap trimming
+off, the rates were 38 and 33. In one run each, batches of 16 and 250 were 6% and 11% slower, and filling, draining and outcomes were within 3%.
+
 ## Descriptors
 
 Unauthenticated links could take 3/4 of the limit, one invitation 7/8, and HTTP 1/2. The store kept one descriptor per segment. A
