@@ -39,6 +39,7 @@ Probes take window space like transfers, which made the resend rate limit and th
 - Credit returned when one sum of unfinished and finished messages fell. Finishing a message leaves that sum equal, so a stream stalled for ever. Nothing
   retries a stream without credit while its link is open, so each reason for a refusal needs its own condition for the grant.
 - Ledger rows for unfinished messages took 5.5% of all samples at 30,000 messages a second, an eighth of the nodes' steps. They are now counted in memory.
+  The machine's noise hid whether that raised the rate.
 
 ## Measurements
 
@@ -47,6 +48,11 @@ One run each on a shared 8-core virtual machine. "After" includes the session lo
 | | Before | After |
 |---|---|---|
 | 8 MiB at 4 Mbit/s: copies; the next small message | 4; 51 s | 1.0; 0.01 s |
+| 2,000 messages beside 1,100,000 unconsumed ones | 2 in 78 s | All in 0.5 s |
+| `two-hubs.toml` at 833 a second: p99; CPU of hubs; of nodes | 14.5 ms; 5.9 s; 21.3 s | 18.7 ms; 10.6 s; 21.7 s |
+| The same, offered 34,000 a second: delivered, in two runs | 25,400, 28,800 | 21,000, 22,100 |
+| `overload.toml`, offered 25,000: delivered; p99 of accepted messages | 16,500; 7.4 s | 14,400; 2.5 s |
+| `payload-sizes.toml`: p99 of the small messages. Sealing on workers gained nothing here. | 135 ms | 140 ms |
 | `drain-distinct-pairs.toml`: drain; p99 of unrelated traffic | 33 s; 1,730 ms | 24 s; 1,210 ms |
 | Relay frames per lone message in the simulator, two a second ("before" is counted from the protocol) | 12 | 11, of which 3 accompany another |
 | Numeric constants in relay, outbox, transport and inbox limits | 74 | 53 |
