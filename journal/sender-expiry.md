@@ -35,3 +35,6 @@ and its checker allowed expiry to be off by the largest step. The lab's were as 
 
 Deadlines follow a clock that ignores a forward step for up to a minute. An error that lasts longer, or that a process starts with,
 still expires waiting messages early. They then fail with `may_have_been_processed`, which is true.
+
+The first version also corrected messages that it had loaded from the store. Seed 64039502 restored the sender, which corrected one
+message twice; the second expiry outlived the recipient's record, and the handler ran again. Such a message now fails.

@@ -2,13 +2,14 @@
 //!
 //! A stored time in the future means that the clock was ahead then, or that it is behind now. Only
 //! the home hub's clock tells the two apart, so rows change only while the two clocks agree. A
-//! corrected message keeps its lifetime, which then counts from the correction.
+//! corrected message keeps its lifetime, which then counts from the correction. One that this
+//! process did not create fails instead.
 
 use std::ops::Bound;
 
 use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
-use zoweave_protocol::{AgentId, MessageId, Now, Timestamp};
+use zoweave_protocol::{AgentId, FailureReason, MessageId, Now, Timestamp};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
@@ -85,6 +86,12 @@ impl Outbox {
             {
                 services.store_mut().delete(&EXPIRY, &entry);
                 self.expiry.insert(services.store_mut(), deadline, key);
+                // Another process may have corrected it to an earlier expiry, at which the
+                // recipient deleted its deduplication record.
+                let message = services.store().get(&PENDING, &key);
+                if let Some(message) = message.filter(|message| !self.is_private(key.0, message)) {
+                    self.fail_message(services, key, &message, FailureReason::Expired);
+                }
             }
         }
     }

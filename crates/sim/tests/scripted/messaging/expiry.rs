@@ -89,7 +89,13 @@ fn message_that_was_sent_while_the_clock_was_ahead_blocks_no_later_one() {
         simulation.start_stopped_hosts();
 
         let second = simulation.send_message(&alice, &bob, "1");
-        assert_delivered_in_order(&mut simulation, &[first, second], Duration::from_secs(10));
+        simulation.run_for(Duration::from_secs(10));
+        let expected = if is_restarted { &["1"][..] } else { &["0", "1"] };
+        assert_eq!(list_handled_payloads(&simulation, bob.node), expected);
+        simulation.assert_delivered(second);
+        if is_restarted {
+            assert_failed(&mut simulation, first, FailureReason::Expired, true);
+        }
     }
 }
 
