@@ -94,8 +94,47 @@ orphaned process group gets SIGHUP. The harness now reports such an exit code at
 On 8 shared cores, one default run took 52 s before these additions. With them it took 73 to 80 s at best, and up to
 256 s beside four other runs and builds. Two runs confined to 2 of those cores passed in 213 and 218 s.
 
+## The third audit: failover
+
+Release 0.2 promises more: mail flows while a hub is away or a path is broken, crashes with intact disks fail nothing and
+rotate nobody, and a node's restore fails only its tasks and claimed messages. These were again listed from the documents
+alone. They added a second scenario with 14 faults, and five checks.
+
+| Finding at `dd54cba5` | Fault | Why earlier runs missed it |
+|---|---|---|
+| A node, its primary and a second hub were restored to backups less than 0.4 s old. Agents attached without a recovery and continued their tasks, and once a handler ran twice. The limits state this window of the rollback counter. | `restore_behind_stale_cosigners` | The second hub must be the backup, and the run fast. |
+| An agent with a witnessed key stayed in `awaiting_notice` for the whole outage of its home hub. The acting primary had just restarted, or was a third member. | `kill_home_hub_after_backup`, `disable_primary_and_backup` | Their outages ended after a fixed time, so a stalled failover looked like a slow one. |
+| `resolve` reported "the hub's answer does not verify" while the home hub was stopped and the acting primary cut off. | `disable_primary_and_backup` | It appeared in one lookup. |
+| A restored agent that got an emergency rotation before its first attach recovered, but raised no `restored` alert. | `restore_behind_stale_cosigners` | The rotation must arrive before the hub is current. |
+
+| Design question | Choice |
+|---|---|
+| How is a failover checked without a time limit? | The outage lasts until a message from and to each agent is delivered. |
+| Why a second federation? | With a `notice_ttl` of 30 s, a slow host would let the notices expire during such an outage. No restored node loses its entries there, so messages need no exemption. It runs beside the first, which waits 65 s for a resend timer anyway. |
+| How is "only claimed messages fail" checked, if a claim can be invisible? | Before and after each backup, a message goes to a queue that has no consumer until after the restore. |
+| Which alerts may be exempt? | `failover` and `rounds_failing` had been exempted, and any restore or stop, even a later one, explained `hub_restored` and `cold_start`. Each now needs its documented cause before it. |
+
+The new checks were run against the released `276abe4`, one fault at a time:
+
+| Fault | Violated cases |
+|---|---|
+| `kill_home_hub` | `availability` 8 of 12 |
+| `break_paths` | `availability` 6 of 12 |
+| `kill_many_processes` | `keys_after_crashes` 4 of 4, `recovery_causes` 12 of 12, `message_survival` 65 of 153, `task_survival` 56 of 78, `alert_causes` 42 of 42 |
+| `restore_node_alone` | `restore_message_losses` 12 of 192 |
+
+That release passes `restore_task_losses`, which has failed only on its falsified history.
+
+| Mistake in the audit | Correction |
+|---|---|
+| The revocation "without the home hub" cut only the node's path, which a tunnel now bypasses. | It cuts off the hub. |
+| I removed the allowance for a recovered agent's repeated task open. The limits still grant it, and a plain crash then fails the task as `restored`. | It stays for tasks. |
+| The wait during an outage included the messages to the queue without a consumer, so every run hung. | It omits named queues. |
+| The order check compared a clone's handler with the original's late offer of an earlier message. | It skips that pair if the earlier message predates the clone's backup. |
+| The mutation of `pins` went undetected if both pins came in one response. | It reverses their order. |
+
 ## Next
 
-The mutations falsify the history, not the product. Only the checks behind the findings above have been seen to fail
-against a faulty binary. The scenario lacks full disks and quotas, and no hub is dishonest. The resend experiment stops two
+The mutations falsify the history, not the product. Only the checks behind the findings above, and those run against
+`276abe4`, have been seen to fail against a faulty binary. The scenario lacks full disks and quotas, and no hub is dishonest. The resend experiment stops two
 random cosigners, which need not be those that the sender's hub has asked to watch.

@@ -13,7 +13,7 @@ from pathlib import Path
 from audit.checks.report import report_checks
 from audit.harness.process import HISTORY_FILE
 from audit.history import read_history
-from audit.scenario import Options, record_run
+from audit.scenario import ALL_FAULTS, SCENARIOS, Options, record_run
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -25,6 +25,16 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--rate", type=float, default=25, help="messages per second")
     add_option("--long-faults", action="store_true", help="add long outages and clock steps")
     add_option("--overload", action="store_true", help="add backpressure; needs idle cores")
+    add_option("--scenario", choices=SCENARIOS, help="run only this scenario")
+    fault_names = sorted({fault.__name__ for fault in ALL_FAULTS})
+    add_option(
+        "--faults",
+        nargs="+",
+        default=[],
+        choices=fault_names,
+        metavar="NAME",
+        help="inject only these",
+    )
     add_option("--keep", action="store_true", help="keep the directory of a successful run")
     add_option("--check", type=Path, metavar="DIRECTORY", help="only check a kept run again")
     return parser.parse_args()
@@ -33,7 +43,10 @@ def parse_arguments() -> argparse.Namespace:
 def check_run(directory: Path) -> bool:
     # The history has no reference cycles, and each collection would traverse all of it.
     gc.disable()
-    return report_checks(read_history(directory / HISTORY_FILE))
+    paths = sorted(directory.glob(f"*/{HISTORY_FILE}"))
+    if not paths:
+        sys.exit(f"no subdirectory of {directory} has a {HISTORY_FILE}")
+    return report_checks([read_history(path) for path in paths])
 
 
 def run_audit(options: Options, keep_directory: bool) -> bool:
@@ -67,6 +80,8 @@ def main() -> None:
             message_rate=arguments.rate,
             has_long_faults=arguments.long_faults,
             has_overload=arguments.overload,
+            scenarios=(arguments.scenario,) if arguments.scenario else SCENARIOS,
+            fault_names=tuple(arguments.faults),
         )
         has_passed = run_audit(options, arguments.keep)
     sys.exit(0 if has_passed else 1)

@@ -1,10 +1,10 @@
-"""One run: data loss, then outages, then a fork, all under load, and then the API probes."""
+"""The two scenarios. Each has its own federation and history, and injects faults under load."""
 
 import asyncio
 import signal
 import time
 from contextlib import ExitStack
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import product
 from pathlib import Path
 from random import Random
@@ -19,28 +19,32 @@ from audit.faults import (
     clocks,
     clones,
     corruption,
+    failover,
     fork,
     membership,
     outages,
     restores,
+    session_log,
     streams,
 )
 from audit.faults.context import Context, Fault
 from audit.harness.federation import Federation
 from audit.harness.network import Network
-from audit.harness.process import HISTORY_FILE, Environment
+from audit.harness.process import DEFAULT_NOTICE_TTL_MS, HISTORY_FILE, Environment
 from audit.harness.scanning import scan_files
 from audit.history import get_time_ms
 from audit.settings import HUB_COUNT
 from audit.workload.load import Load
 from audit.workload.probes import probe_api
 
+SCENARIOS = ("general", "failover")
 HOME_HUB_INDEXES = (0, 1, 2, 0)
 AGENTS_PER_NODE = 3
 
 LOSSLESS_FAULTS: list[Fault] = [
     outages.kill_node,
     outages.kill_hubs,
+    outages.kill_node_and_hub,
     outages.terminate_process,
     outages.pause_processes,
     outages.partition_processes,
@@ -52,7 +56,6 @@ LOSSY_FAULTS: list[Fault] = [
     restores.restore_node,
     restores.restore_isolated_hub,
     restores.restore_all_hubs,
-    restores.kill_node_and_hub,
     restores.overlap_faults,
     clones.clone_attached_node,
     clones.clone_isolated_node,
@@ -69,8 +72,38 @@ EXTRA_FAULTS: list[Fault] = [
     restores.restore_node_without_secret,
     agents.move_from_dead_hub,
     corruption.flip_store_bit,
+    failover.crash_hub_repeatedly,
+    clones.clone_node_during_view_change,
 ]
 LONG_FAULTS: list[Fault] = [outages.suspend_process, outages.expire_notices]
+
+# The three phases of the failover scenario.
+FAILOVER_RESTORES: list[Fault] = [
+    session_log.restore_node_alone,
+    session_log.restore_node_with_hub,
+    session_log.restore_node_during_failover,
+    session_log.restore_node_during_failback,
+]
+FAILOVER_CLONES: list[Fault] = [clones.clone_node_during_view_change]
+FAILOVER_OUTAGES: list[Fault] = [
+    failover.kill_home_hub,
+    failover.pause_home_hub,
+    failover.isolate_home_hub,
+    failover.restore_home_hub,
+    failover.disable_primary_and_backup,
+    failover.kill_home_hub_after_backup,
+    failover.crash_hub_repeatedly,
+    failover.break_paths,
+    outages.kill_many_processes,
+]
+ALL_FAULTS = [
+    *LOSSY_FAULTS,
+    *EXTRA_FAULTS,
+    *LONG_FAULTS,
+    *FAILOVER_RESTORES,
+    *FAILOVER_OUTAGES,
+    clocks.skew_clocks,
+]
 
 
 @dataclass(frozen=True)
@@ -81,28 +114,83 @@ class Options:
     message_rate: float
     has_long_faults: bool
     has_overload: bool
+    scenarios: tuple[str, ...]
+    # Empty for all faults.
+    fault_names: tuple[str, ...]
 
 
 async def record_run(options: Options, directory: Path) -> None:
-    """Run the scenario in `directory`, and write `HISTORY_FILE` there."""
+    """Run the scenarios concurrently. Each writes `HISTORY_FILE` in its own subdirectory."""
+    async with asyncio.TaskGroup() as task_group:
+        for name in options.scenarios:
+            task_group.create_task(_record_scenario(name, options, directory / name))
+
+
+async def _record_scenario(name: str, options: Options, directory: Path) -> None:
+    directory.mkdir()
+    is_general = name == "general"
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
         with ExitStack() as resources:
             history_file = resources.enter_context((directory / HISTORY_FILE).open("w"))
             environment = Environment(
                 options.binary, directory, history_file, session, Network(resources), resources
             )
-            environment.add_record("options", has_overload=options.has_overload)
-            federation = await _start_federation(environment)
-            async with asyncio.TaskGroup() as task_group:
-                task_group.create_task(measure_resend_delay(environment, Random(options.seed)))
-                load = Load(federation, task_group, options.seed, options.message_rate)
-                await _run_phases(Context(federation, load, Random(options.seed)), options)
-            await probe_api(federation)
-            for processes in (federation.nodes, federation.hubs):
-                await asyncio.gather(*(process.stop(signal.SIGTERM) for process in processes))
-            scan_files(environment)
-            if options.has_overload:
-                await overload_recipient(environment)
+            if not is_general:
+                # Notices must outlast a failover on a slow host, since no backup renews them.
+                environment.notice_ttl_ms = DEFAULT_NOTICE_TTL_MS
+            environment.add_record(
+                "options",
+                has_overload=options.has_overload,
+                is_partial=options.scenarios != SCENARIOS or bool(options.fault_names),
+                notice_ttl_ms=environment.notice_ttl_ms,
+                may_lose_entries=is_general,
+            )
+            run_scenario = _run_general_scenario if is_general else _run_failover_scenario
+            await run_scenario(await _start_federation(environment), options)
+
+
+async def _run_general_scenario(federation: Federation, options: Options) -> None:
+    """Inject data loss, then outages, then a fork, and then run the API probes."""
+    async with asyncio.TaskGroup() as task_group:
+        task_group.create_task(measure_resend_delay(federation.environment, Random(options.seed)))
+        load = Load(federation, task_group, options.seed, options.message_rate)
+        await _run_phases(Context(federation, load, Random(options.seed)), options)
+    await probe_api(federation)
+    await _stop_federation(federation)
+    if options.has_overload:
+        await overload_recipient(federation.environment)
+
+
+async def _run_failover_scenario(federation: Federation, options: Options) -> None:
+    """Inject node restores, then clones, then outages. No restored node loses its entries."""
+    environment, duration_s = federation.environment, options.duration_s
+    async with asyncio.TaskGroup() as task_group:
+        load = Load(federation, task_group, options.seed, options.message_rate)
+        context = Context(federation, load, Random(options.seed))
+        for node in federation.nodes:
+            load.start_application(node, federation.get_agents(node))
+
+        started_at = get_time_ms()
+        async with load.generate_traffic(emergency_share=0):
+            await _inject_faults(context, options, FAILOVER_RESTORES, [], duration_s / 3)
+        environment.add_record("restore_phase", started_at)
+
+        async with load.generate_traffic(emergency_share=0.3):
+            await _inject_faults(context, options, FAILOVER_CLONES, [], duration_s / 6)
+
+        started_at = get_time_ms()
+        async with load.generate_traffic(emergency_share=0):
+            extra_faults: list[Fault] = [outages.kill_node_and_hub]
+            await _inject_faults(context, options, FAILOVER_OUTAGES, extra_faults, duration_s / 2)
+        environment.add_record("lossless_phase", started_at)
+        await _finish_load(context)
+    await _stop_federation(federation)
+
+
+async def _stop_federation(federation: Federation) -> None:
+    for processes in (federation.nodes, federation.hubs):
+        await asyncio.gather(*(process.stop(signal.SIGTERM) for process in processes))
+    scan_files(federation.environment)
 
 
 async def _start_federation(environment: Environment) -> Federation:
@@ -124,7 +212,9 @@ async def _run_phases(context: Context, options: Options) -> None:
 
     required_faults = LOSSY_FAULTS + (LONG_FAULTS if options.has_long_faults else [])
     async with load.generate_traffic(emergency_share=0.3):
-        await _inject_faults(context, required_faults, EXTRA_FAULTS, options.duration_s * 3 / 4)
+        await _inject_faults(
+            context, options, required_faults, EXTRA_FAULTS, options.duration_s * 3 / 4
+        )
 
     # docs/guarantees.md: a restart may fail a first message to a peer that has recovered.
     for node, agent in product(federation.nodes, federation.agents):
@@ -133,14 +223,19 @@ async def _run_phases(context: Context, options: Options) -> None:
     started_at = get_time_ms()
     # An emergency rotation of a detached agent counts as a recovery, so this phase has none.
     async with load.generate_traffic(emergency_share=0):
-        await _inject_faults(context, required_faults, [], options.duration_s / 4)
+        await _inject_faults(context, options, required_faults, [], options.duration_s / 4)
     federation.environment.add_record("lossless_phase", started_at)
 
     async with load.generate_traffic(emergency_share=0.3):
         await fork.publish_branch(context, forked_agent, branch)
         await federation.wait_until_ready()
         await asyncio.gather(*map(load.deliver_message, federation.agents))
+    await _finish_load(context)
 
+
+async def _finish_load(context: Context) -> None:
+    """Record the final alerts and key logs, and stop the applications."""
+    federation, load = context.federation, context.load
     await _read_alerts(federation)
     for agent in federation.agents:
         log = await agent.node.call_until_success(f"{agent.path}/log")
@@ -150,21 +245,33 @@ async def _run_phases(context: Context, options: Options) -> None:
 
 
 async def _inject_faults(
-    context: Context, required_faults: list[Fault], extra_faults: list[Fault], duration_s: float
+    context: Context,
+    options: Options,
+    required_faults: list[Fault],
+    extra_faults: list[Fault],
+    duration_s: float,
 ) -> None:
     """Inject each of `required_faults` once, then draw from both lists until `duration_s`."""
+    if options.fault_names:
+        faults = required_faults + extra_faults
+        required_faults = [fault for fault in faults if fault.__name__ in options.fault_names]
+        extra_faults = []
+        if not required_faults:
+            return
     deadline = time.monotonic() + duration_s
     schedule = Random(context.random.random())
     remaining = schedule.sample(required_faults, len(required_faults))
     while remaining or time.monotonic() < deadline:
         fault = remaining.pop() if remaining else schedule.choice(required_faults + extra_faults)
+        started_at = get_time_ms()
         context.federation.environment.add_record("fault", name=fault.__name__)
-        await fault(Context(context.federation, context.load, Random(schedule.random())))
+        await fault(replace(context, random=Random(schedule.random())))
         await context.federation.wait_until_ready()
         await _read_alerts(context.federation)
         # A message to each node shows that its attachment is live, and not merely unexpired.
         recipients = context.federation.agents[::AGENTS_PER_NODE]
         await asyncio.gather(*map(context.load.deliver_message, recipients))
+        context.federation.environment.add_record("fault_period", started_at)
 
 
 async def _read_alerts(federation: Federation) -> None:

@@ -9,12 +9,13 @@ from audit.checks.observations import (
     Case,
     Observations,
     get_clock_error,
+    get_options,
     get_sequence_number,
     group_records,
     list_notices,
 )
 from audit.history import Record
-from audit.settings import MAX_CLOCK_SKEW_MS, NOTICE_TTL_MS
+from audit.settings import MAX_CLOCK_SKEW_MS
 
 
 def check_notice_signatures(observations: Observations) -> Iterator[Case]:
@@ -45,11 +46,12 @@ def check_notice_tips(observations: Observations) -> Iterator[Case]:
 
 def check_notice_ages(observations: Observations) -> Iterator[Case]:
     """A message's notice is fresh at its acceptance, which is not before its first send."""
+    notice_ttl_ms = get_options(observations)["notice_ttl_ms"]
     sends = group_records(observations["send"], "number")
     for message in observations["handled"]:
         for send in sends[message["number"]][:1]:
             age_ms = max(message["accepted_at"], send.started_at) - message["notice"]["issued_at"]
-            yield -MAX_CLOCK_SKEW_MS <= age_ms <= NOTICE_TTL_MS - MAX_CLOCK_SKEW_MS, [message]
+            yield -MAX_CLOCK_SKEW_MS <= age_ms <= notice_ttl_ms - MAX_CLOCK_SKEW_MS, [message]
 
 
 def check_revocation_on_arrival(observations: Observations) -> Iterator[Case]:

@@ -83,7 +83,13 @@ def check_message_order(observations: Observations) -> Iterator[Case]:
     for messages in streams.values():
         for first, second in pairwise(messages):
             first_send, second_send = sends[first["number"]][0], sends[second["number"]][-1]
-            if all(
+            # A clone inherits the claims in its backup, which the original may offer later.
+            may_be_inherited_claim = any(
+                (clone.process, clone["original"]) == (first.process, second.process)
+                and second_send.started_at < clone.ended_at
+                for clone in observations["clone"]
+            )
+            if not may_be_inherited_claim and all(
                 (attempt.store, second["number"]) in outbox_entries
                 for attempt in sends[first["number"]]
             ):
@@ -122,7 +128,7 @@ def check_outcome_finality(observations: Observations) -> Iterator[Case]:
         if final := next((each for each in outcomes if each["state"] != "pending"), None):
             for outcome in outcomes:
                 if final.ended_at < outcome.started_at:
-                    yield _get_result(outcome) == _get_result(final), [final, outcome]
+                    yield get_result(outcome) == get_result(final), [final, outcome]
 
 
 def check_outcome_deadlines(observations: Observations) -> Iterator[Case]:
@@ -144,7 +150,7 @@ def check_outbox_durability(observations: Observations) -> Iterator[Case]:
                 stop.store == send.store and send.ended_at < stop.ended_at < outcome.started_at
                 for stop in observations["stop"]
             )
-            is_lost = _get_result(outcome) == "sender_restored"
+            is_lost = get_result(outcome) == "sender_restored"
             if send["id"] and send.ended_at < outcome.started_at and (has_crashed or is_lost):
                 yield not is_lost, [send, outcome]
 
@@ -159,9 +165,12 @@ def check_message_survival(observations: Observations) -> Iterator[Case]:
             is_durable = send["id"] and send.data.get("ttl_ms") == LONG_TTL_MS
             if is_durable and phase.started_at < send.started_at < phase.ended_at:
                 seen = [each for each in outcomes[send["number"]] if each.ended_at < phase.ended_at]
-                expected = "rejected" if send["payload"]["json"]["reject"] else "delivered"
-                yield _get_result(seen[-1]) == expected, [send, seen[-1]]
+                yield get_result(seen[-1]) == get_expected_result(send), [send, seen[-1]]
 
 
-def _get_result(outcome: Record) -> str:
+def get_expected_result(send: Record) -> str:
+    return "rejected" if send["payload"]["json"]["reject"] else "delivered"
+
+
+def get_result(outcome: Record) -> str:
     return str(outcome["failure"]["reason"] if outcome["state"] == "failed" else outcome["state"])

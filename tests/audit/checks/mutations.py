@@ -6,15 +6,17 @@ from typing import Any
 
 from audit.checks import (
     acceptance,
+    alerts,
     delivery,
     duplicity,
     events,
+    fault_costs,
     hub_notices,
     operations,
     recovery,
     tasks,
 )
-from audit.checks.observations import Check, Observations
+from audit.checks.observations import Check, Observations, get_sequence_number
 from audit.history import Record
 
 # Edits a copy of the observations, given the records of a case in which the check held.
@@ -57,6 +59,11 @@ def corrupt_character(text: str, index: int) -> str:
 def corrupt_last_signature(export: Record) -> Record:
     cesr = corrupt_character(export["cesr"], export["cesr"].rindex("}-AAB") + 20)
     return replace(export, data=export.data | {"cesr": cesr})
+
+
+def negate_tip(pin: Record) -> Record:
+    """Put `pin` below every earlier pin, also below an edited one from the same call."""
+    return replace(pin, data=pin.data | {"tip": {"sequence_number": -1 - get_sequence_number(pin)}})
 
 
 def add_handler_run(observations: Observations, case: list[Record]) -> None:
@@ -109,7 +116,7 @@ MUTATIONS: dict[Check, Mutation] = {
     acceptance.check_notice_ages: edit_notice(lambda notice: notice | {"issued_at": 0}),
     acceptance.check_revocation_on_arrival: set_fields(sender_tip={"sequence_number": -1}),
     acceptance.check_revocation_on_claim: set_fields(sender_tip={"sequence_number": -1}),
-    acceptance.check_pins: set_fields(tip={"sequence_number": -1}),
+    acceptance.check_pins: edit_record(negate_tip),
     recovery.check_restore_fences: set_fields(fence=0),
     recovery.check_restore_reports: remove_records("alert"),
     recovery.check_interrupted_tasks: continue_task,
@@ -140,7 +147,12 @@ MUTATIONS: dict[Check, Mutation] = {
     events.check_event_replays: set_fields(events=[{"type": "outcome"}]),
     events.check_restart_gaps: set_fields(events=[{"type": "outcome"}]),
     events.check_event_completeness: drop_outcome_event,
-    operations.check_alert_causes: set_fields(kind="duplicity", agent="unforked"),
+    fault_costs.check_availability: set_fields(state="pending"),
+    fault_costs.check_keys_after_crashes: set_fields(tips_after=[]),
+    fault_costs.check_recovery_causes: set_fields(fence=-1),
+    fault_costs.check_restore_message_losses: fail_outcome("expired"),
+    fault_costs.check_restore_task_losses: fail_tasks,
+    alerts.check_alert_causes: set_fields(kind="duplicity", agent="unforked"),
     operations.check_payload_secrecy: set_fields(has_payload=True),
     operations.check_secret_locations: set_fields(has_secret=True),
     operations.check_exit_codes: set_fields(exit_code=101),

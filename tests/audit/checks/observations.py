@@ -52,6 +52,10 @@ def get_sequence_number(record: Record, field: str = "tip") -> int:
     return int(record[field]["sequence_number"])
 
 
+def get_options(observations: Observations) -> Record:
+    return observations["options"][0]
+
+
 def get_agent_ids(observations: Observations) -> dict[str, str]:
     return {agent["name"]: agent["id"] for agent in observations["agent"]}
 
@@ -63,14 +67,16 @@ def get_forked_ids(observations: Observations) -> set[str]:
 def list_ambiguous_retries(observations: Observations) -> list[Record]:
     """Return the repeated sends and task opens of recovered agents, which may fail.
 
-    docs/guarantees.md states this limit. It does not apply to task updates.
+    docs/guarantees.md states this limit. It applies to a plain message only if its recipient has
+    recovered without its entry in the session log, and never to a task update.
     """
+    routes = ("tasks", "messages") if get_options(observations)["may_lose_entries"] else ("tasks",)
     recovered = group_records((each for each in observations["agent"] if each["fence"]), "name")
     return [
         send
         for send in observations["send"]
         if send["retry"]
-        and send["route"] != "updates"
+        and send["route"] in routes
         and any(agent.ended_at < send.ended_at for agent in recovered[send["agent"]][:1])
     ]
 

@@ -1,21 +1,9 @@
-"""Promises about alerts, secrecy, process exits and single API calls."""
+"""Promises about secrecy, process exits and single API calls."""
 
 import signal
 from collections.abc import Iterator
 
-from audit.checks.observations import Case, Observations, group_records
-from audit.history import Record
-
-
-def check_alert_causes(observations: Observations) -> Iterator[Case]:
-    """An injected fault explains each alert about an agent. In particular, no restore forks."""
-    groups = group_records(
-        observations["alert"],
-        lambda alert: (alert.process, alert["kind"], alert.data.get("agent"), alert["raised_at"]),
-    )
-    for alert, *_ in groups.values():
-        if alert["kind"] not in ("unverifiable", "no_spare_cosigner", "rounds_failing", "failover"):
-            yield _is_explained(observations, alert), [alert]
+from audit.checks.observations import Case, Observations
 
 
 def check_payload_secrecy(observations: Observations) -> Iterator[Case]:
@@ -52,21 +40,3 @@ def check_probes(observations: Observations) -> Iterator[Case]:
     """Each probe of a limit, token, access rule or failure reason got the documented answer."""
     for probe in observations["probe"]:
         yield probe["actual"] == probe["expected"], [probe]
-
-
-def _is_explained(observations: Observations, alert: Record) -> bool:
-    agent_id, raised_at = alert["agent"], alert["raised_at"]
-    causes = [fork for fork in observations["fork"] if fork["id"] == agent_id]
-    if alert["kind"] == "clone":
-        causes += [clone for clone in observations["clone"] if agent_id in clone["agents"]]
-    match alert["kind"]:
-        case "duplicity" | "clone":
-            return any(cause.ended_at <= raised_at for cause in causes)
-        case "restored" | "unconfirmed":
-            phases = observations["lossless_phase"]
-            return not any(phase.started_at < raised_at < phase.ended_at for phase in phases)
-        case "hub_restored" | "cold_start":
-            faults = observations["restore" if alert["kind"] == "hub_restored" else "stop"]
-            return any(fault.process == alert.process for fault in faults)
-        case _:
-            return False

@@ -5,33 +5,44 @@ from collections import Counter, defaultdict
 
 from audit.checks.delivery import check_backpressure
 from audit.checks.mutations import MUTATIONS
-from audit.checks.observations import Check, Observations, extract_observations
+from audit.checks.observations import Check, Observations, extract_observations, get_options
 from audit.history import Record
 
 MAX_PRINTED_VIOLATIONS = 2
 MAX_PRINTED_LENGTH = 2000
 
 
-def report_checks(history: list[Record]) -> bool:
-    """Return whether every check held, had at least one case, and detected its mutation."""
-    observations = extract_observations(history)
-    fault_counts = Counter(fault["name"] for fault in observations["fault"])
-    print("Faults:", ", ".join(f"{name} {count}" for name, count in fault_counts.items()))
+def report_checks(histories: list[list[Record]]) -> bool:
+    """Return whether every check held, had a case in some history, and detected its mutation.
+
+    A run of only some scenarios or faults may leave checks without a case.
+    """
+    runs = [extract_observations(history) for history in histories]
+    for run in runs:
+        fault_counts = Counter(fault["name"] for fault in run["fault"])
+        print("Faults:", ", ".join(f"{name} {count}" for name, count in fault_counts.items()))
+        sent_count = len({send["number"] for send in run["send"]})
+        print(f"Messages: {sent_count} sent, {len(run['handled'])} handled")
     print(f"{'CHECK':30} {'CASES':>7}  RESULT")
-    has_overload = observations["options"][0]["has_overload"]
-    checks = [check for check in MUTATIONS if has_overload or check is not check_backpressure]
-    results = [_report_check(check, observations) for check in checks]
+    options = get_options(runs[0])
+    checks = [
+        each for each in MUTATIONS if options["has_overload"] or each is not check_backpressure
+    ]
+    results = [_report_check(check, runs, options["is_partial"]) for check in checks]
     return all(results)
 
 
-def _report_check(check: Check, observations: Observations) -> bool:
-    cases = list(check(observations))
+def _report_check(check: Check, runs: list[Observations], is_partial: bool) -> bool:
+    cases_by_run = [(run, run_cases) for run in runs if (run_cases := list(check(run)))]
+    cases = [case for _, run_cases in cases_by_run for case in run_cases]
+    if is_partial and not cases:
+        return True
     violations = [records for has_held, records in cases if not has_held]
     if violations:
         result = f"VIOLATED in {len(violations)} cases"
     elif not cases:
         result = "NOT EXERCISED"
-    elif not _detects_mutation(check, observations, cases[-1][1]):
+    elif not _detects_mutation(check, cases_by_run[-1][0], cases[-1][1]):
         result = "MUTATION NOT DETECTED"
     else:
         result = "ok"

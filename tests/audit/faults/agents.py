@@ -9,7 +9,7 @@ from audit.workload.consumer import Consumer
 async def revoke_queued_message(context: Context) -> None:
     """Revoke a key through the cosigners while a message under it waits in an inbox.
 
-    The sender has no link to its home hub, so it cannot replace the message before the poll.
+    No tunnel reaches the sender's home hub, so the message is not replaced before the poll.
     """
     federation, applications = context.federation, context.load.applications
     sender, recipient = context.choose_agent_pair()
@@ -21,7 +21,7 @@ async def revoke_queued_message(context: Context) -> None:
         message = await sender.node.call_until_success(message_path)
         if message["state"] != "pending" or "consumer" in message["waiting_for"]:
             break
-    with federation.partition_network([sender.node], [federation.home_hubs[sender.node]]):
+    with federation.partition_network([federation.home_hubs[sender.node]]):
         revoked_tip = (await sender.node.call_until_success(sender.path))["tip"]
         await sender.node.call_api(
             f"{sender.path}/rotations?wait_ms=0", {"emergency": True, "replace_secret": False}

@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import replace
 
 from audit.faults.context import Context
+from audit.faults.failover import OUTAGE_MODES, disable_hub
 from audit.faults.outages import restart_process
 from audit.harness.federation import Agent, configure_process, copy_secrets
 from audit.harness.process import Process
@@ -37,6 +38,22 @@ async def clone_isolated_node(context: Context) -> None:
             await copy.wait_for_state("attached")
             await copy.rotate_keys()
         await asyncio.sleep(context.draw_outage_s())
+    await _resolve_conflict(context, node, copies)
+
+
+async def clone_node_during_view_change(context: Context) -> None:
+    """Start a clone while the home hub is unavailable, or as it returns."""
+    federation, random = context.federation, context.random
+    node = random.choice(federation.nodes)
+    copies = await _create_clone(context, node, has_secret=random.random() < 0.6)
+    starts_during_outage = random.random() < 0.5
+    async with disable_hub(context, federation.home_hubs[node], random.choice(OUTAGE_MODES)):
+        await asyncio.sleep(context.draw_outage_s())
+        if starts_during_outage:
+            await _start_clone(context, copies)
+        await asyncio.sleep(context.draw_outage_s())
+    if not starts_during_outage:
+        await _start_clone(context, copies)
     await _resolve_conflict(context, node, copies)
 
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from audit.harness.federation import Agent, Federation
+from audit.harness.process import Process
 from audit.workload.load import Load
 
 
@@ -17,6 +18,9 @@ class Context:
     def draw_outage_s(self) -> float:
         """Return a duration on either side of the hub's 250 ms detach delay."""
         return self.random.choice((0.1, 1.0, 2.5)) * self.random.random()
+
+    def choose_home_hub(self) -> Process:
+        return self.federation.home_hubs[self.random.choice(self.federation.nodes)]
 
     def choose_agent_pair(self) -> list[Agent]:
         """Return two agents on different nodes."""

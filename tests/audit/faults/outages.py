@@ -5,6 +5,7 @@ import signal
 
 from audit.faults.context import Context
 from audit.harness.process import Process
+from audit.history import JsonObject
 from audit.settings import HUB_COUNT, NOTICE_TTL_MS
 
 # Exceeds `notice_ttl`, the links' 25 s silence limit and the 30 s that count as a suspension.
@@ -31,6 +32,33 @@ async def kill_node(context: Context) -> None:
 async def kill_hubs(context: Context) -> None:
     hubs = context.random.sample(context.federation.hubs, context.random.randint(1, HUB_COUNT))
     await asyncio.gather(*(restart_process(hub, context.draw_outage_s()) for hub in hubs))
+
+
+async def kill_node_and_hub(context: Context) -> None:
+    node = context.random.choice(context.federation.nodes)
+    processes = (node, context.federation.home_hubs[node])
+    await asyncio.gather(*(restart_process(each, context.draw_outage_s()) for each in processes))
+
+
+async def kill_many_processes(context: Context) -> None:
+    """Kill at least half of all hubs and nodes at once, and record the tips before and after."""
+    federation, random = context.federation, context.random
+
+    async def list_tips() -> list[JsonObject]:
+        return [(await agent.wait_for_state("attached"))["tip"] for agent in federation.agents]
+
+    process_count = len(federation.processes)
+    kill_count = random.choice((process_count, random.randint(process_count // 2, process_count)))
+    processes = random.sample(federation.processes, kill_count)
+    async with context.load.suspend_rotations():
+        tips = await list_tips()
+        await asyncio.gather(
+            *(restart_process(each, context.draw_outage_s()) for each in processes)
+        )
+        await federation.wait_until_ready()
+        federation.environment.add_record(
+            "mass_crash", tips_before=tips, tips_after=await list_tips()
+        )
 
 
 async def terminate_process(context: Context) -> None:

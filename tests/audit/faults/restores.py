@@ -72,12 +72,6 @@ async def restore_all_hubs(context: Context) -> None:
         await federation.resolve_agent(agent)
 
 
-async def kill_node_and_hub(context: Context) -> None:
-    node = context.random.choice(context.federation.nodes)
-    processes = (node, context.federation.home_hubs[node])
-    await asyncio.gather(*(restart_process(each, context.draw_outage_s()) for each in processes))
-
-
 async def overlap_faults(context: Context) -> None:
     """Kill, pause or restore three hubs and two nodes, twice each, during a partition."""
 

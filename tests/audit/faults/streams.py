@@ -72,5 +72,3 @@ async def _send_mixed_stream(
         yield
         await burst
     await federation.wait_until_ready()
-    # A crash of a hub before its restarted node has attached would count as a restore of the node.
-    await asyncio.gather(*map(context.load.deliver_message, (sender, recipient)))

@@ -146,7 +146,7 @@ class Federation:
             await agent.wait_for_state("attached")
 
     async def resolve_agent(self, agent: Agent) -> str | None:
-        """Resolve `agent` at its home hub without logging in. Return the status, if the hub answers."""
+        """Resolve `agent` at its home hub without logging in. Return the status, if any."""
         started_at = get_time_ms()
         hub = self.home_hubs[agent.node]
         output = await self.environment.run_command(

@@ -4,7 +4,8 @@ import asyncio
 import json
 import signal
 import subprocess
-from contextlib import AbstractAsyncContextManager, ExitStack, suppress
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Literal, TextIO
@@ -35,7 +36,7 @@ class Environment:
     has_proxies: bool = True
 
     def create_child(self, name: str) -> "Environment":
-        """Return an environment in the subdirectory `name`, whose history no check reads.
+        """Return an environment in the subdirectory `name`, with a history of its own.
 
         Its processes connect directly, and renew no notice during a run.
         """
@@ -79,10 +80,11 @@ class Backup:
     """A backup that lacks everything after `completed_at`. No `directory` means an empty store."""
 
     directory: Path | None
+    started_at: float
     completed_at: float
 
 
-EMPTY_BACKUP = Backup(None, 0)
+EMPTY_BACKUP = Backup(None, 0, 0)
 
 
 @dataclass(eq=False)
@@ -134,9 +136,14 @@ class Process:
         )
 
     async def pause(self, duration_s: float) -> None:
-        self.add_record("pause", duration_s=duration_s)
+        async with self.keep_paused():
+            await asyncio.sleep(duration_s)
+
+    @asynccontextmanager
+    async def keep_paused(self) -> AsyncIterator[None]:
+        self.add_record("pause")
         self._child.send_signal(signal.SIGSTOP)
-        await asyncio.sleep(duration_s)
+        yield
         self._child.send_signal(signal.SIGCONT)
         await self._wait_until_running()
 
@@ -146,9 +153,10 @@ class Process:
         temporary_path.rename(self.directory / CLOCK_OFFSET_FILE)
 
     async def create_backup(self) -> Backup:
+        started_at = get_time_ms()
         directory = self.directory / f"backup-{len(self.backups)}"
         await self.environment.run_command(self.role, "backup", self.directory, directory)
-        self.backups.append(Backup(directory, get_time_ms()))
+        self.backups.append(Backup(directory, started_at, get_time_ms()))
         return self.backups[-1]
 
     async def restore_backup(self, backup: Backup) -> None:
@@ -157,7 +165,11 @@ class Process:
         await self.environment.run_command(self.role, "restore", self.directory, source)
         self.generation += 1
         self.add_record(
-            "restore", role=self.role, source=str(source), backup_at=backup.completed_at
+            "restore",
+            role=self.role,
+            source=str(source),
+            backup_started_at=backup.started_at,
+            backup_at=backup.completed_at,
         )
 
     def send_request(
@@ -205,6 +217,12 @@ class Process:
             page = await self.call_until_success(f"{path}?after={page['next']}")
             items += page["items"]
         return items
+
+    async def read_metric(self, series: str) -> float:
+        """Return the value of `zoweave_{series}`, or 0 if the process has no such series."""
+        lines = (await self.call_until_success("/metrics")).splitlines()
+        prefix = f"zoweave_{series} "
+        return sum(float(line.removeprefix(prefix)) for line in lines if line.startswith(prefix))
 
     async def wait_for_metric(self, line: str) -> None:
         async for _ in repeat_until(f"{self.name} reports `{line}`"):

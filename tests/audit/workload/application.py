@@ -10,7 +10,7 @@ from audit.harness.federation import Agent
 from audit.harness.process import Process
 from audit.harness.waiting import repeat_until
 from audit.history import JsonObject
-from audit.settings import PAYLOAD_MARKER
+from audit.settings import LONG_TTL_MS, PAYLOAD_MARKER
 from audit.workload.consumer import Consumer
 from audit.workload.events import follow_event_stream
 
@@ -25,6 +25,8 @@ class Application:
     def __init__(self, node: Process, task_group: asyncio.TaskGroup, random: Random) -> None:
         self.node = node
         self.pending_messages: set[tuple[str, str]] = set()
+        # Messages to a named queue, which has a consumer only while a fault starts one.
+        self.named_queue_messages: set[tuple[str, str]] = set()
         self.events: list[JsonObject] = []
         self.is_draining = False
         self._sent_messages: set[tuple[str, str]] = set()
@@ -71,7 +73,22 @@ class Application:
             key = (agent.name, response.get("message", response)["id"])
             self._sent_messages.add(key)
             self.pending_messages.add(key)
+            if "queue" in fields:
+                self.named_queue_messages.add(key)
         return {"number": number, **response}
+
+    async def send_durable_message(
+        self, sender: Agent, recipient: Agent, **fields: Any
+    ) -> JsonObject:
+        """Send a message that outlives the run, and that its recipient does not reject."""
+        return await self.send_message(
+            sender,
+            "messages",
+            {"reject": False},
+            to=recipient.address,
+            ttl_ms=LONG_TTL_MS,
+            **fields,
+        )
 
     def handle_message(self, agent: Agent, message: JsonObject) -> None:
         self._handled_numbers.add(message["payload"]["json"]["number"])

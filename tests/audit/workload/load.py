@@ -9,6 +9,7 @@ from random import Random
 from audit.harness.federation import Agent, Federation
 from audit.harness.process import Process
 from audit.harness.waiting import repeat_until
+from audit.history import get_time_ms
 from audit.settings import FINAL_TASK_STATES, LONG_TTL_MS
 from audit.workload.application import Application
 
@@ -62,6 +63,37 @@ class Load:
                 return
             if not sent or (sender.name, sent.get("id")) not in application.pending_messages:
                 sent = await application.send_message(sender, "messages", {}, to=recipient.address)
+
+    @asynccontextmanager
+    async def suspend_rotations(self) -> AsyncIterator[None]:
+        """Finish the random rotations and start no more. A new key needs its home hub's notice."""
+        async with self.rotation_lock:
+            for node in self._federation.nodes:
+                await node.wait_for_metric("zoweave_node_rotating_agents 0")
+            await self._federation.wait_until_ready()
+            yield
+
+    async def exchange_messages(self) -> None:
+        """Send a message from and to each agent. Wait until these and earlier ones are final."""
+        started_at = get_time_ms()
+        agents = self._random.sample(self._federation.agents, len(self._federation.agents))
+        messages = await asyncio.gather(
+            *(
+                self.applications[sender.node].send_durable_message(sender, agents[index - 1])
+                for index, sender in enumerate(agents)
+            )
+        )
+        awaited = {
+            each: each.pending_messages - each.named_queue_messages
+            for each in self.applications.values()
+        }
+        try:
+            async for _ in repeat_until("all pending messages are final during the outage"):
+                if not any(keys & each.pending_messages for each, keys in awaited.items()):
+                    break
+        finally:
+            numbers = [message["number"] for message in messages]
+            self._federation.environment.add_record("exchange", started_at, numbers=numbers)
 
     def _set_running(self, is_running: bool) -> None:
         self._is_running = is_running
