@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use zoweave_protocol::session_log::LoggedClaim;
+use zoweave_protocol::session_log::SessionReport;
 use zoweave_protocol::wire::session::{LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::wire::{SessionFrame, ViewFrame};
@@ -42,16 +42,16 @@ pub enum LogFact {
         home: HubId,
         view: View,
     },
-    /// Both hubs of the hub's view have the agent's entry.
+    /// Both hubs of the hub's view have the agent's entry, at `version` or later.
     EntryStored {
         agent: AgentId,
+        version: StateVersion,
     },
     /// The hub sent a recovered node no entry, or one from which claims were dropped.
     IncompleteEntrySent {
         agent: AgentId,
     },
-    /// The hub received claims.
-    ClaimsReported(Vec<LoggedClaim>),
+    ReportsReceived(Vec<SessionReport>),
 }
 
 #[derive(Default)]
@@ -82,7 +82,10 @@ impl LogMonitor {
             Frame::View(frame) => self.inspect_view_frame(hub, frame).into_iter().collect(),
             Frame::Session(SessionFrame::ConfirmVersions(versions)) => {
                 self.confirmed_versions.extend(versions.iter().copied());
-                versions.iter().map(|&(agent, _)| LogFact::EntryStored { agent }).collect()
+                versions
+                    .iter()
+                    .map(|&(agent, version)| LogFact::EntryStored { agent, version })
+                    .collect()
             }
             Frame::Session(SessionFrame::LoginReplies(replies)) => (replies.iter())
                 .filter_map(|&LoginReply { agent, ref verdict, .. }| match verdict {
@@ -90,7 +93,7 @@ impl LogMonitor {
                     Verdict::Attached { logged_version: Some(version), .. }
                         if Some(version) >= self.confirmed_versions.get(&agent) =>
                     {
-                        Some(LogFact::EntryStored { agent })
+                        Some(LogFact::EntryStored { agent, version: *version })
                     }
                     Verdict::ImportEntry(entry) => {
                         let limits = entry.as_ref().map(|entry| (entry.horizon, entry.mail_fence));
@@ -107,9 +110,7 @@ impl LogMonitor {
     pub fn inspect_received_frame(&mut self, hub: usize, frame: &Frame) -> Option<LogFact> {
         match *frame {
             Frame::Session(SessionFrame::Report { ref reports, .. }) => {
-                let claims =
-                    Vec::from_iter(reports.iter().flat_map(|report| report.entry.claims.clone()));
-                return (!claims.is_empty()).then_some(LogFact::ClaimsReported(claims));
+                return Some(LogFact::ReportsReceived(reports.clone()));
             }
             Frame::View(ViewFrame { home, request_id, ref body, .. }) => match body {
                 ViewBody::Request(ViewRequest::StoreCounter(counter)) => {

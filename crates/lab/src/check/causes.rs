@@ -13,6 +13,9 @@ use crate::report::Category;
 const MAX_SUSPENSION: Time = 30 * SECOND;
 /// A hub marks its disk once its rollback counter has gone unreplicated for this long.
 const MARK_DELAY: Time = 2 * SECOND;
+/// An unimpaired node and group store an entry on two hubs within this time, plus the attaches'.
+const SETTLING_TIME: Time = 5 * SECOND;
+const ATTACH_TIME_PER_AGENT: Time = MILLISECOND;
 
 impl Checker<'_> {
     pub(super) fn check_failure_causes(&mut self) {
@@ -61,31 +64,50 @@ impl Index<'_> {
 
     /// Whether a new process of the agent's node may have found no entry in the session log. That
     /// takes two members of its group: one that lost its log, and another that restarted or was away.
+    /// Their faults and the node's restart must leave no time in between to store the entry again.
     pub(super) fn may_have_lost_entry(&self, agent: u32, time: Time) -> bool {
         let node_faults = self.faults.get_node(self.topology.find_node(agent));
-        let was_impaired = |&hub: &u32| self.faults.get_hub(hub).impaired.overlaps(-NEVER, time);
-        node_faults.list_restarts(MAX_SUSPENSION).any(|stop| stop.start <= time)
-            && self.list_home_hubs(agent, time).any(|home| {
-                self.list_group(home).filter(was_impaired).count() >= 2
-                    && self.list_group(home).any(|hub| self.may_have_lost_log(hub, time))
-            })
+        self.list_home_hubs(agent, time).any(|home| {
+            let mut outages = node_faults.impaired.clone();
+            self.list_group(home)
+                .for_each(|hub| outages.add_all(&self.faults.get_hub(hub).impaired));
+            let agent_count = self.topology.find_hub_agents(home).len() as Time;
+            let find_deadline = |start| {
+                outages.find_deadline(start, SETTLING_TIME + ATTACH_TIME_PER_AGENT * agent_count)
+            };
+            node_faults.list_restarts(MAX_SUSPENSION).filter(|stop| stop.start <= time).any(
+                |stop| {
+                    let deadline = find_deadline(stop.start);
+                    let is_concurrent = |start| find_deadline(start) == deadline;
+                    let was_impaired = |&hub: &u32| {
+                        self.faults.get_hub(hub).impaired.list_starts(0, time).any(is_concurrent)
+                    };
+                    self.list_group(home).filter(was_impaired).count() >= 2
+                        && self
+                            .list_group(home)
+                            .flat_map(|hub| self.list_log_losses(hub, time))
+                            .any(is_concurrent)
+                },
+            )
+        })
     }
 
-    /// Whether `hub` was restored, was away for `recovery_timeout`, or crashed while marked.
-    fn may_have_lost_log(&self, hub: u32, time: Time) -> bool {
+    /// Returns when, until `time`, `hub` was restored or corrupted, went away for `recovery_timeout`,
+    /// or crashed while marked.
+    fn list_log_losses(&self, hub: u32, time: Time) -> Vec<Time> {
         let (faults, cosigners) = (self.faults.get_hub(hub), &self.cosigners[hub as usize]);
         let impairments = cosigners.iter().map(|&cosigner| &self.faults.get_hub(cosigner).impaired);
         let mut without_majority = Intervals::find_overlaps(impairments, cosigners.len() / 2 + 1);
         without_majority.add_all(&faults.partitioned);
         let is_marked_at =
-            |stop| without_majority.overlaps(stop - 2 * MARK_DELAY, stop - MARK_DELAY);
-        faults.has_lost_data(time)
-            || faults
-                .impaired
-                .has_lasted(convert_to_time(self.scenario.settings.recovery_timeout), time)
-            || faults
-                .list_restarts(MAX_SUSPENSION)
-                .any(|stop| stop.start <= time && is_marked_at(stop.start))
+            |&stop: &Time| without_majority.overlaps(stop - 2 * MARK_DELAY, stop - MARK_DELAY);
+        let log_timeout = convert_to_time(self.scenario.settings.recovery_timeout);
+        (faults.rollbacks.iter().map(|rollback| rollback.stopped))
+            .chain(faults.corruption_times.iter().copied())
+            .chain(faults.impaired.list_starts(log_timeout, time))
+            .chain(faults.list_restarts(MAX_SUSPENSION).map(|stop| stop.start).filter(is_marked_at))
+            .filter(|&start| start <= time)
+            .collect()
     }
 
     /// Whether `sent`, or the task that it opened, may have failed by `time`.

@@ -79,9 +79,11 @@ impl Intervals {
         self.0.iter().any(|interval| interval.start <= end && start < interval.end)
     }
 
-    /// Whether one interval has lasted `duration` by `end`.
-    pub fn has_lasted(&self, duration: Time, end: Time) -> bool {
-        self.0.iter().any(|interval| interval.start + duration <= interval.end.min(end))
+    /// Returns the start of each interval that has lasted `duration` by `end`.
+    pub fn list_starts(&self, duration: Time, end: Time) -> impl Iterator<Item = Time> {
+        let has_lasted =
+            move |interval: &&Interval| interval.start + duration <= interval.end.min(end);
+        self.0.iter().filter(has_lasted).map(|interval| interval.start)
     }
 
     /// Returns the end of the first span of length `duration` after `start` that meets no interval.

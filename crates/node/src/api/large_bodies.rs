@@ -188,24 +188,37 @@ mod tests {
 
     use super::*;
 
-    /// Starts two chunked uploads on a budget for one, and returns when `read_count` are complete.
-    async fn measure_uploads(first_trailer: &str, read_count: usize) -> Duration {
+    const LAST_CHUNK: &str = "0\r\n\r\n";
+
+    /// Returns a chunked request that lacks its [`LAST_CHUNK`].
+    fn build_unfinished_request() -> String {
+        let chunk = "x".repeat(MIN_LARGE_BODY_BYTES);
+        format!(
+            "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{:x}\r\n{chunk}\r\n",
+            chunk.len()
+        )
+    }
+
+    /// Sends `requests`, and returns the time until the server has read `read_count` bodies.
+    async fn measure_uploads(
+        requests: [&str; 2],
+        budget_bytes: usize,
+        read_count: usize,
+    ) -> Duration {
         let (sender, mut body_sizes) = mpsc::unbounded_channel();
         let handler = async move |request: Request| {
             sender.send(read_body(request).await.unwrap().len()).unwrap();
             std::future::pending::<()>().await;
         };
-        let budget = BodyBudget::new(MAX_BODY_BYTES + (2 - read_count) * MIN_LARGE_BODY_BYTES);
+        let budget = BodyBudget::new(budget_bytes);
         let layer = axum::middleware::from_fn_with_state(budget.clone(), hold_reservation);
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, started_at) = (listener.local_addr().unwrap(), Instant::now());
         let router = Router::new().route("/", post(handler)).layer(layer);
         tokio::spawn(axum::serve(listener, router).into_future());
 
-        let (chunk, mut sockets) = ("x".repeat(MIN_LARGE_BODY_BYTES), Vec::new());
-        for trailer in [first_trailer, "0\r\n\r\n"] {
-            let head = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
-            let request = format!("{head}{:x}\r\n{chunk}\r\n{trailer}", chunk.len());
+        let mut sockets = Vec::new();
+        for request in requests {
             let (mut socket, mut budget_changes) =
                 (TcpStream::connect(address).await.unwrap(), budget.free_bytes.subscribe());
             socket.write_all(request.as_bytes()).await.unwrap();
@@ -213,18 +226,33 @@ mod tests {
             budget_changes.changed().await.unwrap();
         }
         for _ in 0..read_count {
-            assert_eq!(body_sizes.recv().await, Some(chunk.len()));
+            assert_eq!(body_sizes.recv().await, Some(MIN_LARGE_BODY_BYTES));
         }
         started_at.elapsed()
     }
 
     #[tokio::test]
     async fn chunked_body_waits_for_the_budget_but_not_for_an_earlier_response() {
-        assert!(measure_uploads("0\r\n\r\n", 2).await >= MAX_UNUSED_DURATION);
+        let request = build_unfinished_request() + LAST_CHUNK;
+        assert!(
+            measure_uploads([&request, &request], MAX_BODY_BYTES, 2).await >= MAX_UNUSED_DURATION
+        );
+    }
+
+    #[tokio::test]
+    async fn body_with_content_length_reserves_only_that_length() {
+        let body = "x".repeat(MIN_LARGE_BODY_BYTES);
+        let request = format!("POST / HTTP/1.1\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+        let uploads = measure_uploads([&request, &request], MIN_LARGE_BODY_BYTES, 2);
+        assert!(tokio::time::timeout(BODY_TIMEOUT, uploads).await.unwrap() >= MAX_UNUSED_DURATION);
     }
 
     #[tokio::test]
     async fn stalled_upload_returns_its_unused_budget() {
-        assert!((MAX_UNUSED_DURATION..BODY_TIMEOUT).contains(&measure_uploads("", 1).await));
+        let (stalled, complete) =
+            (build_unfinished_request(), build_unfinished_request() + LAST_CHUNK);
+        let elapsed =
+            measure_uploads([&stalled, &complete], MAX_BODY_BYTES + MIN_LARGE_BODY_BYTES, 1).await;
+        assert!((MAX_UNUSED_DURATION..BODY_TIMEOUT).contains(&elapsed));
     }
 }

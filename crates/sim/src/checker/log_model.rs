@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use zoweave_protocol::{AgentId, Group, HubId, View};
+use zoweave_protocol::{AgentId, Group, HubId, StateVersion, View};
 
 use crate::LogFact;
 
@@ -12,6 +12,10 @@ pub(super) struct LogModel {
     hubs: BTreeMap<HubId, HubDisk>,
     /// For each agent and group, when the last view was proposed in which both hubs had the entry.
     stored_entries: BTreeMap<(AgentId, HubId), usize>,
+    /// Each agent's latest `EntryStored`.
+    confirmation_indexes: BTreeMap<AgentId, usize>,
+    /// The version of each agent's last report, until an `EntryStored` covers it.
+    unconfirmed_versions: BTreeMap<AgentId, StateVersion>,
     /// The recovered agents that got no entry, or one with dropped claims.
     incomplete_imports: BTreeSet<AgentId>,
     /// For each agent, whether a stated limit explains its latest verdict `Unconfirmed`.
@@ -31,13 +35,19 @@ struct GroupLog {
 
 #[derive(Default)]
 struct HubDisk {
-    /// The highest counter that each cosigner has shown since its own last restore.
+    /// The highest counter that each cosigner has shown, unless restores of a majority lost it.
     stored_counters: BTreeMap<HubId, u64>,
-    is_newly_restored: bool,
+    /// The `history_length` of the restored backup, until the hub opens it.
+    restored_backup_index: Option<usize>,
     /// The latest restore, or start on a marked disk.
     invalid_index: usize,
-    /// The latest restore that the rollback counter cannot show.
-    hidden_restore_index: usize,
+    hidden_restores: Vec<HiddenRestore>,
+}
+
+/// A restore that the rollback counter cannot show.
+struct HiddenRestore {
+    start_index: usize,
+    backup_index: usize,
 }
 
 impl GroupLog {
@@ -50,10 +60,14 @@ impl GroupLog {
 }
 
 impl LogModel {
-    pub fn apply_restore(&mut self, hub: HubId, index: usize) {
+    pub fn apply_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
         let disk = self.hubs.entry(hub).or_default();
-        (disk.is_newly_restored, disk.invalid_index) = (true, index);
-        self.hubs.values_mut().for_each(|disk| _ = disk.stored_counters.remove(&hub));
+        (disk.restored_backup_index, disk.invalid_index) = (Some(backup_index), index);
+    }
+
+    /// Forgets which rollback counter of `home` was stored by `cosigner`.
+    pub fn forget_counter(&mut self, home: HubId, cosigner: HubId) {
+        self.hubs.entry(home).or_default().stored_counters.remove(&cosigner);
     }
 
     /// `own_group` is the latest group of `hub`, and `find_home` returns an agent's latest group.
@@ -72,15 +86,20 @@ impl LogModel {
                     2 * (1 + group.cosigners.iter().filter(is_ahead).count())
                         > group.members().count()
                 });
-                if std::mem::take(&mut disk.is_newly_restored) && !is_behind && !is_marked {
-                    disk.hidden_restore_index = index;
+                if let Some(backup_index) = disk.restored_backup_index.take()
+                    && !is_behind
+                    && !is_marked
+                {
+                    disk.hidden_restores.push(HiddenRestore { start_index: index, backup_index });
                 }
                 if is_marked {
                     disk.invalid_index = index;
                 }
             }
             LogFact::CounterStored { home, counter } => {
-                self.hubs.entry(home).or_default().stored_counters.insert(hub, counter);
+                let stored =
+                    self.hubs.entry(home).or_default().stored_counters.entry(hub).or_default();
+                *stored = counter.max(*stored);
             }
             LogFact::ViewProposed { home, view, is_empty, source_count } => {
                 let group = self.groups.entry(home).or_default();
@@ -111,7 +130,11 @@ impl LogModel {
             LogFact::ViewInstalled { home, view } => {
                 self.groups.entry(home).or_default().source_views.retain(|source| *source >= view);
             }
-            LogFact::EntryStored { agent } => {
+            LogFact::EntryStored { agent, version } => {
+                self.confirmation_indexes.insert(agent, index);
+                if self.unconfirmed_versions.get(&agent) <= Some(&version) {
+                    self.unconfirmed_versions.remove(&agent);
+                }
                 if let Some(home) = find_home(agent)
                     && let Some((_, &proposal_index)) =
                         self.groups[&home].proposals.iter().rfind(|(view, _)| view.primary == hub)
@@ -120,8 +143,11 @@ impl LogModel {
                 }
             }
             LogFact::IncompleteEntrySent { agent } => _ = self.incomplete_imports.insert(agent),
-            LogFact::ClaimsReported(ref claims) => {
-                self.claim_digests.extend(claims.iter().map(|claim| claim.digest));
+            LogFact::ReportsReceived(ref reports) => {
+                for report in reports {
+                    self.unconfirmed_versions.insert(report.agent, report.entry.version);
+                    self.claim_digests.extend(report.entry.claims.iter().map(|claim| claim.digest));
+                }
             }
         }
     }
@@ -134,11 +160,20 @@ impl LogModel {
             || self.list_disks(home, since).flatten().any(|disk| disk.invalid_index > since)
     }
 
-    /// Whether both hubs of a view have returned to disks whose restore no counter shows.
+    /// Whether both hubs of a view have returned to disks whose restore no counter shows, and
+    /// which may lack the agent's last report.
     pub fn has_hidden_rollback(&self, agent: AgentId, home: HubId) -> bool {
         let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
+        let may_lose_report = |restore: &HiddenRestore| {
+            restore.start_index > since
+                && (self.unconfirmed_versions.contains_key(&agent)
+                    || self
+                        .confirmation_indexes
+                        .get(&agent)
+                        .is_none_or(|&index| restore.backup_index <= index))
+        };
         (self.list_disks(home, since))
-            .any(|disks| disks.iter().all(|disk| disk.hidden_restore_index > since))
+            .any(|disks| disks.iter().all(|disk| disk.hidden_restores.iter().any(may_lose_report)))
     }
 
     pub fn is_lost_entry_explained(&self, agent: AgentId) -> bool {

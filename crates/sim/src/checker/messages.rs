@@ -10,7 +10,7 @@ use zoweave_protocol::{AgentId, Failure, Instant};
 use super::message_model::Message;
 use super::{Check, Model, ensure};
 use crate::history::Record;
-use crate::{Host, MessageIndex, Observation};
+use crate::{Host, MessageIndex, MessageRequest, Observation};
 
 /// A message is final this long after its expiry, or after its node is next running.
 const OUTCOME_BOUND: Duration = Duration::from_secs(2);
@@ -22,21 +22,26 @@ type AgentCopy = (usize, AgentId);
 pub(super) struct MessageCheck {
     handled: BTreeSet<MessageIndex>,
     reported_unprocessed: BTreeSet<MessageIndex>,
-    /// The latest handled message from each copy of a sender to each copy of a recipient. A hub's
-    /// confirmation of a claim can reach a copy after another has replaced it.
-    last_handled: BTreeMap<(AgentCopy, AgentCopy), MessageIndex>,
-    /// Their consumers run concurrently, so only each task's messages have an order.
+    /// The latest handled message from each copy of a sender to each consumer of each copy of a
+    /// recipient. A hub's confirmation of a claim can reach a copy after another has replaced it.
+    last_handled: BTreeMap<(AgentCopy, AgentCopy, usize), Option<MessageIndex>>,
+    /// At these nodes, a task's update can overtake messages that its owner cannot take.
     nodes_with_pools: BTreeSet<usize>,
 }
 
 impl<'a> Check<'a> for MessageCheck {
     fn check_record(&mut self, model: &Model<'a>, record: &'a Record) -> Result<(), String> {
         match record.observation {
-            Observation::HandlerStarted { node, message: Some(message), ref received, .. } => {
+            Observation::HandlerStarted {
+                node,
+                consumer,
+                message: Some(message),
+                ref received,
+            } => {
                 let Some(recipient) = model.find_agent(node, &received.agent) else {
                     return Ok(());
                 };
-                self.check_handler_run(model, (node, recipient), message, received)
+                self.check_handler_run(model, (node, recipient), consumer, message, received)
             }
             Observation::MessageFinished { message, ref outcome } => {
                 self.check_outcome(model, message, outcome.failure, record.time)
@@ -55,6 +60,7 @@ impl MessageCheck {
         &mut self,
         model: &Model,
         recipient_copy @ (node, recipient): AgentCopy,
+        consumer: usize,
         index: MessageIndex,
         received: &ReceivedMessage,
     ) -> Result<(), String> {
@@ -73,19 +79,21 @@ impl MessageCheck {
             "{index:?} was processed after it failed for good"
         );
         let sender_copy = (message.sender.node, received.sender);
-        let last = self.last_handled.entry((sender_copy, recipient_copy)).or_insert(index);
+        let last = self.last_handled.entry((sender_copy, recipient_copy, consumer)).or_default();
         // A sender names no predecessor that it has lost, or that its own clock shows as expired.
         let may_have_expired =
             received.expires_at <= received.accepted_at + model.max_clock_offset * 2;
         ensure!(
-            *last <= index
-                || self.nodes_with_pools.contains(&node)
+            *last <= Some(index)
                 || may_have_expired
                 || is_unfenced
                 || model.has_branched_since(message.sender.node, message.creation_index),
             "{index:?} was processed after {last:?}"
         );
-        *last = index.max(*last);
+        let is_update = matches!(message.request, MessageRequest::UpdateTask(..));
+        if !(is_update && self.nodes_with_pools.contains(&node)) {
+            *last = Some(index).max(*last);
+        }
         Ok(())
     }
 

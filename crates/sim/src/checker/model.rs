@@ -50,13 +50,18 @@ pub(crate) struct HostModel {
 struct GroupModel {
     /// The latest restore of each member that is not known to have caught up since.
     restored_members: BTreeMap<HubId, usize>,
-    /// The latest restore of the home hub that overlapped those of `t` cosigners. The hub still holds
-    /// what it has signed since, also before it caught up on all agents.
-    loss_index: usize,
-    /// The last restore of such an overlap. It loses what an acting primary has signed.
-    overlap_index: usize,
+    /// Each member's latest restore among overlapping ones of the home hub and `t` cosigners. A
+    /// member still holds what it has signed since, also before it caught up on all agents.
+    loss_indexes: BTreeMap<HubId, usize>,
     /// When two cosigners were last among those.
     double_restore_index: usize,
+}
+
+impl GroupModel {
+    /// Whether the group may have lost a round that the primary `signer` completed at `index`.
+    fn has_loss_since(&self, signer: HubId, index: usize) -> bool {
+        self.loss_indexes.get(&signer) > Some(&index)
+    }
 }
 
 #[derive(Default)]
@@ -66,7 +71,8 @@ struct AgentModel {
     /// For each hub, the agent's latest attach there, or else its first login.
     home_hubs: BTreeMap<HubId, usize>,
     attach_index: usize,
-    is_attached_by_acting_primary: bool,
+    /// For each group, the primary that signed the agent's latest attachment.
+    attach_signers: BTreeMap<HubId, HubId>,
     /// The highest sequence number that a node has sent to a hub.
     sent_sequence_number: u32,
     /// The same at the latest restore of the agent's node.
@@ -132,10 +138,10 @@ impl<'a> Model<'a> {
                 let offset = Duration::from_millis(offset_ms.unsigned_abs());
                 self.max_clock_offset = self.max_clock_offset.max(offset);
             }
-            Observation::Restored { host, .. } => {
+            Observation::Restored { host, ref backup } => {
                 self.hosts.entry(host).or_default().restore_index = index;
                 if let Host::Hub(hub) = host {
-                    self.apply_hub_restore(self.get_hub_id(hub), index);
+                    self.apply_hub_restore(self.get_hub_id(hub), index, backup.history_length);
                 }
                 for agent in self.agents.values_mut().filter(|agent| Host::Node(agent.node) == host)
                 {
@@ -198,10 +204,11 @@ impl<'a> Model<'a> {
                 self.agents.entry(agent).or_default().home_hubs.entry(hub).or_insert(index);
             }
             Observation::Attached { hub, home, node, agent, sequence_number, fence } => {
-                let is_acting = self.get_hub_id(hub) != home;
+                let signer = self.get_hub_id(hub);
                 let model = self.agents.entry(agent).or_default();
                 model.home_hubs.insert(home, index);
-                (model.attach_index, model.is_attached_by_acting_primary) = (index, is_acting);
+                model.attach_signers.insert(home, signer);
+                model.attach_index = index;
                 let attach = self.attaches.entry((node, agent)).or_default();
                 let fence_index = if fence == attach.fence { attach.fence_index } else { index };
                 *attach = Attach { index, fence_index, sequence_number, fence };
@@ -292,7 +299,8 @@ impl<'a> Model<'a> {
 
     /// Whether all signers of a fact from before `index` may have been restored at the same time.
     pub fn has_group_loss_since(&self, home: usize, index: usize) -> bool {
-        self.groups.get(&self.get_hub_id(home)).is_some_and(|group| group.loss_index > index)
+        let home = self.get_hub_id(home);
+        self.groups.get(&home).is_some_and(|group| group.has_loss_since(home, index))
     }
 
     pub fn has_double_restore_since(&self, home: usize, index: usize) -> bool {
@@ -327,10 +335,8 @@ impl<'a> Model<'a> {
     fn mark_unprotected_agents(&mut self) {
         let agents = self.agents.iter().filter(|(id, agent)| {
             let has_lost_record = |(hub, &index)| {
-                let is_acting = agent.is_attached_by_acting_primary && index == agent.attach_index;
-                self.groups.get(hub).is_some_and(|group| {
-                    index < if is_acting { group.overlap_index } else { group.loss_index }
-                })
+                let signer = *agent.attach_signers.get(hub).unwrap_or(hub);
+                self.groups.get(hub).is_some_and(|group| group.has_loss_since(signer, index))
             };
             (agent.home_hubs.iter().any(has_lost_record)
                 || agent.home_hubs.keys().any(|&home| self.log.has_hidden_rollback(**id, home)))
@@ -357,8 +363,8 @@ impl<'a> Model<'a> {
         self.originals.get(&node).copied().unwrap_or(node)
     }
 
-    fn apply_hub_restore(&mut self, hub: HubId, index: usize) {
-        self.log.apply_restore(hub, index);
+    fn apply_hub_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
+        self.log.apply_restore(hub, index, backup_index);
         // A restored hub can act under any earlier version.
         let groups = self.federations.iter().flat_map(|federation| federation.groups());
         for group in groups.filter(|group| group.contains(hub)) {
@@ -369,10 +375,14 @@ impl<'a> Model<'a> {
                 .iter()
                 .filter(|hub| model.restored_members.contains_key(hub))
                 .count();
-            if let Some(&home_restore_index) = model.restored_members.get(&group.home)
-                && cosigner_count >= group.threshold()
-            {
-                (model.loss_index, model.overlap_index) = (home_restore_index, index);
+            let is_home_restored = model.restored_members.contains_key(&group.home);
+            if is_home_restored && cosigner_count >= group.threshold() {
+                model.loss_indexes.extend(&model.restored_members);
+            }
+            if 2 * (cosigner_count + usize::from(is_home_restored)) > group.members().count() {
+                for &member in model.restored_members.keys() {
+                    self.log.forget_counter(group.home, member);
+                }
             }
             if cosigner_count >= group.cosigners.len().min(2) {
                 model.double_restore_index = index;

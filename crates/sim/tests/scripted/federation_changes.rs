@@ -103,6 +103,7 @@ fn run_random_changes(seed: u64) {
     let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
     let mut file = simulation.federation().file().clone();
     let mut backups: BTreeMap<usize, Vec<_>> = BTreeMap::new();
+    let mut restored_hosts = Vec::new();
     for step in 0..8 {
         (0..8).for_each(|hub| {
             backups.entry(hub).or_default().push(simulation.take_backup(Host::Hub(hub)))
@@ -116,6 +117,7 @@ fn run_random_changes(seed: u64) {
         for hub in [rng.random_range(2..8), 0] {
             simulation.run_for(Duration::from_micros(rng.random_range(0..8000)));
             simulation.restore_host(Host::Hub(hub), backups[&hub].choose(&mut rng).unwrap());
+            restored_hosts.push(Host::Hub(hub));
         }
         if let AnswerStatus::Noticed(notice) = simulation.query_hub(0, alice.id).status {
             assert_eq!(notice.tip, rotated.tip, "seed {seed} step {step}");
@@ -127,9 +129,13 @@ fn run_random_changes(seed: u64) {
         }
         [request, reply].into_iter().for_each(|message| simulation.assert_delivered(message));
     }
-    let alerts = simulation.history().list_alerts();
-    let expected_kinds = [AlertKind::NoSpareCosigner, AlertKind::ColdStart, AlertKind::HubRestored];
-    assert!(alerts.iter().all(|(_, alert)| expected_kinds.contains(&alert.kind)), "{alerts:?}");
+    for (host, alert) in simulation.history().list_alerts() {
+        let is_expected = match alert.kind {
+            AlertKind::HubRestored => restored_hosts.contains(&host),
+            kind => matches!(kind, AlertKind::NoSpareCosigner | AlertKind::ColdStart),
+        };
+        assert!(is_expected, "seed {seed}: {host:?} raised {alert:?}");
+    }
 }
 
 #[test]

@@ -191,10 +191,22 @@ fn background_reconciliation_repairs_a_missed_round_and_is_cheap_when_idle() {
     network.run_for(Duration::from_mins(3));
     assert_eq!(network.get_stored_tip(5, agent.id), Some(agent.tip()));
 
-    network.hubs[0].transferred_bytes = 0;
-    network.run_for(Duration::from_secs(1000));
-    let bytes_per_second = network.hubs[0].transferred_bytes / 1000;
+    let bytes_per_second = measure_idle_bytes(&mut network, Duration::from_secs(1000)) / 1000;
     assert!(bytes_per_second < 100, "an idle hub transfers {bytes_per_second} B/s");
+}
+
+#[test]
+fn health_checks_at_the_default_interval_are_cheap() {
+    let mut network = Network::start_with_config(6, |_| {});
+    network.create_agents(1);
+    let bytes_per_second = measure_idle_bytes(&mut network, Duration::from_secs(100)) / 100;
+    assert!(bytes_per_second < 2000, "an idle hub transfers {bytes_per_second} B/s");
+}
+
+fn measure_idle_bytes(network: &mut Network, duration: Duration) -> usize {
+    network.hubs[0].transferred_bytes = 0;
+    network.run_for(duration);
+    network.hubs[0].transferred_bytes
 }
 
 /// With 2 cosigners, `r` is 1. The first to answer could otherwise hide a record by omitting it.

@@ -71,14 +71,21 @@ pub fn describe_hub(index: usize) -> HubDescriptor {
 impl Network {
     /// Starts a new federation and waits until it is current.
     pub fn start_federation(hub_count: usize) -> Self {
+        // Most tests count frames and bytes, to which the health checks' rounds would add.
+        Self::start_with_config(hub_count, |config| {
+            config.health_check_interval = Duration::from_hours(1)
+        })
+    }
+
+    pub fn start_with_config(hub_count: usize, edit_config: fn(&mut HubConfig)) -> Self {
         let hubs = (0..hub_count).map(describe_hub).collect();
         let file = FederationFile::create_signed(hubs, &get_maintainer_key(), START_TIME);
         let federation = Federation::new(file).unwrap();
         let mut network = Self::new();
         for index in 0..hub_count {
-            // The tests count frames and bytes. The simulator's tests cover the health checks' rounds.
-            let config = HubConfig::new(get_hub_key(index), federation.clone());
-            network.add_hub(HubConfig { health_check_interval: Duration::from_hours(1), ..config });
+            let mut config = HubConfig::new(get_hub_key(index), federation.clone());
+            edit_config(&mut config);
+            network.add_hub(config);
             network.start_hub(index);
         }
         network.run_until_settled();

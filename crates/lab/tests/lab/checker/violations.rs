@@ -288,6 +288,28 @@ fn unconfirmed_needs_a_lost_log_and_a_second_hub() {
 }
 
 #[test]
+fn late_fault_explains_neither_unconfirmed_nor_a_failure() {
+    let alert = vec![build_alert(43, Node(0), AlertKind::Unconfirmed)];
+    let failure = vec![
+        build_submission(42, 0).into(),
+        build_outcome(43, 0, Some((FailureReason::OutcomeUnknown, true))),
+    ];
+    let build_faults = |[node, restored_hub, other_hub]: [Time; 3]| {
+        [
+            build_restart(node, Node(0)),
+            build_restore(restored_hub, Hub(0)),
+            build_restart(other_hub, Hub(1)),
+        ]
+        .concat()
+    };
+    for faults in [[40, 5, 5], [5, 40, 5], [5, 5, 40], [12, 5, 5]].map(build_faults) {
+        assert_finding(&[faults.clone(), alert.clone()].concat(), "false_alert", "unconfirmed");
+        assert_finding(&[faults, failure.clone()].concat(), "P4", "no fault explains");
+    }
+    assert_passes(&[build_faults([15, 5, 10]), alert, failure].concat());
+}
+
+#[test]
 fn p4_crash_of_every_process_explains_no_failure() {
     let crashes = [Hub(0), Hub(1), Node(0), Node(1)].map(|process| build_restart(2, process));
     let Record::TaskEnd(task_end) = build_task_end(5, 0) else { unreachable!() };

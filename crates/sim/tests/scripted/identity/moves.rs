@@ -211,6 +211,15 @@ fn node_that_loses_its_disk_during_a_move_finds_its_agents_at_the_old_hub() {
 
 #[test]
 fn restore_to_the_middle_of_a_move_is_reported_as_a_restore() {
+    assert_restore_into_move_is_reported(true);
+}
+
+#[test]
+fn restore_of_an_idle_agent_to_the_middle_of_a_move_is_reported_as_a_restore() {
+    assert_restore_into_move_is_reported(false);
+}
+
+fn assert_restore_into_move_is_reported(has_traffic: bool) {
     let (mut simulation, alice, bob) = start_with_agents();
     simulation.set_frame_filter(|_, _, frame| match frame {
         Frame::Session(SessionFrame::Login(logins)) if logins[0].tip.sequence_number == 2 => {
@@ -224,7 +233,9 @@ fn restore_to_the_middle_of_a_move_is_reported_as_a_restore() {
     let backup = simulation.take_backup(NODE);
     simulation.clear_frame_filter();
     simulation.wait_for_reply(request);
-    assert_messages_flow(&mut simulation, &alice, &bob);
+    if has_traffic {
+        assert_messages_flow(&mut simulation, &alice, &bob);
+    }
 
     simulation.restore_host(NODE, &backup);
 
@@ -351,6 +362,7 @@ fn power_loss_of_the_former_hub_delays_no_lookup() {
     move_agent(&mut simulation, &alice, 2);
     simulation.stop_host(HUB, StopKind::PowerLoss);
 
+    let sent_at = simulation.now();
     let first_contact = simulation.send_message(&alice, &bob, "needs a lookup");
     simulation.run_for(SECOND / 2);
 
@@ -358,6 +370,8 @@ fn power_loss_of_the_former_hub_delays_no_lookup() {
     let is_in_inbox = simulation.get_queue_sizes(bob.node).inbox_message_count == 1;
     assert!(is_in_inbox || simulation.history().count_handler_runs(first_contact) == 1);
     simulation.assert_delivered(first_contact);
+    let elapsed = simulation.now().duration_since(sent_at);
+    assert!(elapsed < 2 * SECOND, "the delivery took {elapsed:?}");
 }
 
 #[test]
