@@ -1,6 +1,7 @@
 //! Where the stated limits of the session log apply. Moments are indexes into the history.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use zoweave_protocol::{AgentId, Group, HubId, StateVersion, View};
 
@@ -29,6 +30,10 @@ struct GroupLog {
     source_views: Vec<View>,
     /// Each view's first proposal.
     proposals: BTreeMap<View, usize>,
+    /// Each view's first announcement.
+    installations: BTreeMap<View, usize>,
+    /// The proposals of the views whose acceptance overlapping restores of a majority undid.
+    lost_proposals: BTreeSet<usize>,
     /// When a view last started empty while a source had not answered.
     abandoned_index: usize,
 }
@@ -41,6 +46,8 @@ struct HubDisk {
     restored_backup_index: Option<usize>,
     /// The latest restore, or start on a marked disk.
     invalid_index: usize,
+    /// The moments that the latest restore undid.
+    undone_indexes: Range<usize>,
     hidden_restores: Vec<HiddenRestore>,
 }
 
@@ -63,11 +70,27 @@ impl LogModel {
     pub fn apply_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
         let disk = self.hubs.entry(hub).or_default();
         (disk.restored_backup_index, disk.invalid_index) = (Some(backup_index), index);
+        disk.undone_indexes = backup_index..index;
     }
 
-    /// Forgets which rollback counter of `home` was stored by `cosigner`.
-    pub fn forget_counter(&mut self, home: HubId, cosigner: HubId) {
-        self.hubs.entry(home).or_default().stored_counters.remove(&cosigner);
+    /// Records the counters and views that overlapping restores of `hubs` lose, if they are a majority.
+    pub fn apply_overlapping_restores(&mut self, group: &Group, hubs: &[HubId]) {
+        let is_majority = |count: usize| 2 * count > group.members().count();
+        if !is_majority(hubs.len()) {
+            return;
+        }
+        self.hubs
+            .entry(group.home)
+            .or_default()
+            .stored_counters
+            .retain(|hub, _| !hubs.contains(hub));
+        let log = self.groups.entry(group.home).or_default();
+        for (view, index) in &log.installations {
+            let has_lost_view = |hub: &&HubId| self.hubs[*hub].undone_indexes.contains(index);
+            if is_majority(hubs.iter().filter(has_lost_view).count()) {
+                log.lost_proposals.extend(log.proposals.get(view));
+            }
+        }
     }
 
     /// `own_group` is the latest group of `hub`, and `find_home` returns an agent's latest group.
@@ -128,7 +151,9 @@ impl LogModel {
                 self.explained_losses.insert(agent, is_explained);
             }
             LogFact::ViewInstalled { home, view } => {
-                self.groups.entry(home).or_default().source_views.retain(|source| *source >= view);
+                let group = self.groups.entry(home).or_default();
+                group.installations.entry(view).or_insert(index);
+                group.source_views.retain(|source| *source >= view);
             }
             LogFact::EntryStored { agent, version } => {
                 self.confirmation_indexes.insert(agent, index);
@@ -161,7 +186,7 @@ impl LogModel {
     }
 
     /// Whether both hubs of a view have returned to disks whose restore no counter shows, and
-    /// which may lack the agent's last report.
+    /// which may lack the agent's last report, or a majority has lost the view that stored it.
     pub fn has_hidden_rollback(&self, agent: AgentId, home: HubId) -> bool {
         let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
         let may_lose_report = |restore: &HiddenRestore| {
@@ -174,6 +199,7 @@ impl LogModel {
         };
         (self.list_disks(home, since))
             .any(|disks| disks.iter().all(|disk| disk.hidden_restores.iter().any(may_lose_report)))
+            || self.groups.get(&home).is_some_and(|group| group.lost_proposals.contains(&since))
     }
 
     pub fn is_lost_entry_explained(&self, agent: AgentId) -> bool {

@@ -379,11 +379,8 @@ impl<'a> Model<'a> {
             if is_home_restored && cosigner_count >= group.threshold() {
                 model.loss_indexes.extend(&model.restored_members);
             }
-            if 2 * (cosigner_count + usize::from(is_home_restored)) > group.members().count() {
-                for &member in model.restored_members.keys() {
-                    self.log.forget_counter(group.home, member);
-                }
-            }
+            let members = model.restored_members.keys().copied().filter(|&hub| group.contains(hub));
+            self.log.apply_overlapping_restores(group, &Vec::from_iter(members));
             if cosigner_count >= group.cosigners.len().min(2) {
                 model.double_restore_index = index;
             }
