@@ -97,3 +97,16 @@ gaps held a bug. The first three ran a handler twice, or after `outcome_unknown`
 
 Our first `Attached` had a flag, "the hub has no entry". The third bug showed that only the node can judge an entry, so it now gets
 the entry's version.
+
+## The counter's window
+
+The black-box audit restored a node, its primary and its backup to copies that were 130 ms old. No counter had been replicated in between, so two
+agents continued their tasks. That is within the design's stated limit, but release 0.1 had caught it, as `unconfirmed`.
+
+| Option | Result |
+|---|---|
+| A counter every 100 ms | Up to 60 more syncs a second per group, and the window only shrinks |
+| Distrust the log after recovering any fact from the cosigners | A crash also loses unsynced facts, so a site's power loss would fail mail. |
+| Store the data directory's creation time | Chosen. No copying tool can set it, and no crash changes it. A move to another disk costs that hub's log, which the other hub has. |
+
+Snapshots of a volume keep the creation time, and still depend on the counter.

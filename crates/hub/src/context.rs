@@ -44,6 +44,8 @@ pub struct HubConfig {
     /// How often an idle hub tests its cosigners with an empty round, and assesses its health. Only
     /// simulations, which run for days, raise it.
     pub health_check_interval: Duration,
+    /// The data directory's creation time since the Unix epoch, if its file system records one.
+    pub directory_created_at: Option<Duration>,
 }
 
 impl HubConfig {
@@ -66,6 +68,7 @@ impl HubConfig {
             max_tunnel_count: Self::MAX_TUNNEL_COUNT,
             rotation_quota_bytes: ROTATION_QUOTA_BYTES,
             health_check_interval: HEALTH_CHECK_INTERVAL,
+            directory_created_at: None,
         }
     }
 }

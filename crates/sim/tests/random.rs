@@ -13,7 +13,7 @@ fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
 
 #[test]
 fn promises_hold_under_random_faults() {
-    let report = run_sweep(0..1200, None);
+    let report = run_sweep(0..1700, None);
     assert_eq!(report.failures, []);
     let SweepReport {
         restore_count,
@@ -47,7 +47,7 @@ fn frequent_counterexamples_are_found() {
         Rule::HomeHubSignsLast,
         Rule::HomeHubCatchesUp,
         Rule::CosignerCatchesUp,
-        Rule::AgentReadNeedsQuorum,
+        Rule::SourceHasLastViewTag,
         Rule::ReadQuorumExcludesRecoveringMembers,
         Rule::LoginAfterColdStart,
         Rule::HubConfirmsClaim,

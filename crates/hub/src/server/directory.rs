@@ -98,7 +98,11 @@ impl HubDirectory {
             });
         }
         let invitations = self.list_invitations()?.into_iter();
+        let created_at = self.common.data_directory.metadata().and_then(|data| data.created());
         Ok(HubConfig {
+            directory_created_at: created_at
+                .ok()
+                .and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok()),
             settings: self.common.settings,
             peer_addresses: self.common.peer_addresses.clone(),
             quotas: self.quotas,

@@ -3,7 +3,8 @@
 //! Within a second of storing a report, the hub writes a higher counter, and then replicates it to
 //! a majority of its own group. A copy of the disk that lacks the report therefore has a lower
 //! counter than the group. While the replication is overdue that does not hold, so the hub marks its
-//! disk. An idle hub writes nothing.
+//! disk. An idle hub writes nothing. A file-by-file copy is also recognized without the counter, by
+//! the creation time of its directory.
 
 use std::time::Duration;
 
@@ -29,6 +30,7 @@ const STORED_COUNTER: Table<(), StoredCounter> = Table::new(table_ids::ROLLBACK_
 struct StoredCounter {
     value: u64,
     is_marked: bool,
+    directory_created_at: Option<Duration>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -59,7 +61,7 @@ struct Replication {
 
 /// Returns the counter in a hub's store, and whether the store is marked.
 pub fn read_rollback_counter(store: &Store) -> (u64, bool) {
-    let StoredCounter { value, is_marked } = RollbackGuard::load(store).stored;
+    let StoredCounter { value, is_marked, .. } = RollbackGuard::load(store).stored;
     (value, is_marked)
 }
 
@@ -166,7 +168,9 @@ impl Views {
 
     /// The logs become invalid in the commit that raises the counter, so no crash loses the finding.
     fn check_counter(&mut self, context: &mut Context) {
-        let StoredCounter { value, is_marked } = self.guard.stored;
+        let StoredCounter { value, is_marked, .. } = self.guard.stored;
+        let directory_created_at = context.config.directory_created_at;
+        let is_copy = self.guard.stored.directory_created_at != directory_created_at;
         let group_value = get_counter_value(&self.members[0].voter.votes);
         let is_restored = value < group_value && !mutation::is_removed(Rule::CounterDetectsRestore);
         if is_restored {
@@ -176,12 +180,13 @@ impl Views {
             );
             context.raise_alert(AlertKind::HubRestored, None, detail);
         }
-        if is_restored || is_marked {
+        if is_restored || is_marked || is_copy {
             for member in self.members.values_mut() {
                 member.log.set_tag(&mut context.io.store, 0, false);
             }
         }
-        self.guard.stored = StoredCounter { value: value.max(group_value), is_marked: false };
+        self.guard.stored =
+            StoredCounter { value: value.max(group_value), is_marked: false, directory_created_at };
         self.guard.phase = Phase::Checked;
         self.guard.uncovered_since = Some(context.io.now.monotonic);
     }

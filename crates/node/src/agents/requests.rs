@@ -26,6 +26,7 @@ pub(super) enum Condition {
     Rotated {
         prior_sequence_number: u32,
         change: Option<Change>,
+        is_emergency: bool,
     },
 }
 
@@ -166,10 +167,10 @@ impl Condition {
         let is_met = match self {
             Self::Created => is_final || is_blocked,
             Self::Attached => is_final,
-            Self::Rotated { .. } => {
+            Self::Rotated { is_emergency, .. } => {
                 let is_stored_without_hub = controller.has_permit()
                     && has_departed
-                    && (agent.session.is_awaiting_notice()
+                    && ((is_emergency && agent.session.is_awaiting_notice())
                         || agent.session.is_hub_unreachable(services.links));
                 self.is_signed(agent) && (is_final || is_stored_without_hub)
             }
@@ -199,7 +200,7 @@ impl Condition {
 
     /// Returns whether the node has signed every event that the condition needs.
     fn is_signed(self, agent: Agent) -> bool {
-        let Self::Rotated { prior_sequence_number, change } = self else { return true };
+        let Self::Rotated { prior_sequence_number, change, .. } = self else { return true };
         agent.tip().sequence_number > prior_sequence_number
             && change.is_none_or(|change| agent.controller.has_made_change(change))
     }

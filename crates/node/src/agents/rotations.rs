@@ -132,7 +132,8 @@ impl Services<'_, '_> {
             }
         }
         self.identity.request_rotation(id, rotation, self.context.io.now.monotonic);
-        Ok((id, Condition::Rotated { prior_sequence_number, change: rotation.change }))
+        let (change, is_emergency) = (rotation.change, rotation.is_emergency);
+        Ok((id, Condition::Rotated { prior_sequence_number, change, is_emergency }))
     }
 
     pub(super) fn start_recovery(&mut self, name: &Name) -> Result<(AgentId, Condition), ApiError> {

@@ -180,6 +180,20 @@ fn emergency_rotation_leaves_the_agent_awaiting_a_notice_until_the_home_hub_retu
 }
 
 #[test]
+fn routine_rotation_that_a_failover_interrupts_waits_for_the_home_hub() {
+    let (mut simulation, alice, _) = start_with_one_group();
+    simulation.run_for(2 * SECOND);
+    simulation.pause_host(HUB);
+    let request = simulation.submit_command(0, build_rotation(&alice, RotateRequest::default()));
+    simulation.wait_for_state(&alice, AgentState::AwaitingNotice);
+    assert!(!simulation.is_request_finished(request));
+
+    simulation.resume_host(HUB);
+    simulation.wait_for_reply(request);
+    assert_eq!(simulation.get_agent_info(&alice).state, AgentState::Attached);
+}
+
+#[test]
 fn move_through_an_acting_primary_is_no_recovery() {
     let (mut simulation, alice, bob) = start_with_one_group();
     let task = open_task(&mut simulation, &bob, &alice);
