@@ -100,12 +100,16 @@ Release 0.2 promises more: mail flows while a hub is away or a path is broken, c
 rotate nobody, and a node's restore fails only its tasks and claimed messages. These were again listed from the documents
 alone. They added a second scenario with 14 faults, and five checks.
 
-| Finding at `dd54cba5` | Fault | Why earlier runs missed it |
+| Finding | Fault | Why earlier runs missed it |
 |---|---|---|
 | A node, its primary and a second hub were restored to backups less than 0.4 s old. Agents attached without a recovery and continued their tasks, and once a handler ran twice. The limits state this window of the rollback counter. | `restore_behind_stale_cosigners` | The second hub must be the backup, and the run fast. |
 | An agent with a witnessed key stayed in `awaiting_notice` for the whole outage of its home hub. The acting primary had just restarted, or was a third member. | `kill_home_hub_after_backup`, `disable_primary_and_backup` | Their outages ended after a fixed time, so a stalled failover looked like a slow one. |
 | `resolve` reported "the hub's answer does not verify" while the home hub was stopped and the acting primary cut off. | `disable_primary_and_backup` | It appeared in one lookup. |
 | A restored agent that got an emergency rotation before its first attach recovered, but raised no `restored` alert. | `restore_behind_stale_cosigners` | The rotation must arrive before the hub is current. |
+| A node crashed between a poll and the release of its 16 messages. The next poll offered a later message ahead of four released ones. | `kill_node_and_hub` | It needs a backlog, a release and a crash between the two calls. |
+
+The first finding is a regression. With `--scenario general --duration 160 --faults restore_behind_stale_cosigners`, `dd54cba5`
+missed 5 of 58 restored agents and ran one handler twice. `276abe4` missed none of 80, and ran none twice.
 
 | Design question | Choice |
 |---|---|
@@ -113,6 +117,9 @@ alone. They added a second scenario with 14 faults, and five checks.
 | Why a second federation? | With a `notice_ttl` of 30 s, a slow host would let the notices expire during such an outage. No restored node loses its entries there, so messages need no exemption. It runs beside the first, which waits 65 s for a resend timer anyway. |
 | How is "only claimed messages fail" checked, if a claim can be invisible? | Before and after each backup, a message goes to a queue that has no consumer until after the restore. |
 | Which alerts may be exempt? | `failover` and `rounds_failing` had been exempted, and any restore or stop, even a later one, explained `hub_restored` and `cold_start`. Each now needs its documented cause before it. |
+
+With a debug build on 2 cores, four default runs took 76 to 83 s before these additions. With all 14 faults they took 121 to
+126 s, so two faults whose steps others include now need `--duration`. Two runs then took 105 and 122 s.
 
 The new checks were run against the released `276abe4`, one fault at a time:
 

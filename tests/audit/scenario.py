@@ -79,14 +79,12 @@ LONG_FAULTS: list[Fault] = [outages.suspend_process, outages.expire_notices]
 
 # The three phases of the failover scenario.
 FAILOVER_RESTORES: list[Fault] = [
-    session_log.restore_node_alone,
     session_log.restore_node_with_hub,
     session_log.restore_node_during_failover,
     session_log.restore_node_during_failback,
 ]
 FAILOVER_CLONES: list[Fault] = [clones.clone_node_during_view_change]
 FAILOVER_OUTAGES: list[Fault] = [
-    failover.kill_home_hub,
     failover.pause_home_hub,
     failover.isolate_home_hub,
     failover.restore_home_hub,
@@ -96,12 +94,17 @@ FAILOVER_OUTAGES: list[Fault] = [
     failover.break_paths,
     outages.kill_many_processes,
 ]
+# Drawn only while `duration_s` lasts. The other faults of their phases include their steps.
+EXTRA_RESTORES: list[Fault] = [session_log.restore_node_alone]
+EXTRA_OUTAGES: list[Fault] = [failover.kill_home_hub, outages.kill_node_and_hub]
 ALL_FAULTS = [
     *LOSSY_FAULTS,
     *EXTRA_FAULTS,
     *LONG_FAULTS,
     *FAILOVER_RESTORES,
     *FAILOVER_OUTAGES,
+    *EXTRA_RESTORES,
+    *EXTRA_OUTAGES,
     clocks.skew_clocks,
 ]
 
@@ -172,7 +175,9 @@ async def _run_failover_scenario(federation: Federation, options: Options) -> No
 
         started_at = get_time_ms()
         async with load.generate_traffic(emergency_share=0):
-            await _inject_faults(context, options, FAILOVER_RESTORES, [], duration_s / 3)
+            await _inject_faults(
+                context, options, FAILOVER_RESTORES, EXTRA_RESTORES, duration_s / 3
+            )
         environment.add_record("restore_phase", started_at)
 
         async with load.generate_traffic(emergency_share=0.3):
@@ -180,8 +185,7 @@ async def _run_failover_scenario(federation: Federation, options: Options) -> No
 
         started_at = get_time_ms()
         async with load.generate_traffic(emergency_share=0):
-            extra_faults: list[Fault] = [outages.kill_node_and_hub]
-            await _inject_faults(context, options, FAILOVER_OUTAGES, extra_faults, duration_s / 2)
+            await _inject_faults(context, options, FAILOVER_OUTAGES, EXTRA_OUTAGES, duration_s / 2)
         environment.add_record("lossless_phase", started_at)
         await _finish_load(context)
     await _stop_federation(federation)
