@@ -145,3 +145,6 @@ That release passes `restore_task_losses`, which has failed only on its falsifie
 The mutations falsify the history, not the product. Only the checks behind the findings above, and those run against
 `276abe4`, have been seen to fail against a faulty binary. The scenario lacks full disks and quotas, and no hub is dishonest. The resend experiment stops two
 random cosigners, which need not be those that the sender's hub has asked to watch.
+
+A released message was overtaken once: after a crash, a stored claim that no response had held counts as possibly seen, so the release could not take it
+back. Its offer now waits for its released predecessors.

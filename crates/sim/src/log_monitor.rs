@@ -16,7 +16,7 @@ pub enum LogFact {
         counter: u64,
         is_marked: bool,
     },
-    /// The hub started with a log of this tag. `source_count` is that of its last proposal.
+    /// The hub opened or described a log of this tag. `source_count` is that of its last proposal.
     LogOpened {
         home: HubId,
         tag: u64,
@@ -90,6 +90,12 @@ impl LogMonitor {
             Frame::Session(SessionFrame::LoginReplies(replies)) => (replies.iter())
                 .filter_map(|&LoginReply { agent, ref verdict, .. }| match verdict {
                     Verdict::Unconfirmed => Some(LogFact::EntryMissing { agent }),
+                    // The primary may have the next entry before its backup does.
+                    Verdict::Attached { logged_version: None, epoch, .. } => {
+                        let version = StateVersion { epoch: *epoch, counter: u64::MAX };
+                        self.confirmed_versions.insert(agent, version);
+                        None
+                    }
                     Verdict::Attached { logged_version: Some(version), .. }
                         if Some(version) >= self.confirmed_versions.get(&agent) =>
                     {
@@ -149,9 +155,10 @@ impl LogMonitor {
             ViewBody::Reply(ViewReply::State(ref state)) => {
                 Some(LogFact::CounterStored { home, counter: state.votes.rollback_counter?.value })
             }
-            ViewBody::Reply(ViewReply::LogDescription(_)) => {
-                *self.late_hubs.get_mut(&home)?.get_mut(&hub)? = true;
-                None
+            ViewBody::Reply(ViewReply::LogDescription(ref log)) => {
+                let source_count = self.count_descriptions(hub, home);
+                self.late_hubs.entry(home).or_default().entry(hub).and_modify(|late| *late = true);
+                Some(LogFact::LogOpened { home, tag: log.tag, source_count })
             }
             ViewBody::Reply(ViewReply::Granted) => {
                 let counter = self.received_counters.remove(&(hub, home, frame.request_id))?;

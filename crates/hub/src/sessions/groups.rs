@@ -31,7 +31,7 @@ pub(super) struct GroupSessions {
     pub is_guest: bool,
     announced_view_number: u64,
     /// While a view change waits for the log: the agents up to this one do not need their entries.
-    scan_cursor: Option<AgentId>,
+    pub scan_cursor: Option<AgentId>,
     pub is_scan_due: bool,
 }
 
@@ -109,11 +109,14 @@ impl Sessions {
             })
         };
         let group = &mut self.groups[&home];
+        if group.scan_cursor.is_none() {
+            views.set_log_needed(home, true);
+        }
         while context.io.budget.try_charge(ATTACHMENT_SCAN, Cost::of_rows(MAX_BATCH_LENGTH)) {
             let page =
                 witness.list_hosted_agents(context, home, group.scan_cursor, MAX_BATCH_LENGTH);
             if page.is_empty() {
-                return views.start_without_log(home);
+                return views.set_log_needed(home, false);
             }
             for entry in page {
                 if needs_entry(&entry) {

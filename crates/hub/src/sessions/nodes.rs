@@ -173,7 +173,9 @@ impl Sessions {
     pub(super) fn handle_link_closed(&mut self, context: &mut Context, link: LinkId) {
         self.admission.bindings.swap_remove(&link);
         let Some(node) = self.nodes.swap_remove(&link) else { return };
-        self.groups[&node.home].links.swap_remove(&link);
+        let group = &mut self.groups[&node.home];
+        group.links.swap_remove(&link);
+        (group.scan_cursor, group.is_scan_due) = (None, true);
         self.waiting_mail.remove_link(node.home, node.process_id, link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);

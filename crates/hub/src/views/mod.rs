@@ -128,9 +128,9 @@ impl Views {
         self.members.get(&home).is_some_and(Member::is_awaiting_log)
     }
 
-    /// Ends that wait, because no agent of the group needs its entry to attach.
-    pub fn start_without_log(&mut self, home: HubId) {
-        self.members[&home].start_without_log();
+    /// That wait is short unless an agent of the group needs its entry to attach.
+    pub fn set_log_needed(&mut self, home: HubId, is_needed: bool) {
+        self.members[&home].set_log_needed(is_needed);
     }
 
     /// Only a member that a node of the group reaches takes over from another.

@@ -72,9 +72,9 @@ impl Member {
             if sources.is_undecided())
     }
 
-    pub fn start_without_log(&mut self) {
+    pub fn set_log_needed(&mut self, is_needed: bool) {
         if let Some(Proposal { phase: Phase::ReadLog(sources), .. }) = &mut self.proposal {
-            sources.is_needed = false;
+            sources.is_needed = is_needed;
         }
         self.wakeup.request_flush();
     }

@@ -95,6 +95,15 @@ impl CauseCheck {
         let sender = message.sender;
         let task_request = message.task.and_then(|task| model.messages.find_task_request(task));
         match reason {
+            // Only the process that created a message may correct its expiry for a wrong clock.
+            Expired
+                if model.max_clock_offset > model.settings.max_clock_skew
+                    && (model.get_host(Host::Node(sender.node)).start_index
+                        > message.creation_index
+                        || model.has_branched_since(sender.node, message.creation_index)) =>
+            {
+                true
+            }
             // A task's messages expire with it.
             Expired => [message].into_iter().chain(task_request).any(|message| {
                 message.created_at + message.get_ttl(&model.settings)

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, Rejection};
 use zoweave_protocol::{AgentId, Instant, MessageId, Name};
 use zoweave_runtime::Store;
@@ -24,10 +25,48 @@ impl Inbox {
         if !services.pins.is_synchronized() {
             return;
         }
+        self.claim_released_predecessors(services, name);
         self.claim_task_updates(services, name, false);
         self.claim_ready_messages(services, name, Duration::ZERO);
         self.claim_task_updates(services, name, true);
         self.consumers.unschedule(name);
+    }
+
+    /// A claim that the consumer may have seen cannot return to its queue, and its offer waits for
+    /// released predecessors. It occupies a slot meanwhile, so these are claimed beyond the demand.
+    fn claim_released_predecessors(&mut self, services: &mut Services, name: &Name) -> Option<()> {
+        let consumer = self.consumers.get(name)?;
+        consumer.poll.filter(|poll| poll.max_in_flight > 0)?;
+        let queue = consumer.subscription.as_ref()?.queue.clone();
+        let offers = consumer.offers.iter().filter(|(_, offer)| offer.unseen_version.is_none());
+        let last_positions: HashMap<_, _> =
+            offers.map(|(&position, offer)| (offer.key.agent, position)).collect();
+        for (agent, last_position) in last_positions {
+            while services.is_attached(agent)
+                && let Some(key) = self.get_first_ready(agent, &queue)
+                && let Some(mut message) = self.get_unfinished(services.store(), key)
+                && message.position < Some(last_position)
+                && try_charge_claim(services)
+            {
+                if !self.postpone_claim(services, key, &mut message, name) {
+                    self.claim_message(services, key, message, name);
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Returns whether the ready `message` now waits for its predecessor or its task's owner.
+    fn postpone_claim(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &mut InboxMessage,
+        name: &Name,
+    ) -> bool {
+        (message.dead_letter_reason.is_none()
+            && self.wait_for_released_predecessor(services, key, message))
+            || self.reserve_for_owner(services, key, message, name)
     }
 
     /// Claims what the consumer will have asked for after `lookahead`.
@@ -70,12 +109,7 @@ impl Inbox {
                     postponed_agents.push(agent);
                     continue 'agents;
                 }
-                if message.dead_letter_reason.is_none()
-                    && self.wait_for_released_predecessor(services, key, &mut message)
-                {
-                    continue;
-                }
-                if !self.reserve_for_owner(services, key, &mut message, name) {
+                if !self.postpone_claim(services, key, &mut message, name) {
                     self.claim_message(services, key, message, name);
                 }
             }

@@ -169,10 +169,14 @@ impl Inbox {
         let (mut waiting_agents, mut agents_with_revoked_claims) = (HashSet::default(), Vec::new());
         let (now, mut free_slots) = (services.now().monotonic, FreeSlots::new(consumer));
         let max_slot_wait = IDLE_TIMEOUT + 2 * self.confirmation_timer.smoothed();
+        let mut blocked_pairs = HashSet::default();
         consumer.release_at = None;
         consumer.offers.retain(|position, offer| {
             let key = offer.key;
             if byte_count >= TARGET_RESPONSE_BYTES || waiting_agents.contains(&key.agent) {
+                return true;
+            }
+            if blocked_pairs.contains(&(key.agent, key.sender)) {
                 return true;
             }
             let claim = consumer.claims.get_mut(position).expect("each offer has a claim");
@@ -192,6 +196,10 @@ impl Inbox {
             let Some(message) = services.store().get(&super::UNFINISHED, &key) else {
                 return false;
             };
+            if offer.unseen_version.is_none() && has_released_predecessor(services, key, &message) {
+                blocked_pairs.insert((key.agent, key.sender));
+                return true;
+            }
             if offer.unseen_version.is_some() && has_revoked_key(services, key, &message) {
                 waiting_agents.insert(key.agent);
                 agents_with_revoked_claims.push(key.agent);
@@ -234,6 +242,15 @@ impl Inbox {
         }
         (messages, has_rejections)
     }
+}
+
+fn has_released_predecessor(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
+    (message.link.predecessor.filter(|_| message.dead_letter_reason.is_none()))
+        .and_then(|id| services.store().get(&super::UNFINISHED, &key.with_id(id)))
+        .is_some_and(|predecessor| {
+            predecessor.blocks_successors()
+                && predecessor.position.is_some_and(|position| Some(position) < message.position)
+        })
 }
 
 fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {

@@ -293,6 +293,23 @@ fn released_message_is_not_overtaken_by_an_unseen_claim() {
 }
 
 #[test]
+fn released_message_is_not_overtaken_by_a_claim_from_before_a_restart() {
+    let (mut simulation, _) = start_with_backlog(2);
+    let consumer = &mut create_consumer("first", 1);
+    let first = poll_inbox(&mut simulation, consumer).remove(0);
+    consumer.max_in_flight = 2;
+    claim_without_offer(&mut simulation, consumer);
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+
+    settle_message(&mut simulation, consumer, Settlement::Release, &first);
+
+    consumer.max_in_flight = 1;
+    assert_eq!(poll_payloads(&mut simulation, consumer), "0");
+    settle_message(&mut simulation, consumer, Settlement::Acknowledge, &first);
+    assert_eq!(poll_payloads(&mut simulation, consumer), "1");
+}
+
+#[test]
 fn unseen_claim_is_not_offered_under_a_key_that_was_revoked_since() {
     let (mut simulation, alice, bob) = start_pair();
     simulation.set_consumer_mode(1, ConsumerMode::Idle);
