@@ -55,6 +55,10 @@ pub enum UnauthenticatedError {
     Reply(#[from] ReplyError),
     #[error("the hub is at its rate limit for lookups")]
     RateLimited,
+    #[error("the hub does not answer for the agent's group; try again")]
+    NotPrimary,
+    #[error("the home hub is unreachable ({0}), and no cosigner answers for it; try again")]
+    Unreachable(ReplyError),
     #[error("the hub's answer does not verify")]
     InvalidAnswer,
     #[error("the hub's notice is invalid: {0}")]
@@ -73,8 +77,8 @@ pub async fn resolve_agent(
     let (mut log, mut key_state) = (Vec::new(), None::<KeyState>);
     let mut federation = federation.clone();
     let status = loop {
-        let (entry, mut client) = connect_to_primary(&federation, home, agent).await?;
-        let status = client.fetch_log(home, agent, &mut log, &mut key_state).await?;
+        let (entry, client, status) =
+            fetch_log_from_primary(&federation, home, agent, &mut log, &mut key_state).await?;
         // If this fails, a check that needs the later version reports so below.
         if client.federation_version > federation.version()
             && let Ok(mut client) = FederationClient::connect(entry).await
@@ -109,30 +113,34 @@ pub async fn resolve_agent(
     Ok(ResolvedAgent { log, key_state, status })
 }
 
-/// Connects to `home`, or else to the cosigner that answers for it. The error is that of `home`.
-async fn connect_to_primary(
-    federation: &Federation,
+/// Merges the log of `home`, or else of the cosigner that answers for it, into `log`. The primary
+/// can change between any two queries, so each page can send the requester to the next member.
+async fn fetch_log_from_primary<'a>(
+    federation: &'a Federation,
     home: HubId,
     agent: AgentId,
-) -> Result<(&HubEntry, UnauthenticatedClient), UnauthenticatedError> {
-    let connect = async |hub| {
+    log: &mut Vec<KeyEvent>,
+    key_state: &mut Option<KeyState>,
+) -> Result<(&'a HubEntry, UnauthenticatedClient, AnswerStatus), UnauthenticatedError> {
+    let mut fetch_from_member = async |hub| {
         let entry = federation.get_hub(hub).ok_or(UnauthenticatedError::UnknownHub { hub })?;
-        Ok((entry, UnauthenticatedClient::connect(&entry.address, hub).await?))
+        let mut client = UnauthenticatedClient::connect(&entry.address, hub).await?;
+        match client.fetch_log(home, agent, log, key_state).await? {
+            AnswerStatus::Unreachable => Err(UnauthenticatedError::NotPrimary),
+            status => Ok((entry, client, status)),
+        }
     };
-    let result = connect(home).await;
-    let Some(group) = federation.get_group(home).filter(|_| result.is_err()) else { return result };
-    let query = Query { tag: 0, agent, home, known_tip: None, mode: QueryMode::Notice };
-    for &cosigner in &group.cosigners {
-        if let Ok((entry, mut client)) = connect(cosigner).await
-            && client
-                .fetch_page(query)
-                .await
-                .is_ok_and(|answer| answer.status != AnswerStatus::Unreachable)
-        {
-            return Ok((entry, client));
+    let home_error = match fetch_from_member(home).await {
+        Err(UnauthenticatedError::Reply(error)) => UnauthenticatedError::Unreachable(error),
+        Err(error @ UnauthenticatedError::NotPrimary) => error,
+        result => return result,
+    };
+    for &cosigner in federation.get_group(home).map_or(&[][..], |group| &group.cosigners) {
+        if let Ok(answer) = fetch_from_member(cosigner).await {
+            return Ok(answer);
         }
     }
-    result
+    Err(home_error)
 }
 
 impl UnauthenticatedClient {

@@ -6,5 +6,6 @@ mod driver;
 mod ledger;
 #[cfg(target_os = "linux")]
 mod memory_snapshot;
+mod resolve;
 mod runner;
 mod test_machine;
