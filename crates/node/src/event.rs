@@ -59,6 +59,7 @@ pub enum Event {
     /// fail, and its claimed inbox messages become dead letters.
     AgentRecovered {
         agent: AgentId,
+        has_raised_alert: bool,
     },
     /// The agent entered `needs_secret`, `conflict`, `duplicitous` or `retired`, and its tasks end.
     AgentBlocked {

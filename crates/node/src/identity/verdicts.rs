@@ -129,7 +129,7 @@ impl Identity {
                 has_progress = false;
             }
             Verdict::ImportEntry(entry) => {
-                self.sessions.import_entry(context.io, controller, entry.map(|entry| *entry));
+                self.sessions.import_entry(context, controller, entry.map(|entry| *entry));
             }
             // The next view ends the delay.
             Verdict::AwaitingNotice if controller.recovery().is_none() => {

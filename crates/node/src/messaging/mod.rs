@@ -253,7 +253,7 @@ impl Pipeline {
                 let version = services.identity.get_agent(agent).map(Agent::confirmed_version);
                 self.transmitter.release_confirmed(agent, version);
             }
-            Event::AgentRecovered { agent } => {
+            Event::AgentRecovered { agent, .. } => {
                 self.outbox.record_recovery(services, agent);
                 self.end_tasks(services, agent, FailureReason::Restored);
                 self.inbox.fail_claimed_messages(services, agent);

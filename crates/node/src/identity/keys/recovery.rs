@@ -189,7 +189,8 @@ impl Controller {
         if let Phase::Recovering(recovery) = &mut self.phase { Some(recovery) } else { None }
     }
 
-    fn report_recovery(&self, context: &mut Context, cause: RecoveryCause) {
+    /// Returns whether `cause` raises an alert.
+    fn report_recovery(&self, context: &mut Context, cause: RecoveryCause) -> bool {
         let (agent, id, fence) = (self.name().clone(), self.id(), self.fence());
         context.publish(EventData::Recovery { agent, id, fence, cause });
         let (kind, reason) = match cause {
@@ -203,9 +204,10 @@ impl Controller {
                 AlertKind::Unconfirmed,
                 "the node restarted, and the session log has lost this agent's entry",
             ),
-            RecoveryCause::DetachedRotation => return,
+            RecoveryCause::DetachedRotation => return false,
         };
         context.raise_alert(kind, Some(id), format!("{reason}; the agent's open tasks are ended"));
+        true
     }
 }
 
@@ -267,8 +269,8 @@ impl Keys {
         controller.phase = Phase::Active;
         controller.stored.fence = controller.tip().sequence_number + 1;
         controller.save(&mut context.io.store);
-        controller.report_recovery(context, cause);
-        context.emit(Event::AgentRecovered { agent: id });
+        let has_raised_alert = controller.report_recovery(context, cause);
+        context.emit(Event::AgentRecovered { agent: id, has_raised_alert });
     }
 
     /// Ends a recovery whose later events retire the agent.

@@ -9,14 +9,14 @@ use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
 use zoweave_protocol::wire::session::NodeState;
-use zoweave_protocol::{AgentId, Timestamp};
+use zoweave_protocol::{AgentId, AlertKind, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::Migration;
 use zoweave_runtime::{Io, Store, Table};
 
 use super::Sessions;
 use crate::identity::keys::{AGENTS, Controller};
-use crate::{Reply, table_ids};
+use crate::{Context, Reply, table_ids};
 
 const IMPORTS: Table<AgentId, Import> = Table::new(table_ids::IMPORTS);
 /// The expiry of each claim, by its digest.
@@ -49,6 +49,8 @@ pub(super) struct Import {
     horizon: Timestamp,
     /// While claims are stored, the run time by which all have expired.
     claims_deadline: Option<Timestamp>,
+    /// Whether a recovery has raised an alert since the last attach.
+    has_raised_alert: bool,
 }
 
 pub(super) fn load_imports(io: &mut Io<Reply>) -> HashMap<AgentId, Import> {
@@ -85,15 +87,30 @@ impl Sessions {
                 && io.store.contains(&IMPORTED_CLAIMS, &(id, claim.digest)))
     }
 
-    /// Without an entry, any message from before the recovery may have been claimed.
+    /// Prevents a second alert from [`Self::import_entry`], also after a crash.
+    pub fn record_recovery_alert(&mut self, store: &mut Store, id: AgentId) {
+        let import = self.imports.entry(id).or_default();
+        import.has_raised_alert = true;
+        store.put(&IMPORTS, &id, import);
+    }
+
+    /// Without an entry, any message from before the recovery may have been claimed. After a
+    /// detached rotation, a later version in `entry` is the first evidence of a restore.
     pub fn import_entry(
         &mut self,
-        io: &mut Io<Reply>,
+        context: &mut Context,
         controller: &Controller,
         entry: Option<SessionEntry>,
     ) {
         let (id, fence) = (controller.id(), controller.fence());
         let mut entry = entry.unwrap_or(SessionEntry { mail_fence: fence, ..Default::default() });
+        if entry.version > self[id].version && !self.has_raised_alert(id) {
+            let detail =
+                "the session log has a later state of this agent; the agent's open tasks are ended";
+            context.raise_alert(AlertKind::Restored, Some(id), detail.to_owned());
+            self.record_recovery_alert(&mut context.io.store, id);
+        }
+        let io = &mut *context.io;
         entry.merge(self.take_imported_entry(io, id));
         entry.normalize_claims();
         for claim in &entry.claims {
@@ -115,9 +132,9 @@ impl Sessions {
 
     /// An attach shows that the store lacks no claim, even if the agent has recovered.
     pub(super) fn complete_import(&mut self, store: &mut Store, controller: &Controller) {
-        if self.describe_state(controller).is_recovering {
+        if self.describe_state(controller).is_recovering || self.has_raised_alert(controller.id()) {
             let import = self.imports.entry(controller.id()).or_default();
-            import.fence = controller.fence();
+            (import.fence, import.has_raised_alert) = (controller.fence(), false);
             store.put(&IMPORTS, &controller.id(), import);
         }
     }
@@ -156,6 +173,10 @@ impl Sessions {
             }
             has_budget
         })
+    }
+
+    fn has_raised_alert(&self, id: AgentId) -> bool {
+        self.imports.get(&id).is_some_and(|import| import.has_raised_alert)
     }
 
     fn take_imported_entry(&self, io: &mut Io<Reply>, id: AgentId) -> SessionEntry {

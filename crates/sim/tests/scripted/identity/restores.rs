@@ -22,6 +22,62 @@ fn restored_node_is_detected_by_its_version_and_recovers_once() {
     assert_messages_flow(&mut simulation, &alice, &bob);
 }
 
+fn count_restored_alerts(simulation: &Simulation) -> usize {
+    let alerts = simulation.history().list_alerts().into_iter();
+    alerts.filter(|(host, alert)| (*host, alert.kind) == (NODE, AlertKind::Restored)).count()
+}
+
+#[test]
+fn import_after_a_detached_rotation_reports_only_a_restore() {
+    for (is_restored, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut simulation, alice, bob) = start_with_agents();
+        let backup = simulation.take_backup(NODE);
+        assert_messages_flow(&mut simulation, &alice, &bob);
+        simulation.stop_host(NODE, StopKind::Kill);
+        simulation.set_frame_filter(|_, _, frame| match frame {
+            Frame::Session(SessionFrame::Login { .. }) => FrameAction::Drop,
+            _ => FrameAction::Deliver,
+        });
+        if is_restored {
+            simulation.restore_host(NODE, &backup);
+        } else {
+            simulation.start_host(NODE);
+        }
+        call_for_agent(&mut simulation, 0, build_rotation(&alice, RotateRequest::emergency(false)))
+            .unwrap();
+        assert_eq!(simulation.get_agent_info(&alice).fence, 1);
+        assert_eq!(count_restored_alerts(&simulation), 0);
+
+        if is_killed {
+            simulation.restart_host(NODE, StopKind::Kill);
+        }
+        simulation.clear_frame_filter();
+        simulation.reset_links(NODE, HUB);
+
+        simulation.wait_for_state(&alice, AgentState::Attached);
+        let expected_count = usize::from(is_restored);
+        assert_eq!(count_restored_alerts(&simulation), expected_count, "is_killed = {is_killed}");
+    }
+}
+
+#[test]
+fn import_after_a_crash_does_not_repeat_the_alert_of_its_recovery() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let backup = simulation.take_backup(NODE);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    simulation.restore_host(NODE, &backup);
+    simulation.wait_until(|simulation| {
+        simulation.history().observations().any(|observation| {
+            matches!(observation, Observation::LoginSent { sequence_number: 1, .. })
+        })
+    });
+
+    simulation.restart_host(NODE, StopKind::Kill);
+
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).fence, 1);
+    assert_eq!(count_restored_alerts(&simulation), 1);
+}
+
 #[test]
 fn restored_node_adopts_a_log_of_several_pages() {
     let (mut simulation, alice, _) = start_with_agents();
