@@ -13,13 +13,13 @@ use zoweave_runtime::{Input, Io, Machine};
 
 use crate::disk_store::create_empty_store;
 
-/// Answers with `statuses` and then with `Unreachable`. With `None` it closes the link instead.
+/// Answers with `statuses` and then with `Unreachable`.
 struct MockHub {
-    statuses: Option<VecDeque<AnswerStatus>>,
+    statuses: VecDeque<AnswerStatus>,
 }
 
 impl Machine for MockHub {
-    type Config = Option<VecDeque<AnswerStatus>>;
+    type Config = VecDeque<AnswerStatus>;
     type Command = ();
     type Reply = ();
 
@@ -29,8 +29,7 @@ impl Machine for MockHub {
 
     fn handle_input(&mut self, io: &mut Io<()>, input: Input<()>) {
         if let Input::Frame { link, frame: Frame::Lookup(LookupFrame::Query(queries)) } = input {
-            let Some(statuses) = &mut self.statuses else { return io.close(link) };
-            let status = statuses.pop_front().unwrap_or(AnswerStatus::Unreachable);
+            let status = self.statuses.pop_front().unwrap_or(AnswerStatus::Unreachable);
             io.send(link, LookupFrame::Answer(vec![Answer::from_status(queries[0].tag, status)]));
         }
     }
@@ -50,8 +49,7 @@ async fn resolve_at_cosigners(
     cosigner_statuses: [Vec<AnswerStatus>; 2],
 ) -> Result<ResolvedStatus, UnauthenticatedError> {
     let (mut hubs, mut directories) = (Vec::new(), Vec::new());
-    let configs = [None].into_iter().chain(cosigner_statuses.map(|statuses| Some(statuses.into())));
-    for (index, config) in (0..).zip(configs) {
+    for (index, statuses) in (0..).zip([vec![]].into_iter().chain(cosigner_statuses)) {
         let (key, directory) = (SigningKey::from_seed([index; 32]), create_empty_store());
         let listener = bind_listener("127.0.0.1:0".parse().unwrap()).unwrap();
         hubs.push(HubDescriptor {
@@ -63,10 +61,12 @@ async fn resolve_at_cosigners(
         });
         let mut options = DriverOptions::new(directory.path().into());
         options.server = Some((key, listener));
-        let driver = Driver::<MockHub>::start(config, options).await.unwrap();
+        let driver = Driver::<MockHub>::start(statuses.into(), options).await.unwrap();
         tokio::spawn(driver.run(std::future::pending()));
         directories.push(directory);
     }
+    // A different key makes each handshake with the home hub fail.
+    hubs[0].id = SigningKey::from_seed([8; 32]).public_key().into();
     let (home, maintainer_key) = (hubs[0].id, SigningKey::from_seed([9; 32]));
     let file = FederationFile::create_signed(hubs, &maintainer_key, SystemTime::now().into());
     let agent = format!("E{}", "A".repeat(43)).parse().unwrap();
