@@ -140,6 +140,17 @@ That release passes `restore_task_losses`, which has failed only on its falsifie
 | The order check compared a clone's handler with the original's late offer of an earlier message. | It skips that pair if the earlier message predates the clone's backup. |
 | The mutation of `pins` went undetected if both pins came in one response. | It reverses their order. |
 
+### The lookup error and the missing alert
+
+| Finding | Cause | Fix | Why the simulator missed it |
+|---|---|---|---|
+| `resolve` reported an answer that does not verify. | It probed each cosigner, discarded the answer and asked again. A primary that stepped down in between answered `Unreachable`, which had no case of its own. Mock hubs reproduce the message this way. | Each member is asked once, and `Unreachable` on any page leads to the next. Without a primary, the error says so. | It does not run this client. |
+| A detached rotation raised no `restored`. | The hub answers a recovered agent with its entry instead of `StaleState`, and only that verdict led to the alert. | The import raises it if the entry's version exceeds the store's. | Its alert check rejects alerts without a cause, not missing ones. |
+
+A stored flag, cleared at the next attach, prevents a second alert for one recovery. A flag in memory would repeat the alert
+after a crash, and the rotation's statement gives one reason for both a detached rotation and `unconfirmed`. If the group
+has also lost the entry, nothing shows the restore, and a detached rotation still raises no alert.
+
 ## Next
 
 The mutations falsify the history, not the product. Only the checks behind the findings above, and those run against
