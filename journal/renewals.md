@@ -34,6 +34,19 @@ Deletion follows only times that the home hub sent. A cosigner whose own clock j
 be useless for an hour. For the same reason the home hub compares its last renewal with its clock once a minute,
 instead of setting a timer.
 
+## Copies that never arrived
+
+We assumed that a cosigner has the home hub's notices when it takes over. One that had just restarted or been restored did
+not, and answered `AwaitingNotice` for the whole outage, in 4 of 20 audit runs. The random simulator dropped `StoreNotices`
+too, but checks delivery only after every hub has returned.
+
+| Option | Result |
+|---|---|
+| Resend without the 2 s delay | Narrows the window only. |
+| Every login carries its notice | Up to 980 bytes more per login at each failover, and no help for offline agents. |
+| Ask the cosigners per agent | Their rows have no index by agent. |
+| Read all their batches, and let a node repeat its login with its notice | Chosen. 70 bytes per agent and cosigner in the background lane, and one more login for an affected agent. |
+
 ## Under load
 
 Commit `21098af` against the last release, one run each, on 8 cores that `hub-restore` saturates. The commit also has the session

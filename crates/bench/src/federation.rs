@@ -73,6 +73,7 @@ pub fn build_first_login(
         entry: Some(Box::default()),
         registration,
         first_receipt: 0,
+        notice: None,
     };
     let proof = KeyProof::new(&secret.derive_keys(name, 0).signing_key, link_binding, agent, tip);
     Login { number, agent, tip, intent, events: vec![inception], proof }

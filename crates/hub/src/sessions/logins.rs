@@ -191,7 +191,12 @@ impl Sessions {
         entry: &AgentEntry,
     ) -> Option<()> {
         let PendingLogin { home, process_id, login: Login { agent, tip, .. }, .. } = *pending;
-        let Intent::Attach { state: node, entry: node_entry, registration, first_receipt } =
+        if let Intent::Attach { notice, .. } = &mut pending.login.intent
+            && let Some(notice) = notice.take().filter(|notice| notice.agent == agent)
+        {
+            witness.merge_notice(context, home, *notice);
+        }
+        let Intent::Attach { state: node, entry: node_entry, registration, first_receipt, .. } =
             pending.login.intent.clone()
         else {
             unreachable!("the caller has matched the intent")

@@ -384,6 +384,10 @@ impl Member {
                     }
                 }
             }
+            GroupRequest::ReadNotices { after } => {
+                let reply = self.replica.serve_notices(context, job, *after);
+                requester.send_reply(context, reply);
+            }
             GroupRequest::Compare { root, min_promised_number } => {
                 self.replica.rehash_buckets(context);
                 self.catch_up.serve_compare(

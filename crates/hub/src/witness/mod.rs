@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use zoweave_protocol::key_log::Evidence;
 use zoweave_protocol::wire::group::{GroupFrame, GroupView};
-use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant, Tip};
+use zoweave_protocol::{AgentId, AgentRecord, Group, HubId, Instant, Notice, Tip};
 use zoweave_runtime::LinkId;
 
 use self::announcements::Announcements;
@@ -160,6 +160,14 @@ impl Witness {
     pub fn request_notice(&mut self, context: &mut Context, home: HubId, agent: AgentId) {
         if self.get_proposer(home).is_some_and(|proposer| !proposer.has_proposal(agent)) {
             self.propose_record(context, home, agent, AgentRecord::default());
+        }
+    }
+
+    /// Has an acting primary verify and keep a node's `notice`, unless it holds one as good.
+    pub fn merge_notice(&mut self, context: &Context, home: HubId, notice: Notice) {
+        let Some(member) = self.get_member_mut(home) else { return };
+        if let Some(Proposer { role: Role::Acting(acting), notices, .. }) = &mut member.proposer {
+            acting.notice_recovery.merge_notice(context, home, notices, notice);
         }
     }
 

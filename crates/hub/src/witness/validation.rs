@@ -1,7 +1,7 @@
 //! Bounds on what another member's frame may contain.
 
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
-use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
+use zoweave_protocol::notice::{MAX_ROUND_ENTRY_COUNT, NoticeBatch};
 use zoweave_protocol::record::MAX_ENCRYPTED_NAME_BYTES;
 use zoweave_protocol::wire::LinkError;
 use zoweave_protocol::wire::group::{
@@ -16,6 +16,10 @@ pub(super) fn check_limits(body: &GroupBody) -> Result<(), LinkError> {
     let check_entries = |count| LinkError::check_limit("entries", count, MAX_ROUND_ENTRY_COUNT);
     let check_counters =
         |count| LinkError::check_limit("counters", count, SignedCounters::MAX_COUNT);
+    let check_batches = |batches: &[NoticeBatch]| {
+        LinkError::check_limit("batches", batches.len(), MAX_ITEM_COUNT)?;
+        batches.iter().try_for_each(|batch| check_entries(batch.entries.len()))
+    };
     match body {
         GroupBody::Request(request) => match request {
             GroupRequest::Propose(proposal) => {
@@ -29,11 +33,10 @@ pub(super) fn check_limits(body: &GroupBody) -> Result<(), LinkError> {
             GroupRequest::Fetch(fetch) => check_entries(fetch.buckets.len()),
             GroupRequest::ReadLogs(logs) => check_entries(logs.len()),
             GroupRequest::Renew(page) => check_entries(page.entries.len()),
-            GroupRequest::StoreNotices { batches, .. } => {
-                LinkError::check_limit("batches", batches.len(), MAX_ITEM_COUNT)?;
-                batches.iter().try_for_each(|batch| check_entries(batch.entries.len()))
-            }
-            GroupRequest::Compare { .. } | GroupRequest::ConfirmRenewal { .. } => Ok(()),
+            GroupRequest::StoreNotices { batches, .. } => check_batches(batches),
+            GroupRequest::Compare { .. }
+            | GroupRequest::ConfirmRenewal { .. }
+            | GroupRequest::ReadNotices { .. } => Ok(()),
         },
         GroupBody::Reply(reply) => match reply {
             GroupReply::Cosigned { counters, .. }
@@ -42,6 +45,7 @@ pub(super) fn check_limits(body: &GroupBody) -> Result<(), LinkError> {
             GroupReply::Corrections(updates)
             | GroupReply::Fetched { updates, .. }
             | GroupReply::Logs(updates) => check_updates(updates),
+            GroupReply::StoredNotices { batches, .. } => check_batches(batches),
             GroupReply::ClockMismatch { .. }
             | GroupReply::Confirmed(_)
             | GroupReply::CaughtUp

@@ -134,7 +134,13 @@ impl Identity {
             // The next view ends the delay.
             Verdict::AwaitingNotice if controller.recovery().is_none() => {
                 controller.grant_permit(SigningPermit::new(controller.witness_group(), login.tip));
-                return Some(LOGIN_TIMEOUT);
+                return match self.sessions[id].get_last_notice(login.tip) {
+                    _ if login.is_notice_retry => Some(LOGIN_TIMEOUT),
+                    // The next login carries the notice.
+                    Some(_) => None,
+                    // The hub may still be reading the other cosigners' notices.
+                    None => Some(LOGIN_RETRY_DELAY),
+                };
             }
             Verdict::Retry => {}
             Verdict::Duplicitous(evidence) => {

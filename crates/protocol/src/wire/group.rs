@@ -56,7 +56,12 @@ pub enum GroupRequest {
     /// From the home hub, without an answer. It has replaced every notice from before
     /// `superseded_before`.
     StoreNotices { batches: Vec<NoticeBatch>, superseded_before: Timestamp },
+    /// From the acting primary. Answered by `StoredNotices`.
+    ReadNotices { after: Option<NoticeCursor> },
 }
+
+/// Orders stored batches: the certificate's `issued_at` and root, and the first agent that it covers.
+pub type NoticeCursor = (Timestamp, Digest, AgentId);
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum GroupReply {
@@ -98,6 +103,11 @@ pub enum GroupReply {
     },
     /// The sender durably stores the tips with these indexes, in every page.
     RenewalConfirmed(EntrySet),
+    /// If `next` is present, the reply was full, and the read must continue after it.
+    StoredNotices {
+        batches: Vec<NoticeBatch>,
+        next: Option<NoticeCursor>,
+    },
 }
 
 /// A batch whose tips the home hub has not signed. Cosigners sign the Merkle root of those.
@@ -359,6 +369,7 @@ impl GroupFrame {
         matches!(
             self.body,
             GroupBody::Request(GroupRequest::Renew(_) | GroupRequest::StoreNotices { .. })
+                | GroupBody::Reply(GroupReply::StoredNotices { .. })
         )
     }
 }

@@ -120,6 +120,8 @@ pub enum Intent {
         registration: Registration,
         /// Where the events of a [`Verdict::Released`] start.
         first_receipt: u32,
+        /// The node's last notice for the tip, after a [`Verdict::AwaitingNotice`].
+        notice: Option<Box<Notice>>,
     },
     /// Asks, without attaching, whether the mailbox is in use and the node may sign the next event.
     Inquire,

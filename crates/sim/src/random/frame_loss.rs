@@ -52,7 +52,9 @@ impl FrameLoss {
                     self.lagging_hub == Some(receiver)
                         && rng.random_bool(self.confirm_loss_probability)
                 }
-                GroupRequest::ReadLogs(_) | GroupRequest::CheckTips(_) => {
+                GroupRequest::ReadLogs(_)
+                | GroupRequest::CheckTips(_)
+                | GroupRequest::ReadNotices { .. } => {
                     self.unreadable_hubs.contains(&receiver) && self.lagging_hub != Some(receiver)
                 }
                 GroupRequest::Compare { .. } | GroupRequest::Renew(_) => false,

@@ -1,7 +1,7 @@
 //! What a cosigner does as its group's primary, in place of the home hub.
 //!
 //! Its empty round has `t` cosigners certify its view. It then writes attachments under that
-//! certificate, and serves the notices that the home hub has sent it.
+//! certificate, and serves the notices that the home hub has signed.
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use zoweave_protocol::wire::group::{AgentUpdate, Authority, Proposal};
 use zoweave_protocol::{AgentId, AgentRecord, Attachment};
 use zoweave_runtime::scheduling::Cost;
 
+use super::notice_recovery::NoticeRecovery;
 use super::notices::Notices;
 use super::round::Round;
 use super::tip_checks::TipChecks;
@@ -25,6 +26,7 @@ pub(in crate::witness) struct Acting {
     unsigned_attachments: HashMap<AgentId, Attachment>,
     last_loaded_notices: Option<NoticeKey>,
     pub has_loaded_notices: bool,
+    pub notice_recovery: NoticeRecovery,
     pub tip_checks: TipChecks,
 }
 

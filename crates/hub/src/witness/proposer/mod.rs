@@ -10,6 +10,7 @@ mod alerts;
 mod cosignatures;
 mod home;
 mod notice_feed;
+mod notice_recovery;
 mod notices;
 mod progress;
 mod renewal;
@@ -230,6 +231,14 @@ impl Proposer {
             (&GroupReply::TipsChecked { superseded }, Role::Acting(acting)) => {
                 acting.tip_checks.handle_answer(context, replica, peer, request_id, superseded);
             }
+            (GroupReply::StoredNotices { batches, next }, Role::Acting(acting)) => {
+                let recovery = &mut acting.notice_recovery;
+                if recovery.advance_read(context.io.now.monotonic, peer, request_id, *next) {
+                    for batch in batches {
+                        recovery.merge_batch(context, replica, &mut self.notices, batch);
+                    }
+                }
+            }
             _ => {}
         }
     }
@@ -240,7 +249,10 @@ impl Proposer {
         self.progress.discard_answer(peer);
         match &mut self.role {
             Role::Home(home) => home.handle_connect(context, peer),
-            Role::Acting(acting) => acting.tip_checks.resend_requests(context, replica, peer),
+            Role::Acting(acting) => {
+                acting.tip_checks.resend_requests(context, replica, peer);
+                acting.notice_recovery.discard_read(peer);
+            }
         }
     }
 
@@ -278,6 +290,11 @@ impl Proposer {
             }
             Role::Acting(acting) => {
                 acting.load_notices(context, replica, &mut self.notices);
+                // A notice is merged only for a stored agent, so the catch-up goes first.
+                if acting.has_loaded_notices && self.is_caught_up {
+                    acting.notice_recovery.start_reads(context, &replica.group);
+                }
+                acting.notice_recovery.send_requests(context, &replica.group);
                 acting.tip_checks.flush(context, replica, may_cosign);
             }
         }
@@ -307,7 +324,12 @@ impl Proposer {
     pub fn next_timeout(&self, replica: &Replica) -> Option<Instant> {
         let role_timeout = match &self.role {
             Role::Home(home) => home.next_timeout(self.is_current_for_all()),
-            Role::Acting(acting) => acting.tip_checks.next_timeout(),
+            Role::Acting(acting) => {
+                [acting.tip_checks.next_timeout(), acting.notice_recovery.next_timeout()]
+                    .into_iter()
+                    .flatten()
+                    .min()
+            }
         };
         let timeouts = [
             self.rounds.next_start_time().filter(|_| self.may_propose_agents(replica)),

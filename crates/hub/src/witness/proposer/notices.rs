@@ -7,9 +7,9 @@ use std::sync::{Arc, OnceLock, Weak};
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::notice::{
-    EntrySet, MAX_ROUND_ENTRY_COUNT, MerkleTree, NoticeBatch, check_notice_age,
+    EntrySet, MAX_ROUND_ENTRY_COUNT, MerkleTree, NoticeBatch, RoundHeader, check_notice_age,
 };
-use zoweave_protocol::{AgentId, Notice, Timestamp};
+use zoweave_protocol::{AgentId, Notice, Timestamp, Tip};
 
 use crate::Context;
 
@@ -17,6 +17,8 @@ use crate::Context;
 pub(in crate::witness) struct Notices {
     /// Each agent's batch, and its index there.
     agents: HashMap<AgentId, (Arc<HashedBatch>, u8)>,
+    /// An acting primary's verified notices from other cosigners and from nodes.
+    recovered: HashMap<AgentId, Notice>,
     /// In the order of their arrival. A batch is dropped with its last agent.
     batches: BTreeMap<u64, Weak<HashedBatch>>,
     next_batch_number: u64,
@@ -37,7 +39,10 @@ impl Notices {
     /// shorter log.
     pub fn add_stored_batch(&mut self, context: &Context, batch: NoticeBatch) {
         let compute_rank = |batch: &NoticeBatch, index: u8| {
-            (is_valid_now(context, batch), batch.entries[usize::from(index)].1.sequence_number)
+            (
+                is_valid_now(context, &batch.certificate.header),
+                batch.entries[usize::from(index)].1.sequence_number,
+            )
         };
         let is_better = |&(index, agent): &(u8, AgentId)| {
             self.agents.get(&agent).is_none_or(|(held, held_index)| {
@@ -68,8 +73,38 @@ impl Notices {
 
     /// Returns the agent's notice if recipients accept its time now.
     pub(super) fn get_notice(&self, context: &Context, agent: AgentId) -> Option<Notice> {
-        self.agents.get(&agent).filter(|(hashed, _)| is_valid_now(context, &hashed.batch))?;
-        self.build_notice(agent)
+        let [batched_rank, recovered_rank] = self.list_ranks(context, agent);
+        if recovered_rank > batched_rank {
+            return self.recovered.get(&agent).cloned();
+        }
+        batched_rank.and_then(|_| self.build_notice(agent))
+    }
+
+    /// Whether a notice for `tip` under `header` outranks the agent's held ones.
+    pub(super) fn is_better_notice(
+        &self,
+        context: &Context,
+        agent: AgentId,
+        tip: Tip,
+        header: &RoundHeader,
+    ) -> bool {
+        let rank = rank_notice(context, tip, header);
+        self.list_ranks(context, agent).into_iter().all(|held_rank| rank > held_rank)
+    }
+
+    pub(super) fn add_recovered_notice(&mut self, notice: Notice) {
+        self.recovered.insert(notice.agent, notice);
+    }
+
+    /// Returns the ranks of the agent's notice in a batch, and of its recovered one.
+    fn list_ranks(&self, context: &Context, agent: AgentId) -> [Option<(u32, Timestamp)>; 2] {
+        let batched = self.agents.get(&agent).map(|(hashed, index)| {
+            (hashed.batch.entries[usize::from(*index)].1, &hashed.batch.certificate)
+        });
+        let recovered = self.recovered.get(&agent).map(|notice| (notice.tip, &notice.certificate));
+        [batched, recovered].map(|held| {
+            held.and_then(|(tip, certificate)| rank_notice(context, tip, &certificate.header))
+        })
     }
 
     pub(super) fn build_notice(&self, agent: AgentId) -> Option<Notice> {
@@ -96,7 +131,7 @@ impl Notices {
     pub(super) fn remove_notices_of_former_groups(&mut self, context: &Context) -> Vec<AgentId> {
         let mut agents = Vec::new();
         self.agents.retain(|&agent, (hashed, _)| {
-            let is_valid = has_valid_group(context, &hashed.batch);
+            let is_valid = has_valid_group(context, &hashed.batch.certificate.header);
             agents.extend((!is_valid).then_some(agent));
             is_valid
         });
@@ -129,16 +164,16 @@ impl Notices {
     }
 }
 
-fn is_valid_now(context: &Context, batch: &NoticeBatch) -> bool {
-    check_notice_age(
-        batch.certificate.header.issued_at,
-        &context.config.settings,
-        context.io.now.wall,
-    )
-    .is_ok()
-        && has_valid_group(context, batch)
+/// Orders notices by the length of the log, and then by time. Returns `None` for one that is invalid now.
+fn rank_notice(context: &Context, tip: Tip, header: &RoundHeader) -> Option<(u32, Timestamp)> {
+    is_valid_now(context, header).then_some((tip.sequence_number, header.issued_at))
 }
 
-fn has_valid_group(context: &Context, batch: &NoticeBatch) -> bool {
-    batch.certificate.header.check_group(context.federation, &context.config.settings).is_ok()
+fn is_valid_now(context: &Context, header: &RoundHeader) -> bool {
+    check_notice_age(header.issued_at, &context.config.settings, context.io.now.wall).is_ok()
+        && has_valid_group(context, header)
+}
+
+fn has_valid_group(context: &Context, header: &RoundHeader) -> bool {
+    header.check_group(context.federation, &context.config.settings).is_ok()
 }

@@ -1,11 +1,13 @@
-//! A cosigner's copies of the home hub's notices. It reads them only when it becomes the primary, so
+//! A cosigner's copies of the home hub's notices. They are read only for a new acting primary, so
 //! a batch is one row and has no index.
 
 use std::ops::Bound;
 
+use zoweave_protocol::limits::TARGET_BATCH_BYTES;
 use zoweave_protocol::notice::NoticeBatch;
+use zoweave_protocol::wire::group::{GroupReply, NoticeCursor};
 use zoweave_protocol::{AgentId, Digest, Timestamp, codec};
-use zoweave_runtime::scheduling::Cost;
+use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Store, Table};
 
 use super::{GroupNumber, Replica};
@@ -59,6 +61,30 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Returns one page of the stored batches above `after`.
+    pub fn serve_notices(
+        &self,
+        context: &mut Context,
+        job: Job,
+        mut after: Option<NoticeCursor>,
+    ) -> GroupReply {
+        let (mut batches, mut size_bytes) = (Vec::new(), 0);
+        while size_bytes < TARGET_BATCH_BYTES {
+            let key =
+                after.map(|(issued_at, root, agent)| (self.row.number, issued_at, root, agent));
+            let Some(((_, issued_at, root, agent), batch)) =
+                self.read_next_notices(&context.io.store, key)
+            else {
+                return GroupReply::StoredNotices { batches, next: None };
+            };
+            context.io.budget.charge(job, Cost::of_rows(4 + batch.entries.len() / 8));
+            size_bytes += codec::compute_encoded_size(&batch);
+            after = Some((issued_at, root, agent));
+            batches.push(batch);
+        }
+        GroupReply::StoredNotices { batches, next: after }
     }
 
     /// Returns the oldest stored batch above `after`.

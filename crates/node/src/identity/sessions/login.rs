@@ -35,11 +35,14 @@ impl Sessions {
         let id = controller.id();
         let collected_entry = self.collected_entries.get(&id).cloned().flatten();
         let is_new = controller.tip().sequence_number == 0 && !controller.is_tip_acknowledged();
+        let notice =
+            self[id].get_last_notice(controller.tip()).filter(|_| self[id].is_awaiting_notice());
         let intent = Intent::Attach {
             state: self.describe_state(controller),
             entry: collected_entry.or(is_new.then(SessionEntry::default)).map(Box::new),
             registration: controller.registration().clone(),
             first_receipt: controller.departure().map_or(0, |departure| departure.receipt_count),
+            notice: notice.cloned().map(Box::new),
         };
         self.draft_login(links, id, controller.tip(), intent, controller.signing_key().clone())
     }
@@ -78,7 +81,8 @@ impl Sessions {
                 .unwrap_or_default();
             self.login_count += 1;
             let number = self.login_count;
-            session.state = State::LoggingIn(SentLogin { link, number, tip });
+            let is_notice_retry = session.is_awaiting_notice();
+            session.state = State::LoggingIn(SentLogin { link, number, tip, is_notice_retry });
             self.timers.set(Timer::Login(id), context.io.now.monotonic + LOGIN_TIMEOUT);
             logins.push(link, Login { number, agent: id, tip, intent, events, proof });
         }

@@ -157,6 +157,7 @@ impl Sessions {
         // The version must exceed that of any entry which a former group keeps.
         let has_moved = session.version.epoch.move_count < attachment.epoch.move_count;
         (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
+        session.last_notice = None;
         if has_moved || session.confirmed_version < session.awaited_version {
             self.request_confirmation(context, id, None, Confirmation::Immediate);
         }
@@ -176,7 +177,8 @@ impl Sessions {
 
     /// Ends the agent's epoch, login or delay, and schedules it.
     pub fn detach(&mut self, context: &mut Context, id: AgentId) {
-        if let State::Attached(_) = std::mem::take(&mut self.sessions[&id].state) {
+        if let State::Attached(attachment) = std::mem::take(&mut self.sessions[&id].state) {
+            self.sessions[&id].last_notice = Some(Box::new(attachment.notice));
             self.unsent_reports.swap_remove(&id);
             context.emit(Event::AgentDetached { agent: id });
         }

@@ -22,6 +22,8 @@ pub struct Session {
     /// Where the next login's events start, if the hub lacks more than the tip.
     pub(super) first_login_event: Option<u32>,
     pub(super) obstacle: Option<Obstacle>,
+    /// The notice of the last epoch, while the agent is detached. An acting primary may lack it.
+    pub(super) last_notice: Option<Box<Notice>>,
     pub(super) rotation_grant: GrantState,
 }
 
@@ -60,6 +62,8 @@ pub struct SentLogin {
     pub link: LinkId,
     pub number: u64,
     pub tip: Tip,
+    /// Whether the previous verdict was `AwaitingNotice`.
+    pub is_notice_retry: bool,
 }
 
 /// An epoch whose notice passed [`Attachment::verify`].
@@ -86,6 +90,10 @@ impl Session {
 
     pub fn is_awaiting_notice(&self) -> bool {
         matches!(self.obstacle, Some(Obstacle::MissingNotice))
+    }
+
+    pub fn get_last_notice(&self, tip: Tip) -> Option<&Notice> {
+        self.last_notice.as_deref().filter(|notice| notice.tip == tip)
     }
 
     /// Whether the serving hub has found the agent's state current, so that a rotation is no recovery.

@@ -2,6 +2,7 @@
 
 use zoweave_protocol::View;
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupRequest};
 
 use super::moves::move_agent;
 use super::*;
@@ -40,6 +41,46 @@ fn find_acting_primary(simulation: &mut Simulation) -> Option<Host> {
 fn stop_home_hub(simulation: &mut Simulation) {
     simulation.stop_host(HUB, StopKind::Kill);
     simulation.run_for(SECOND);
+}
+
+/// Returns `alice` and `bob` of hub 0, whose notices only `holder` has received, and a third node.
+fn start_with_lost_notices(holder: Option<Host>) -> (Simulation, Agent, Agent) {
+    let mut simulation =
+        Simulation::start(Options { node_hubs: vec![0, 0, 1], ..Options::default() });
+    simulation.filter_frames(FrameAction::Drop, move |_, receiver, frame| {
+        let Frame::Group(GroupFrame { body, .. }) = frame else { return false };
+        matches!(body, GroupBody::Request(GroupRequest::StoreNotices { .. }))
+            && Some(receiver) != holder
+    });
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    simulation.run_for(2 * SECOND);
+    (simulation, alice, bob)
+}
+
+#[test]
+fn acting_primary_recovers_a_notice_that_only_the_node_holds() {
+    let (mut simulation, alice, bob) = start_with_lost_notices(None);
+    stop_home_hub(&mut simulation);
+    assert_delivery_within(&mut simulation, [&alice, &bob], SECOND);
+    assert_eq!(simulation.resolve_agent(2, &alice).status, IdentityStatus::Verified);
+    assert_no_rotation(&mut simulation, [&alice, &bob]);
+}
+
+#[test]
+fn acting_primary_recovers_a_notice_that_only_one_cosigner_holds() {
+    for holder in (1..=5).map(Host::Hub) {
+        let (mut simulation, alice, bob) = start_with_lost_notices(Some(holder));
+        simulation.stop_host(NODE, StopKind::Graceful);
+        stop_home_hub(&mut simulation);
+        assert_eq!(
+            simulation.resolve_agent(2, &alice).status,
+            IdentityStatus::Verified,
+            "{holder:?}"
+        );
+        simulation.start_host(NODE);
+        assert_delivery_within(&mut simulation, [&alice, &bob], 3 * SECOND);
+    }
 }
 
 #[test]
