@@ -95,12 +95,14 @@ impl CauseCheck {
         let sender = message.sender;
         let task_request = message.task.and_then(|task| model.messages.find_task_request(task));
         match reason {
-            // Only the process that created a message may correct its expiry for a wrong clock.
+            // A wrong clock's expiry is not corrected if another process may have the message.
             Expired
                 if model.max_clock_offset > model.settings.max_clock_skew
                     && (model.get_host(Host::Node(sender.node)).start_index
                         > message.creation_index
-                        || model.has_branched_since(sender.node, message.creation_index)) =>
+                        || model.get_attach(sender.node, sender.id).index
+                            > message.creation_index
+                        || model.is_cloned(sender.id)) =>
             {
                 true
             }
