@@ -68,7 +68,7 @@ impl Relay {
         header: &EnvelopeHeader,
     ) {
         if is_serving(context, header.recipient_hub) {
-            self.delivery_links.insert(header.recipient, link);
+            self.delivery_links.entry(header.recipient).or_insert(link);
             routes.broadcast.push_later_events(context, link, header.sender, header.sender_tip);
         }
     }

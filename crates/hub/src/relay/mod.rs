@@ -57,7 +57,8 @@ pub(crate) struct Relay {
     durable_acks: AckQueue,
     restarts: RestartNotifier,
     next_position: Position,
-    /// The link of each mailbox's latest delivery.
+    /// The link on which each mailbox delivers. Only [`Event::AgentAttached`] replaces it, because a
+    /// delivery on the new link can precede that event.
     delivery_links: HashMap<AgentId, LinkId>,
     /// Queues that lost an envelope in this step, and may now be empty.
     shrunk_queues: HashSet<QueueId>,
@@ -143,9 +144,10 @@ impl Relay {
             Event::AgentAttached { agent, link } => {
                 let destination = Destination::Mailbox(agent);
                 // The former link can stay open for long, for example if its process is paused.
-                if let Some(former_link) =
-                    self.delivery_links.get(&agent).copied().filter(|former| *former != link)
+                if let Some(delivery_link) = self.delivery_links.get_mut(&agent)
+                    && *delivery_link != link
                 {
+                    let former_link = std::mem::replace(delivery_link, link);
                     for entry in self
                         .transmitter
                         .remove_transfers(former_link, |queue| queue.destination == destination)

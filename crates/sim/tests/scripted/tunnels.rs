@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zoweave_protocol::wire::{SessionFrame, TunnelFrame};
 use zoweave_protocol::{Frame, HubId, InvitationId, ProcessId, Ticket};
-use zoweave_sim::{Agent, Host, Options, PathFault, Simulation, StopKind};
+use zoweave_sim::{Agent, Host, Observation, Options, PathFault, Simulation, StopKind};
 
 const SECOND: Duration = Duration::from_secs(1);
 const HUB_COUNT: usize = 12;
@@ -84,6 +84,29 @@ fn each_link_avoids_each_kind_of_broken_path_until_it_is_repaired() {
             );
         }
     }
+}
+
+#[test]
+fn mail_on_a_broken_path_follows_an_attach_that_shares_its_step_with_a_delivery() {
+    let count_logins = |simulation: &Simulation| {
+        (simulation.history().observations())
+            .filter(|observation| matches!(observation, Observation::LoginSent { hub: 1, .. }))
+            .count()
+    };
+    let mut fixture = Fixture::start(0);
+    let carol = fixture.simulation.create_agent(0, "carol");
+    fixture.break_path(Host::Node(1), 1);
+    let Fixture { mut simulation, alice, bob } = fixture;
+    let unanswered = simulation.send_message(&alice, &bob, "on the broken path");
+    let login_count = count_logins(&simulation);
+    simulation.run_until(10 * SECOND, |simulation| count_logins(simulation) > login_count);
+    simulation.pause_host(Host::Hub(1));
+    simulation.send_message(&carol, &bob, "in the step of the attach");
+    simulation.run_for(SECOND / 10);
+    simulation.resume_host(Host::Hub(1));
+
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.history().count_handler_runs(unanswered), 1);
 }
 
 #[test]
