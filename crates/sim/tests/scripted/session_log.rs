@@ -139,6 +139,23 @@ fn running_node_reports_its_entry_again_if_the_backup_is_away() {
 }
 
 #[test]
+fn running_node_reports_a_plain_send_again_if_its_primary_lost_the_report() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let backup = simulation.take_backup(NODE);
+    simulation.set_frame_filter(|sender, _, frame| match frame {
+        Frame::Session(SessionFrame::Report { .. }) if sender == NODE => FrameAction::Drop,
+        _ => FrameAction::Deliver,
+    });
+    deliver_message(&mut simulation, &bob, &alice);
+    simulation.clear_frame_filter();
+    simulation.restart_host(HOME, StopKind::Kill);
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.restore_host(NODE, &backup);
+    assert!(wait_for_fence(&mut simulation, &bob) > 0);
+}
+
+#[test]
 fn restarted_node_waits_for_the_absent_backup_instead_of_recovering() {
     let (mut simulation, _, bob) = start_pair(6);
     let backup = find_backup(&mut simulation);

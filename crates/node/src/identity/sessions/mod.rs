@@ -171,6 +171,12 @@ impl Sessions {
             {
                 context.emit(Event::ClaimsRequired { agent: id })
             }
+            // Nothing awaits the report of a plain send, so a former primary may have lost it.
+            Some(version)
+                if version < self[id].version && !self.unsent_reports.contains_key(&id) =>
+            {
+                self.advance_version(context, id);
+            }
             Some(_) => {}
         }
     }
