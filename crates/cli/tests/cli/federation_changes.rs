@@ -166,9 +166,16 @@ async fn agents_leave_a_dead_hub_and_each_waiting_message_gets_an_outcome() {
     assert_eq!(receive_text(&mut consumer).await, "during the outage");
     consumer.close().await.unwrap();
     run_with_timeout(alice.wait_for_outcome(outbound)).await.unwrap();
-    // The move counts as a recovery, so alice cannot rule out that she processed an earlier copy.
-    let error = run_with_timeout(bob.wait_for_outcome(inbound)).await.unwrap_err();
-    assert!(error.to_string().contains("outcome_unknown"), "{error}");
+    // The move races with the failover, and is a recovery unless the acting primary gave a verdict.
+    if alice.client().get_agent(alice.name()).await.unwrap().fence > 0 {
+        let error = run_with_timeout(bob.wait_for_outcome(inbound)).await.unwrap_err();
+        assert!(error.to_string().contains("outcome_unknown"), "{error}");
+    } else {
+        let mut consumer = start_consumer(&alice);
+        assert_eq!(receive_text(&mut consumer).await, "during the outage");
+        consumer.close().await.unwrap();
+        run_with_timeout(bob.wait_for_outcome(inbound)).await.unwrap();
+    }
     remove_first_hub(&mut federation).await;
     deliver_text(&alice, &bob, "from the new hub").await;
     deliver_text(&bob, &alice, "to the original address").await;
