@@ -61,6 +61,24 @@ Once concurrent faults may have lost an agent's entry, the lab still excuses tha
 | The simulator's `has_lost_event_beyond` | One more cause of `restored` | It needs a real restore, and ends when the node attaches at the lost event or beyond. |
 | Wiped directories in the lab and the command line's tests | `restore --empty` | A missing store is refused. |
 
+## Real-process tests that failed under load
+
+Concurrent copies of the `lab` and `cli` suites, at a load average of 45 to 90 on 8 cores, showed four intermittent failures.
+
+| Test | Cause | Change |
+|---|---|---|
+| `sharded_and_central_checks_agree_after_a_host_resumes`, 6 of 12 runs | In the examined run the host crashed at 4.6 s, and hub 0, the backup of one of its hubs, was restored at 5.1 s. `unconfirmed` is then the stated limit. | With the restore, the checker judges each `unconfirmed`. A second test has the same crash without the restore, and requires that there is none. |
+| `agents_leave_a_dead_hub_and_each_waiting_message_gets_an_outcome` | It expected a recovery. If the failover precedes the move there is none, and the message waited for a consumer. | It requires `outcome_unknown` if the agent's fence rose, and delivery otherwise. |
+| Small `broken-paths`, 2 of 23 runs | A bug of the relay. A delivery in the step of an attach overwrote the mailbox's former link, so the transfers on that silent link were not repeated until it closed. | The relay is fixed, and the scenario is unchanged. The simulator missed it because the mail does arrive after the link's timeout, and no script shared that step. |
+| Small `all-actions`, P3, 1 of 8 runs | The restores lost only plain sends, of groups whose home hub had been away. A primary that is replaced drops its unstored reports as a crashed one does, and even a running node never repeated them. The failing runs kept no logs, so this is inferred from the fault schedule and a scripted reproduction. | A node now reports at each attach whose logged version is behind. The checker applies the remaining limit. |
+
+For P3, the lab now ignores a plain send if the home hub was impaired before it or within 1 s after it, and the node and its group have had
+no 5 s without a fault between that impairment and the restore. This is wider than the limit: the history has no views, so under continuous
+faults it also ignores sends through a stable primary. Task messages, received messages and rotations always count.
+
+The limit itself named only a crash of the primary, and now names its replacement too. To exclude that, a primary would have to stop relaying
+when it promises, and its successor would have to read its log instead of the backup's.
+
 ## As strict or stricter
 
 | Test or check | Change |

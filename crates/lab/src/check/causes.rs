@@ -3,10 +3,10 @@
 
 use zoweave_protocol::{FailureReason, TaskState};
 
-use super::Checker;
 use super::faults::Intervals;
 use super::index::Index;
-use crate::history::{MILLISECOND, NEVER, SECOND, Submission, Time, convert_to_time};
+use super::{Checker, OBSERVATION_DELAY};
+use crate::history::{Handler, MILLISECOND, NEVER, SECOND, Submission, Time, convert_to_time};
 use crate::report::Category;
 
 /// A process that was suspended for longer acts as if it had restarted.
@@ -68,13 +68,7 @@ impl Index<'_> {
     pub(super) fn may_have_lost_entry(&self, agent: u32, time: Time) -> bool {
         let node_faults = self.faults.get_node(self.topology.find_node(agent));
         self.list_home_hubs(agent, time).any(|home| {
-            let mut outages = node_faults.impaired.clone();
-            self.list_group(home)
-                .for_each(|hub| outages.add_all(&self.faults.get_hub(hub).impaired));
-            let agent_count = self.topology.find_hub_agents(home).len() as Time;
-            let find_deadline = |start| {
-                outages.find_deadline(start, SETTLING_TIME + ATTACH_TIME_PER_AGENT * agent_count)
-            };
+            let find_deadline = self.build_settling_deadline(self.topology.find_node(agent), home);
             node_faults.list_restarts(MAX_SUSPENSION).filter(|stop| stop.start <= time).any(
                 |stop| {
                     let deadline = find_deadline(stop.start);
@@ -90,6 +84,30 @@ impl Index<'_> {
                 },
             )
         })
+    }
+
+    /// Whether the session log may, at `time`, lack the version in which `handler`'s message left.
+    /// A plain message does not wait for its report, which a primary that fails or is replaced
+    /// can lose. The sender's node then needs time to report to the next primary.
+    pub(super) fn may_have_lost_report(&self, handler: &Handler, time: Time) -> bool {
+        handler.message.find_task(self.scenario).is_none()
+            && self.list_home_hubs(handler.sender, handler.time).any(|home| {
+                let find_deadline = self.build_settling_deadline(handler.sender_node, home);
+                (self.faults.get_hub(home).impaired)
+                    .list_starts(0, handler.time + OBSERVATION_DELAY)
+                    .any(|start| time < find_deadline(start))
+            })
+    }
+
+    /// Returns a function from a fault's time to the time by which `node` has reported to the
+    /// group of `home` again.
+    fn build_settling_deadline(&self, node: u32, home: u32) -> impl Fn(Time) -> Time {
+        let mut outages = self.faults.get_node(node).impaired.clone();
+        self.list_group(home).for_each(|hub| outages.add_all(&self.faults.get_hub(hub).impaired));
+        let agent_count = self.topology.find_hub_agents(home).len() as Time;
+        move |start| {
+            outages.find_deadline(start, SETTLING_TIME + ATTACH_TIME_PER_AGENT * agent_count)
+        }
     }
 
     /// Returns when, until `time`, `hub` was restored or corrupted, went away for `recovery_timeout`,

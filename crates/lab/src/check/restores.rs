@@ -2,7 +2,8 @@
 //!
 //! An agent is *stale* in a backup if it certainly had an outside effect after the backup: it
 //! processed a message that was sent later, a message that it sent later was processed, or a later
-//! rotation was witnessed. An agent that lost nothing need not report a restore.
+//! rotation was witnessed. An agent need not report a restore if it lost nothing, or only plain
+//! sends whose reports were lost with a primary.
 
 use std::collections::BTreeMap;
 
@@ -69,6 +70,7 @@ impl Checker<'_> {
             let submission = index.messages[&handler.message].submission.as_ref();
             submission.is_some_and(|sent| sent.node == source_node && sent.called > backup_time)
                 && handler.time + index.clock_error < rollback.stopped
+                && !index.may_have_lost_report(handler, rollback.stopped)
         });
         let rotated = records.rotations.iter().find(|rotation| {
             rotation.node == source_node

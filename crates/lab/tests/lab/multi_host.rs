@@ -17,12 +17,10 @@ duration = "8s"
 topology = { hubs = 6, agents = 30 }
 settings = { message_ttl = "60s" }
 traffic = [{ name = "messages", rate = 30 }]
-event = [
-    { at = "500ms", action = "backup", hubs = [0], label = "old" },
-    { at = "1s", action = "rotate", emergency = true, over = "6s" },
-    { at = "5s", action = "restore", hubs = [0], label = "old" },
-]
 "#;
+const ROTATION_EVENT: &str = r#"{ at = "1s", action = "rotate", emergency = true, over = "6s" }"#;
+const BACKUP_EVENT: &str = r#"{ at = "500ms", action = "backup", hubs = [0], label = "old" }"#;
+const RESTORE_EVENT: &str = r#"{ at = "5s", action = "restore", hubs = [0], label = "old" }"#;
 
 /// Kills the lab when it is dropped. The lab's hubs and nodes end with it.
 struct LabProcess(Child);
@@ -44,18 +42,33 @@ impl Drop for LabProcess {
     }
 }
 
+/// Hub 0 can be the backup of a crashed hub. Its restore then loses the session log, unless a view
+/// change has copied it first, so the checker permits `unconfirmed`.
 #[test]
 fn sharded_and_central_checks_agree_after_a_host_resumes() {
+    run_and_compare_checks(200, &[BACKUP_EVENT, ROTATION_EVENT, RESTORE_EVENT]);
+}
+
+#[test]
+fn crash_of_nodes_together_with_their_hubs_is_no_restore() {
+    let report = run_and_compare_checks(210, &[ROTATION_EVENT]);
+    assert_eq!(report["alerts"]["unconfirmed"], 0);
+}
+
+/// Returns the report. Host `i` has an address in `127.(first_subnet + i).0.0/16`.
+fn run_and_compare_checks(first_subnet: u8, events: &[&str]) -> Value {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();
-    std::fs::write(directory.join("scenario.toml"), SCENARIO).unwrap();
+    let scenario = format!("{SCENARIO}event = [{}]", events.join(", "));
+    std::fs::write(directory.join("scenario.toml"), scenario).unwrap();
     std::os::unix::fs::symlink(&*ZOWEAVE_BINARY, directory.join("zoweave")).unwrap();
     let read_file = |name: &str| std::fs::read_to_string(directory.join(name)).unwrap_or_default();
     let run_lab = |arguments: &str| LabProcess::start(directory, arguments).wait_for_exit();
 
     let [_, _, high, low] = std::process::id().to_be_bytes();
-    let addresses =
-        Vec::from_iter((0..HOST_COUNT).map(|host| format!("127.20{host}.{high}.{low}")));
+    let addresses = Vec::from_iter(
+        (0..HOST_COUNT).map(|host| format!("127.{}.{high}.{low}", first_subnet + host)),
+    );
     let hosts = addresses.join(",");
     let start_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + SETUP_SECONDS;
     let start_host = |host: u8| {
@@ -91,12 +104,11 @@ fn sharded_and_central_checks_agree_after_a_host_resumes() {
     });
     assert_eq!(central, sharded);
     assert_eq!(central["checked"]["P4"], central["traffic"]["messages"]["scheduled"]);
-    // Each node of the crashed host went down together with its hub, which is no restore.
-    assert_eq!(central["alerts"]["unconfirmed"], 0);
 
     assert_eq!(run_lab("merge 0.json 1.json"), Some(2));
     assert_eq!(run_lab("check 0.jsonl 1.jsonl"), Some(1));
     let faults = format!("fault = [{{ kind = \"loss\", hosts = [2], start = {start_time} }}]");
     std::fs::write(directory.join("faults.toml"), faults).unwrap();
     assert_eq!(run_lab("check 0.jsonl 1.jsonl --faults faults.toml"), Some(0));
+    central
 }

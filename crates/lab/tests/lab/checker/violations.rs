@@ -95,6 +95,26 @@ fn p3_undetected_restore() {
 }
 
 #[test]
+fn p3_permits_an_undetected_restore_only_for_plain_sends_at_a_change_of_primary() {
+    let build = |lost_effect, hub_fault, restore_seconds| {
+        [lost_effect, hub_fault, build_restore(restore_seconds, Node(0)), build_delivery(30, 1)]
+            .concat()
+    };
+    let plain_send = build_delivery(1, 0);
+    assert_passes(&build(plain_send.clone(), build_restart(2, Hub(0)), 6));
+
+    let task = [build_delivery(1, TASK), vec![build_task_end(4, 0), build_task_end(4, 1)]].concat();
+    for records in [
+        build(task, build_restart(2, Hub(0)), 6),
+        build(plain_send.clone(), build_restart(2, Hub(1)), 6),
+        build(plain_send.clone(), build_restart(4, Hub(0)), 6),
+        build(plain_send, build_restart(2, Hub(0)), 9),
+    ] {
+        assert_finding(&records, "P3", "without reporting the restore");
+    }
+}
+
+#[test]
 fn p3_task_continues_after_a_restore() {
     let mut records = [build_delivery(1, TASK), build_restore(4, Node(0))].concat();
     records.extend([build_recovery(6).into(), build_task_end(6, 0), build_task_end(6, 1)]);
