@@ -135,3 +135,120 @@ The history now has the time of each outcome's event at the node. We ran the fir
 
 The checker reported 1,258 late outcomes: 1,202 that the lab read late, and 56 that a node published late. So the finding is mostly the
 lab's, but a starved node misses the bound too. The node's true expiry lies between the first two rows, since the lab does not record it.
+
+## Failover on 40 machines
+
+All these runs used an optimized build of `78d46cc8`, once each, unless a row names `276abe4`. Three sets of 40 virtual machines with two
+cores ran in parallel, so compared runs can be on different machines. Regions A, B and C had 14, 13 and 13 machines, and round trips of
+80 ms (A to B), 230 ms (A to C) and 300 ms (B to C). No run violated P1 to P5. **Four runs failed their expectations**, and each is marked below.
+
+### The host order decided the first result
+
+We first listed the hosts region by region, and met the goal at once. Then we read the cosigners in the history. The lab gives no
+region hints, and cosigners have consecutive indexes, so hub 0's whole group was in region A: its view change took 14 ms. We call that order
+*contiguous*. The *mixed* order came from a search. It gives 34 of the 40 groups two members in each region, and every home hub a near cosigner:
+
+```text
+BCACBABCABACABBCACABBCACABBACCBBACACBCAA
+```
+
+In the mixed order, `next-host` puts most nodes in another region than their hub. Those of hub 0 are 300 ms away.
+
+### `hub-outage.toml`
+
+The table has `latency_ms.max` of `to-hub` and `from-hub`. "Paused" replaces the restore by a pause of 60 s. All nine runs passed, and
+delivered everything. The fault may add 4 s, and the goal is 2 s.
+
+| Order, node placement | No fault | Killed | Added | Paused | Added |
+|---|---|---|---|---|---|
+| Contiguous, `spread` | 1,630, 1,810 | 1,960, 2,880 | 0.3 s, 1.1 s | 3,020, 3,720 | 1.4 s, 1.9 s |
+| Mixed, `spread` | 2,110, 2,580 | 5,200, 4,960 | 3.1 s, 2.4 s | 7,570, 8,320 | **5.5 s, 5.7 s: missed** |
+| Mixed, `with-hub` | 1,540, 1,300 | 3,620, 3,310 | 2.1 s, 2.0 s | 5,750, 6,120 | **4.2 s, 4.8 s: missed** |
+
+In the second row's pause, the backup proposed after 1.14 s, and the view change took 2.44 s. Without hub 0 every majority has a voter
+300 ms away, and `PreVote`, `Promise`, `Accept` and two `RepeatVote` rounds each wait for it. Most delayed messages finished within
+3 s of the view. The slowest took 4.7 s more, and came from nodes 300 ms from the primary. Overlapping the five rounds is the largest
+saving that we see; we did not try it.
+
+The failback's view change took 0.5 s, but messages around it took up to 4.8 s. Groups whose backup was hub 0 wait for a view change
+too: the maximum of `control` rose from 2,240 to 2,960 when it was killed, and to 5,390 when it was paused.
+
+### Power loss
+
+A power loss killed every process of a machine, the lab included, and dropped the unsynced writes of its data directories. The histories
+were on another file system. Region A lost power at second 27, and its machines returned one every 3 s, from second 49 to 88. In the
+first two runs, three single machines then lost power for 20, 31 and 4 s. With `with-hub` that stops a primary and its nodes, and with
+`next-host` a primary and another hub's nodes. The order was contiguous, so some groups lost all their members.
+
+| Scenario, node placement | Result | Messages sent | `outcome_unknown` | Failed tasks | `unconfirmed` or `restored` |
+|---|---|---|---|---|---|
+| `machine-faults`, `with-hub` | Passed | 304,257 | 54 | 16 of 3,480 | 0 |
+| `machine-faults`, `next-host` | Passed | 304,205 | 66 | 13 of 3,484 | 0 |
+| `hub-outage` without its restore, `spread` | **Failed**: it expects no failure | 99,841 | 97 | 32 of 421 | 0 |
+
+No node missed its session log entry in these 48 power losses. The limit that was hit is the dead consumer: the failed messages were sent
+just before a power loss, in the third run within 1.5 s, and the lab's consumers die with their machine. We did not match each to a claim.
+The lab's workers do not resume their tasks, so 58 of the 61 tasks ended at their deadlines. A run with the applications on other
+machines would separate the product's failures from these; the lab cannot place them there.
+
+The first two runs had 24 and 17 `recovery` records, which we took for lost entries. They raised no alert, which only a detached rotation does, and
+the four that we traced were the scenario's own emergency rotations, called before the agent had attached again.
+
+A single machine's mail waited 6 to 8 s beyond its return. For hub 20, whose majority needs voters 300 ms away, the failback's view change
+took 2.8 s of that.
+
+### A region cut off
+
+Region B was cut off for 40 s under the load of `hub-outage.toml` without its restore, in the mixed order with `with-hub`. Both runs passed,
+and delivered everything.
+
+| | `78d46cc8` | `276abe4` |
+|---|---|---|
+| Messages within B that finished during the partition | 83% | 100% |
+| The same outside B, and their maximum latency | 100%, 2,283 ms | 100%, 575 ms |
+| The same across the partition | 0% | 0% |
+| Median latency outside B | 115 ms | 38 ms |
+| CPU seconds of all hubs, and of all nodes | 407, 554 | 210, 484 |
+
+A hub in B continues while its backup is in B too. Nearly all delayed messages within B were for hubs 6, 13 and 19, whose groups elected a primary outside B,
+which their nodes could not reach. Each had a cosigner in B; we did not find out why it was not the backup. The hubs' CPU time is
+1.9 times that of `276abe4`, and was 399 s without the partition, so it **misses** the limit of 1.5.
+
+### The other scenarios
+
+Node placement was `spread` for `hub-restore`, and otherwise `next-host`. Scenarios with 8 or 16 hubs used as many machines.
+
+| Scenario | Order | Result |
+|---|---|---|
+| `hub-restore` | Mixed | Passed; `recovery_ms.p99` 9,670 and `notice_recovery_ms.max` 2,890 |
+| `hub-restore` | Contiguous | Passed; 2,610 and 792, against 3,160 and 999 at `6fe041a` |
+| `emergency-rotations` | Contiguous | Passed; `revocation_ms.p99` 501; no forgery accepted after revocation |
+| `cloned-identity` | Mixed | **Failed**: 97.0% of `hot-spot` delivered, against 99.5%; `mailbox_recovery_ms.max` 7,900 |
+| `cloned-identity` | Contiguous | Passed; 99.97% and 2,340. The p99 of `control` is 289 ms, against 195 at `6fe041a`. |
+| `broken-paths` | Mixed | Passed; all of `across` delivered, within 4,610 ms |
+| `site-crash` | Mixed | Passed; no message or task failed, and no agent rotated |
+| `node-restore` | Mixed | **Failed**: 99.29% of `to-nodes` delivered, against 99.9%, and one false alert; 5 of the backlog's 983 failed |
+| `fleet/burst` | Mixed | Passed; `latency_ms.p99` 4,160 in the burst, and 2,510 for the fan-out |
+| `fleet/burst` | Contiguous | Passed; 2,740 and 1,460, against 1,190 and 1,410 at `6fe041a` |
+| `fleet/uneven` | Mixed | **Failed**: 256 of 108,691 background messages expired |
+| `fleet/machine-faults` | Mixed | Passed; 63 of 304,050 messages ended as `outcome_unknown`; no `unconfirmed` agent |
+
+`machine-faults` had two one-way partitions, a disk at 100 operations a second, a full disk, a pause of 40 s, region C cut off for 35 s, and
+a power loss of region B, which returned machine by machine.
+
+**`uneven` found a fault in the product, which is not fixed.** Hub 20's cosigners are 37, 38, 39, 0 and 1. Hubs 38 and 39 are gone, and hub 0
+was the backup when it was restored. It cannot catch up in that group without one of the two, so it never votes again. Hub 20 then has
+neither a backup nor a majority, and its running agents got no mail until the run ended, two minutes later. Before views, attached agents did not
+need their cosigners, and the scenario passed. The groups of hubs 7 and 33 lost their rounds in the same way, but kept delivering.
+
+In that run hub 1 shared two cores with 60 nodes. Its group changed its primary four times in 30 s, and once started without the session
+log. None of its nodes restarted, so that failed nothing.
+
+**`node-restore` and `cloned-identity`** expect failure counts that suit loopback. Their nodes were 300 ms from the hub, so a claim stays open for
+about a second. The 72 failures of `to-nodes` were all sent within 1.4 s before the kill. Of the 178 in `hot-spot`, 79 were sent in the second before the kill,
+and 99 in the 3 s around the owner's recovery, which came 5.5 s after its start. The false alert is the lab's own: the hub's host records an alert without its agent
+if it has never derived that agent's identifier, and the checker then finds no restore for it. That is not fixed either.
+
+**`hub-restore`** gives each of hub 0's agents its own link, and nodes dial 32 at a time. In the mixed order they moved to the backup at second 47.2.
+Its backlog had not drained when the home hub proposed the failback, at 53.5, and no delayed message finished from 55.5 to 57. With an outage of 5 s,
+failover thus makes these nodes connect twice. Opening the links before the failback should remove the second wait.
