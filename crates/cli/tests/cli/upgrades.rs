@@ -13,7 +13,7 @@ use zoweave_runtime::store::{Migration, Snapshot, disk, migrate_store};
 
 use crate::support::*;
 
-const RELEASED_FORMAT_VERSIONS: [u32; 1] = [1];
+const RELEASED_FORMAT_VERSIONS: [u32; 2] = [1, 2];
 
 fn extract_fixture(version: u32) -> TestFederation {
     extract_archives(version, &["", "-backups"], 2)
