@@ -154,11 +154,12 @@ impl Sessions {
         let session = &mut self.sessions[&id];
         // A new process cannot know which of its store's versions were confirmed.
         let required_version = session.confirmed_version.max(session.loaded_version);
-        // The version must exceed that of any entry which a former group keeps.
-        let has_moved = session.version.epoch.move_count < attachment.epoch.move_count;
+        // The version must exceed that of any entry which a former group or backup keeps.
+        let may_be_behind = session.version.epoch.move_count < attachment.epoch.move_count
+            || (controller.fence() > 0 && session.version == StateVersion::default());
         (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
         session.last_notice = None;
-        if has_moved || session.confirmed_version < session.awaited_version {
+        if may_be_behind || session.confirmed_version < session.awaited_version {
             self.request_confirmation(context, id, None, Confirmation::Immediate);
         }
         self.complete_import(&mut context.io.store, controller);

@@ -10,7 +10,7 @@ use zoweave_client::types::limits::{MAX_BATCH_ITEMS, TARGET_RESPONSE_BYTES};
 use zoweave_client::types::{ApiError, NoticeInfo, PollRequest, PollResponse, ReceivedMessage};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion};
+use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion, TaskState};
 use zoweave_runtime::RequestId;
 
 use super::Inbox;
@@ -176,7 +176,8 @@ impl Inbox {
             if byte_count >= TARGET_RESPONSE_BYTES || waiting_agents.contains(&key.agent) {
                 return true;
             }
-            if blocked_pairs.contains(&(key.agent, key.sender)) {
+            // A handler may be waiting for an update while it occupies the slot.
+            if blocked_pairs.contains(&(key.agent, key.sender)) && !is_task_update(services, key) {
                 return true;
             }
             let claim = consumer.claims.get_mut(position).expect("each offer has a claim");
@@ -184,6 +185,7 @@ impl Inbox {
                 let claimed_at = offer.unseen_version.and(claim.since);
                 consumer.release_at =
                     consumer.release_at.or(claimed_at.map(|time| time + max_slot_wait));
+                blocked_pairs.insert((key.agent, key.sender));
                 return true;
             }
             let version = offer
@@ -251,6 +253,12 @@ fn has_released_predecessor(services: &Services, key: InboxKey, message: &InboxM
             predecessor.blocks_successors()
                 && predecessor.position.is_some_and(|position| Some(position) < message.position)
         })
+}
+
+fn is_task_update(services: &Services, key: InboxKey) -> bool {
+    (services.store().get(&super::UNFINISHED, &key))
+        .and_then(|message| message.task_context)
+        .is_some_and(|task| task.state != Some(TaskState::Submitted))
 }
 
 fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {

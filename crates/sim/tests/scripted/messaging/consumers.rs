@@ -360,6 +360,20 @@ fn claims_ahead_hide_the_confirmation_and_return_when_a_handler_stalls() {
 }
 
 #[test]
+fn task_request_does_not_overtake_a_claim_that_waits_for_a_slot() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    send_numbered(&mut simulation, &alice, &bob, 2);
+    simulation.open_task(&alice, &bob, "2");
+    simulation.run_for(SETTLE_TIME);
+    let consumer = &mut create_consumer("serial", 3);
+    assert_eq!(poll_payloads(&mut simulation, consumer), "012");
+
+    (consumer.cursor, consumer.max_in_flight) = (None, 1);
+    assert_eq!(poll_payloads(&mut simulation, consumer), "0");
+}
+
+#[test]
 fn settlement_waits_for_a_later_batch_only_if_its_consumer_polls_meanwhile() {
     let (mut simulation, messages) = start_with_backlog(2);
     let mut consumer = PollRequest { wait_ms: 1000, ..create_consumer("worker", 3) };
