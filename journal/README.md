@@ -6,6 +6,7 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | Entry | Subject |
 |---|---|
 | [next-steps](next-steps.md) | Missed targets, and what to build next |
+| [figures-of-0.1](figures-of-0.1.md) | All measurements from before failover, with the runs of 1,000 hubs |
 | [baseline](baseline.md) | The untuned version against which gains are measured |
 
 ## Structure

@@ -1,20 +1,39 @@
 # Missed targets, and what to build next
 
-The checks are recorded in [independent-audit.md](independent-audit.md), [security-review.md](security-review.md),
-[walkthrough.md](walkthrough.md), [design-review.md](design-review.md) and [simulator-bugs.md](simulator-bugs.md).
 `docs/performance.md` has the figures. This is what remains, most important first.
+
+## Failing seeds
+
+At `d4bbb304`, 18 of 200,000 seeds failed. A seed replays only on that commit.
+
+| Seeds | Violation | What we know |
+|---|---|---|
+| 70102759 | Order | **A product fault, not fixed.** Plain messages overtake an earlier one. We suspect that released claims lose their chain at a predecessor that has expired. |
+| 70168719 | Order | Fixed since: a task's request overtook a claim that waited for a slot. |
+| 70160195 | False `restored` | Fixed since, without a test of its own: a backup that was still copying kept an entry from an earlier view. |
+| 70197587 | P1 | Both signers of the newer tip and the node were restored together, and the group then changed. That looks like a stated limit which the checker misses; nobody has confirmed it. |
+| 70435580 | Order | A handler ran again after a node and two hubs were restored together. The check for that excused it, and the order check did not. |
+| 70184467 | Order | A request overtook another task's update while consumers died. Not traced. |
+| 70125255, 70160872, 70107282, 70418205 | Early `expired` | In the first two, a message that was sent under a fast clock failed at the correction. |
+| 70169617, 70138185, 70421825 | False `sender_restored` | In the first, the sender started with its clock 25 days ahead, and no longer knew a delivered message. |
+| 70092490, 70110523, 70143905, 70419189 | False `unconfirmed` | Not traced. Earlier ones were gaps in the checker's model of the log, and one fault of the product. |
+| 70029853 | Progress | Not traced |
+
+## Other misses
 
 | Miss | What we know | Next step |
 |---|---|---|
-| 3 of 120,000 simulator seeds fail. | A fact is lost if one signer leaves the group and the others are restored ([simulator-bugs.md](simulator-bugs.md)). | Catch up from a leaving cosigner until the group has settled. Model the rest in the checker, with a second reader. |
-| The simulator's frame faults cancel each other, and its lagging cosigner always drops `Confirm`. | They share one frame filter, so some combinations are never tried. | Compose the filters, and drop `Confirm` at random. |
-| No run of the design target has passed. | With 3 cores per two hubs, 1,207 messages expired behind broken tunnels. With one core per hub, the burst saturated the machines: 4,938 expired, and 92 expiries were observed late ([fleet-runs.md](fleet-runs.md)). | Find out whether the nodes or the lab were late; `fleet/uneven` on throttled cores sometimes shows it too. Then use 500 machines with at least 3 cores, and leave out those that fail the probe of all pairs. |
-| Some runs on separate machines predate the last changes. | They are the soak, `fleet/uneven`, `fleet/machine-faults` and the hub counts on 32 cores. The last `hub-restore` on 40 machines had too little setup time. | Repeat them. Make the soak longer, since resident memory still rose by 2% in its last ten minutes. |
-| A dishonest home hub can keep its agents' emergency rotations out of the broadcast, and block their moves, by flooding. | It can invent agents, so no share protects the real ones. [security-review.md](security-review.md) has these and five smaller findings. | Let peers that pin an agent ask its cosigners. Exempt moves from the group's quota. |
-| Unaffected traffic misses the required 100 ms on ordinary virtual machines, and most recovery rows reach their goals only on a steady one. | A lone message costs 3 to 4 ms of node CPU, mostly for waking up. Each remedy that we found gains 2 to 10% ([message-path.md](message-path.md)). | Acknowledge within the next poll. Send receipts without acknowledgements per hop. Optimize packages with a profile. |
-| Shared links take 1.6 s against a goal of 0.5 s, and the large hub 6.1 s against 5 s. Its idle agents wait for over 13 s. | One thread merges, stores and relays, and gets a third of a core on the shared machine ([catch-up-per-agent.md](catch-up-per-agent.md)). | Separate threads for the relay and the witness. |
-| Three figures became worse. | Busy hubs use twice the baseline's memory. Unaffected traffic has a higher p99 than the baseline's in two scenarios. Rotating 100,000 agents of one node takes 14 s, and took 9 s before the hub granted rotations. | Profile the hubs' heap. For the p99, look at the first seconds of a run, where the setup's checkpoints meet the first contacts. |
-| On one machine, the p99 of recovery grows with the hub count. | 125 hubs share a core, and every rotation wakes each. | Compare equal scenarios on separate machines. |
-| At 833 messages a second, the p99 is twice that of NATS. | Seven one-way trips instead of three, and a third of the messages are first contacts. | Unknown: each trip serves a promise. |
-| Small messages wait 100 to 450 ms beside 16 MiB payloads. | The node seals and opens on its one thread ([large-payloads.md](large-payloads.md)). | Do that on workers. |
-| TypeScript and blocking Python add over 1 ms to a lone message. | Four HTTP calls per message ([clients.md](clients.md)). | Use the streaming events, as the Rust client does. |
+| Hubs use 1.8 times the CPU of 0.1 per lone message, and nodes 1.1 times. The scenarios with 40 hubs now saturate 8 cores, so unaffected traffic and revocations are slower than in 0.1. | Each claim adds frames and two syncs. The profile is flat ([report-cost.md](report-cost.md)). | Reports that double as heartbeats, counters to a majority only, and receipts under the message's transport key |
+| Across three regions, a paused hub adds 4.2 to 5.7 s, against 4 s. | A view change has five sequential rounds to a distant voter ([fleet-runs.md](fleet-runs.md)). | Overlap each `RepeatVote` with the next step. |
+| `hub-restore` recovers in 9.7 s across regions. | Nodes with a link per agent redial twice, at the failover and at the failback. | Share one link at an acting primary. |
+| `cloned-identity` can miss its 99.5%: once in five runs on 8 cores, and with nodes 300 ms from their hub. | Every claimed message whose receipt is in transit fails, so the loss grows with the latency. | Log outcomes, not only claims. |
+| `fleet/uneven` fails, and passed with 0.1. | With two members dead, a restored backup cannot catch up, and claims stop. | Let it catch up from a running primary and the two others. |
+| `fleet` and `node-restore` runs on several hosts can report a false alert. | The lab drops an alert's agent if that host never derived its identifier. | Record the identifier. |
+| A saturated hub had four view changes in 30 s, against one. | | Judge a peer by its last frame of any kind. |
+| Hub, node and runtime grew from 38,388 lines to 57,537, and from 489 constants to 634, tests included. The goal was fewer lines and half the constants. | Views, the session log, tunnels, the ledger and task ownership are new, and the shared primitives replaced little. | Merge the checkers of simulator and lab, and the hub's and the node's transmitters. |
+| Random runs do not find about half of the new rules' removals, nor that of `AgentReadNeedsQuorum`, within a few thousand seeds. | Each has a scripted test. | Aim faults at a vote in progress. |
+| No run of the design target has passed, and none was made with failover. Neither was a soak. | | Rehearse with 100 hubs. |
+| One backup was not compared with the first of two. | | |
+| The security review and the walkthrough predate failover. | Only the black-box audit was repeated. | |
+| Small messages wait over 100 ms beside 16 MiB payloads. | Sealing on workers did not help. | |
+| A node that only receives notices a broken path after up to 5.6 s. Pins are never evicted. A stream without credit has no fallback retry. | | |

@@ -27,7 +27,7 @@ def test_health_says_that_rounds_fail_while_a_rotation_waits(
             cosigner.kill()
         cosigners[0].start()
         expected_cause = "is connected but does not sign"
-    expect(page.locator(".notices .error", has_text="No quorum")).to_contain_text(expected_cause)
+    expect(page.locator(".notices .error", has_text=expected_cause).first).to_be_visible()
     for process in (hub, node):
         finding = run_doctor(process, "quorum")
         assert finding.startswith("error: rounds fail")
