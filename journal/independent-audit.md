@@ -159,3 +159,5 @@ random cosigners, which need not be those that the sender's hub has asked to wat
 
 A released message was overtaken once: after a crash, a stored claim that no response had held counts as possibly seen, so the release could not take it
 back. Its offer now waits for its released predecessors.
+
+The alert after a detached rotation was still missing if the log had no entry. A restarted node now raises `unconfirmed` then.

@@ -22,7 +22,7 @@ pub enum LogFact {
         tag: u64,
         source_count: usize,
     },
-    /// The hub answered a login with `Unconfirmed`.
+    /// The hub answered a login with `Unconfirmed`, or had no entry to import.
     EntryMissing {
         agent: AgentId,
     },
@@ -89,7 +89,6 @@ impl LogMonitor {
             }
             Frame::Session(SessionFrame::LoginReplies(replies)) => (replies.iter())
                 .filter_map(|&LoginReply { agent, ref verdict, .. }| match verdict {
-                    Verdict::Unconfirmed => Some(LogFact::EntryMissing { agent }),
                     // The primary may have the next entry before its backup does.
                     Verdict::Attached { logged_version: None, epoch, .. } => {
                         let version = StateVersion { epoch: *epoch, counter: u64::MAX };
@@ -108,6 +107,10 @@ impl LogMonitor {
                     }
                     _ => None,
                 })
+                .chain(replies.iter().filter_map(|&LoginReply { agent, ref verdict, .. }| {
+                    matches!(verdict, Verdict::Unconfirmed | Verdict::ImportEntry(None))
+                        .then_some(LogFact::EntryMissing { agent })
+                }))
                 .collect(),
             _ => Vec::new(),
         }

@@ -15,6 +15,7 @@ use zoweave_runtime::store::Migration;
 use zoweave_runtime::{Io, Store, Table};
 
 use super::Sessions;
+use super::session::LastEpoch;
 use crate::identity::keys::{AGENTS, Controller};
 use crate::{Context, Reply, table_ids};
 
@@ -95,7 +96,7 @@ impl Sessions {
     }
 
     /// Without an entry, any message from before the recovery may have been claimed. After a
-    /// detached rotation, a later version in `entry` is the first evidence of a restore.
+    /// detached rotation, a later or missing `entry` is the first sign of a restore.
     pub fn import_entry(
         &mut self,
         context: &mut Context,
@@ -103,13 +104,27 @@ impl Sessions {
         entry: Option<SessionEntry>,
     ) {
         let (id, fence) = (controller.id(), controller.fence());
-        let mut entry = entry.unwrap_or(SessionEntry { mail_fence: fence, ..Default::default() });
-        if entry.version > self[id].version && !self.has_raised_alert(id) {
-            let detail =
-                "the session log has a later state of this agent; the agent's open tasks are ended";
-            context.raise_alert(AlertKind::Restored, Some(id), detail.to_owned());
+        let is_new_process = self[id].last_epoch == LastEpoch::None;
+        let has_moved = self[id].version.epoch.move_count < controller.key_state().move_count;
+        let alert = match &entry {
+            Some(entry) => (entry.version > self[id].version).then_some((
+                AlertKind::Restored,
+                "the session log has a later state of this agent",
+            )),
+            None => (is_new_process && !has_moved).then_some((
+                AlertKind::Unconfirmed,
+                "the node restarted, and the session log has no entry for this agent",
+            )),
+        };
+        if let Some((kind, reason)) = alert.filter(|_| !self.has_raised_alert(id)) {
+            context.raise_alert(
+                kind,
+                Some(id),
+                format!("{reason}; the agent's open tasks are ended"),
+            );
             self.record_recovery_alert(&mut context.io.store, id);
         }
+        let mut entry = entry.unwrap_or(SessionEntry { mail_fence: fence, ..Default::default() });
         let io = &mut *context.io;
         entry.merge(self.take_imported_entry(io, id));
         entry.normalize_claims();
