@@ -37,7 +37,9 @@ class Gateway:
 
     def start_connector(self, node: Node, agent: str, *options: str, peer: str = "") -> str:
         """Returns the URL for A2A clients."""
-        return self._start_half(node, ["connect", agent, peer or self.bob_address, *options])[1]
+        arguments = ["connect", agent, peer or self.bob_address, *options]
+        self.connector, url = self._start_half(node, arguments)
+        return url
 
     def list_executed_message_ids(self) -> list[str]:
         return [record["message_id"] for record in self.agent.records["executed"]]

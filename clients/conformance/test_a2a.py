@@ -225,6 +225,25 @@ async def test_restore_fails_the_unfinished_tasks(
     assert gateway.list_executed_message_ids() == ["finished", "idle", "blocking", "streaming"]
 
 
+@pytest.mark.parametrize("method", ["GetTask", "ListTasks"])
+async def test_restore_is_not_shown_as_a_cancellation(
+    gateway: Gateway, client: Client, alice_node: Node, tmp_path: Path, method: str
+) -> None:
+    alice_node.copy_data_to(tmp_path / "backup")
+    task = (await send_message(client, build_request("idle", "ask"))).task
+
+    gateway.connector.send_signal(signal.SIGSTOP)
+    alice_node.restore_data_from(tmp_path / "backup")
+    wait_until(lambda: task.id in gateway.agent.records["canceled"])
+    gateway.connector.send_signal(signal.SIGCONT)
+
+    if method == "GetTask":
+        task = await client.get_task(GetTaskRequest(id=task.id))
+    else:
+        [task] = (await client.list_tasks(ListTasksRequest())).tasks
+    assert_failure(task, "restored")
+
+
 async def test_node_crashes_do_not_interrupt_a_stream(
     gateway: Gateway, streaming_client: Client, alice_node: Node, bob_node: Node
 ) -> None:

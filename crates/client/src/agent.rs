@@ -199,8 +199,11 @@ impl Agent {
     }
 
     pub(crate) async fn wait_for_end(&self, subject: Subject) -> Result<()> {
-        let start_tracker = || Tracker::start(self.client().clone(), self.name().clone());
-        self.0.tracker.get_or_init(start_tracker).wait_for_end(subject).await
+        self.get_or_start_tracker().wait_for_end(subject).await
+    }
+
+    pub(crate) fn get_or_start_tracker(&self) -> &Tracker {
+        self.0.tracker.get_or_init(|| Tracker::start(self.client().clone(), self.name().clone()))
     }
 
     /// An application can use an idempotency key again after its first message has expired.

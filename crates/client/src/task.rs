@@ -124,6 +124,11 @@ impl Task {
         self.0.agent.wait_for_end(Subject::Task(self.0.id)).await
     }
 
+    /// Queries the node, and yields [`Error::Failed`] if a node has ended the task by now.
+    pub async fn check_failure(&self) -> Result<()> {
+        self.0.agent.get_or_start_tracker().check_task_failure(self.0.id).await
+    }
+
     /// Waits until the peer or a node has ended the task.
     pub(crate) async fn wait_for_interruption(&self) {
         if self.wait_for_end().await.is_ok() && self.0.is_finishing.load(Ordering::SeqCst) {

@@ -83,6 +83,13 @@ impl Tracker {
         result.ok().and_then(|result| result.clone()).unwrap_or(Err(Error::Closed))
     }
 
+    /// Queries the node, so the result does not depend on the delay of the event stream.
+    pub(crate) async fn check_task_failure(&self, id: TaskId) -> Result<()> {
+        self.shared.query_task(id).await?;
+        let mut state = lock_mutex(&self.shared.state);
+        convert_failure(state.recent_endings.get(&Subject::Task(id)).copied().flatten())
+    }
+
     pub(crate) fn forget_ending(&self, subject: Subject) {
         lock_mutex(&self.shared.state).recent_endings.remove(&subject);
     }

@@ -126,13 +126,16 @@ impl Exchange {
                     continue;
                 }
                 Frame::Event { event, id, data } => {
-                    self.observe_response(&data);
+                    self.observe_response(&data).await;
+                    let data = (self.task.as_ref().filter(|task| task.is_terminal))
+                        .and_then(|task| self.state.tasks.get_failed_task(&task.id))
+                        .map_or(data, |task| task.format_status_update(&self.call));
                     self.send_event(Sse { event, id, data: Some(data), retry: None }).await;
                     continue;
                 }
                 Frame::StreamEnd => self.events = None,
                 Frame::Response(response) => {
-                    self.observe_response(&response.body);
+                    self.observe_response(&response.body).await;
                     let body = self.rewrite_result(&response.body).unwrap_or(response.body);
                     self.send_response(Response { body, ..response });
                 }
@@ -154,12 +157,12 @@ impl Exchange {
     /// Keeps a message's `carrier` open until its A2A task ends, and fails the task if it fails.
     async fn watch_task(self, carrier: Task) {
         if let Some(task) = self.task.clone().filter(|_| self.call.operation.sends_message()) {
+            let credentials = self.head.digest_credentials();
             tokio::select! {
-                _ = self.state.tasks.register_carrier(&task.id) => {}
+                _ = self.state.tasks.register_carrier(&task.id, carrier.clone(), credentials) => {}
                 end = carrier.wait_for_end() => {
                     if let Some(failure) = extract_task_failure(end) {
-                        let TaskSnapshot { id, context_id, .. } = task;
-                        self.fail_task(FailedTask { id, context_id, failure, credentials: self.head.digest_credentials() });
+                        self.fail_task(FailedTask::new(task, failure, credentials));
                     }
                     return;
                 }
@@ -230,12 +233,17 @@ impl Exchange {
         }
     }
 
-    fn observe_response(&mut self, response: &str) {
-        if let Some(task) = TaskSnapshot::from_response(response) {
-            if task.is_terminal {
-                self.state.tasks.record_end(&task.id);
-            }
-            self.task = Some(task);
+    async fn observe_response(&mut self, response: &str) {
+        let tasks = if self.call.operation == Operation::ListTasks {
+            TaskSnapshot::from_list_response(response)
+        } else {
+            Vec::from_iter(
+                TaskSnapshot::from_response(response)
+                    .inspect(|task| self.task = Some(task.clone())),
+            )
+        };
+        for task in tasks.iter().filter(|task| task.is_terminal) {
+            self.state.tasks.record_end(task).await;
         }
     }
 

@@ -6,7 +6,7 @@ use a2a::{A2AError, TypedDetail, error_code};
 use serde_json::{Value, json};
 use zoweave_client::types::{Digest, Failure, FailureReason};
 
-use super::rpc::{Call, Operation, Version};
+use super::rpc::{Call, Operation, TaskSnapshot, Version};
 
 pub(super) const OUTCOME_UNKNOWN: Failure =
     Failure { reason: FailureReason::OutcomeUnknown, may_have_been_processed: true };
@@ -44,6 +44,10 @@ fn describe_failure(failure: Failure) -> String {
 }
 
 impl FailedTask {
+    pub fn new(task: TaskSnapshot, failure: Failure, credentials: Digest) -> Self {
+        Self { id: task.id, context_id: task.context_id, failure, credentials }
+    }
+
     /// Returns the task as the response to `call`, or as the first event of its stream.
     pub fn format_task(&self, call: &Call) -> String {
         let mut task = self.build_object("id", call.version);

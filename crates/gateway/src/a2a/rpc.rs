@@ -138,7 +138,17 @@ impl TaskSnapshot {
         let response: Value = parse_untrusted_json(response).ok()?;
         let result = response.get("result")?;
         // Version 1.0 wraps the results of messages and streams in a field that names their type.
-        let task = result.get("task").or(result.get("statusUpdate")).unwrap_or(result);
+        Self::from_object(result.get("task").or(result.get("statusUpdate")).unwrap_or(result))
+    }
+
+    /// Returns the tasks in the JSON-RPC `response` to `ListTasks`.
+    pub fn from_list_response(response: &str) -> Vec<Self> {
+        let response: Value = parse_untrusted_json(response).unwrap_or_default();
+        let tasks = response["result"]["tasks"].as_array().into_iter().flatten();
+        tasks.filter_map(Self::from_object).collect()
+    }
+
+    fn from_object(task: &Value) -> Option<Self> {
         let state = task["status"]["state"].as_str()?;
         let state = state.trim_start_matches("TASK_STATE_").to_ascii_lowercase();
         Some(Self {
