@@ -145,7 +145,9 @@ impl LogFile {
     /// It skips the space of the current record, which would double the cost of a large one.
     fn reserve_space(&mut self, required_length: u64) -> std::io::Result<()> {
         if required_length > self.file_length {
-            let new_length = required_length + self.file_length.min(MAX_GROWTH_BYTES);
+            // The ledger does not count the zeros, so they must fit in its reserve on any disk.
+            let growth_bytes = (self.file_length / 4).clamp(MIN_FILE_BYTES, MAX_GROWTH_BYTES);
+            let new_length = required_length + growth_bytes;
             let zeros = vec![0; (new_length - required_length) as usize];
             self.file.write_bytes(required_length, &zeros)?;
             self.file.sync()?;

@@ -11,15 +11,15 @@ use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::*;
 
-const PATH: [(Host, Host); 3] =
+pub(super) const PATH: [(Host, Host); 3] =
     [(ALICE_NODE, Host::Hub(0)), (Host::Hub(0), BOB_HUB), (BOB_HUB, BOB_NODE)];
 
 /// How often each message has reached each host.
 #[derive(Clone, Default)]
-struct CopyCounts(Rc<RefCell<BTreeMap<(Host, MessageId), usize>>>);
+pub(super) struct CopyCounts(Rc<RefCell<BTreeMap<(Host, MessageId), usize>>>);
 
 impl CopyCounts {
-    fn start(simulation: &mut Simulation) -> Self {
+    pub(super) fn start(simulation: &mut Simulation) -> Self {
         let counts = Self::default();
         let Self(filter_counts) = counts.clone();
         simulation.set_frame_filter(move |_, receiver, frame| {
@@ -40,7 +40,7 @@ impl CopyCounts {
         counts
     }
 
-    fn count_duplicates(&self) -> usize {
+    pub(super) fn count_duplicates(&self) -> usize {
         self.0.borrow().values().map(|count| count - 1).sum()
     }
 }

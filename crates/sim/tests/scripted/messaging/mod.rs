@@ -12,6 +12,7 @@ mod inspection;
 mod limited_disks;
 mod order;
 mod resend;
+mod resource_properties;
 mod restore;
 mod task_consumers;
 mod tasks;
