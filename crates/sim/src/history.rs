@@ -5,7 +5,7 @@ use zoweave_protocol::{
     AgentId, Alert, Federation, HubId, Instant, MessageId, Name, Notice, TaskId, Timestamp,
 };
 
-use crate::{Agent, Backup, Host, LogFact, MessageRequest, StopKind};
+use crate::{Agent, Backup, Host, HubFact, LogFact, MessageRequest, StopKind};
 
 /// Numbers the messages of a simulation in the order in which applications sent them.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -79,6 +79,10 @@ pub enum Observation {
     Log {
         hub: usize,
         fact: LogFact,
+    },
+    Hub {
+        hub: usize,
+        fact: HubFact,
     },
     LoginSent {
         hub: usize,

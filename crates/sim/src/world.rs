@@ -1,5 +1,6 @@
 //! What all simulated processes share: the clock, the random numbers, the network and the history.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -13,6 +14,7 @@ use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::Cost;
 
 use crate::history::{History, Observation};
+use crate::invariant_monitor::InvariantMonitor;
 use crate::monitor::FrameMonitor;
 use crate::network::Network;
 
@@ -70,6 +72,7 @@ pub(crate) struct World {
     pub timing: Timing,
     pub network: Network,
     pub monitor: FrameMonitor,
+    invariant_monitors: BTreeMap<usize, InvariantMonitor>,
     pub history: History,
     pub is_tracing: bool,
 }
@@ -82,6 +85,7 @@ impl World {
             timing,
             network: Network::new(hub_keys),
             monitor: FrameMonitor::default(),
+            invariant_monitors: BTreeMap::new(),
             history: History::default(),
             is_tracing: std::env::var_os("ZOWEAVE_SIM_TRACE").is_some(),
         }
@@ -120,13 +124,32 @@ impl World {
         self.print_trace(format_args!("{host:?} -> {:?} link {link}: {frame:?}", path.receiver));
         let mut observations = Vec::new();
         self.monitor.inspect_frame(path, &frame, |observation| observations.push(observation));
+        if let Host::Hub(hub) = host {
+            let facts =
+                self.invariant_monitors.entry(hub).or_default().inspect_sent_frame(link, &frame);
+            observations.extend(facts.into_iter().map(|fact| Observation::Hub { hub, fact }));
+        }
         observations.into_iter().for_each(|observation| self.record_observation(observation));
         let latency = self.draw_latency() * (1 + u32::from(path.transit_hub.is_some()));
         let bulk_delay = self.rng.random_range(self.timing.bulk_delay.clone());
         self.network.send_frame(host, link, frame, self.now, latency, bulk_delay);
     }
 
+    pub fn record_received_frame(&mut self, hub: usize, link: LinkId, frame: &Frame) {
+        if let Some(fact) = self.monitor.log.inspect_received_frame(hub, frame) {
+            self.record_observation(Observation::Log { hub, fact });
+        }
+        if let Some(fact) =
+            self.invariant_monitors.entry(hub).or_default().inspect_received_frame(link, frame)
+        {
+            self.record_observation(Observation::Hub { hub, fact });
+        }
+    }
+
     pub fn record_observation(&mut self, observation: Observation) {
+        if let Observation::Started { host: Host::Hub(hub) } = observation {
+            self.invariant_monitors.remove(&hub);
+        }
         self.print_trace(format_args!("** {observation:?}"));
         self.history.append_record(self.now, observation);
     }

@@ -6,6 +6,7 @@
 
 mod alerts;
 mod causes;
+mod claim_invariants;
 mod duplicity;
 mod log_model;
 mod message_model;
@@ -15,6 +16,7 @@ mod notices;
 mod restores;
 mod senders;
 mod tasks;
+mod view_invariants;
 
 use std::fmt;
 
@@ -37,6 +39,8 @@ pub enum Property {
     /// A fork is reported, and neither branch is used afterwards.
     P5,
     NoFalseAlert,
+    /// A condition on which the promises rest, and whose violation breaks one after further faults.
+    Invariant,
     /// Once the faults have ended, agents attach and messages are delivered.
     Progress,
     /// No assertion fails, in a machine or in the simulator.
@@ -73,7 +77,7 @@ pub fn check_history(
     settings: Settings,
 ) -> Result<(), Violation> {
     let mut model = Model::new(federation, settings);
-    let mut checks: [(Property, &mut dyn Check); 8] = [
+    let mut checks: [(Property, &mut dyn Check); _] = [
         (Property::P1, &mut notices::NoticeCheck::default()),
         (Property::P2, &mut senders::SenderCheck::default()),
         (Property::P3, &mut restores::RestoreCheck::default()),
@@ -82,6 +86,8 @@ pub fn check_history(
         (Property::P4, &mut tasks::TaskCheck::default()),
         (Property::P5, &mut duplicity::DuplicityCheck::default()),
         (Property::NoFalseAlert, &mut alerts::AlertCheck),
+        (Property::Invariant, &mut claim_invariants::ClaimInvariants::default()),
+        (Property::Invariant, &mut view_invariants::ViewInvariants::default()),
     ];
     for record in records {
         for (property, check) in &mut checks {

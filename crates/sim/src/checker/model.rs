@@ -55,6 +55,8 @@ struct GroupModel {
     loss_indexes: BTreeMap<HubId, usize>,
     /// When two cosigners were last among those.
     double_restore_index: usize,
+    /// When `t` cosigners were, which can be all signers of an acting primary's round.
+    quorum_restore_index: usize,
 }
 
 impl GroupModel {
@@ -303,22 +305,36 @@ impl<'a> Model<'a> {
         self.groups.get(&home).is_some_and(|group| group.has_loss_since(home, index))
     }
 
+    pub fn has_quorum_restore_since(&self, agent: AgentId, index: usize) -> bool {
+        let mut groups =
+            self.list_home_hubs(agent).filter_map(|hub| self.groups.get(&self.get_hub_id(hub)));
+        groups.any(|group| group.quorum_restore_index > index)
+    }
+
     pub fn has_double_restore_since(&self, home: usize, index: usize) -> bool {
         let group = self.groups.get(&self.get_hub_id(home));
         group.is_some_and(|group| group.double_restore_index > index)
     }
 
     /// Whether a hub received the claim, or `recipient` has imported an entry with dropped claims.
-    pub fn may_have_logged_claim(
+    pub fn may_have_logged_claim(&self, recipient: AgentId, key: (AgentId, MessageId)) -> bool {
+        self.log.has_incomplete_import(recipient)
+            || self
+                .compute_claim_digest(recipient, key)
+                .is_none_or(|digest| self.log.was_claim_reported(digest))
+    }
+
+    pub fn compute_claim_digest(
         &self,
         recipient: AgentId,
         (sender, id): (AgentId, MessageId),
-    ) -> bool {
-        let name = self.agents.get(&recipient).and_then(|agent| agent.name.as_ref());
-        self.log.has_incomplete_import(recipient)
-            || name.is_none_or(|name| {
-                self.log.was_claim_reported(LoggedClaim::compute_digest(name, sender, id))
-            })
+    ) -> Option<[u8; 16]> {
+        Some(LoggedClaim::compute_digest(self.agents.get(&recipient)?.name.as_ref()?, sender, id))
+    }
+
+    pub fn count_members(&self, home: HubId, group_version: u32) -> usize {
+        let group = self.federations[group_version as usize - 1].get_group(home);
+        group.map_or(0, |group| group.members().count())
     }
 
     pub fn has_group_loss(&self, agent: AgentId) -> bool {
@@ -381,6 +397,9 @@ impl<'a> Model<'a> {
             }
             let members = model.restored_members.keys().copied().filter(|&hub| group.contains(hub));
             self.log.apply_overlapping_restores(group, &Vec::from_iter(members));
+            if cosigner_count >= group.threshold() {
+                model.quorum_restore_index = index;
+            }
             if cosigner_count >= group.cosigners.len().min(2) {
                 model.double_restore_index = index;
             }

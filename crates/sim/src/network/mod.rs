@@ -47,6 +47,7 @@ pub(crate) enum FilterKey {
     FrameLoss,
     ViewRequests,
     MemberState,
+    NodeFrames,
     EnvelopeTampering(Host),
     RecordTampering(Host),
 }

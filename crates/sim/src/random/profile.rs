@@ -40,77 +40,83 @@ enum Focus {
     Views,
     /// No disk is rolled back, so nothing may fail.
     Crashes,
+    /// One recipient that is restored repeatedly, while its reports and its entry get lost.
+    Claims,
+    /// Primaries that are deposed without a restart, and successors that have missed rounds.
+    Partitions,
 }
 
 /// Each action, with the percentage of runs that enable it under each [`Focus`].
 macro_rules! define_actions {
     ($($method:ident $percentages:expr,)*) => {
-        const ACTIONS: &[(Action, [u32; 10])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
+        const ACTIONS: &[(Action, [u32; 12])] = &[$(((stringify!($method), Driver::$method), $percentages),)*];
     };
 }
 
 define_actions! {
-    send_message              [ 10,  95, 100,   0, 100,  90, 100,  20, 100, 100],
-    open_task                 [  0,  30,  60,   0,  20,  20,  10,   0,  30,  80],
-    update_task               [  0,  40,  80,   0,   0,  20,   0,   0,  30,  80],
-    cancel_new_task           [  0,  20,  40,   0,   0,   0,   0,   0,   0,   0],
-    restart_requester         [  0,  10,  20,   0,   0,   0,   0,   0,   0,   0],
-    repeat_key                [  0,  40,  40,   0,  40,  20,   0,   0,  20,   0],
-    add_consumer              [  0,  15,  25,   0,   0,   0,   0,   0,  10,  10],
-    rotate_routinely          [ 90,  70,  60,   0,  80,  20,  55, 100,  20,  20],
-    rotate_in_emergency       [ 30,  30,  50,   0,  60,  55,  20,  20,  15,   0],
-    replace_secret            [  5,   8,  20,   0,   0,  30,   0,   0,   0,   0],
-    move_agent                [  8,   8,  25,   0,   0,  95,  20,   0,  15,  15],
-    abandon_hub               [  2,   2,   8,   0,   0,  55,   0,   0,   0,   0],
-    prevent_failover          [ 20,  10,  10,  10,  10,  20,   0,  20,   5,  10],
-    change_federation         [ 20,   6,  30,   0,   0,  55,  20,  10,  20,  20],
-    retire_agent              [  2,   2,   8,   0,   0,  15,   0,   0,   0,   0],
-    resolve_agent             [ 20,   5,  30,   0,   0,   0,   0,   0,   0,   0],
-    query_notices             [ 40,   0,  20,   0,   0,  15,   0,  20,  10,   0],
-    recover_agent             [  0,  10,  20,   0,   0,  15,   0,   0,   0,   0],
-    stop_hub                  [ 30,  45,  50,  30,   0,  50,  20,  20,  40,  60],
-    stop_node                 [ 60,  45,  50,   0,  30,  40,  55,  30,  40,  80],
-    stop_node_and_hub         [  5,  20,  20,   0,   0,   0,   0,   0,  20,  60],
-    pause_host                [ 15,  15,  30,  10,   0,   0,   0,   0,   0,   0],
-    restore_hub               [ 85,  25,  50, 100,   0,  40,  50, 100,  55,   0],
-    restore_several_hubs      [ 55,   3,  15,   0,   0,   0,  20, 100,   0,   0],
-    restore_node              [ 10,  75,  50,   0, 100,  60,  30,   0,  80,   0],
-    restore_node_and_stop_hub [  3,  30,  15,   0,   0,   0,   0,   0,  20,   0],
-    restore_node_and_hub      [  3,  15,  15,   0,   0,  10, 100,   0,  20,   0],
-    undo_restore              [ 10,  20,  20,   0, 100,  20,  20,  30,  15,   0],
-    clone_node                [  2,  20,  20,   0,  20,  55,  10,   0,  40,   0],
-    block_path                [ 50,  25,  40,  50,   0,  40,   0,  20,  30,   0],
-    break_direct_path         [ 40,  30,  60,  20,   0,  40,  20,  10,   0,   0],
-    limit_bandwidth           [ 10,  30,  40,  10,   0,  10,  10,   0,   0,   0],
-    isolate_hub               [ 30,  10,  20,  30,   0,  30,   0,   0,  20,   0],
-    isolate_node              [ 30,  10,  10,   0,  80,   0,   0,  55,   0,   0],
-    cut_links                 [ 15,  35,  40,  20,   0,   0,  20,   0,  20,  40],
-    delay_frames              [ 20,  35,  40,  30,   0,   0,  30,   0,  30,  20],
-    abandon_link              [ 15,  55,  30,  10,   0,  30,   0,   0,  15,   0],
-    stall_pulls               [ 20,  20,  25,   0,   0,  20,  40,  20,   0,   0],
-    overload_cosigner         [  5,   3,  10,   0,   0,   5,  40,   0,   0,   0],
-    drop_log_reads            [ 10,   3,  10,  10,   0,   5,  50, 100,   0,   0],
-    step_clock                [ 10,  10,  25,   0,   0,   0,   0,   0,   5,  10],
-    step_all_clocks           [  2,   2,   5,   0,   0,   0,   0,   0,   0,   0],
-    glitch_clock              [  0,  10,  15,   0,   0,   0,   0,   0,   0,   0],
-    fill_disk                 [  2,   3,  10,   0,   0,   0,   0,   0,  10,   0],
-    remove_secret             [  0,   5,  10,   0,   0,  30,   0,   0,   0,   0],
-    restart_consumer          [  0,  15,  25,   0,   0,   0,   0,   0,   0,   0],
-    stall_consumer            [  0,  20,  30,   0,   0,   0,   0,   0,   0,   0],
-    disconnect_application    [  0,  20,  25,   0,   0,   0,   0,   0,   0,   0],
-    fork_log                  [  5,   2,  10,   0,   0,   5,   0,   0,   0,   0],
-    forge_envelope            [  5,  10,  30,   0,   0,  15,   0,   0,   0,   0],
-    tamper_with_envelopes     [  0,   5,  15,   0,   0,   0,   0,   0,   0,   0],
-    tamper_with_records       [ 10,  12,  15,   0,   0,  10,   0,   0,   0,   0],
-    suppress_bulletins        [ 55,   0,   0,  55,   0,   0,   0,   0,   0,   0],
-    propose_dishonestly       [  0,   0,   0, 100,   0,   0,   0,   0,   0,   0],
-    stop_view_hubs            [  5,  10,  20,   0,   0,  10,   0,   0,  70,  80],
-    stop_all_hosts            [  5,  10,   5,   0,   0,  10,   0,   0,  10,  60],
-    pause_view_hub            [  5,  10,  15,   0,   0,  10,   0,   0,  55,   0],
-    partition_view            [  5,  10,  15,   0,   0,  10,   0,   0,  55,   0],
-    restore_node_and_view     [  0,  10,  15,   0,   0,  10,   0,   0,  55,   0],
-    hold_view_requests        [  5,  10,  15,   0,   0,  10,   0,   0,  60,  30],
-    falsify_member_state      [  5,  10,   5,   0,   0,  10,   0,   0,  15,  10],
+    send_message              [ 10,  95, 100,   0, 100,  90, 100,  20, 100, 100, 100,  60],
+    open_task                 [  0,  30,  60,   0,  20,  20,  10,   0,  30,  80,   0,   0],
+    update_task               [  0,  40,  80,   0,   0,  20,   0,   0,  30,  80,   0,   0],
+    cancel_new_task           [  0,  20,  40,   0,   0,   0,   0,   0,   0,   0,   0,   0],
+    restart_requester         [  0,  10,  20,   0,   0,   0,   0,   0,   0,   0,   0,   0],
+    repeat_key                [  0,  40,  40,   0,  40,  20,   0,   0,  20,   0,  30,   0],
+    add_consumer              [  0,  15,  25,   0,   0,   0,   0,   0,  10,  10,   0,   0],
+    rotate_routinely          [ 90,  70,  60,   0,  80,  20,  55, 100,  20,  20,   0,   0],
+    rotate_in_emergency       [ 30,  30,  50,   0,  60,  55,  20,  20,  15,   0,   0,  60],
+    replace_secret            [  5,   8,  20,   0,   0,  30,   0,   0,   0,   0,   0,   0],
+    move_agent                [  8,   8,  25,   0,   0,  95,  20,   0,  15,  15,   0,   0],
+    abandon_hub               [  2,   2,   8,   0,   0,  55,   0,   0,   0,   0,   0,   0],
+    prevent_failover          [ 20,  10,  10,  10,  10,  20,   0,  20,   5,  10,   0,   0],
+    change_federation         [ 20,   6,  30,   0,   0,  55,  20,  10,  20,  20,   0,   0],
+    retire_agent              [  2,   2,   8,   0,   0,  15,   0,   0,   0,   0,   0,   0],
+    resolve_agent             [ 20,   5,  30,   0,   0,   0,   0,   0,   0,   0,   0,   0],
+    query_notices             [ 40,   0,  20,   0,   0,  15,   0,  20,  10,   0,   0,  55],
+    recover_agent             [  0,  10,  20,   0,   0,  15,   0,   0,   0,   0,   0,   0],
+    stop_hub                  [ 30,  45,  50,  30,   0,  50,  20,  20,  40,  60,   0,   0],
+    stop_node                 [ 60,  45,  50,   0,  30,  40,  55,  30,  40,  80,  60,  80],
+    stop_node_and_hub         [  5,  20,  20,   0,   0,   0,   0,   0,  20,  60,   0,   0],
+    pause_host                [ 15,  15,  30,  10,   0,   0,   0,   0,   0,   0,   0,   0],
+    restore_hub               [ 85,  25,  50, 100,   0,  40,  50, 100,  55,   0,   0,  55],
+    restore_several_hubs      [ 55,   3,  15,   0,   0,   0,  20, 100,   0,   0,  10,   0],
+    restore_node              [ 10,  75,  50,   0, 100,  60,  30,   0,  80,   0, 100,  20],
+    restore_node_and_stop_hub [  3,  30,  15,   0,   0,   0,   0,   0,  20,   0,   0,   0],
+    restore_node_and_hub      [  3,  15,  15,   0,   0,  10, 100,   0,  20,   0,   0,   0],
+    undo_restore              [ 10,  20,  20,   0, 100,  20,  20,  30,  15,   0,  20,   0],
+    clone_node                [  2,  20,  20,   0,  20,  55,  10,   0,  40,   0,   0,   0],
+    block_path                [ 50,  25,  40,  50,   0,  40,   0,  20,  30,   0,   0,  40],
+    break_direct_path         [ 40,  30,  60,  20,   0,  40,  20,  10,   0,   0,   0,   0],
+    limit_bandwidth           [ 10,  30,  40,  10,   0,  10,  10,   0,   0,   0,   0,   0],
+    isolate_hub               [ 30,  10,  20,  30,   0,  30,   0,   0,  20,   0,   0,  40],
+    isolate_node              [ 30,  10,  10,   0,  80,   0,   0,  55,   0,   0,   0,   0],
+    cut_links                 [ 15,  35,  40,  20,   0,   0,  20,   0,  20,  40,  40,   0],
+    delay_frames              [ 20,  35,  40,  30,   0,   0,  30,   0,  30,  20,   0,  30],
+    abandon_link              [ 15,  55,  30,  10,   0,  30,   0,   0,  15,   0,   0,   0],
+    stall_pulls               [ 20,  20,  25,   0,   0,  20,  40,  20,   0,   0,   0,  40],
+    overload_cosigner         [  5,   3,  10,   0,   0,   5,  40,   0,   0,   0,   0,  55],
+    drop_log_reads            [ 10,   3,  10,  10,   0,   5,  50, 100,   0,   0,   0,  20],
+    step_clock                [ 10,  10,  25,   0,   0,   0,   0,   0,   5,  10,  15,   0],
+    step_all_clocks           [  2,   2,   5,   0,   0,   0,   0,   0,   0,   0,   0,   0],
+    glitch_clock              [  0,  10,  15,   0,   0,   0,   0,   0,   0,   0,   0,   0],
+    fill_disk                 [  2,   3,  10,   0,   0,   0,   0,   0,  10,   0,   0,   0],
+    remove_secret             [  0,   5,  10,   0,   0,  30,   0,   0,   0,   0,   0,   0],
+    restart_consumer          [  0,  15,  25,   0,   0,   0,   0,   0,   0,   0,   0,   0],
+    stall_consumer            [  0,  20,  30,   0,   0,   0,   0,   0,   0,   0,  30,   0],
+    disconnect_application    [  0,  20,  25,   0,   0,   0,   0,   0,   0,   0,   0,   0],
+    fork_log                  [  5,   2,  10,   0,   0,   5,   0,   0,   0,   0,   0,   0],
+    forge_envelope            [  5,  10,  30,   0,   0,  15,   0,   0,   0,   0,   0,   0],
+    tamper_with_envelopes     [  0,   5,  15,   0,   0,   0,   0,   0,   0,   0,  30,   0],
+    tamper_with_records       [ 10,  12,  15,   0,   0,  10,   0,   0,   0,   0,   0,  20],
+    suppress_bulletins        [ 55,   0,   0,  55,   0,   0,   0,   0,   0,   0,   0,   0],
+    propose_dishonestly       [  0,   0,   0, 100,   0,   0,   0,   0,   0,   0,   0,   0],
+    stop_view_hubs            [  5,  10,  20,   0,   0,  10,   0,   0,  70,  80,  20,  30],
+    stop_all_hosts            [  5,  10,   5,   0,   0,  10,   0,   0,  10,  60,   0,   0],
+    pause_view_hub            [  5,  10,  15,   0,   0,  10,   0,   0,  55,   0,   0,  30],
+    partition_view            [  5,  10,  15,   0,   0,  10,   0,   0,  55,   0,   0, 100],
+    restore_node_and_view     [  0,  10,  15,   0,   0,  10,   0,   0,  55,   0,  20,   0],
+    hold_view_requests        [  5,  10,  15,   0,   0,  10,   0,   0,  60,  30,  40,  55],
+    hold_node_frames          [  0,  15,  10,   0,   0,  10,   0,   0,  10,  20,  70,   0],
+    lose_session_log          [  0,  10,  10,   0,   0,  10,   0,   0,  15,   0,  70,   0],
+    falsify_member_state      [  5,  10,   5,   0,   0,  10,   0,   0,  15,  10,   0,   0],
 }
 
 const MAIN_ACTION_PERCENTAGE: u32 = 55;
@@ -199,16 +205,20 @@ impl Profile {
                 (Focus::ColdStarts, 3),
                 (Focus::Views, 8),
                 (Focus::Crashes, 4),
+                (Focus::Claims, 4),
+                (Focus::Partitions, 4),
             ],
         );
         let hub_count = match focus {
             Focus::Group => choose_weighted(rng, &[(2, 2), (3, 2), (4, 6), (5, 1), (6, 2), (7, 1)]),
-            Focus::Node | Focus::ColdStarts => choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)]),
+            Focus::Node | Focus::ColdStarts | Focus::Claims => {
+                choose_weighted(rng, &[(2, 6), (3, 2), (4, 2)])
+            }
             Focus::Branches => 2,
             Focus::Views | Focus::Crashes => {
                 choose_weighted(rng, &[(2, 1), (3, 2), (4, 6), (5, 2), (6, 2)])
             }
-            Focus::DishonestHome | Focus::SlowCatchUp => {
+            Focus::DishonestHome | Focus::SlowCatchUp | Focus::Partitions => {
                 choose_weighted(rng, &[(4, 4), (5, 1), (6, 2)])
             }
             Focus::Everything | Focus::Moves => {
@@ -258,18 +268,24 @@ impl Profile {
                     Driver::drop_log_reads,
                 ],
                 Focus::ColdStarts => &[Driver::suppress_bulletins, Driver::drop_log_reads],
+                Focus::Partitions => &[Driver::suppress_bulletins],
                 _ => &[],
             },
             action_count: rng.random_range(10..=60),
             bias: match focus {
-                Focus::Branches | Focus::SlowCatchUp | Focus::ColdStarts => 1.0,
+                Focus::Branches
+                | Focus::SlowCatchUp
+                | Focus::ColdStarts
+                | Focus::Claims
+                | Focus::Partitions => 1.0,
                 _ => choose_weighted(rng, &[(0.0, 1), (0.4, 2), (0.8, 2)]),
             },
             deferral_probability: choose_weighted(rng, &[(0.0, 1), (0.3, 1), (0.7, 1)]),
             triggers: match focus {
-                Focus::Node | Focus::Branches => &TRIGGERS[..4],
+                Focus::Node | Focus::Branches | Focus::Claims => &TRIGGERS[..4],
                 Focus::Group | Focus::DishonestHome | Focus::ColdStarts => &TRIGGERS[3..8],
                 Focus::Views => &TRIGGERS[8..],
+                Focus::Partitions => &[Activity::Proposal, Activity::ViewChange],
                 Focus::Everything | Focus::Moves | Focus::SlowCatchUp | Focus::Crashes => &TRIGGERS,
             },
             max_fault_length: choose_weighted(rng, &[(1, 2), (3, 3), (8, 2), (30, 1)]),

@@ -97,7 +97,13 @@ fn is_counterexample(rule: Rule, seed: u64, violation: &Violation) -> bool {
     let is_expected = match violation.property {
         Property::Progress | Property::NoPanic => false,
         Property::NoFalseAlert => {
-            matches!(rule, Rule::SameProcessAttaches | Rule::FirstVersionIsPresentedVersion)
+            matches!(
+                rule,
+                Rule::SameProcessAttaches
+                    | Rule::ActingPrimaryIsCertified
+                    | Rule::EntryPrecedesAttachRound
+                    | Rule::FirstVersionIsPresentedVersion
+            )
         }
         _ => true,
     };

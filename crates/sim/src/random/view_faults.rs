@@ -1,8 +1,10 @@
 //! Faults that aim at the two hubs of a view, and at the changes between views.
 
 use rand::RngExt;
-use zoweave_protocol::wire::ViewFrame;
+use rand::seq::SliceRandom;
+use zoweave_protocol::wire::session::Intent;
 use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewReply, ViewRequest};
+use zoweave_protocol::wire::{RelayFrame, SessionFrame, ViewFrame};
 use zoweave_protocol::{Frame, HubId};
 
 use super::Driver;
@@ -38,7 +40,13 @@ impl Driver {
         side.extend(nodes.filter(|_| self.rng.random()));
         let others = self.simulation.hosts().filter(|host| !side.contains(host));
         let pairs = others.flat_map(|other| side.iter().map(move |&host| (host, other)));
-        self.block_paths(pairs.flat_map(|(host, other)| [(host, other), (other, host)]).collect());
+        let paths: Vec<_> =
+            pairs.flat_map(|(host, other)| [(host, other), (other, host)]).collect();
+        self.block_paths(paths.clone());
+        // Otherwise the frames of a short partition arrive when it ends.
+        if self.rng.random() {
+            paths.into_iter().for_each(|(host, other)| self.simulation.reset_links(host, other));
+        }
     }
 
     /// Restores a node, and restores each hub of its view to the same moment or restarts it.
@@ -54,6 +62,35 @@ impl Driver {
         }
     }
 
+    /// Restores one hub of a view while the other restarts, so that neither log suffices.
+    pub(super) fn lose_session_log(&mut self) {
+        let (_, mut hubs) = self.choose_view();
+        hubs.shuffle(&mut self.rng);
+        let backup = self.choose_backup(hubs[0]);
+        self.restore_host(hubs[0], &backup);
+        self.stop_host(hubs[1]);
+    }
+
+    /// Stalls a node's link at its next report, receipt or login, so that a crash loses that frame.
+    pub(super) fn hold_node_frames(&mut self) {
+        let is_held: fn(&Frame) -> bool = self.choose_item(&[
+            |frame: &Frame| matches!(frame, Frame::Session(SessionFrame::Report { .. })),
+            |frame: &Frame| matches!(frame, Frame::Relay(RelayFrame::Transfer(_))),
+            |frame: &Frame| {
+                matches!(frame, Frame::Session(SessionFrame::Login(logins))
+                    if matches!(logins[0].intent, Intent::Attach { state, .. } if state.is_recovering))
+            },
+        ]);
+        let node = Host::Node(self.choose_node());
+        self.set_filter(FilterKey::NodeFrames, move |sender, _, frame| {
+            match sender == node && is_held(frame) {
+                true => FrameAction::Hold,
+                false => FrameAction::Deliver,
+            }
+        });
+        self.schedule_repair(1, Repair::RemoveFilter(FilterKey::NodeFrames));
+    }
+
     /// Prolongs the states that a large log or a distant member causes: a copy, an overdue counter,
     /// or a vote that only some members have received.
     pub(super) fn hold_view_requests(&mut self) {
@@ -61,6 +98,7 @@ impl Driver {
             |request: &ViewRequest| matches!(request, ViewRequest::ListEntries { .. }),
             |request: &ViewRequest| matches!(request, ViewRequest::ReadEntries { .. }),
             |request: &ViewRequest| matches!(request, ViewRequest::StoreCounter(_)),
+            |request: &ViewRequest| matches!(request, ViewRequest::StoreReports { .. }),
             |request: &ViewRequest| {
                 matches!(request, ViewRequest::Accept(_) | ViewRequest::Announce(_))
             },

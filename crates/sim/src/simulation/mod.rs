@@ -291,10 +291,8 @@ impl Simulation {
             let link = link.and_then(|link| self.unauthenticated_links.get_mut(&link));
             return link.expect("the client dialed the link").receive_packet(packet);
         }
-        if let (Host::Hub(hub), Packet::Frame(frame)) = (host, &packet)
-            && let Some(fact) = self.world.monitor.log.inspect_received_frame(hub, frame)
-        {
-            self.world.record_observation(Observation::Log { hub, fact });
+        if let (Host::Hub(hub), Some(link), Packet::Frame(frame)) = (host, link, &packet) {
+            self.world.record_received_frame(hub, link, frame);
         }
         self.control_host(host, |process, world| {
             let link = link.or_else(|| {

@@ -1,0 +1,86 @@
+//! The session log has every message that a handler got, or that was answered as unprocessed.
+//!
+//! A gap runs a handler twice only after a restore of the node and a resend, which few runs add.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
+use zoweave_protocol::{AgentId, Failure, FailureReason};
+
+use super::{Check, Model, ensure};
+use crate::history::Record;
+use crate::{HubFact, MessageIndex, Observation};
+
+/// Only a recipient decides this.
+const EXPIRED_UNPROCESSED: Failure =
+    Failure { reason: FailureReason::Expired, may_have_been_processed: false };
+
+#[derive(Default)]
+pub(super) struct ClaimInvariants {
+    backed_up_digests: BTreeSet<[u8; 16]>,
+    handler_runs: BTreeMap<AgentId, Vec<HandlerRun>>,
+}
+
+struct HandlerRun {
+    message: MessageIndex,
+    claim: LoggedClaim,
+    /// The recipient's. No copy of the message names a higher one.
+    sequence_number: u32,
+}
+
+impl Check<'_> for ClaimInvariants {
+    fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
+        match record.observation {
+            Observation::Hub { fact: HubFact::ClaimsReceived(ref claims), .. } => {
+                self.backed_up_digests.extend(claims.iter().map(|claim| claim.digest));
+            }
+            Observation::HandlerStarted { node, message: Some(message), ref received, .. } => {
+                let digest =
+                    LoggedClaim::compute_digest(&received.agent, received.sender, received.id);
+                ensure!(
+                    self.backed_up_digests.contains(&digest),
+                    "{message:?} reached a handler before a backup had its claim"
+                );
+                let Some(agent) = model.find_agent(node, &received.agent) else { return Ok(()) };
+                self.handler_runs.entry(agent).or_default().push(HandlerRun {
+                    message,
+                    claim: LoggedClaim { expires_at: received.expires_at, digest },
+                    sequence_number: model.get_attach(node, agent).sequence_number,
+                });
+            }
+            Observation::MessageFinished { message: index, ref outcome }
+                if outcome.failure == Some(EXPIRED_UNPROCESSED) =>
+            {
+                let message = model.messages.get_message(index);
+                let digest = (message.recipient).and_then(|recipient| {
+                    model.compute_claim_digest(recipient, (message.sender.id, outcome.id))
+                });
+                ensure!(
+                    digest.is_none_or(|digest| self.backed_up_digests.contains(&digest)),
+                    "{index:?} was answered as unprocessed before a backup had that answer"
+                );
+            }
+            Observation::Hub { hub, fact: HubFact::EntrySent { agent, ref entry } }
+                if !model.is_unprotected(agent) =>
+            {
+                for run in self.handler_runs.get(&agent).into_iter().flatten() {
+                    ensure!(
+                        run.is_covered_by(entry),
+                        "hub {hub} sent an entry of {agent} that does not cover {:?}",
+                        run.message
+                    );
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl HandlerRun {
+    fn is_covered_by(&self, entry: &SessionEntry) -> bool {
+        entry.claims.iter().any(|claim| claim.digest == self.claim.digest)
+            || self.claim.expires_at <= entry.horizon
+            || self.sequence_number < entry.mail_fence
+    }
+}

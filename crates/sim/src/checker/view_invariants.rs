@@ -1,0 +1,161 @@
+//! A group acts as one primary, across any number of view changes.
+//!
+//! A second or an uninformed primary breaks a promise only if a node is restored at that moment,
+//! which few runs add.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use zoweave_protocol::{AgentId, Epoch, HubId, View};
+
+use super::{Check, Model, ensure};
+use crate::history::Record;
+use crate::{Host, HubFact, LogFact, Observation};
+
+#[derive(Default)]
+pub(super) struct ViewInvariants {
+    /// The latest epoch of each agent that each hub has received or proposed.
+    known_epochs: BTreeMap<(usize, AgentId), Epoch>,
+    /// The same when a hub process first proposed an epoch.
+    predecessors: BTreeMap<(AgentId, Epoch, HubProcess), Epoch>,
+    proposal_indexes: BTreeMap<(AgentId, Epoch), usize>,
+    grants: BTreeMap<AgentId, BTreeMap<Epoch, HubProcess>>,
+    acceptances: BTreeMap<(HubId, u64), Vec<Acceptance>>,
+    /// Each agent's latest tip that an acting primary has witnessed, and its history index.
+    witnessed_tips: BTreeMap<AgentId, (u32, usize)>,
+    /// When each home hub last proposed a view of its own group, and the same for an installed view.
+    home_proposals: BTreeMap<HubId, [usize; 2]>,
+}
+
+/// A hub, and the history index of its start.
+type HubProcess = (usize, usize);
+/// A voter, and the history indexes at which its disk had a view.
+type Acceptance = (usize, Range<usize>);
+
+impl Check<'_> for ViewInvariants {
+    fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
+        match record.observation {
+            Observation::Hub { hub, ref fact } => self.check_fact(model, hub, fact)?,
+            Observation::Restored { host: Host::Hub(hub), ref backup } => {
+                for (voter, indexes) in self.acceptances.values_mut().flatten() {
+                    if *voter == hub && backup.history_length < indexes.start {
+                        indexes.end = indexes.end.min(model.index);
+                    }
+                }
+            }
+            Observation::Log { fact: LogFact::ViewProposed { home, view, .. }, .. }
+                if view.primary == home =>
+            {
+                self.home_proposals.entry(home).or_default()[0] = model.index;
+            }
+            Observation::Log { fact: LogFact::ViewInstalled { home, view }, .. } => {
+                if view.primary == home {
+                    self.home_proposals.entry(home).and_modify(|indexes| indexes[1] = indexes[0]);
+                }
+                self.check_majority(model, home, view)?;
+            }
+            Observation::NoticeSent { hub, ref notice, .. }
+                if notice.home() == model.get_hub_id(hub) =>
+            {
+                let (agent, served_tip) = (notice.agent, notice.tip.sequence_number);
+                let Some(&(tip, index)) = self.witnessed_tips.get(&agent) else { return Ok(()) };
+                let has_returned = self
+                    .home_proposals
+                    .get(&notice.home())
+                    .is_some_and(|indexes| indexes[1] > index);
+                ensure!(
+                    served_tip >= tip || !has_returned || model.has_quorum_restore_since(agent, 0),
+                    "hub {hub} served tip {served_tip} of {agent} after its return, but its group has tip {tip}"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
+
+impl ViewInvariants {
+    fn check_fact(&mut self, model: &Model, hub: usize, fact: &HubFact) -> Result<(), String> {
+        let process = (hub, model.get_host(Host::Hub(hub)).start_index);
+        match *fact {
+            HubFact::EpochsReceived(ref epochs) | HubFact::EpochsProposed(ref epochs) => {
+                for &(agent, epoch) in epochs {
+                    let known_epoch = self.known_epochs.entry((hub, agent)).or_default();
+                    if matches!(fact, HubFact::EpochsProposed(_)) {
+                        self.predecessors.entry((agent, epoch, process)).or_insert(*known_epoch);
+                        self.proposal_indexes.entry((agent, epoch)).or_insert(model.index);
+                    }
+                    *known_epoch = epoch.max(*known_epoch);
+                }
+            }
+            HubFact::EpochGranted { agent, epoch } => {
+                self.check_grant(model, process, agent, epoch)?
+            }
+            HubFact::RoundCosigned { view_number, promised_number } => {
+                ensure!(
+                    view_number >= promised_number,
+                    "hub {hub} cosigned for view {view_number} after it promised {promised_number}"
+                );
+            }
+            HubFact::ViewAccepted { home, view_number } => {
+                self.acceptances
+                    .entry((home, view_number))
+                    .or_default()
+                    .push((hub, model.index..usize::MAX));
+            }
+            HubFact::TipWitnessed { agent, sequence_number } => {
+                self.witnessed_tips.insert(agent, (sequence_number, model.index));
+            }
+            HubFact::ClaimsReceived(_) | HubFact::EntrySent { .. } => {}
+        }
+        Ok(())
+    }
+
+    /// An epoch is granted once, by a primary that had every earlier epoch that is ever granted.
+    fn check_grant(
+        &mut self,
+        model: &Model,
+        process: HubProcess,
+        agent: AgentId,
+        epoch: Epoch,
+    ) -> Result<(), String> {
+        let grants = self.grants.entry(agent).or_default();
+        ensure!(
+            *grants.entry(epoch).or_insert(process) == process,
+            "two hub processes granted {epoch:?} of {agent}"
+        );
+        for (earlier, (&later, &grantor)) in grants.keys().zip(grants.iter().skip(1)) {
+            let predecessor = self.predecessors.get(&(agent, later, grantor));
+            ensure!(
+                predecessor.is_none_or(|predecessor| predecessor >= earlier)
+                    || earlier.move_count != later.move_count
+                    || model.has_quorum_restore_since(
+                        agent,
+                        self.proposal_indexes.get(&(agent, *earlier)).copied().unwrap_or(0)
+                    ),
+                "hub {} granted {later:?} of {agent} without having read {earlier:?}",
+                grantor.0
+            );
+        }
+        Ok(())
+    }
+
+    /// At some moment, the disks of a majority had the view.
+    fn check_majority(&self, model: &Model, home: HubId, view: View) -> Result<(), String> {
+        let acceptances = self.acceptances.get(&(home, view.number)).map_or(&[][..], Vec::as_slice);
+        let count_voters =
+            |index| acceptances.iter().filter(|(_, indexes)| indexes.contains(&index)).count();
+        let voter_count = 1 + acceptances
+            .iter()
+            .map(|(_, indexes)| count_voters(indexes.start))
+            .max()
+            .unwrap_or(0);
+        let member_count = model.count_members(home, view.group_version);
+        ensure!(
+            2 * voter_count > member_count,
+            "view {} was installed, but at most {voter_count} of {member_count} members had it at once",
+            view.number
+        );
+        Ok(())
+    }
+}

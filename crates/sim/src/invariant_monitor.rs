@@ -1,0 +1,164 @@
+//! Reads what hubs receive and acknowledge, for the checks of the protocol's invariants.
+
+use std::collections::BTreeMap;
+
+use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
+use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
+use zoweave_protocol::wire::session::{LoginReply, Verdict};
+use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
+use zoweave_protocol::wire::{GroupFrame, SessionFrame, ViewFrame};
+use zoweave_protocol::{AgentId, Epoch, Frame, HubId};
+use zoweave_runtime::LinkId;
+
+#[derive(Debug, Clone)]
+pub enum HubFact {
+    /// As a backup.
+    ClaimsReceived(Vec<LoggedClaim>),
+    /// To a node that has recovered.
+    EntrySent {
+        agent: AgentId,
+        entry: Box<SessionEntry>,
+    },
+    EpochsReceived(Vec<(AgentId, Epoch)>),
+    EpochsProposed(Vec<(AgentId, Epoch)>),
+    /// The hub sent the verdict `Attached`.
+    EpochGranted {
+        agent: AgentId,
+        epoch: Epoch,
+    },
+    /// The hub sent the verdict `AwaitingNotice`.
+    TipWitnessed {
+        agent: AgentId,
+        sequence_number: u32,
+    },
+    /// `promised_number` is the process's highest acknowledged promise when the proposal arrived.
+    RoundCosigned {
+        view_number: u64,
+        promised_number: u64,
+    },
+    ViewAccepted {
+        home: HubId,
+        view_number: u64,
+    },
+}
+
+/// Names a request that a hub has received on one link.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RequestKey {
+    Login(u64),
+    Round(HubId, u64),
+    Vote(HubId, u64),
+}
+
+/// Follows one hub process.
+#[derive(Default)]
+pub(crate) struct InvariantMonitor {
+    /// What becomes true when the hub grants each request.
+    pending_facts: BTreeMap<(LinkId, RequestKey), HubFact>,
+    pending_promises: BTreeMap<(LinkId, RequestKey), u64>,
+    promised_numbers: BTreeMap<HubId, u64>,
+}
+
+impl InvariantMonitor {
+    pub fn inspect_received_frame(&mut self, link: LinkId, frame: &Frame) -> Option<HubFact> {
+        match *frame {
+            Frame::Session(SessionFrame::Login(ref logins)) => {
+                for login in logins {
+                    let (agent, sequence_number) = (login.agent, login.tip.sequence_number);
+                    let fact = HubFact::TipWitnessed { agent, sequence_number };
+                    self.pending_facts.insert((link, RequestKey::Login(login.number)), fact);
+                }
+            }
+            Frame::Group(GroupFrame { home, request_id, ref body, .. }) => {
+                if let GroupBody::Request(GroupRequest::Propose(proposal)) = body
+                    && let Some(view_number) = proposal.authority.view_number()
+                {
+                    let promised_number = self.promised_numbers.get(&home).copied().unwrap_or(0);
+                    (self.pending_facts.entry((link, RequestKey::Round(home, request_id))))
+                        .or_insert(HubFact::RoundCosigned { view_number, promised_number });
+                }
+                return list_epochs(body).map(HubFact::EpochsReceived);
+            }
+            Frame::View(ViewFrame {
+                home,
+                request_id,
+                body: ViewBody::Request(ref request),
+                ..
+            }) => {
+                let key = (link, RequestKey::Vote(home, request_id));
+                match *request {
+                    ViewRequest::Promise { number, .. } => {
+                        _ = self.pending_promises.insert(key, number)
+                    }
+                    ViewRequest::Accept(view) => {
+                        self.pending_facts
+                            .insert(key, HubFact::ViewAccepted { home, view_number: view.number });
+                    }
+                    ViewRequest::StoreReports { ref reports, .. } => {
+                        let claims = reports.iter().flat_map(|report| &report.entry.claims);
+                        return Some(HubFact::ClaimsReceived(claims.copied().collect()));
+                    }
+                    _ => {}
+                }
+            }
+            _ => {}
+        }
+        None
+    }
+
+    pub fn inspect_sent_frame(&mut self, link: LinkId, frame: &Frame) -> Vec<HubFact> {
+        let mut take_fact = |key| self.pending_facts.remove(&(link, key));
+        match *frame {
+            Frame::Session(SessionFrame::LoginReplies(ref replies)) => (replies.iter())
+                .filter_map(|&LoginReply { number, agent, ref verdict }| match *verdict {
+                    Verdict::Attached { epoch, .. } => Some(HubFact::EpochGranted { agent, epoch }),
+                    Verdict::ImportEntry(ref entry) => {
+                        Some(HubFact::EntrySent { agent, entry: entry.clone()? })
+                    }
+                    Verdict::AwaitingNotice => take_fact(RequestKey::Login(number)),
+                    _ => None,
+                })
+                .collect(),
+            Frame::Group(GroupFrame { home, request_id, ref body, .. }) => {
+                Vec::from_iter(match body {
+                    GroupBody::Request(_) => list_epochs(body).map(HubFact::EpochsProposed),
+                    GroupBody::Reply(GroupReply::Cosigned { .. }) => {
+                        take_fact(RequestKey::Round(home, request_id))
+                    }
+                    GroupBody::Reply(_) => None,
+                })
+            }
+            Frame::View(ViewFrame {
+                home,
+                request_id,
+                body: ViewBody::Reply(ViewReply::Granted | ViewReply::Promised { .. }),
+                ..
+            }) => {
+                let key = RequestKey::Vote(home, request_id);
+                if let Some(number) = self.pending_promises.remove(&(link, key)) {
+                    self.promised_numbers.insert(home, number);
+                }
+                Vec::from_iter(take_fact(key))
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn list_epochs(body: &GroupBody) -> Option<Vec<(AgentId, Epoch)>> {
+    let updates: &[AgentUpdate] = match body {
+        GroupBody::Request(GroupRequest::Propose(proposal)) => &proposal.updates,
+        GroupBody::Reply(
+            GroupReply::Corrections(updates)
+            | GroupReply::Fetched { updates, .. }
+            | GroupReply::Logs(updates),
+        ) => updates,
+        _ => return None,
+    };
+    Some(
+        updates
+            .iter()
+            .filter_map(|update| Some((update.agent, update.attachment()?.epoch)))
+            .collect(),
+    )
+}
