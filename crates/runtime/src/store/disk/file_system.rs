@@ -49,7 +49,7 @@ pub enum OpenMode {
 pub(super) struct LocalDirectory {
     pub path: PathBuf,
     /// Held for as long as a task or a segment can change the directory.
-    pub _lock: Option<File>,
+    pub _lock: Option<super::StoreLock>,
 }
 
 impl FileSystem for LocalDirectory {

@@ -69,15 +69,25 @@ pub fn read_format_version(path: &Path) -> Result<u32, StoreError> {
 }
 
 /// Keeps any process from opening the store in `path` until the result is dropped.
-pub fn lock_store(path: &Path) -> Result<File, StoreError> {
+pub fn lock_store(path: &Path) -> Result<StoreLock, StoreError> {
     let directory = File::open(path).map_err(|error| match error.kind() {
         ErrorKind::NotFound => StoreError::NotFound { directory: path.into() },
         _ => files::add_context("open", path)(error).into(),
     })?;
     match directory.try_lock() {
-        Ok(()) => Ok(directory),
+        Ok(()) => Ok(StoreLock(directory)),
         Err(TryLockError::WouldBlock) => Err(StoreError::Locked { directory: path.into() }),
         Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+#[derive(Debug)]
+pub struct StoreLock(File);
+
+impl Drop for StoreLock {
+    /// Closing the file is not enough: a child process shares it between `fork` and `exec`.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
     }
 }
 
