@@ -4,7 +4,9 @@
 //! acknowledged messages. So a probe never overtakes its message, however slow a link is.
 
 use zoweave_protocol::EnvelopeKind;
-use zoweave_protocol::wire::relay::{Location, Probe, ProbePurpose, Refusal, TransferAnswer};
+use zoweave_protocol::wire::relay::{
+    Location, MAX_PROBE_TIMEOUT, Probe, ProbePurpose, Refusal, TransferAnswer,
+};
 use zoweave_runtime::LinkId;
 
 use super::admission::check_envelope;
@@ -70,7 +72,7 @@ impl Relay {
         check_envelope(context, routes.sessions, source, header, size_bytes)?;
         let queue = select_queue(context, header, probe.queue_tag);
         if let Destination::Peer(hub) = queue.destination {
-            self.restarts.record_sender(hub, source_link, now.monotonic);
+            self.restarts.record_sender(hub, source_link, now.monotonic, MAX_PROBE_TIMEOUT);
             self.restarts.watch_hub(context, hub);
         }
         let link = routes.connect_to_destination(context, queue.destination);

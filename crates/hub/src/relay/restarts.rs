@@ -7,13 +7,14 @@
 //! hubs that have no mail for it. If a registration is lost, a redial or a resend still finds the
 //! new process. journal/hub-starts.md compares this with a broadcast.
 
+use std::time::Duration;
+
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::EarlyFrame;
-use zoweave_protocol::wire::relay::{MIN_PROBE_TIMEOUT, RelayFrame};
+use zoweave_protocol::wire::relay::RelayFrame;
 use zoweave_protocol::{HubId, Instant, ProcessId};
 use zoweave_runtime::LinkId;
 
-use super::routes::list_served_groups;
 use crate::Context;
 
 /// Two, because any one hub may be dishonest or down.
@@ -32,16 +33,24 @@ struct Peer {
     hello: Option<(ProcessId, LinkId)>,
     /// The node links that have sent to this process.
     sender_links: HashSet<LinkId>,
-    last_sent_at: Option<Instant>,
+    /// The time by which a node with an unfinished message for the peer's group sends a probe.
+    next_probe_deadline: Instant,
     /// The peer's cosigners with which this hub is registered for the next process.
-    registrations: Vec<HubId>,
+    registrations: HashSet<HubId>,
 }
 
 impl RestartNotifier {
-    pub fn record_sender(&mut self, hub: HubId, link: LinkId, now: Instant) {
+    /// The node on `link` probes within `probe_timeout` if its message for `hub` stays unfinished.
+    pub fn record_sender(
+        &mut self,
+        hub: HubId,
+        link: LinkId,
+        now: Instant,
+        probe_timeout: Duration,
+    ) {
         let peer = self.peers.entry(hub).or_default();
         peer.sender_links.insert(link);
-        peer.last_sent_at = Some(now);
+        peer.next_probe_deadline = peer.next_probe_deadline.max(now + probe_timeout);
     }
 
     pub fn notify_senders(&mut self, context: &mut Context, hub: HubId) {
@@ -62,10 +71,10 @@ impl RestartNotifier {
         registrations.retain(|cosigner| group.cosigners.contains(cosigner));
         while registrations.len() < REGISTRATION_COUNT
             && let Some(&cosigner) = (group.cosigners.iter())
-                .filter(|cosigner| !registrations.contains(cosigner))
+                .filter(|cosigner| !registrations.contains(*cosigner))
                 .min_by_key(|&&cosigner| context.links.estimate_dial_cost(cosigner))
         {
-            registrations.push(cosigner);
+            registrations.insert(cosigner);
             let known_process = hello.map(|(process_id, _)| process_id);
             context.send_early_to_hub(
                 cosigner,
@@ -106,19 +115,21 @@ impl RestartNotifier {
         has_restarted
     }
 
+    /// For each group that may have unfinished mail, replaces `hub` as its registered cosigner, and
+    /// suspects it as its primary.
     pub fn handle_disconnect(&mut self, context: &mut Context, hub: HubId) {
-        for peer in self.peers.values_mut() {
-            peer.registrations.retain(|&cosigner| cosigner != hub);
-        }
-        // An older message that is unfinished gets a probe, which also starts the watch.
-        for home in list_served_groups(context, hub) {
-            let last_sent_at = self.peers.get(&home).and_then(|peer| peer.last_sent_at);
-            if last_sent_at.is_some_and(|time| context.io.now.monotonic <= time + MIN_PROBE_TIMEOUT)
-            {
-                self.watch_hub(context, hub);
-                context.suspect_primary(home);
+        let mut unwatched_hubs = Vec::new();
+        for (&home, peer) in &mut self.peers {
+            let was_registered = peer.registrations.swap_remove(&hub);
+            if context.io.now.monotonic < peer.next_probe_deadline {
+                unwatched_hubs.extend(was_registered.then_some(home));
+                if context.get_primary(home) == hub {
+                    unwatched_hubs.push(hub);
+                    context.suspect_primary(home);
+                }
             }
         }
+        unwatched_hubs.into_iter().for_each(|hub| self.watch_hub(context, hub));
     }
 
     pub fn remove_link(&mut self, link: LinkId) {

@@ -1,7 +1,7 @@
 //! One transfer, from its arrival to the next hop's answer: forwarded from memory, or stored.
 
 use zoweave_protocol::wire::relay::{
-    Credit, Refusal, RelayFrame, Transfer, TransferAck, TransferAnswer,
+    Credit, MIN_PROBE_TIMEOUT, Refusal, RelayFrame, Transfer, TransferAck, TransferAnswer,
 };
 use zoweave_protocol::wire::{EarlyFrame, Lane};
 use zoweave_protocol::{EnvelopeKey, EnvelopeKind};
@@ -56,7 +56,7 @@ impl Relay {
             context.suspect_primary(header.sender_hub);
         }
         if let Destination::Peer(hub) = queue.destination {
-            self.restarts.record_sender(hub, link, now);
+            self.restarts.record_sender(hub, link, now, MIN_PROBE_TIMEOUT);
         }
         let arrival =
             Arrival { link, role, transfer, position: self.next_position, received_at: now };

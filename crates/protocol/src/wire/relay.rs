@@ -20,6 +20,8 @@ pub const CUT_THROUGH_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a node waits at least for a receipt before its first probe: several times the longest
 /// round trip through two hubs.
 pub const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A recipient that is absent for a day costs each of its streams a few hundred probes.
+pub const MAX_PROBE_TIMEOUT: Duration = Duration::from_mins(5);
 /// A hop or a consumer that takes a message within this time keeps up, however busy it is.
 pub const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(100);
 /// Nothing waits for the answer to a receipt, so it can accompany a much later frame.

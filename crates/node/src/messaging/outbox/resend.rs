@@ -7,7 +7,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use zoweave_protocol::wire::relay::MIN_PROBE_TIMEOUT;
+use zoweave_protocol::wire::relay::{MAX_PROBE_TIMEOUT, MIN_PROBE_TIMEOUT};
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::scheduling::{Cost, Job, RoundTripEstimator};
 
@@ -19,8 +19,6 @@ const STREAM_TIMERS: Job = Job("outbox stream timers");
 
 /// A receipt also waits for its handler, so the measured time can be far above that of a loss.
 const MAX_FIRST_PROBE_TIMEOUT: Duration = Duration::from_secs(8);
-/// A recipient that is absent for a day costs each of its streams a few hundred probes.
-const MAX_PROBE_TIMEOUT: Duration = Duration::from_mins(5);
 /// The first delay lets the rejections of one batch arrive before the resend.
 const RESEND_DELAYS: RangeInclusive<Duration> = Duration::from_millis(5)..=Duration::from_secs(5);
 

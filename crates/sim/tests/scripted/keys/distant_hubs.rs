@@ -1,5 +1,6 @@
 //! Two hubs that share no group and are not neighbors, so that only traffic opens their link.
 
+use std::sync::mpsc;
 use std::time::Duration;
 
 use zoweave_client::types::RotateRequest;
@@ -112,6 +113,52 @@ fn sender_resends_at_once_what_a_restore_lost_from_a_mailbox() {
         simulation.start_host(Host::Node(bob.node));
         assert_sent_at_start(&mut simulation, hub, message);
     }
+}
+
+/// Leaves a message in Bob's mailbox, and returns when Alice's next probe is over 20 s away.
+fn queue_old_message(simulation: &mut Simulation, alice: &Agent, bob: &Agent) -> MessageIndex {
+    // Bob's node would repeat an unacknowledged receipt, which reveals its primary.
+    simulation.run_for(15 * SECOND);
+    simulation.stop_host(Host::Node(bob.node), StopKind::Graceful);
+    let message = simulation.send_message(alice, bob, "hello");
+    simulation.run_for(70 * SECOND);
+    message
+}
+
+#[test]
+fn sender_registers_with_other_cosigners_when_its_two_stop() {
+    let (mut simulation, alice, bob, hub) = start_distant_pair();
+    let backup = simulation.take_backup(Host::Hub(hub));
+    let (sender, registered_cosigners) = mpsc::channel();
+    simulation.set_frame_filter(move |_, receiver, frame| {
+        if let Frame::Relay(RelayFrame::WatchHub { .. }) = frame {
+            sender.send(receiver).unwrap();
+        }
+        FrameAction::Deliver
+    });
+    let message = queue_old_message(&mut simulation, &alice, &bob);
+    let cosigners = Vec::from_iter(registered_cosigners.try_iter());
+    assert_eq!(cosigners.len(), 2);
+    for cosigner in cosigners {
+        simulation.stop_host(cosigner, StopKind::Kill);
+        simulation.run_for(SECOND);
+    }
+    simulation.stop_host(Host::Hub(hub), StopKind::PowerLoss);
+    simulation.restore_disk(Host::Hub(hub), &backup);
+    simulation.start_host(Host::Node(bob.node));
+    assert_sent_at_start(&mut simulation, hub, message);
+}
+
+#[test]
+fn old_message_reaches_an_acting_primary_before_the_next_probe() {
+    let (mut simulation, alice, bob, hub) = start_distant_pair();
+    let message = queue_old_message(&mut simulation, &alice, &bob);
+    simulation.stop_host(Host::Hub(hub), StopKind::Kill);
+    simulation.start_host(Host::Node(bob.node));
+    assert!(
+        simulation.run_until(5 * SECOND, |simulation| simulation.get_result(message).is_some())
+    );
+    simulation.assert_delivered(message);
 }
 
 #[test]
