@@ -16,11 +16,20 @@ pub enum LogFact {
         counter: u64,
         is_marked: bool,
     },
-    /// The hub opened or described a log of this tag. `source_count` is that of its last proposal.
+    /// The hub started on a log of this tag.
     LogOpened {
         home: HubId,
         tag: u64,
-        source_count: usize,
+    },
+    LogDescribed {
+        home: HubId,
+        tag: u64,
+    },
+    PromiseRequested {
+        home: HubId,
+    },
+    DescriptionReceived {
+        home: HubId,
     },
     /// The hub answered a login with `Unconfirmed`, or had no entry to import.
     EntryMissing {
@@ -31,12 +40,11 @@ pub enum LogFact {
         home: HubId,
         counter: u64,
     },
-    /// The hub reached step 3 of a view change, having received the descriptions of `source_count` logs.
+    /// The hub reached step 3 of a view change.
     ViewProposed {
         home: HubId,
         view: View,
         is_empty: bool,
-        source_count: usize,
     },
     ViewInstalled {
         home: HubId,
@@ -59,24 +67,9 @@ pub(crate) struct LogMonitor {
     confirmed_versions: BTreeMap<AgentId, StateVersion>,
     /// The counters that each hub has received, by group and request id.
     received_counters: BTreeMap<(usize, HubId, u64), u64>,
-    /// The descriptions that each hub has received since its last `Promise` for a group.
-    description_counts: BTreeMap<(usize, HubId), usize>,
-    /// The hubs that have started since a group's last `Promise`, and whether each has described its
-    /// log. A proposer may have given up on such a source before its `InstallLog` is durable.
-    late_hubs: BTreeMap<HubId, BTreeMap<usize, bool>>,
 }
 
 impl LogMonitor {
-    pub fn count_descriptions(&self, hub: usize, home: HubId) -> usize {
-        let late_sources = self.late_hubs.get(&home).into_iter().flatten().filter(|hub| *hub.1);
-        let received_count = self.description_counts.get(&(hub, home)).copied().unwrap_or(0);
-        received_count.saturating_sub(late_sources.count())
-    }
-
-    pub fn record_start(&mut self, hub: usize, home: HubId) {
-        self.late_hubs.entry(home).or_default().entry(hub).or_default();
-    }
-
     pub fn inspect_sent_frame(&mut self, hub: usize, frame: &Frame) -> Vec<LogFact> {
         match frame {
             Frame::View(frame) => self.inspect_view_frame(hub, frame).into_iter().collect(),
@@ -89,12 +82,6 @@ impl LogMonitor {
             }
             Frame::Session(SessionFrame::LoginReplies(replies)) => (replies.iter())
                 .filter_map(|&LoginReply { agent, ref verdict, .. }| match verdict {
-                    // The primary may have the next entry before its backup does.
-                    Verdict::Attached { logged_version: None, epoch, .. } => {
-                        let version = StateVersion { epoch: *epoch, counter: u64::MAX };
-                        self.confirmed_versions.insert(agent, version);
-                        None
-                    }
                     Verdict::Attached { logged_version: Some(version), .. }
                         if Some(version) >= self.confirmed_versions.get(&agent) =>
                     {
@@ -126,7 +113,7 @@ impl LogMonitor {
                     self.received_counters.insert((hub, home, request_id), counter.value);
                 }
                 ViewBody::Reply(ViewReply::LogDescription(_)) => {
-                    *self.description_counts.entry((hub, home)).or_default() += 1;
+                    return Some(LogFact::DescriptionReceived { home });
                 }
                 _ => {}
             },
@@ -139,18 +126,10 @@ impl LogMonitor {
         let home = frame.home;
         match frame.body {
             ViewBody::Request(ViewRequest::Promise { .. }) => {
-                self.description_counts.remove(&(hub, home));
-                self.late_hubs.remove(&home);
-                None
+                Some(LogFact::PromiseRequested { home })
             }
             ViewBody::Request(ViewRequest::InstallLog { view, ref fingerprints, .. }) => {
-                let source_count = self.count_descriptions(hub, home);
-                Some(LogFact::ViewProposed {
-                    home,
-                    view,
-                    is_empty: fingerprints.is_empty(),
-                    source_count,
-                })
+                Some(LogFact::ViewProposed { home, view, is_empty: fingerprints.is_empty() })
             }
             ViewBody::Request(ViewRequest::Announce(view)) => {
                 Some(LogFact::ViewInstalled { home, view })
@@ -159,9 +138,7 @@ impl LogMonitor {
                 Some(LogFact::CounterStored { home, counter: state.votes.rollback_counter?.value })
             }
             ViewBody::Reply(ViewReply::LogDescription(ref log)) => {
-                let source_count = self.count_descriptions(hub, home);
-                self.late_hubs.entry(home).or_default().entry(hub).and_modify(|late| *late = true);
-                Some(LogFact::LogOpened { home, tag: log.tag, source_count })
+                Some(LogFact::LogDescribed { home, tag: log.tag })
             }
             ViewBody::Reply(ViewReply::Granted) => {
                 let counter = self.received_counters.remove(&(hub, home, frame.request_id))?;

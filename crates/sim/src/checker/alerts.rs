@@ -50,8 +50,11 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
                 || model.has_lost_event_beyond(agent, sequence_number)
         }
         AlertKind::Unconfirmed => {
+            // The attachment that names a running process is lost together with its view.
+            let has_lost_attachment = (model.list_home_hubs(agent))
+                .any(|home| model.log.has_lost_view(agent, model.get_hub_id(home)));
             (model.log.is_lost_entry_explained(agent)
-                && (is_restarted(host) || model.is_cloned(agent)))
+                && (is_restarted(host) || has_lost_attachment || model.is_cloned(agent)))
                 || model.has_group_loss(agent)
         }
         _ => true,

@@ -2,10 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
-use zoweave_protocol::{AgentId, Group, HubId, StateVersion, View};
+use zoweave_protocol::{AgentId, Group, HubId, Instant, StateVersion, View};
 
 use crate::LogFact;
+
+/// A proposer waits at least this long for a source that has not refused a dial.
+const MIN_SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct LogModel {
@@ -36,10 +40,24 @@ struct GroupLog {
     lost_proposals: BTreeSet<usize>,
     /// When a view last started empty while a source had not answered.
     abandoned_index: usize,
+    /// By proposer.
+    latest_reads: BTreeMap<HubId, LogRead>,
+}
+
+/// One proposal's wait for the logs of the last view. Frames do not show when it ended, because the
+/// `InstallLog` leaves only once it is durable.
+struct LogRead {
+    start_index: usize,
+    earliest_timeout: Instant,
+    /// The descriptions that arrived before `earliest_timeout`.
+    description_count: usize,
+    /// The sources that started after `start_index`, and so may have refused a dial first.
+    restarted_sources: BTreeSet<HubId>,
 }
 
 #[derive(Default)]
 struct HubDisk {
+    start_index: usize,
     /// The highest counter that each cosigner has shown, unless restores of a majority lost it.
     stored_counters: BTreeMap<HubId, u64>,
     /// The `history_length` of the restored backup, until the hub opens it.
@@ -58,7 +76,9 @@ struct HiddenRestore {
 }
 
 impl GroupLog {
-    fn lacks_source(&self, proposer: HubId, description_count: usize) -> bool {
+    fn lacks_source(&self, proposer: HubId) -> bool {
+        let description_count = (self.latest_reads.get(&proposer))
+            .map_or(0, |read| read.description_count.saturating_sub(read.restarted_sources.len()));
         self.source_views.iter().any(|view| {
             [view.primary, view.backup].iter().filter(|source| **source != proposer).count()
                 > description_count
@@ -98,12 +118,13 @@ impl LogModel {
         &mut self,
         (hub, own_group): (HubId, Option<&Group>),
         fact: &LogFact,
-        index: usize,
+        (index, time): (usize, Instant),
         find_home: impl Fn(AgentId) -> Option<HubId>,
     ) {
         match *fact {
             LogFact::DiskOpened { counter, is_marked } => {
                 let disk = self.hubs.entry(hub).or_default();
+                disk.start_index = index;
                 let is_behind = own_group.is_some_and(|group| {
                     let is_ahead = |peer: &&HubId| disk.stored_counters.get(*peer) > Some(&counter);
                     2 * (1 + group.cosigners.iter().filter(is_ahead).count())
@@ -124,20 +145,42 @@ impl LogModel {
                     self.hubs.entry(home).or_default().stored_counters.entry(hub).or_default();
                 *stored = counter.max(*stored);
             }
-            LogFact::ViewProposed { home, view, is_empty, source_count } => {
+            LogFact::PromiseRequested { home } => {
+                let read = LogRead {
+                    start_index: index,
+                    earliest_timeout: time + MIN_SOURCE_TIMEOUT,
+                    description_count: 0,
+                    restarted_sources: BTreeSet::new(),
+                };
+                self.groups.entry(home).or_default().latest_reads.insert(hub, read);
+            }
+            LogFact::DescriptionReceived { home } => {
+                if let Some(read) = self.groups.entry(home).or_default().latest_reads.get_mut(&hub)
+                {
+                    read.description_count += usize::from(time < read.earliest_timeout);
+                }
+            }
+            LogFact::ViewProposed { home, view, is_empty } => {
                 let group = self.groups.entry(home).or_default();
-                if is_empty && group.lacks_source(hub, source_count) {
+                if is_empty && group.lacks_source(hub) {
                     group.abandoned_index = index;
                 }
                 group.source_views.push(view);
                 group.proposals.entry(view).or_insert(index);
             }
-            // A crash kept a step 3 that no frame has shown.
-            LogFact::LogOpened { home, tag, source_count } => {
+            LogFact::LogOpened { home, tag } | LogFact::LogDescribed { home, tag } => {
                 let group = self.groups.entry(home).or_default();
+                for read in group.latest_reads.values_mut() {
+                    if let LogFact::LogDescribed { .. } = fact
+                        && read.start_index < self.hubs[&hub].start_index
+                    {
+                        read.restarted_sources.insert(hub);
+                    }
+                }
+                // A crash kept a step 3 that no frame has shown.
                 if tag != 0
                     && group.proposals.keys().all(|view| view.number != tag)
-                    && group.lacks_source(hub, source_count)
+                    && group.lacks_source(hub)
                 {
                     group.abandoned_index = index;
                 }
@@ -199,7 +242,13 @@ impl LogModel {
         };
         (self.list_disks(home, since))
             .any(|disks| disks.iter().all(|disk| disk.hidden_restores.iter().any(may_lose_report)))
-            || self.groups.get(&home).is_some_and(|group| group.lost_proposals.contains(&since))
+            || self.has_lost_view(agent, home)
+    }
+
+    /// Whether overlapping restores of a majority have lost the view that stored the agent's entry.
+    pub fn has_lost_view(&self, agent: AgentId, home: HubId) -> bool {
+        let since = self.stored_entries.get(&(agent, home));
+        since.is_some_and(|since| self.groups[&home].lost_proposals.contains(since))
     }
 
     pub fn is_lost_entry_explained(&self, agent: AgentId) -> bool {

@@ -18,6 +18,8 @@ use crate::{Host, LogFact, Observation, OperatorAction};
 pub(crate) struct Model<'a> {
     /// The published versions. The first one lists all hubs, in the order of their indexes.
     federations: Vec<&'a Federation>,
+    /// The latest version at each hub's latest restore.
+    federations_at_restore: BTreeMap<HubId, &'a Federation>,
     pub settings: Settings,
     /// The index of the record that is being checked.
     pub index: usize,
@@ -102,6 +104,7 @@ impl<'a> Model<'a> {
         let (index, max_clock_offset) = Default::default();
         Self {
             federations: vec![federation],
+            federations_at_restore: BTreeMap::new(),
             settings,
             index,
             max_clock_offset,
@@ -197,7 +200,7 @@ impl<'a> Model<'a> {
                             .0,
                     )
                 };
-                self.log.apply_fact((hub, own_group), fact, index, find_home);
+                self.log.apply_fact((hub, own_group), fact, (index, time), find_home);
                 if let LogFact::DiskOpened { .. } = fact {
                     self.mark_unprotected_agents();
                 }
@@ -229,6 +232,16 @@ impl<'a> Model<'a> {
     /// Returns the version that `notice` names.
     pub fn get_federation(&self, notice: &Notice) -> &Federation {
         self.federations[notice.federation_version() as usize - 1]
+    }
+
+    /// Whether the home hub's latest restore has undone the change of the group that signed `notice`.
+    pub fn is_signed_by_restored_former_group(&self, notice: &Notice) -> bool {
+        let get_version =
+            |federation: &Federation| Some(federation.get_group(notice.home())?.version);
+        let federation = self.federations_at_restore.get(&notice.home());
+        federation.is_some_and(|federation| {
+            get_version(federation) > get_version(self.get_federation(notice))
+        })
     }
 
     pub fn get_host(&self, host: Host) -> HostModel {
@@ -293,6 +306,10 @@ impl<'a> Model<'a> {
 
     pub fn may_be_forked(&self, agent: AgentId) -> bool {
         self.agents.get(&agent).is_some_and(|agent| agent.has_shared_secret || agent.is_unprotected)
+    }
+
+    pub fn has_incomplete_import(&self, agent: AgentId) -> bool {
+        self.log.has_incomplete_import(agent)
     }
 
     pub fn is_retiring(&self, agent: AgentId) -> bool {
@@ -381,6 +398,7 @@ impl<'a> Model<'a> {
 
     fn apply_hub_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
         self.log.apply_restore(hub, index, backup_index);
+        self.federations_at_restore.insert(hub, self.federations[self.federations.len() - 1]);
         // A restored hub can act under any earlier version.
         let groups = self.federations.iter().flat_map(|federation| federation.groups());
         for group in groups.filter(|group| group.contains(hub)) {

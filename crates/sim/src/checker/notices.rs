@@ -24,6 +24,8 @@ struct SignedTip {
     index: usize,
     /// The lowest sequence number with which a node has logged in since the hub's next restore.
     lowest_login: u32,
+    /// Whether only cosigners of an obsolete federation version have signed the tip.
+    is_unknown_to_current_group: bool,
 }
 
 impl Check<'_> for NoticeCheck {
@@ -33,7 +35,7 @@ impl Check<'_> for NoticeCheck {
                 if notice.home() == model.get_hub_id(hub) =>
             {
                 check_cosignature_count(model, notice)?;
-                self.check_notice(model, hub, notice.agent, notice.tip.sequence_number)?;
+                self.check_notice(model, hub, notice)?;
             }
             Observation::QueryAnswered { hub, ref notice, signed_before_query }
                 if notice.home() != model.get_hub_id(hub) =>
@@ -74,23 +76,26 @@ impl Check<'_> for NoticeCheck {
 }
 
 impl NoticeCheck {
-    fn check_notice(
-        &mut self,
-        model: &Model,
-        hub: usize,
-        agent: AgentId,
-        sequence_number: u32,
-    ) -> Result<(), String> {
+    fn check_notice(&mut self, model: &Model, hub: usize, notice: &Notice) -> Result<(), String> {
+        let (agent, sequence_number) = (notice.agent, notice.tip.sequence_number);
         let shown = self.shown_tips.get(&(hub, agent)).copied().unwrap_or(0);
         ensure!(
             sequence_number >= shown,
             "hub {hub} served a notice for tip {sequence_number} of {agent} while it held tip {shown}"
         );
-        let new_tip = SignedTip { sequence_number, index: model.index, lowest_login: u32::MAX };
+        let mut new_tip = SignedTip {
+            sequence_number,
+            index: model.index,
+            lowest_login: u32::MAX,
+            is_unknown_to_current_group: model.is_signed_by_restored_former_group(notice),
+        };
         let signed = self.signed_tips.entry((hub, agent)).or_insert(new_tip);
-        // Once all signers have lost an event, nothing can expose a login with the key before it.
-        let is_excused =
-            model.has_group_loss_since(hub, signed.index) && signed.lowest_login <= sequence_number;
+        new_tip.is_unknown_to_current_group &=
+            signed.is_unknown_to_current_group || sequence_number > signed.sequence_number;
+        // Once all signers have lost an event, nothing can expose a login with the key before it. A
+        // current cosigner that they did not know prevents the cold start that waits for that login.
+        let is_excused = model.has_group_loss_since(hub, signed.index)
+            && (signed.lowest_login <= sequence_number || signed.is_unknown_to_current_group);
         ensure!(
             sequence_number >= signed.sequence_number || is_excused,
             "hub {hub} signed a notice for tip {sequence_number} of {agent} after one for tip {}",

@@ -17,7 +17,7 @@ use crate::{FrameAction, Host};
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct FrameLoss {
-    drops_bulletins: bool,
+    pub drops_bulletins: bool,
     /// Completes no pull, so after a restore it serves its agents one by one.
     stalled_hub: Option<Host>,
     /// Stays current, but gets no proposal and completes no pull.

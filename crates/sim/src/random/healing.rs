@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use zoweave_client::types::{AgentInfo, AgentState};
+use zoweave_client::types::{AgentInfo, AgentState, EventData};
 use zoweave_node::Reply;
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::wire::LookupFrame;
@@ -56,9 +56,14 @@ impl Driver {
         }
     }
 
-    fn forget_unprotected_agents(&mut self) {
+    fn build_model(&self) -> Model<'_> {
         let mut model = Model::new(self.simulation.federation(), self.simulation.settings());
         self.simulation.history().records().iter().for_each(|record| model.apply_record(record));
+        model
+    }
+
+    fn forget_unprotected_agents(&mut self) {
+        let model = self.build_model();
         // A retired agent logs in nowhere, so nothing brings back a retirement that its group lost.
         let is_unprotected = |id: &AgentId| {
             model.is_unprotected(*id)
@@ -160,7 +165,7 @@ impl Driver {
         let delay =
             self.simulation.world.network.last_arrival_time().duration_since(self.simulation.now());
         self.simulation.run_for(delay + LINK_TIMEOUT);
-        let fences = self.list_fences();
+        let (fences, start_index) = (self.list_fences(), self.simulation.history().records().len());
         for index in 0..self.agents.len() {
             if let Some(info) = self.find_agent_info(&self.agents[index].clone()) {
                 self.agents[index].address = info.address;
@@ -174,7 +179,7 @@ impl Driver {
         }
         self.require_within(timeout, Property::Progress, Self::check_outcomes)?;
         // An agent can look attached until it notices the last fault.
-        if self.list_fences() != fences {
+        if self.list_fences() != fences || self.has_late_mail_fence(start_index) {
             return self.exchange_new_messages(timeout);
         }
         for (message, agents) in self.messages.clone() {
@@ -186,6 +191,21 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    /// Whether a node pinned an agent's key only after `start_index`, because that agent's recovery
+    /// without an entry was lost from the broadcast. Mail for the earlier key ends as `outcome_unknown`.
+    fn has_late_mail_fence(&self, start_index: usize) -> bool {
+        self.simulation.history().observations().skip(start_index).any(|observation| {
+            let Observation::NodeEvent { event: EventData::PinAdvanced { peer, .. }, .. } =
+                *observation
+            else {
+                return false;
+            };
+            let model = self.build_model();
+            model.has_incomplete_import(peer)
+                && (model.has_group_loss(peer) || self.frame_loss.drops_bulletins)
+        })
     }
 
     /// A task that one side has lost, or has ended by recovering, must end at the other side too.

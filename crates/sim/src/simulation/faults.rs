@@ -30,9 +30,7 @@ impl Simulation {
         let store = self.take_backup(host).snapshot.open_store();
         let observation = if let Host::Hub(hub) = host {
             for (home, tag) in zoweave_hub::read_log_tags(&store) {
-                let source_count = self.world.monitor.log.count_descriptions(hub, home);
-                self.world.monitor.log.record_start(hub, home);
-                let fact = crate::LogFact::LogOpened { home, tag, source_count };
+                let fact = crate::LogFact::LogOpened { home, tag };
                 self.world.record_observation(Observation::Log { hub, fact });
             }
             let (counter, is_marked) = zoweave_hub::read_rollback_counter(&store);
