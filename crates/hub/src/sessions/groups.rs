@@ -1,6 +1,6 @@
 //! What a change of a group's view means to its sessions.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashSet;
@@ -26,7 +26,8 @@ pub(super) struct GroupSessions {
     pub links: HashSet<LinkId>,
     /// In the order of their batches.
     pub batch_waiters: VecDeque<(BatchIndex, BatchWaiter)>,
-    pub stored_batch: Option<BatchIndex>,
+    /// The batch of each complete entry that the backup may still lack.
+    pub unconfirmed_entries: BTreeMap<AgentId, BatchIndex>,
     pub grant_requests: GrantRequests,
     pub is_guest: bool,
     announced_view_number: u64,
@@ -52,7 +53,7 @@ impl Sessions {
     /// The next primary has the agents' versions in its log, so no detach round is needed.
     pub(super) fn drop_group_sessions(&mut self, home: HubId) {
         let group = self.groups.entry(home).or_default();
-        (group.batch_waiters, group.stored_batch) = Default::default();
+        (group.batch_waiters, group.unconfirmed_entries) = Default::default();
         for agent in self.list_group_agents(home) {
             self.notify_node(agent);
             self.remove_session(agent);
@@ -60,7 +61,7 @@ impl Sessions {
         let logins = self.waiting_logins.values_mut().flatten();
         logins
             .filter(|pending| pending.home == home)
-            .for_each(|pending| pending.entry_batch = None);
+            .for_each(|pending| pending.is_entry_appended = false);
     }
 
     pub(super) fn begin_stop(&mut self, context: &Context) {

@@ -14,7 +14,6 @@ use super::limits::Charge;
 use super::probes::Probe;
 use super::{LOGIN_VERIFICATION, Sessions};
 use crate::Context;
-use crate::views::BatchIndex;
 use crate::witness::{LogSubmission, Witness};
 
 /// A routine event that the rate limit held back, the emergency rotation, and a change of secret.
@@ -35,8 +34,8 @@ pub(super) struct PendingLogin {
     pub liveness_probe_number: Option<u64>,
     /// Whether a round has stored the tip since the login arrived.
     pub is_tip_witnessed: bool,
-    /// The batch that adds the login's entry to the session log.
-    pub entry_batch: Option<BatchIndex>,
+    /// Whether the login's entry was passed to the session log.
+    pub is_entry_appended: bool,
     pub invitation: InvitationId,
     binding: Digest,
     _charge: Charge,
@@ -63,7 +62,7 @@ impl Sessions {
                 login,
                 link,
                 home: node.home,
-                entry_batch: None,
+                is_entry_appended: false,
                 process_id: node.process_id,
                 next_event: None,
                 is_paging: false,

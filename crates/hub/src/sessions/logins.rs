@@ -243,10 +243,9 @@ impl Sessions {
             }
             (Freshness::Current, None) if needs_entry => Verdict::NeedEntry,
             (Freshness::Current, node_entry) => {
-                if let Some(node_entry) = node_entry.filter(|_| needs_entry) {
-                    let node_entry = SessionEntry { version: node.version, ..*node_entry };
-                    self.require_stored_entry(context, views, pending, node_entry)?;
-                }
+                let new_entry = (node_entry.filter(|_| needs_entry))
+                    .map(|entry| SessionEntry { version: node.version, ..*entry });
+                self.require_confirmed_entry(context, views, pending, new_entry)?;
                 if !self.try_resume_session(context, witness, pending, presented) {
                     let (number, login) =
                         (views.get_serving_view(home)?.number, (&*pending, entry));

@@ -15,7 +15,7 @@ use crate::views::{BatchIndex, Views};
 /// What waits for a batch of reports.
 pub(super) enum BatchWaiter {
     Confirmation { link: LinkId, versions: Vec<(AgentId, StateVersion)> },
-    Login(AgentId),
+    Entry(AgentId),
 }
 
 impl Sessions {
@@ -27,7 +27,7 @@ impl Sessions {
         reports: Vec<SessionReport>,
         confirmation: Confirmation,
     ) {
-        let (home, now) = (self.nodes[&link].home, context.io.now.monotonic);
+        let (home, is_urgent) = (self.nodes[&link].home, confirmation == Confirmation::Immediate);
         let (mut versions, mut batch) = (Vec::new(), None);
         for report in reports {
             let (agent, version) = (report.agent, report.entry.version);
@@ -35,8 +35,7 @@ impl Sessions {
                 && self.record_version(link, agent, version)
             {
                 versions.push((agent, version));
-                batch =
-                    views.append_report(now, home, report, confirmation == Confirmation::Immediate);
+                batch = self.append_report(context, views, home, report, is_urgent);
             }
         }
         if let Some(batch) = batch.filter(|_| confirmation != Confirmation::Never) {
@@ -45,22 +44,41 @@ impl Sessions {
         }
     }
 
-    /// Returns `None` until both hubs store the `entry` of a login.
-    pub(super) fn require_stored_entry(
+    /// Appends the login's `new_entry`, if any. Returns `None` until both hubs store the agent's
+    /// latest complete entry, whichever login or report has supplied it.
+    pub(super) fn require_confirmed_entry(
         &mut self,
         context: &Context,
         views: &mut Views,
         pending: &mut PendingLogin,
-        entry: SessionEntry,
+        new_entry: Option<SessionEntry>,
     ) -> Option<()> {
-        let (agent, group) = (pending.login.agent, &mut self.groups[&pending.home]);
-        if pending.entry_batch.is_none() {
+        let (home, agent) = (pending.home, pending.login.agent);
+        if let Some(entry) = new_entry
+            && !std::mem::replace(&mut pending.is_entry_appended, true)
+        {
             let report = SessionReport { agent, entry, is_complete: true };
-            pending.entry_batch =
-                views.append_report(context.io.now.monotonic, pending.home, report, true);
-            group.batch_waiters.push_back((pending.entry_batch?, BatchWaiter::Login(agent)));
+            self.append_report(context, views, home, report, true);
         }
-        (pending.entry_batch <= group.stored_batch).then_some(())
+        (!self.groups[&home].unconfirmed_entries.contains_key(&agent)).then_some(())
+    }
+
+    fn append_report(
+        &mut self,
+        context: &Context,
+        views: &mut Views,
+        home: HubId,
+        report: SessionReport,
+        is_urgent: bool,
+    ) -> Option<BatchIndex> {
+        let SessionReport { agent, is_complete, .. } = report;
+        let batch = views.append_report(context.io.now.monotonic, home, report, is_urgent)?;
+        if is_complete {
+            let group = &mut self.groups[&home];
+            group.unconfirmed_entries.insert(agent, batch);
+            group.batch_waiters.push_back((batch, BatchWaiter::Entry(agent)));
+        }
+        Some(batch)
     }
 
     pub(super) fn handle_stored_batch(
@@ -70,15 +88,24 @@ impl Sessions {
         batch: BatchIndex,
         commit: CommitNumber,
     ) {
-        self.groups.entry(home).or_default().stored_batch = Some(batch);
-        while let Some((_, waiter)) =
-            self.groups[&home].batch_waiters.pop_front_if(|(awaited, _)| *awaited <= batch)
+        while let Some((_, waiter)) = self
+            .groups
+            .entry(home)
+            .or_default()
+            .batch_waiters
+            .pop_front_if(|(awaited, _)| *awaited <= batch)
         {
             match waiter {
                 BatchWaiter::Confirmation { link, versions } => {
                     context.io.send_after(commit, link, SessionFrame::ConfirmVersions(versions))
                 }
-                BatchWaiter::Login(agent) => self.wake_logins(agent),
+                BatchWaiter::Entry(agent) => {
+                    let entries = &mut self.groups[&home].unconfirmed_entries;
+                    if entries.get(&agent) <= Some(&batch) {
+                        entries.remove(&agent);
+                        self.wake_logins(agent);
+                    }
+                }
             }
         }
     }

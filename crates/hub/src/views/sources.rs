@@ -67,7 +67,13 @@ impl Member {
         context: &mut Context,
         last_view: Option<View>,
     ) -> LogSources {
-        if last_view.is_some_and(|view| view.primary != self.hub) {
+        // After restores of a majority, a view of this hub's former process can exceed its current one.
+        // The log is then replaced, so the nodes must attach again to report their entries.
+        let is_own_view = |view: View| {
+            view.primary == self.hub
+                && (self.primary.is_none() || view.number <= self.log.view_number())
+        };
+        if !last_view.is_none_or(is_own_view) {
             self.follows_other_primary = true;
             self.end_primary(context);
         }

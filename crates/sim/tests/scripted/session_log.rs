@@ -326,6 +326,88 @@ fn crash_after_the_first_attach_causes_no_recovery() {
 }
 
 #[test]
+fn attach_waits_for_the_backups_copy_of_an_earlier_logins_entry() {
+    let (mut simulation, _, bob) = start_pair(2);
+    simulation.stop_host(NODE, StopKind::Graceful);
+    simulation.run_for(SETTLE_TIME);
+    lose_session_log(&mut simulation);
+    drop_requests(&mut simulation, |request| matches!(request, ViewRequest::StoreReports { .. }));
+    for _ in 0..2 {
+        simulation.restart_host(NODE, StopKind::Kill);
+        simulation.run_for(Duration::from_millis(300));
+    }
+    simulation.hosts().for_each(|host| simulation.stop_host(host, StopKind::Kill));
+    simulation.clear_frame_filter();
+    simulation.start_stopped_hosts();
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+}
+
+#[test]
+fn running_node_reports_its_entry_again_if_its_running_primary_replaces_the_log() {
+    let (mut simulation, _, bob) = start_pair(2);
+    let hubs = [Host::Hub(0), HOME];
+    let backups = hubs.map(|hub| simulation.take_backup(hub));
+    // This view's number exceeds those that the restored hubs derive from their corrected clocks.
+    hubs.into_iter().for_each(|hub| simulation.set_clock_offset(hub, 60_000));
+    simulation.restart_host(HOME, StopKind::Kill);
+    simulation.run_for(SETTLE_TIME);
+    let later_backup = simulation.take_backup(hubs[0]);
+    for (hub, backup) in hubs.into_iter().zip(&backups) {
+        simulation.set_clock_offset(hub, 0);
+        simulation.restore_host(hub, backup);
+    }
+    simulation.run_for(SETTLE_TIME * 5);
+    deliver_message(&mut simulation, &bob, &bob);
+
+    simulation.restore_host(hubs[0], &later_backup);
+    simulation.run_for(SETTLE_TIME);
+    deliver_message(&mut simulation, &bob, &bob);
+}
+
+#[test]
+fn former_backups_obsolete_entry_causes_no_second_recovery() {
+    for is_disk_empty in [true, false] {
+        let (mut simulation, alice, bob) = start_pair(3);
+        let backup = if is_disk_empty { Backup::default() } else { simulation.take_backup(NODE) };
+        deliver_message(&mut simulation, &alice, &bob);
+        simulation.run_for(SETTLE_TIME);
+        simulation.stop_host(NODE, StopKind::Graceful);
+        simulation.run_for(SETTLE_TIME);
+        let former_backup = replace_backup(&mut simulation);
+        simulation.filter_frames(FrameAction::Drop, move |_, receiver, frame| {
+            receiver == former_backup
+                && matches!(frame, Frame::View(frame) if matches!(frame.body,
+                    ViewBody::Request(ViewRequest::PreVote | ViewRequest::Promise { .. })))
+        });
+        lose_session_log(&mut simulation);
+        simulation.restore_host(NODE, &backup);
+        simulation.run_for(SETTLE_TIME);
+        assert_eq!(wait_for_fence(&mut simulation, &bob), 1);
+
+        drop_requests(&mut simulation, |request| {
+            matches!(request, ViewRequest::ListEntries { .. })
+        });
+        replace_backup(&mut simulation);
+        simulation.restart_host(HOME, StopKind::Kill);
+        simulation.run_for(SETTLE_TIME / 10);
+        simulation.clear_frame_filter();
+        simulation.run_for(SETTLE_TIME * 2);
+        assert_eq!(wait_for_fence(&mut simulation, &bob), 1, "is_disk_empty={is_disk_empty}");
+    }
+}
+
+/// Stops the backup until another member has replaced it, and returns it.
+fn replace_backup(simulation: &mut Simulation) -> Host {
+    let backup = find_backup(simulation);
+    simulation.stop_host(backup, StopKind::Kill);
+    simulation.run_for(SETTLE_TIME);
+    simulation.start_host(backup);
+    simulation.run_for(SETTLE_TIME);
+    assert_ne!(find_backup(simulation), backup);
+    backup
+}
+
+#[test]
 fn backup_from_between_a_recovery_and_its_import_sets_the_mail_fence() {
     assert_rule_is_needed(Rule::AttachRequiresMailFence, || {
         let (mut simulation, alice, bob) = start_pair(6);
@@ -341,7 +423,10 @@ fn backup_from_between_a_recovery_and_its_import_sets_the_mail_fence() {
         simulation.restore_host(NODE, &backup);
         simulation.run_for(SETTLE_TIME);
         let recovered_backup = simulation.take_backup(NODE);
-        simulation.clear_frame_filter();
+        // A report after the attach would expose the next restore by its version.
+        simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+            matches!(frame, Frame::Session(SessionFrame::Report { .. }))
+        });
         simulation.restart_host(NODE, StopKind::Kill);
         assert_eq!(wait_for_fence(&mut simulation, &bob), 1);
         is_processed_at_most_once(&mut simulation, message, &recovered_backup)

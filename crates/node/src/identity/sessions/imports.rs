@@ -190,6 +190,13 @@ impl Sessions {
         })
     }
 
+    /// Whether the agent was restored, and has recovered without an entry, since its last attach.
+    pub(super) fn has_new_mail_fence(&self, controller: &Controller) -> bool {
+        (self.imports.get(&controller.id())).is_some_and(|import| {
+            import.has_raised_alert && import.mail_fence == controller.fence()
+        })
+    }
+
     fn has_raised_alert(&self, id: AgentId) -> bool {
         self.imports.get(&id).is_some_and(|import| import.has_raised_alert)
     }

@@ -150,13 +150,13 @@ impl Sessions {
         if !attachment.has_valid_time(context) {
             self.schedule_notice_retry(context);
         }
-        let id = controller.id();
+        let (id, is_new_mail_fence) = (controller.id(), self.has_new_mail_fence(controller));
         let session = &mut self.sessions[&id];
         // A new process cannot know which of its store's versions were confirmed.
         let required_version = session.confirmed_version.max(session.loaded_version);
         // The version must exceed that of any entry which a former group or backup keeps.
-        let may_be_behind = session.version.epoch.move_count < attachment.epoch.move_count
-            || (controller.fence() > 0 && session.version == StateVersion::default());
+        let may_be_behind =
+            session.version.epoch.move_count < attachment.epoch.move_count || is_new_mail_fence;
         (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
         session.last_notice = None;
         if may_be_behind || session.confirmed_version < session.awaited_version {
