@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupRequest};
-use zoweave_protocol::wire::session::{LoginReply, Verdict};
+use zoweave_protocol::wire::session::{Intent, LoginReply, Verdict};
 use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::wire::{GroupFrame, SessionFrame, ViewFrame};
 use zoweave_protocol::{AgentId, Epoch, Frame, HubId};
@@ -25,6 +25,7 @@ pub enum HubFact {
     EpochGranted {
         agent: AgentId,
         epoch: Epoch,
+        mail_fence: u32,
     },
     /// The hub sent the verdict `AwaitingNotice`.
     TipWitnessed {
@@ -45,7 +46,6 @@ pub enum HubFact {
 /// Names a request that a hub has received on one link.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum RequestKey {
-    Login(u64),
     Round(HubId, u64),
     Vote(HubId, u64),
 }
@@ -55,6 +55,8 @@ enum RequestKey {
 pub(crate) struct InvariantMonitor {
     /// What becomes true when the hub grants each request.
     pending_facts: BTreeMap<(LinkId, RequestKey), HubFact>,
+    /// The sequence number and the mail fence of each login.
+    pending_logins: BTreeMap<(LinkId, u64), (u32, u32)>,
     pending_promises: BTreeMap<(LinkId, RequestKey), u64>,
     promised_numbers: BTreeMap<HubId, u64>,
 }
@@ -64,9 +66,12 @@ impl InvariantMonitor {
         match *frame {
             Frame::Session(SessionFrame::Login(ref logins)) => {
                 for login in logins {
-                    let (agent, sequence_number) = (login.agent, login.tip.sequence_number);
-                    let fact = HubFact::TipWitnessed { agent, sequence_number };
-                    self.pending_facts.insert((link, RequestKey::Login(login.number)), fact);
+                    let mail_fence = match login.intent {
+                        Intent::Attach { state, .. } => state.mail_fence,
+                        _ => 0,
+                    };
+                    self.pending_logins
+                        .insert((link, login.number), (login.tip.sequence_number, mail_fence));
                 }
             }
             Frame::Group(GroupFrame { home, request_id, ref body, .. }) => {
@@ -110,13 +115,21 @@ impl InvariantMonitor {
         let mut take_fact = |key| self.pending_facts.remove(&(link, key));
         match *frame {
             Frame::Session(SessionFrame::LoginReplies(ref replies)) => (replies.iter())
-                .filter_map(|&LoginReply { number, agent, ref verdict }| match *verdict {
-                    Verdict::Attached { epoch, .. } => Some(HubFact::EpochGranted { agent, epoch }),
-                    Verdict::ImportEntry(ref entry) => {
-                        Some(HubFact::EntrySent { agent, entry: entry.clone()? })
+                .filter_map(|&LoginReply { number, agent, ref verdict }| {
+                    let (sequence_number, mail_fence) =
+                        *self.pending_logins.get(&(link, number))?;
+                    match *verdict {
+                        Verdict::Attached { epoch, .. } => {
+                            Some(HubFact::EpochGranted { agent, epoch, mail_fence })
+                        }
+                        Verdict::ImportEntry(ref entry) => {
+                            Some(HubFact::EntrySent { agent, entry: entry.clone()? })
+                        }
+                        Verdict::AwaitingNotice => {
+                            Some(HubFact::TipWitnessed { agent, sequence_number })
+                        }
+                        _ => None,
                     }
-                    Verdict::AwaitingNotice => take_fact(RequestKey::Login(number)),
-                    _ => None,
                 })
                 .collect(),
             Frame::Group(GroupFrame { home, request_id, ref body, .. }) => {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
-use zoweave_protocol::{AgentId, Failure, FailureReason};
+use zoweave_protocol::{AgentId, Epoch, Failure, FailureReason};
 
 use super::{Check, Model, ensure};
 use crate::history::Record;
@@ -18,6 +18,7 @@ const EXPIRED_UNPROCESSED: Failure =
 #[derive(Default)]
 pub(super) struct ClaimInvariants {
     backed_up_digests: BTreeSet<[u8; 16]>,
+    mail_fences: BTreeMap<AgentId, BTreeMap<Epoch, u32>>,
     handler_runs: BTreeMap<AgentId, Vec<HandlerRun>>,
 }
 
@@ -70,6 +71,16 @@ impl Check<'_> for ClaimInvariants {
                         run.message
                     );
                 }
+            }
+            Observation::Hub {
+                fact: HubFact::EpochGranted { agent, epoch, mail_fence }, ..
+            } if !model.is_unprotected(agent) => {
+                let mail_fences = self.mail_fences.entry(agent).or_default();
+                mail_fences.insert(epoch, mail_fence);
+                ensure!(
+                    mail_fences.values().is_sorted(),
+                    "the mail fence of {agent} fell: {mail_fences:?}"
+                );
             }
             _ => {}
         }

@@ -88,7 +88,7 @@ impl ViewInvariants {
                     *known_epoch = epoch.max(*known_epoch);
                 }
             }
-            HubFact::EpochGranted { agent, epoch } => {
+            HubFact::EpochGranted { agent, epoch, .. } => {
                 self.check_grant(model, process, agent, epoch)?
             }
             HubFact::RoundCosigned { view_number, promised_number } => {
@@ -124,15 +124,14 @@ impl ViewInvariants {
             *grants.entry(epoch).or_insert(process) == process,
             "two hub processes granted {epoch:?} of {agent}"
         );
+        let get_index = |epoch| self.proposal_indexes.get(&(agent, epoch)).copied().unwrap_or(0);
         for (earlier, (&later, &grantor)) in grants.keys().zip(grants.iter().skip(1)) {
             let predecessor = self.predecessors.get(&(agent, later, grantor));
             ensure!(
                 predecessor.is_none_or(|predecessor| predecessor >= earlier)
                     || earlier.move_count != later.move_count
-                    || model.has_quorum_restore_since(
-                        agent,
-                        self.proposal_indexes.get(&(agent, *earlier)).copied().unwrap_or(0)
-                    ),
+                    || model
+                        .has_quorum_restore_since(agent, get_index(*earlier).min(get_index(later))),
                 "hub {} granted {later:?} of {agent} without having read {earlier:?}",
                 grantor.0
             );

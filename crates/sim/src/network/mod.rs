@@ -48,6 +48,7 @@ pub(crate) enum FilterKey {
     ViewRequests,
     MemberState,
     NodeFrames,
+    ClaimFlood,
     EnvelopeTampering(Host),
     RecordTampering(Host),
 }

@@ -2,6 +2,7 @@
 
 use rand::RngExt;
 use rand::seq::SliceRandom;
+use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT};
 use zoweave_protocol::wire::session::Intent;
 use zoweave_protocol::wire::view::{RollbackCounter, ViewBody, ViewReply, ViewRequest};
 use zoweave_protocol::wire::{RelayFrame, SessionFrame, ViewFrame};
@@ -89,6 +90,23 @@ impl Driver {
             }
         });
         self.schedule_repair(1, Repair::RemoveFilter(FilterKey::NodeFrames));
+    }
+
+    /// Adds as many claims to the next report as an entry can hold, so that the hubs drop earlier ones.
+    pub(super) fn exceed_claim_quota(&mut self) {
+        let mut is_pending = true;
+        self.set_filter(FilterKey::ClaimFlood, move |_, _, frame| {
+            if let Frame::Session(SessionFrame::Report { reports, .. }) = frame
+                && let Some(report) = reports.first_mut()
+                && let [claim] = report.entry.claims[..]
+                && std::mem::take(&mut is_pending)
+            {
+                let digests = (1..MAX_CLAIM_COUNT as u128).map(u128::to_be_bytes);
+                report.entry.claims.extend(digests.map(|digest| LoggedClaim { digest, ..claim }));
+            }
+            FrameAction::Deliver
+        });
+        self.schedule_repair(1, Repair::RemoveFilter(FilterKey::ClaimFlood));
     }
 
     /// Prolongs the states that a large log or a distant member causes: a copy, an overdue counter,
