@@ -132,14 +132,17 @@ impl Member {
         }
         let proposer = self.proposer.get_or_insert_with(|| Proposer::new(context, home));
         proposer.repeat_rounds();
-        if view.primary != hub {
-            if !was_primary || mutation::is_removed(Rule::DeposedHomeHubDiscardsNotices) {
-                return;
-            }
-            proposer.discard_notices();
-        } else if was_primary && !follows_other_primary {
+        let is_primary = view.primary == hub;
+        let was_deposed = was_primary && (!is_primary || follows_other_primary);
+        if !was_deposed && is_primary == was_primary {
             return;
-        } else if mutation::is_removed(Rule::NewPrimaryCatchesUp)
+        }
+        if was_deposed && hub == home && !mutation::is_removed(Rule::DeposedHomeHubDiscardsNotices)
+        {
+            proposer.discard_notices();
+        }
+        if is_primary
+            && mutation::is_removed(Rule::NewPrimaryCatchesUp)
             && self.catch_up.state().is_current()
         {
             return proposer.handle_caught_up(context, &mut self.replica, Quorum::Complete);

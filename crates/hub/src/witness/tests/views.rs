@@ -152,18 +152,24 @@ fn deposed_home_hub_does_not_make_restored_cosigners_current() {
 
 #[test]
 fn deposed_home_hub_serves_no_notice_for_a_key_that_was_revoked_meanwhile() {
-    assert_rule_is_needed(Rule::DeposedHomeHubDiscardsNotices, || {
-        let (mut network, mut agent, _) = Network::start_with_agent();
-        network.install_view(&ALL_HUBS[1..], FIRST_VIEW, 1);
-        network.hold_frames(|_, receiver, _| receiver == 0);
-        agent.append_event(RotationKind::Ordinary);
-        network.show_events(1, &agent.log);
-        network.run_until_settled();
-        network.discard_held_frames();
-        network.install_view(&[0], FIRST_VIEW, 1);
-        network.get_notice_tip(0, agent.id).is_none()
-            && network.request_notice_tip(agent.id) == Some(agent.tip())
-    });
+    // In the second case, only its own next proposal shows it the view that it has missed.
+    for (view_number, primary) in [(FIRST_VIEW, 1), (FIRST_VIEW + 1, 0)] {
+        assert_rule_is_needed(Rule::DeposedHomeHubDiscardsNotices, || {
+            let (mut network, mut agent, _) = Network::start_with_agent();
+            network.install_view(&ALL_HUBS[1..], FIRST_VIEW, 1);
+            network.hold_frames(|_, receiver, _| receiver == 0);
+            agent.append_event(RotationKind::Ordinary);
+            network.show_events(1, &agent.log);
+            network.run_until_settled();
+            network.discard_held_frames();
+            network.hold_frames(|_, receiver, _| receiver == 0);
+            network.install_view(&[0], view_number, primary);
+            let stored_tip = network.get_notice_tip(0, agent.id);
+            network.release_frames();
+            network.install_view(&ALL_HUBS[2..], view_number, primary);
+            stored_tip.is_none() && network.request_notice_tip(agent.id) == Some(agent.tip())
+        });
+    }
 }
 
 #[test]
