@@ -211,9 +211,11 @@ fn claim_that_a_full_log_dropped_is_covered_by_the_horizon() {
             if let (NODE, Frame::Session(SessionFrame::Report { reports, .. })) = (sender, frame)
                 && let [claim] = reports[0].entry.claims[..]
             {
-                let digests = (0..MAX_CLAIM_COUNT as u128).map(u128::to_be_bytes);
-                reports[0].entry.claims =
-                    digests.map(|digest| LoggedClaim { digest, ..claim }).collect();
+                let digests = (1..MAX_CLAIM_COUNT as u128).map(u128::to_be_bytes);
+                reports[0]
+                    .entry
+                    .claims
+                    .extend(digests.map(|digest| LoggedClaim { digest, ..claim }));
             }
             FrameAction::Deliver
         });
