@@ -230,6 +230,8 @@ impl Sessions {
                 }
                 let claim_count = logged.as_ref().map_or(0, |logged| logged.claims.len());
                 context.io.budget.charge(LOGIN_VERDICTS, Cost::of_rows(claim_count));
+                // Otherwise the copy that it displaced would not be superseded, and would recover too.
+                self.reserve_agent(context, pending);
                 Verdict::ImportEntry(logged.map(Box::new))
             }
             (Freshness::Current, _) if has_left => {
@@ -251,6 +253,7 @@ impl Sessions {
                         (views.get_serving_view(home)?.number, (&*pending, entry));
                     self.start_session(context, witness, number, login, presented, &registration);
                 }
+                self.end_reservation(agent);
                 self.complete_attaches(context, views);
                 return Some(());
             }
@@ -261,7 +264,7 @@ impl Sessions {
 
     fn is_reserved_for_other_link(&self, pending: &PendingLogin) -> bool {
         let reservation = self.reservations.get(&pending.login.agent);
-        reservation.is_some_and(|&link| link != pending.link && self.accepts_logins(link))
+        reservation.is_some_and(|&(link, _)| link != pending.link && self.accepts_logins(link))
     }
 
     /// The node will sign the next event, so `t` cosigners must store this one first.
@@ -271,11 +274,15 @@ impl Sessions {
         witness: &mut Witness,
         pending: &PendingLogin,
     ) -> Option<Verdict> {
-        let agent = pending.login.agent;
         require_witnessed_tip(context, witness, pending)?;
-        self.reservations.insert(agent, pending.link);
-        self.timers.set(Timer::Reservation(agent), context.io.now.monotonic + RESERVATION_TIMEOUT);
+        self.reserve_agent(context, pending);
         Some(Verdict::Available)
+    }
+
+    fn reserve_agent(&mut self, context: &Context, pending: &PendingLogin) {
+        let agent = pending.login.agent;
+        self.reservations.insert(agent, (pending.link, pending.login.tip));
+        self.timers.set(Timer::Reservation(agent), context.io.now.monotonic + RESERVATION_TIMEOUT);
     }
 
     /// Whether the same process has since attached through a later login, on another link.

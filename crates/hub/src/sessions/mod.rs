@@ -26,7 +26,7 @@ use std::collections::VecDeque;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginReply};
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame, split_into_batches};
-use zoweave_protocol::{AgentId, Digest, Epoch, HubId, Instant, InvitationId, Notice};
+use zoweave_protocol::{AgentId, Digest, Epoch, HubId, Instant, InvitationId, Notice, Tip};
 use zoweave_runtime::scheduling::FairQueue;
 use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{LinkId, Timers};
@@ -65,7 +65,7 @@ pub struct Sessions {
     /// Completed attach rounds whose replies are not yet sent.
     witnessed_attaches: Vec<(Epoch, Notice)>,
     /// For each agent that is about to recover, the link that was told that it may.
-    reservations: HashMap<AgentId, LinkId>,
+    reservations: HashMap<AgentId, (LinkId, Tip)>,
     /// For each agent whose detach round a stopping node waits for, that node's link.
     leaving_agents: HashMap<AgentId, LinkId>,
     list_requests: VecDeque<ListRequest>,
@@ -235,7 +235,10 @@ impl Sessions {
                 {
                     self.suspend_session(context, *agent);
                 }
-                self.end_reservation(*agent);
+                let new_tip = events.last().map(|event| event.tip());
+                if self.reservations.get(agent).is_some_and(|&(_, tip)| Some(tip) != new_tip) {
+                    self.end_reservation(*agent);
+                }
             }
             Event::DuplicityFound { evidence } => {
                 self.suspend_session(context, evidence.agent());

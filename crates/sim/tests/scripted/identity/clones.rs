@@ -1,5 +1,7 @@
 //! Two processes with the keys of one agent.
 
+use zoweave_protocol::wire::session::Verdict;
+
 use super::*;
 
 fn clone_node(simulation: &mut Simulation, has_secret: bool) -> usize {
@@ -174,4 +176,27 @@ fn login_with_a_revoked_key_alerts_the_hub_and_both_nodes() {
     for host in [HUB, NODE, copy] {
         assert!(list_alert_kinds(&simulation, host).contains(&AlertKind::Clone), "{host:?}");
     }
+}
+
+#[test]
+fn displaced_copy_does_not_recover_while_the_other_imports_its_entry() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let clone = alice.on_node(clone_node(&mut simulation, true));
+    let clone_host = Host::Node(clone.node);
+    simulation.start_host(clone_host);
+    simulation.wait_for_state(&clone, AgentState::Conflict);
+    open_task(&mut simulation, &bob, &alice);
+    let mut is_importing = false;
+    simulation.set_frame_filter(move |sender, _, frame| {
+        is_importing |= matches!(frame, Frame::Session(SessionFrame::LoginReplies(replies))
+            if matches!(replies[0].verdict, Verdict::ImportEntry(_)));
+        if is_importing && sender == clone_host { FrameAction::Hold } else { FrameAction::Deliver }
+    });
+
+    simulation.submit_command(clone.node, build_recovery(&clone));
+    simulation.run_for(3 * SECOND / 2);
+    simulation.clear_frame_filter();
+
+    let states = get_stable_states(&mut simulation, [&alice, &clone]);
+    assert_eq!(states, [AgentState::Conflict, AgentState::Attached]);
 }
