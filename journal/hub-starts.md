@@ -49,3 +49,20 @@ The slowest unaffected messages over an 80 ms path took 550 to 650 ms, and all w
 the lookup, the message, and then a dial in the other direction for the receipt. The relay also waited for the peer's
 hello before it sent, which nothing needed, since a peer acknowledges nothing before its hello. Now a hub sends as soon as
 the link is open, and dials back when the lookup arrives.
+
+## Registrations that were lost
+
+In 1 of 9 long audits, mail that a restore had lost was resent after 35 s. The audit stops two of the five cosigners, and one
+time in ten those are the two with which the sender's hub has registered. The hub dropped each registration with its link, and
+registered again only at the node's next probe, which backs off to five minutes. A scripted test showed a second effect of
+the same rule, which no run had reported: when a primary died, a hub whose last envelope was over 2 s old did not ask for the
+next view, so old mail missed the failover.
+
+| Option | Why not |
+|---|---|
+| Register with all five cosigners | 2.5 times the dials, and a rolling restart still loses all of them. |
+| Always replace a lost registration | A hub would redial for ever for mail that finished long ago. |
+| **Treat mail as unfinished until its next probe is due** | Chosen. One deadline per group replaces the rule for the last 2 s. |
+
+Random runs missed it because they have at most 8 hubs, nearly all of which keep links to each other, and because they require
+progress only within two minutes.

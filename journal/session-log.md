@@ -98,6 +98,20 @@ gaps held a bug. The first three ran a handler twice, or after `outcome_unknown`
 Our first `Attached` had a flag, "the hub has no entry". The third bug showed that only the node can judge an entry, so it now gets
 the entry's version.
 
+## Ten rare seeds
+
+Ten of 250,000 seeds failed in this area, and we expected gaps in the checker behind most of them. Five were faults of the product.
+
+| Seeds | Trace | Decision |
+|---|---|---|
+| 3 | A login supplies the entry while the backup is down. A view change makes the hub decide that login again. It finds its own unconfirmed entry and attaches, which removes the final version. A crash then loses the entry. | Product: the wait belongs to the agent's entry, not to the login. |
+| 1 | All hubs are restored, and one later returns with a higher view of the same primary. The running primary "succeeds itself" with an empty log and keeps its sessions. It discards their reports for ever, since they create no entry. | Product: a primary that replaces its log ends its sessions. |
+| 1 | An agent recovers without an entry, and stays idle. A former backup's obsolete entry is merged in, and makes it stale again. | Product. Our first fix advanced the version only after an empty disk. Its missing test showed that any backup does the same. |
+| 2 | A proposer gives up on a silent source because the node is connected, and the node crashes before it has reported again. The proposer was paused, and the description arrived before its `InstallLog` left. | A stated limit. The checker had counted late descriptions as timely. |
+| 1 | An acting primary and its backup are restored, and lose an attachment. The running node is told that it has restarted. | A stated limit, but a cheap one to remove: the login names the process's last epoch. |
+| 1 | Two hubs are restored to an old federation file, sign a tip, and are restored again. Their new cosigner never saw the tip, and prevents a cold start. | No process can tell this from a restart. We added it to the limit on old files. |
+| 1 | Restores of all hubs erase the bulletin of a recovery, and a sender with the old pin gets `outcome_unknown`. | The mail fence's rule. Republishing every tip after a cold start would avoid it, at the price of a full broadcast per power loss. |
+
 ## The counter's window
 
 The black-box audit restored a node, its primary and its backup to copies that were 130 ms old. No counter had been replicated in between, so two

@@ -27,13 +27,15 @@ pub(super) fn check_freshness(
     last: Option<Attachment>,
     entry: Option<SessionSummary>,
 ) -> Freshness {
-    let NodeState { fence, mail_fence, version, is_recovering } = presented.node;
+    let NodeState { fence, mail_fence, version, is_recovering, attached_epoch } = presented.node;
     let has_reached_fence = presented.sequence_number >= fence
         || mutation::is_removed(Rule::TipReachesFenceBeforeAttach);
     let has_recovered =
         last.map_or(is_recovering, |last| fence > last.sequence_number) && has_reached_fence;
+    // Restores of all its signers can have erased the attachment that names the process.
     let is_same_process = |last: Attachment| {
-        presented.process_id == last.process_id && !mutation::is_removed(Rule::SameProcessAttaches)
+        (presented.process_id == last.process_id || attached_epoch > Some(last.epoch))
+            && !mutation::is_removed(Rule::SameProcessAttaches)
     };
     // Setting the mail fence advances no version, so an equal version does not imply it.
     let checks_mail_fence = !mutation::is_removed(Rule::AttachRequiresMailFence);
@@ -82,7 +84,7 @@ mod tests {
 
     fn build_state(process_id: ProcessId, numbers: [u32; 3], version: u64) -> PresentedState {
         let ([sequence_number, fence, mail_fence], version) = (numbers, build_version(version));
-        let node = NodeState { fence, mail_fence, version, is_recovering: false };
+        let node = NodeState { fence, mail_fence, version, ..NodeState::default() };
         PresentedState { process_id, sequence_number, node }
     }
 

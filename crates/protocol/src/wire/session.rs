@@ -129,7 +129,7 @@ pub enum Intent {
     TakeOver,
 }
 
-/// What a node's store says of an agent's progress.
+/// An agent's progress at a node.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeState {
     pub fence: u32,
@@ -137,6 +137,8 @@ pub struct NodeState {
     pub version: StateVersion,
     /// The agent has neither imported an entry nor attached since its latest recovery.
     pub is_recovering: bool,
+    /// The latest epoch of this process. It is never stored.
+    pub attached_epoch: Option<Epoch>,
 }
 
 /// The process that had the agent before an attach.

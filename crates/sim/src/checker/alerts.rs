@@ -50,12 +50,13 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
                 || model.has_lost_event_beyond(agent, sequence_number)
         }
         AlertKind::Unconfirmed => {
-            // The attachment that names a running process is lost together with its view.
-            let has_lost_attachment = (model.list_home_hubs(agent))
+            let has_lost_view = (model.list_home_hubs(agent))
                 .any(|home| model.log.has_lost_view(agent, model.get_hub_id(home)));
-            (model.log.is_lost_entry_explained(agent)
-                && (is_restarted(host) || has_lost_attachment || model.is_cloned(agent)))
-                || model.has_group_loss(agent)
+            // Neither side knows of an attach whose reply and attachment are both lost.
+            let may_have_lost_attach = (has_lost_view || model.has_group_loss(agent))
+                && !model.log.has_reported_since(agent, attach_index);
+            (model.log.is_lost_entry_explained(agent) || model.has_group_loss(agent))
+                && (is_restarted(host) || model.is_cloned(agent) || may_have_lost_attach)
         }
         _ => true,
     }

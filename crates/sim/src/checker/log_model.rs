@@ -19,6 +19,8 @@ pub(super) struct LogModel {
     stored_entries: BTreeMap<(AgentId, HubId), usize>,
     /// Each agent's latest `EntryStored`.
     confirmation_indexes: BTreeMap<AgentId, usize>,
+    /// Each agent's latest `ReportsReceived`.
+    report_indexes: BTreeMap<AgentId, usize>,
     /// The version of each agent's last report, until an `EntryStored` covers it.
     unconfirmed_versions: BTreeMap<AgentId, StateVersion>,
     /// The recovered agents that got no entry, or one with dropped claims.
@@ -213,6 +215,7 @@ impl LogModel {
             LogFact::IncompleteEntrySent { agent } => _ = self.incomplete_imports.insert(agent),
             LogFact::ReportsReceived(ref reports) => {
                 for report in reports {
+                    self.report_indexes.insert(report.agent, index);
                     self.unconfirmed_versions.insert(report.agent, report.entry.version);
                     self.claim_digests.extend(report.entry.claims.iter().map(|claim| claim.digest));
                 }
@@ -249,6 +252,10 @@ impl LogModel {
     pub fn has_lost_view(&self, agent: AgentId, home: HubId) -> bool {
         let since = self.stored_entries.get(&(agent, home));
         since.is_some_and(|since| self.groups[&home].lost_proposals.contains(since))
+    }
+
+    pub fn has_reported_since(&self, agent: AgentId, index: usize) -> bool {
+        self.report_indexes.get(&agent) > Some(&index)
     }
 
     pub fn is_lost_entry_explained(&self, agent: AgentId) -> bool {

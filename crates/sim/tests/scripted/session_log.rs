@@ -365,6 +365,19 @@ fn running_node_reports_its_entry_again_if_its_running_primary_replaces_the_log(
 }
 
 #[test]
+fn running_node_does_not_recover_if_restores_erase_its_entry_and_its_attachment() {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let backup = simulation.take_backup(Host::Hub(0));
+    simulation.restart_host(NODE, StopKind::Kill);
+    deliver_message(&mut simulation, &alice, &bob);
+
+    simulation.restore_host(Host::Hub(0), &backup);
+    simulation.restore_host(HOME, &Backup::default());
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+}
+
+#[test]
 fn former_backups_obsolete_entry_causes_no_second_recovery() {
     for is_disk_empty in [true, false] {
         let (mut simulation, alice, bob) = start_pair(3);

@@ -15,7 +15,6 @@ use zoweave_runtime::store::Migration;
 use zoweave_runtime::{Io, Store, Table};
 
 use super::Sessions;
-use super::session::LastEpoch;
 use crate::identity::keys::{AGENTS, Controller};
 use crate::{Context, Reply, table_ids};
 
@@ -104,7 +103,7 @@ impl Sessions {
         entry: Option<SessionEntry>,
     ) {
         let (id, fence) = (controller.id(), controller.fence());
-        let is_new_process = self[id].last_epoch == LastEpoch::None;
+        let is_new_process = !self[id].was_attached();
         let has_moved = self[id].version.epoch.move_count < controller.key_state().move_count;
         let alert = match &entry {
             Some(entry) => (entry.version > self[id].version).then_some((
@@ -158,7 +157,13 @@ impl Sessions {
         let (id, fence) = (controller.id(), controller.fence());
         let import = self.imports.get(&id).copied().unwrap_or_default();
         let (mail_fence, is_recovering) = (import.mail_fence, import.fence < fence);
-        NodeState { fence, mail_fence, version: self[id].version, is_recovering }
+        NodeState {
+            fence,
+            mail_fence,
+            version: self[id].version,
+            is_recovering,
+            attached_epoch: self[id].attached_epoch,
+        }
     }
 
     /// Returns the agent's entry without the claims that its inbox records.

@@ -27,7 +27,7 @@ use self::imports::Import;
 pub use self::imports::MAIL_FENCES;
 pub use self::login::{LOGIN_RETRY_DELAY, LOGIN_TIMEOUT, LoginDraft};
 pub use self::session::{Attachment, SentLogin, Session};
-use self::session::{LastEpoch, Obstacle, State};
+use self::session::{Obstacle, State};
 use super::keys::{Controller, Keys};
 use crate::links::Links;
 use crate::{Context, Event};
@@ -157,7 +157,8 @@ impl Sessions {
         // The version must exceed that of any entry which a former group or backup keeps.
         let may_be_behind =
             session.version.epoch.move_count < attachment.epoch.move_count || is_new_mail_fence;
-        (session.state, session.last_epoch) = (State::Attached(attachment), LastEpoch::Other);
+        session.attached_epoch = Some(attachment.epoch);
+        (session.state, session.is_ended_by_rotation) = (State::Attached(attachment), false);
         session.last_notice = None;
         if may_be_behind || session.confirmed_version < session.awaited_version {
             self.request_confirmation(context, id, None, Confirmation::Immediate);
@@ -197,7 +198,7 @@ impl Sessions {
     pub fn handle_rotation(&mut self, context: &mut Context, controller: &Controller) {
         let session = &mut self.sessions[&controller.id()];
         if session.is_cleared() {
-            (session.last_epoch, session.obstacle) = (LastEpoch::EndedByRotation, None);
+            (session.is_ended_by_rotation, session.obstacle) = (true, None);
         }
         // The second event of a change shares the grant of the first.
         session.rotation_grant = if controller.has_pending_rotation() {

@@ -10,7 +10,10 @@ use crate::links::{Links, SlotId};
 #[derive(Default)]
 pub struct Session {
     pub(super) state: State,
-    pub(super) last_epoch: LastEpoch,
+    /// The latest epoch of this process.
+    pub(super) attached_epoch: Option<Epoch>,
+    /// Only the agent's own rotations have followed that epoch, and the link still awaits a verdict.
+    pub(super) is_ended_by_rotation: bool,
     /// Absent while the node has no invitation for the agent's group.
     pub(super) slot: Option<SlotId>,
     pub(super) version: StateVersion,
@@ -45,16 +48,6 @@ pub(super) enum Obstacle {
     Refused(LoginRefusal),
     /// The group stores the tip, but only the absent home hub can sign its notice.
     MissingNotice,
-}
-
-/// The latest epoch of this process.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum LastEpoch {
-    #[default]
-    None,
-    /// Only the agent's own rotations have happened since, and the link still awaits a verdict.
-    EndedByRotation,
-    Other,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -103,11 +96,11 @@ impl Session {
 
     /// Whether this process has attached the agent.
     pub fn was_attached(&self) -> bool {
-        self.last_epoch != LastEpoch::None
+        self.attached_epoch.is_some()
     }
 
     pub fn is_detached_by_rotation(&self) -> bool {
-        self.last_epoch == LastEpoch::EndedByRotation
+        self.is_ended_by_rotation
     }
 
     /// Whether the agent has no link, and the latest attempt to reach its hub failed.
@@ -120,8 +113,6 @@ impl Session {
 
     /// A verdict or the loss of the link leaves the agent detached for more than its rotation.
     pub(super) fn interrupt_rotation(&mut self) {
-        if self.is_detached_by_rotation() {
-            self.last_epoch = LastEpoch::Other;
-        }
+        self.is_ended_by_rotation = false;
     }
 }
