@@ -2,7 +2,7 @@
 //! step that emitted it, so their reactions commit together.
 
 use zoweave_client::types::ApiError;
-use zoweave_protocol::{AgentId, Evidence};
+use zoweave_protocol::{AgentId, Evidence, HubId};
 use zoweave_runtime::LinkId;
 
 use crate::keyring::writer::WriteOwner;
@@ -11,20 +11,25 @@ use crate::links::SlotId;
 #[derive(Debug, Clone)]
 pub enum Event {
     // From links.
-    /// A serving hub accepted the node's invitation on a new link.
+    /// A serving hub accepted the node's invitation on a new first link.
     LinkUp {
         slot: SlotId,
-        /// Set on the first link to each process of the hub.
+        /// Set if the previous link led to another process.
         is_hub_restarted: bool,
     },
-    /// The slot's link closed, or its dial failed.
-    SlotClosed {
+    /// A slot other than the first has got its own link.
+    ExtraLinkUp {
         slot: SlotId,
+    },
+    /// The first link for the group of `home` closed, or its dial failed.
+    GroupDisconnected {
+        home: HubId,
         was_joined: bool,
     },
-    /// A joined link closed. Its agents are detached by now.
+    /// A joined link closed. The identity component detaches its agents.
     LinkDown {
         link: LinkId,
+        slot: SlotId,
     },
     PrimaryLinkChanged {
         link: Option<LinkId>,

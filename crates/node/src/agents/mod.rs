@@ -134,8 +134,7 @@ impl AgentCommands {
                 self.start_pending_moves(services);
                 self.discovery.request_registrations(services);
             }
-            Event::SlotClosed { slot, was_joined } => {
-                let home = services.links.get_slot_hub(slot).home;
+            Event::GroupDisconnected { home, was_joined } => {
                 if home == services.identity.keys.secrets.default_hub()
                     || self.discovery.is_waiting_for(home)
                 {

@@ -125,7 +125,7 @@ impl AccessReplication {
     pub fn handle_event(&mut self, event: &Event) {
         match *event {
             Event::LinkUp { .. } | Event::AgentKeysAdded { .. } => self.is_dirty = true,
-            Event::LinkDown { link } => {
+            Event::LinkDown { link, .. } => {
                 self.is_dirty |=
                     self.hub_copies.extract_if(.., |_, copy| copy.link == link).count() > 0;
             }

@@ -209,7 +209,8 @@ impl Identity {
             Event::LinkUp { slot, is_hub_restarted } => {
                 self.sessions.handle_link_up(links, slot, is_hub_restarted)
             }
-            Event::SlotClosed { slot, was_joined: true } => {
+            Event::ExtraLinkUp { slot } => self.sessions.move_agents(context, links, slot),
+            Event::LinkDown { slot, .. } => {
                 self.sessions.detach_slot(context, links, &self.keys, slot)
             }
             Event::KeyringWritten { owner: WriteOwner::Agent(agent), ref result } => match result {
@@ -228,7 +229,7 @@ impl Identity {
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context, links: &mut Links) {
-        self.sessions.flush(context, links);
+        self.sessions.flush(context);
         while let Some(timer) = self.timers.pop_due(context.io.now.monotonic) {
             self.handle_timer(context, timer);
         }

@@ -36,7 +36,7 @@ impl Identity {
             SessionFrame::Detached(epochs) => {
                 for (id, epoch) in epochs {
                     if sessions.get_epoch(id, link) == Some(epoch) {
-                        sessions.handle_ended_epoch(context, &self.keys[id]);
+                        sessions.detach_and_defer(context, &self.keys[id]);
                     }
                 }
             }

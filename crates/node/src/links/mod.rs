@@ -1,15 +1,14 @@
 //! The node's links to the hubs that serve its agents' groups.
 //!
-//! Agents are assigned to slots of at most `agents_per_link` agents, and each slot keeps one link
-//! open. While a hub is unreachable only its [`Dialer`] dials it, so thousands of links cost the same
-//! as one. Once that link has joined, the other slots follow on its route, those with waiting work first.
-//! Slots belong to a group, so a change of its primary ([`views`]) replaces only their links.
+//! Each group has a **first link**, which its [`Dialer`] keeps open and on which any agent can log in.
+//! Agents are assigned to slots of at most `agents_per_link` agents. Slot 0 has the first link, and the
+//! others get [`extra`] links while that is open. A change of the primary ([`views`]) keeps the slots.
 
+mod extra;
 mod standby;
 mod tickets;
 mod views;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -20,11 +19,10 @@ use zoweave_runtime::dialer::{Destination, Dialer, Route};
 use zoweave_runtime::machine::LinkStatus;
 use zoweave_runtime::{Io, LinkId, Timers};
 
+use self::extra::ExtraLinks;
 use self::standby::Standby;
 use crate::{Context, Event, Reply};
 
-/// Enough to keep a hub's cores busy, and few enough that the dial order decides who attaches first.
-const MAX_CONCURRENT_DIAL_COUNT: usize = 32;
 /// Covers the TCP and TLS handshakes and the hub's answer to `Join`.
 const JOIN_TIMEOUT: Duration = Duration::from_secs(15);
 /// The redial delay is the outage's duration divided by this, so it prolongs an outage by 2% at most.
@@ -87,13 +85,12 @@ struct GroupLinks {
     takeover_deadline: Option<Instant>,
     next_standby_update: Option<Instant>,
     dialer: Dialer,
-    stalled_links: HashSet<LinkId>,
+    /// Whether the group has its first link or dials it.
+    is_active: bool,
+    /// Never empty.
     slots: Vec<Slot>,
-    /// The indexes of the slots without a link, in dial order.
-    dial_queue: BTreeSet<(DialPriority, usize)>,
-    link_count: usize,
-    dialing_count: usize,
-    /// Set from the loss of a link until the next one has joined.
+    extra_links: ExtraLinks,
+    /// Set unless the first link has joined.
     outage: Option<Outage>,
     /// From the hello on the link that joined last.
     process_id: Option<ProcessId>,
@@ -105,27 +102,15 @@ struct Outage {
     next_dial_at: Instant,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum DialPriority {
-    /// Slot 0, which can become the primary link.
-    Primary,
-    WaitingWork,
-    Idle,
-}
-
 #[derive(Default)]
 struct Slot {
     agents: HashSet<AgentId>,
-    /// The agents that log in first on the next link.
-    prioritized_agents: HashSet<AgentId>,
-    /// Whether the slot has a link or is in the dial queue.
-    is_active: bool,
+    link: Option<LinkId>,
     joined: Option<JoinedLink>,
 }
 
 struct Connection {
     slot: SlotId,
-    route: Route,
     binding: Option<Digest>,
     hub_process_id: Option<ProcessId>,
     refusal: Option<String>,
@@ -149,7 +134,7 @@ impl Links {
 
     /// Returns the transit hub if the first link for the group of `home` is a tunnel.
     pub(crate) fn get_transit_hub(&self, home: HubId) -> Option<HubId> {
-        self.connections[&self.get_first_link(home)?].route.transit_hub()
+        self.get_first_link(home).and(self.groups.get(&home)?.dialer.route()?.transit_hub())
     }
 
     pub(crate) fn get_slot_hub(&self, slot: SlotId) -> ServingHub {
@@ -157,13 +142,14 @@ impl Links {
         ServingHub { home: group.invitation.hub, member: group.primary }
     }
 
+    /// Returns the link on which the agents of `slot` log in: its own, or else the first link.
     pub(crate) fn get_joined_link(&self, slot: SlotId) -> Option<JoinedLink> {
-        self.groups[slot.group_index].slots[slot.index].joined
+        let slots = &self.groups[slot.group_index].slots;
+        slots[slot.index].joined.or(slots[0].joined)
     }
 
-    /// Returns the link of the first slot for the group of `home`.
     pub(crate) fn get_first_link(&self, home: HubId) -> Option<LinkId> {
-        Some(self.groups.get(&home)?.slots.first()?.joined?.link)
+        Some(self.groups.get(&home)?.slots[0].joined?.link)
     }
 
     /// Returns the member that serves the group of `home` in place of that hub, if there is one.
@@ -183,8 +169,9 @@ impl Links {
             .filter_map(|slot| Some(slot.joined?.link))
     }
 
+    /// Lists the agents that can use the link of `slot`.
     pub(crate) fn list_agents(&self, slot: SlotId) -> impl Iterator<Item = AgentId> {
-        self.groups[slot.group_index].slots[slot.index].agents.iter().copied()
+        self.groups[slot.group_index].list_agents(slot.index)
     }
 
     pub(crate) fn has_invitation(&self, home: HubId) -> bool {
@@ -212,11 +199,9 @@ impl Links {
             takeover_deadline: None,
             next_standby_update: None,
             dialer: Dialer::default(),
-            stalled_links: HashSet::default(),
-            slots: Vec::new(),
-            dial_queue: BTreeSet::new(),
-            link_count: 0,
-            dialing_count: 0,
+            is_active: false,
+            slots: vec![Slot::default()],
+            extra_links: ExtraLinks::default(),
             outage,
             process_id: None,
             last_error: None,
@@ -227,7 +212,7 @@ impl Links {
     /// Opens a link for the group of `home`, although that may have no agent of this node.
     pub(crate) fn connect_to_group(&mut self, home: HubId) {
         if let Some(group) = self.groups.get_mut(&home) {
-            group.activate_slot(0);
+            group.is_active = true;
         }
     }
 
@@ -239,42 +224,20 @@ impl Links {
         agents_per_link: usize,
     ) -> Option<SlotId> {
         let (group_index, _, group) = self.groups.get_full_mut(&home)?;
-        let has_room = group.slots.last().is_some_and(|slot| slot.agents.len() < agents_per_link);
-        let index = group.slots.len() - usize::from(has_room);
-        group.activate_slot(0);
-        group.activate_slot(index);
+        if group.slots.last().is_some_and(|slot| slot.agents.len() >= agents_per_link) {
+            group.slots.push(Slot::default());
+        }
+        let index = group.slots.len() - 1;
+        group.is_active = true;
         group.slots[index].agents.insert(agent);
+        group.update_dial_queue(index);
         Some(SlotId { group_index, index })
     }
 
     pub(crate) fn remove_agent(&mut self, agent: AgentId, slot: SlotId) {
-        self.groups[slot.group_index].slots[slot.index].agents.swap_remove(&agent);
-    }
-
-    /// Keeps a slot that waits to dial from doing so, unless it is the first of its hub.
-    pub(crate) fn suspend_slot(&mut self, slot: SlotId) {
         let group = &mut self.groups[slot.group_index];
-        if group.dial_queue.remove(&(DialPriority::Idle, slot.index)) {
-            group.slots[slot.index].is_active = false;
-        }
-    }
-
-    pub(crate) fn resume_slot(&mut self, slot: SlotId) {
-        self.groups[slot.group_index].activate_slot(slot.index);
-    }
-
-    /// Moves `slot` ahead of the idle slots if it is waiting to dial.
-    pub(crate) fn prioritize_agent(&mut self, agent: AgentId, slot: SlotId) {
-        self.groups[slot.group_index].slots[slot.index].prioritized_agents.insert(agent);
-        self.resume_slot(slot);
-        let queue = &mut self.groups[slot.group_index].dial_queue;
-        if queue.remove(&(DialPriority::Idle, slot.index)) {
-            queue.insert((DialPriority::WaitingWork, slot.index));
-        }
-    }
-
-    pub(crate) fn take_prioritized_agents(&mut self, slot: SlotId) -> HashSet<AgentId> {
-        std::mem::take(&mut self.groups[slot.group_index].slots[slot.index].prioritized_agents)
+        group.slots[slot.index].agents.swap_remove(&agent);
+        group.update_dial_queue(slot.index);
     }
 
     pub(crate) fn stop_dialing(&mut self) {
@@ -287,7 +250,7 @@ impl Links {
         link: LinkId,
         binding: Digest,
     ) {
-        if let Some(group_index) = self.attempts.swap_remove(&link) {
+        if let Some(&group_index) = self.attempts.get(&link) {
             self.adopt_link(context, group_index, link);
         }
         if let Some(connection) = self.connections.get_mut(&link) {
@@ -303,17 +266,11 @@ impl Links {
         link: LinkId,
         status: LinkStatus,
     ) {
-        let Some(&Connection { slot, route, .. }) = self.connections.get(&link) else { return };
-        let GroupLinks { dialer, stalled_links, .. } = &mut self.groups[slot.group_index];
-        if status != LinkStatus::Stalled {
-            stalled_links.swap_remove(&link);
-        } else if dialer.route().is_some_and(|latest_route| latest_route != route) {
-            return context.io.close(link);
-        } else {
-            stalled_links.insert(link);
-        }
-        if status == LinkStatus::Stalled || stalled_links.is_empty() {
-            dialer.handle_status(context.io, status);
+        let Some(&Connection { slot, .. }) = self.connections.get(&link) else { return };
+        if slot.is_first() {
+            self.groups[slot.group_index].dialer.handle_status(context.io, status);
+        } else if status == LinkStatus::Stalled {
+            context.io.close(link);
         }
     }
 
@@ -358,9 +315,11 @@ impl Links {
             return;
         }
         self.join_timers.cancel(&link);
-        group.dialing_count -= 1;
-        group.outage = None;
-        group.ticket_version.take_if(|_| slot.index == 0);
+        if !slot.is_first() {
+            group.extra_links.record_join(context.io.now.monotonic);
+            return context.emit(Event::ExtraLinkUp { slot });
+        }
+        (group.outage, group.ticket_version) = (None, None);
         if group.last_error.take().is_some() {
             tracing::info!(hub = %group.primary, "connected to the serving hub");
         }
@@ -382,10 +341,8 @@ impl Links {
             return self.remove_link(context, link, reason);
         };
         let group = &mut self.groups[group_index];
-        if group.dialer.handle_attempt_failure(link, is_refused)
-            && let Some((_, index)) = group.dial_queue.pop_first()
-        {
-            self.close_slot(context, SlotId { group_index, index }, reason, false);
+        if group.dialer.handle_attempt_failure(link, is_refused) && group.is_active {
+            self.begin_outage(context, group_index, reason, false);
         }
     }
 
@@ -393,19 +350,32 @@ impl Links {
         let Some(Connection { slot, refusal, .. }) = self.connections.swap_remove(&link) else {
             return;
         };
-        let group = &mut self.groups[slot.group_index];
-        let was_joined = group.slots[slot.index].joined.is_some();
-        group.stalled_links.swap_remove(&link);
-        group.dialing_count -= usize::from(!was_joined);
-        group.link_count -= 1;
-        if group.link_count == 0 {
-            group.dialer.handle_link_loss();
-        }
-        let is_rejected = refusal.is_some();
-        self.close_slot(context, slot, refusal.unwrap_or(reason), is_rejected);
+        let SlotId { group_index, index } = slot;
+        let group = &mut self.groups[group_index];
+        group.slots[index].link = None;
+        let was_joined = group.slots[index].joined.take().is_some();
         if was_joined {
-            context.emit(Event::LinkDown { link });
-            self.select_primary_link(context);
+            context.emit(Event::LinkDown { link, slot });
+        }
+        if slot.is_first() {
+            group.dialer.handle_link_loss();
+            for index in 1..group.slots.len() {
+                self.close_link(context, SlotId { group_index, index }, &reason);
+            }
+            let is_rejected = refusal.is_some();
+            self.begin_outage(context, group_index, refusal.unwrap_or(reason), is_rejected);
+            return self.select_primary_link(context);
+        }
+        group.update_dial_queue(index);
+        if !was_joined {
+            group.extra_links.record_failed_dial(context.io.now.monotonic);
+        }
+    }
+
+    fn close_link(&mut self, context: &mut Context, slot: SlotId, reason: &str) {
+        if let Some(link) = self.groups[slot.group_index].slots[slot.index].link {
+            context.io.close(link);
+            self.remove_link(context, link, reason.to_owned());
         }
     }
 
@@ -421,7 +391,8 @@ impl Links {
             self.groups[group_index].update_tickets(context);
             self.discard_lost_view(context, group_index);
             self.follow_primary(context, group_index);
-            self.start_due_dials(context, group_index);
+            self.dial_first_link(context, group_index);
+            self.dial_extra_link(context, group_index);
             self.update_standbys(context, group_index);
         }
     }
@@ -431,6 +402,7 @@ impl Links {
         let dial_times = groups.flat_map(|group| {
             [
                 group.get_next_dial_time(),
+                group.get_next_extra_dial_time(),
                 group.dialer.next_timeout(),
                 group.next_standby_update,
                 group.lower_view.map(|(_, deadline)| deadline),
@@ -439,116 +411,75 @@ impl Links {
         dial_times.flatten().chain(self.join_timers.next()).min()
     }
 
-    fn start_due_dials(&mut self, context: &mut Context, group_index: usize) {
-        let (member, now) = (self.groups[group_index].primary, context.io.now.monotonic);
-        let is_due = |time: Option<Instant>| time.is_some_and(|time| time <= now);
-        let group = &mut self.groups[group_index];
-        if !is_due(group.dialer.next_timeout()) && !is_due(group.get_next_dial_time()) {
-            return;
-        }
-        let tickets = group.tickets.clone();
-        if is_due(group.dialer.next_timeout()) {
-            let (io, destination) = create_destination(context, member, &tickets);
-            let transit_hubs = tickets.iter().map(|ticket| (ticket.member, 0));
+    fn dial_first_link(&mut self, context: &mut Context, group_index: usize) {
+        let (group, now) = (&mut self.groups[group_index], context.io.now.monotonic);
+        if group.dialer.next_timeout().is_some_and(|time| time <= now) {
+            let (io, destination) = create_destination(context, group.primary, &group.tickets);
+            let transit_hubs = group.tickets.iter().map(|ticket| (ticket.member, 0));
             let links = group.dialer.handle_timeout(io, &destination, transit_hubs);
             self.attempts.extend(links.into_iter().map(|link| (link, group_index)));
         }
-        while let group = &mut self.groups[group_index]
-            && is_due(group.get_next_dial_time())
-        {
-            if context.federation.get_hub(member).is_none() {
-                group.last_error = Some("the hub is not in the federation file".to_owned());
-                return group.delay_next_dial(context, true);
-            }
-            let (io, destination) = create_destination(context, member, &tickets);
-            if let Some(route) = group.dialer.route().filter(|_| group.outage.is_none())
-                && let Some(link) = destination.dial(io, route)
-            {
-                self.assign_link(context, group_index, link, route);
-            } else {
-                group.dialer.handle_link_loss();
-                self.attempts
-                    .extend(group.dialer.dial(io, &destination).map(|link| (link, group_index)));
-            }
+        if group.get_next_dial_time().is_none_or(|time| time > now) {
+            return;
         }
+        if context.federation.get_hub(group.primary).is_none() {
+            group.last_error = Some("the hub is not in the federation file".to_owned());
+            return group.delay_next_dial(context, true);
+        }
+        let (io, destination) = create_destination(context, group.primary, &group.tickets);
+        self.attempts.extend(group.dialer.dial(io, &destination).map(|link| (link, group_index)));
     }
 
-    /// Uses a dialer's `link` if that has won, and closes the links whose route it improves on.
+    /// Makes a dialer's `link` the first link, if that attempt has won.
     fn adopt_link(&mut self, context: &mut Context, group_index: usize, link: LinkId) {
-        let group = &self.groups[group_index];
-        let Some(route) = group.dialer.get_attempt_route(link).filter(|_| !self.is_stopping) else {
+        let (group, slot) = (&self.groups[group_index], SlotId { group_index, index: 0 });
+        if group.dialer.get_attempt_route(link).is_none() || !group.is_active || self.is_stopping {
             return context.io.close(link);
-        };
-        let is_replaced = |(link, connection): &(&LinkId, &Connection)| {
-            let is_detour = route == Route::Direct && connection.route != route;
-            connection.slot.group_index == group_index
-                && (is_detour || group.stalled_links.contains(*link))
-        };
-        for old_link in
-            Vec::from_iter(self.connections.iter().filter(is_replaced).map(|(link, _)| *link))
-        {
-            context.io.close(old_link);
-            self.remove_link(context, old_link, "replaced by a new link".to_owned());
         }
-        let (io, destination) = create_destination(context, self.groups[group_index].primary, &[]);
-        self.groups[group_index].dialer.handle_link_opened(io, &destination, link);
-        self.assign_link(context, group_index, link, route);
+        self.attempts.swap_remove(&link);
+        self.close_link(context, slot, "replaced by a new link");
+        let group = &mut self.groups[group_index];
+        group.is_active = true;
+        let (io, destination) = create_destination(context, group.primary, &[]);
+        group.dialer.handle_link_opened(io, &destination, link);
+        self.assign_link(context, slot, link);
     }
 
-    /// Gives `link` to the first slot of the dial queue.
-    fn assign_link(
-        &mut self,
-        context: &mut Context,
-        group_index: usize,
-        link: LinkId,
-        route: Route,
-    ) {
-        let group = &mut self.groups[group_index];
-        let Some((_, index)) = group.dial_queue.pop_first() else {
-            if group.link_count == 0 {
-                group.dialer.handle_link_loss();
-            }
-            return context.io.close(link);
-        };
+    fn assign_link(&mut self, context: &mut Context, slot: SlotId, link: LinkId) {
+        let group = &mut self.groups[slot.group_index];
         group.send_join(context, link, group.primary);
-        group.link_count += 1;
-        group.dialing_count += 1;
-        let slot = SlotId { group_index, index };
-        let connection =
-            Connection { slot, route, binding: None, hub_process_id: None, refusal: None };
+        let old_link = group.slots[slot.index].link.replace(link);
+        assert_eq!(old_link, None, "{slot:?} got the second link {link}");
+        let connection = Connection { slot, binding: None, hub_process_id: None, refusal: None };
         self.connections.insert(link, connection);
         self.join_timers.set(link, context.io.now.monotonic + JOIN_TIMEOUT);
     }
 
-    /// Records that `slot` has lost its link or got none, and dials again if it has agents.
-    fn close_slot(
+    /// Records that the group has lost its first link or got none, and dials again if it has agents.
+    fn begin_outage(
         &mut self,
         context: &mut Context,
-        slot: SlotId,
+        group_index: usize,
         reason: String,
         is_rejected: bool,
     ) {
-        let group = &mut self.groups[slot.group_index];
+        let group = &mut self.groups[group_index];
+        let was_joined = group.outage.is_none();
         group.delay_next_dial(context, is_rejected);
-        group.slots[slot.index].is_active = false;
-        if group.has_agents_for(slot.index) {
-            group.activate_slot(slot.index);
-        }
+        group.is_active = group.has_agents();
         if group.last_error.is_none() && !is_rejected && !self.is_stopping {
             tracing::warn!(hub = %group.primary, ?reason, "no link to the serving hub");
         }
         group.last_error = Some(reason);
-        let was_joined = group.slots[slot.index].joined.take().is_some();
-        context.emit(Event::SlotClosed { slot, was_joined });
+        context.emit(Event::GroupDisconnected { home: group.invitation.hub, was_joined });
     }
 
-    /// Only a hub's slot 0 is eligible. Each change makes the node send its watch list again, which
-    /// must not repeat for each of a failing hub's links. So an open primary link is replaced only
+    /// Each change makes the node send its watch list again. So an open primary link is replaced only
     /// if its hub has none of the node's agents, and another connected hub has some.
     fn select_primary_link(&mut self, context: &mut Context) {
         let link = (self.groups.iter())
             .filter_map(|(&home, group)| Some((self.get_first_link(home)?, group)))
-            .max_by_key(|&(link, group)| (group.has_agents_for(0), self.primary_link == Some(link)))
+            .max_by_key(|&(link, group)| (group.has_agents(), self.primary_link == Some(link)))
             .map(|(link, _)| link);
         if std::mem::replace(&mut self.primary_link, link) != link {
             context.emit(Event::PrimaryLinkChanged { link });
@@ -556,25 +487,24 @@ impl Links {
     }
 }
 
+impl SlotId {
+    fn is_first(self) -> bool {
+        self.index == 0
+    }
+}
+
 impl GroupLinks {
-    fn activate_slot(&mut self, index: usize) {
-        if index == self.slots.len() {
-            self.slots.push(Slot::default());
-        }
-        if !std::mem::replace(&mut self.slots[index].is_active, true) {
-            self.enqueue_dial(index);
-        }
-    }
-
-    /// The first slot is needed as long as any is, since only its link can be the primary one.
-    fn has_agents_for(&self, index: usize) -> bool {
+    fn list_agents(&self, index: usize) -> impl Iterator<Item = AgentId> {
         let slots = if index == 0 { &self.slots[..] } else { &self.slots[index..=index] };
-        slots.iter().any(|slot| !slot.agents.is_empty())
+        slots.iter().flat_map(|slot| &slot.agents).copied()
     }
 
-    fn enqueue_dial(&mut self, index: usize) {
-        let priority = if index == 0 { DialPriority::Primary } else { DialPriority::Idle };
-        self.dial_queue.insert((priority, index));
+    fn has_agents(&self) -> bool {
+        self.list_agents(0).next().is_some()
+    }
+
+    fn is_primary_failing(&self) -> bool {
+        self.outage.is_some() || self.dialer.is_stalled()
     }
 
     fn delay_next_dial(&mut self, context: &mut Context, is_rejected: bool) {
@@ -591,12 +521,9 @@ impl GroupLinks {
     }
 
     fn get_next_dial_time(&self) -> Option<Instant> {
-        self.dial_queue.first()?;
-        match &self.outage {
-            _ if self.dialer.route().is_none() && self.dialer.has_direct_attempt() => None,
-            Some(outage) => (self.dialing_count == 0).then_some(outage.next_dial_at),
-            None => (self.dialing_count < MAX_CONCURRENT_DIAL_COUNT).then(Instant::default),
-        }
+        let needs_dial =
+            self.is_active && self.slots[0].link.is_none() && !self.dialer.has_direct_attempt();
+        needs_dial.then_some(self.outage.as_ref()?.next_dial_at)
     }
 }
 

@@ -1,7 +1,7 @@
 //! Idle links to the members of a group that are not its primary.
 //!
 //! A member takes over only while a node has joined it, and announces its view on that link, which
-//! then becomes the link of the first slot. A failover therefore needs no handshake.
+//! then becomes the first link. A failover therefore needs no handshake.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -75,7 +75,7 @@ impl Links {
 
     pub(super) fn update_standbys(&mut self, context: &mut Context, group_index: usize) {
         let (group, now) = (&mut self.groups[group_index], context.io.now.monotonic);
-        let is_primary_failing = group.outage.is_some() || group.dialer.is_stalled();
+        let is_primary_failing = group.is_primary_failing();
         let takeover_deadline = group.takeover_deadline.unwrap_or(now + TAKEOVER_TIMEOUT);
         group.takeover_deadline = is_primary_failing.then_some(takeover_deadline);
         let members = group.select_standby_members(is_primary_failing && takeover_deadline <= now);
@@ -103,7 +103,7 @@ impl Links {
 impl GroupLinks {
     /// Selects the home hub, the backup, and a further cosigner for each whose link has failed.
     fn select_standby_members(&self, needs_all: bool) -> Vec<HubId> {
-        if !self.slots.first().is_some_and(|slot| slot.is_active) {
+        if !self.is_active {
             return Vec::new();
         }
         let mut members = Vec::from_iter(self.tickets.iter().map(|ticket| ticket.member));

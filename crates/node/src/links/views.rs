@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::{HubId, View};
-use zoweave_runtime::dialer::{Dialer, Route};
+use zoweave_runtime::dialer::Dialer;
 use zoweave_runtime::{LinkId, Table};
 
 use super::standby::Standby;
@@ -64,7 +64,13 @@ impl Links {
         let [home_name, primary_name] =
             [home, primary].map(|hub| context.federation.format_hub_name(hub));
         tracing::info!(home = home_name, primary = primary_name, "following a new primary");
-        self.close_group_links(context, group_index);
+        for (link, _) in self.attempts.extract_if(.., |_, index| *index == group_index) {
+            context.io.close(link);
+        }
+        // A link that closes after an error logs no warning.
+        group.last_error = Some(String::new());
+        let slot = SlotId { group_index, index: 0 };
+        self.close_link(context, slot, "deposed");
 
         let (group, now) = (&mut self.groups[group_index], context.io.now.monotonic);
         group.primary = primary;
@@ -75,29 +81,15 @@ impl Links {
         else {
             return;
         };
-        let Some((_, index)) = is_joined.then(|| group.dial_queue.pop_first()).flatten() else {
+        if !is_joined {
             return context.io.close(link);
-        };
-        (group.dialer, group.link_count, group.dialing_count) = (Dialer::with_direct_link(), 1, 1);
-        let (slot, route) = (SlotId { group_index, index }, Route::Direct);
-        self.connections
-            .insert(link, Connection { slot, route, binding, hub_process_id, refusal: None });
+        }
+        (group.dialer, group.is_active) = (Dialer::with_direct_link(), true);
+        group.slots[0].link = Some(link);
+        self.connections.insert(link, Connection { slot, binding, hub_process_id, refusal: None });
         self.handle_joined(context, link);
         if let Some(view) = view {
             self.groups[group_index].record_primary_view(context, view);
-        }
-    }
-
-    fn close_group_links(&mut self, context: &mut Context, group_index: usize) {
-        for (link, _) in self.attempts.extract_if(.., |_, index| *index == group_index) {
-            context.io.close(link);
-        }
-        // A slot that closes after an error logs no warning.
-        let reason = self.groups[group_index].last_error.insert("deposed".to_owned()).clone();
-        let links = self.connections.iter().filter(|(_, old)| old.slot.group_index == group_index);
-        for link in Vec::from_iter(links.map(|(link, _)| *link)) {
-            context.io.close(link);
-            self.remove_link(context, link, reason.clone());
         }
     }
 }

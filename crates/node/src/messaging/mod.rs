@@ -21,6 +21,7 @@ mod usage;
 use std::collections::BTreeMap;
 
 use zoweave_client::types::AgentState;
+use zoweave_protocol::wire::relay::{Refusal, TransferAnswer};
 use zoweave_protocol::wire::{Hello, RelayFrame};
 use zoweave_protocol::{AgentId, EnvelopeKind, FailureReason, HubId, Instant};
 use zoweave_runtime::{LinkId, RequestId};
@@ -196,6 +197,12 @@ impl Pipeline {
                         InFlight::Probe(probe) => {
                             self.outbox.handle_probe_answer(services, *probe, answer)
                         }
+                        // The agent's login on another link has overtaken the receipt.
+                        InFlight::Receipt(receipt)
+                            if answer == TransferAnswer::Refused(Refusal::SenderNotAuthorized) =>
+                        {
+                            services.receipts.push(*receipt)
+                        }
                         InFlight::Receipt(_) => {}
                     }
                 }
@@ -215,7 +222,7 @@ impl Pipeline {
 
     fn handle_event(&mut self, services: &mut Services, event: &Event) {
         match *event {
-            Event::LinkDown { link } => {
+            Event::LinkDown { link, .. } => {
                 self.receiver.discard_link(link);
                 self.inbox.reset_credit(link);
                 self.transmitter.discard_link(services.receipts, link, services.now().monotonic);

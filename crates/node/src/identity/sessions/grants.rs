@@ -18,19 +18,14 @@ use crate::links::Links;
 
 /// A lone rotation after this pause needs no grant, which saves it a round trip.
 const UNGRANTED_ROTATION_SPACING: Spacing = Spacing::fixed(Duration::from_secs(1));
-/// In logins. At the hub's interval between grants, 8,000 agents with a link each then take 2.5 s.
-/// Larger batches delay messages, and a node that crashes before its agents are back is `unconfirmed`.
-const IDLE_BATCH_COST: usize = 64;
-/// A handshake takes as much CPU as this many logins.
-const HANDSHAKE_COST: usize = 3;
+/// The idle agents that share a grant. Larger batches delay the logins of agents with work.
+const MAX_IDLE_BATCH_LENGTH: usize = 64;
 
 /// The logins that wait for one group.
 #[derive(Default)]
 pub(super) struct LoginQueue {
     rotating_agents: VecDeque<AgentId>,
-    /// The agents that were attached when their link closed, until it is known whether they need a grant.
-    pub deferred_agents: Vec<AgentId>,
-    /// The deferred agents that need a grant. Some may have logged in since.
+    /// The deferred agents. Some may have logged in since.
     pub idle_agents: VecDeque<AgentId>,
     /// The link of the latest request, and how many of its logins are still to be granted.
     open_request: Option<(LinkId, u32)>,
@@ -48,8 +43,8 @@ pub(super) enum GrantState {
 }
 
 impl LoginQueue {
-    fn compute_idle_cost(&self) -> usize {
-        if self.idle_agents.is_empty() { 0 } else { IDLE_BATCH_COST }
+    fn compute_idle_batch_length(&self) -> usize {
+        self.idle_agents.len().min(MAX_IDLE_BATCH_LENGTH)
     }
 }
 
@@ -68,10 +63,11 @@ impl Sessions {
         self.sessions[&id].rotation_grant = GrantState::Unrequested;
     }
 
-    pub fn request_login_grants(&mut self, context: &mut Context, links: &Links) {
+    pub fn request_login_grants(&mut self, context: &mut Context, links: &mut Links) {
         let now = context.io.now.monotonic;
         for index in 0..self.login_queues.len() {
             let (&home, queue) = self.login_queues.get_index_mut(index).expect("index is in range");
+            links.set_extra_links_paused(home, !queue.idle_agents.is_empty());
             let Some(link) = links.get_first_link(home).filter(|&link| {
                 !(queue.rotating_agents.is_empty() && queue.idle_agents.is_empty())
                     && queue.open_request.is_none_or(|(request_link, _)| request_link != link)
@@ -86,7 +82,7 @@ impl Sessions {
                 // The group stores agents in this order, so it then reads and rehashes each block once.
                 queue.rotating_agents.make_contiguous().sort_unstable();
                 let rotation_count = queue.rotating_agents.len().max(queue.last_batch_length);
-                let login_count = (rotation_count + queue.compute_idle_cost()) as u32;
+                let login_count = (rotation_count + queue.compute_idle_batch_length()) as u32;
                 queue.open_request = Some((link, login_count));
                 context
                     .io
@@ -109,17 +105,14 @@ impl Sessions {
             .map(|(_, count)| (link, count - max_count));
         let now = context.io.now.monotonic;
         queue.ungranted_rotations.record_batch(UNGRANTED_ROTATION_SPACING, now, 1);
-        let rotation_count = (max_count as usize).saturating_sub(queue.compute_idle_cost());
-        self.release_idle_agents(context, home);
-        self.release_rotations(home, rotation_count);
+        let idle_count = queue.compute_idle_batch_length();
+        self.release_idle_agents(home, idle_count);
+        self.release_rotations(home, (max_count as usize).saturating_sub(idle_count));
     }
 
-    fn release_idle_agents(&mut self, context: &Context, home: HubId) {
-        let agents_per_link = context.config.agents_per_link.get().min(IDLE_BATCH_COST);
-        let mut remaining_count =
-            IDLE_BATCH_COST * agents_per_link / (agents_per_link + HANDSHAKE_COST);
+    pub(super) fn release_idle_agents(&mut self, home: HubId, mut remaining_count: usize) {
         while remaining_count > 0 {
-            let agents = &mut self.login_queues[&home].idle_agents;
+            let agents = &mut self.login_queues.entry(home).or_default().idle_agents;
             let Some(id) = agents.pop_front() else { return agents.shrink_to_fit() };
             remaining_count -= usize::from(self.end_deferral(id));
         }

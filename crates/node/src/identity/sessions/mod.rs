@@ -66,7 +66,6 @@ pub struct Sessions {
 enum Timer {
     /// Ends a delay before a login, or the wait for a verdict.
     Login(AgentId),
-    Reattach(HubId),
     RefreshNotices,
     Stop,
 }
@@ -125,18 +124,14 @@ impl Sessions {
         (attachment.link == link).then_some(attachment.epoch)
     }
 
-    /// Gives the agent a slot at the group of `home`, which dials unless the login is deferred.
+    /// Gives the agent a slot at the group of `home`.
     pub fn assign_slot(&mut self, context: &Context, links: &mut Links, id: AgentId, home: HubId) {
         let session = &mut self.sessions[&id];
         if let Some(slot) = session.slot.take_if(|slot| links.get_slot_hub(*slot).home != home) {
             links.remove_agent(id, slot);
         }
-        match session.slot {
-            Some(_) if matches!(session.state, State::Deferred) => {}
-            Some(slot) => links.resume_slot(slot),
-            None => {
-                session.slot = links.assign_agent(id, home, context.config.agents_per_link.get())
-            }
+        if session.slot.is_none() {
+            session.slot = links.assign_agent(id, home, context.config.agents_per_link.get());
         }
     }
 
@@ -230,14 +225,13 @@ impl Sessions {
         self.leaving_links.as_ref().is_some_and(HashSet::is_empty)
     }
 
-    pub fn flush(&mut self, context: &mut Context, links: &mut Links) {
+    pub fn flush(&mut self, context: &mut Context) {
         self.report_versions(context);
-        self.schedule_prioritized_agents(links);
+        self.schedule_prioritized_agents();
         self.refresh_after_clock_step(context);
         while let Some(timer) = self.timers.pop_due(context.io.now.monotonic) {
             match timer {
                 Timer::Login(id) => self.detach(context, id),
-                Timer::Reattach(home) => self.queue_deferred_agents(home),
                 Timer::RefreshNotices => self.refresh_notices(context),
                 Timer::Stop => self.leaving_links = Some(HashSet::default()),
             }

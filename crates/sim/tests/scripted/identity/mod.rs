@@ -2,6 +2,7 @@
 
 mod admission;
 mod clones;
+mod extra_links;
 mod failover;
 mod keyring;
 mod moves;

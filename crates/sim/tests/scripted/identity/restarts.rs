@@ -142,8 +142,9 @@ fn each_agent_reattaches_on_its_own_link_after_a_hub_wipe() {
     simulation.run_for(5 * SECOND);
     let join_count = Rc::new(Cell::new(0));
     let counter = join_count.clone();
-    simulation.set_frame_filter(move |_, _, frame| {
-        counter.update(|count| count + usize::from(*frame == SessionFrame::Joined.into()));
+    simulation.set_frame_filter(move |sender, _, frame| {
+        let is_join = sender == HUB && *frame == SessionFrame::Joined.into();
+        counter.update(|count| count + usize::from(is_join));
         FrameAction::Deliver
     });
 
