@@ -94,6 +94,8 @@ pub enum Event {
     // From the relay and from lookups.
     /// A message for `agent` waits in its mailbox or at its sender.
     MailWaiting { home: HubId, agent: AgentId },
+    /// The node of `agent` has not answered a message or a probe in time.
+    DeliveryTimedOut { agent: AgentId },
     /// An envelope or a query waits for a link to `hub`.
     PeerAwaited { hub: HubId },
 

@@ -13,8 +13,8 @@ use super::queue::{Destination, QueueId};
 use super::routes::select_queue;
 use super::transmitter::{Arrival, InFlight, Origin};
 use super::{Relay, Routes};
-use crate::Context;
 use crate::links::LinkRole;
+use crate::{Context, Event};
 
 /// What this process has done with an envelope that it is about to store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -179,8 +179,9 @@ impl Relay {
     /// Answers for the next hops that have not answered in time.
     pub(super) fn handle_timed_out_transfers(&mut self, context: &mut Context) {
         while let Some(in_flight) = self.transmitter.pop_timed_out(context.io.now.monotonic) {
-            if let Destination::Peer(home) = in_flight.queue.destination {
-                context.suspect_primary(home);
+            match in_flight.queue.destination {
+                Destination::Peer(home) => context.suspect_primary(home),
+                Destination::Mailbox(agent) => context.emit(Event::DeliveryTimedOut { agent }),
             }
             match &in_flight.origin {
                 Origin::CutThrough(arrival) => {

@@ -106,7 +106,8 @@ impl Sessions {
     ) {
         let needs_entry = |entry: &AgentEntry| {
             entry.attachment().filter(|_| entry.is_resident_at(home)).is_some_and(|last| {
-                last.final_version.is_none() && !self.waiting_mail.has_link(home, last.process_id)
+                last.final_version.is_none()
+                    && self.waiting_mail.get_link(home, last.process_id).is_none()
             })
         };
         let group = &mut self.groups[&home];

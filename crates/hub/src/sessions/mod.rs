@@ -12,6 +12,7 @@ mod grant_requests;
 mod groups;
 mod intake;
 mod limits;
+mod link_checks;
 mod login_grants;
 mod logins;
 mod nodes;
@@ -139,6 +140,9 @@ impl Sessions {
                 let credential = context.check_ticket(&ticket);
                 self.handle_join(context, views, link, credential, process_id)
             }
+            SessionFrame::CheckLink { home, process_id } => {
+                self.forward_link_check(context, link, home, process_id)
+            }
             _ if !self.nodes.contains_key(&link) => context.reject_frame(link, "Session"),
             SessionFrame::Login(logins) => {
                 self.login_grants.close_grant(self.nodes[&link].process_id);
@@ -250,6 +254,7 @@ impl Sessions {
             Event::MailWaiting { home, agent } => {
                 self.announce_mail(context, witness, *home, *agent)
             }
+            Event::DeliveryTimedOut { agent } => self.start_link_check(context, *agent),
             Event::StopRequested => self.begin_stop(context),
             _ => {}
         }

@@ -6,6 +6,7 @@ use zoweave_protocol::collections::{Cache, HashMap, HashSet};
 use zoweave_protocol::wire::{EarlyFrame, LinkError, SessionFrame};
 use zoweave_protocol::{AgentId, Digest, HubId, Invitation, InvitationId, ProcessId};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::Coalescer;
 
 use super::limits::Charge;
 use super::{Sessions, Timer};
@@ -43,6 +44,7 @@ pub(super) struct NodeLink {
     pub answered_probe: u64,
     /// The agents with a login that waits for this link's probe reply.
     pub probing_agents: HashSet<AgentId>,
+    pub link_checks: Coalescer,
     /// After [`SessionFrame::Leave`], the number of agents whose detach round is incomplete.
     leaving_agent_count: Option<usize>,
     _charge: Charge,
@@ -137,6 +139,7 @@ impl Sessions {
             sent_probe: 0,
             answered_probe: 0,
             probing_agents: HashSet::default(),
+            link_checks: Coalescer::default(),
             leaving_agent_count: None,
             _charge: charge,
         };

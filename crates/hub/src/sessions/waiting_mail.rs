@@ -1,6 +1,8 @@
 //! Tells the nodes that outlived the group's previous primary which of their agents have mail, so
 //! that those log in first. It is only a hint: every agent logs in soon without one.
 
+use std::collections::BTreeSet;
+
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::{AgentId, Attachment, HubId, ProcessId};
 use zoweave_runtime::LinkId;
@@ -14,8 +16,8 @@ const MAX_PROVISIONAL_AGENT_COUNT: usize = 65_536;
 
 #[derive(Default)]
 pub(super) struct WaitingMail {
-    /// The latest link of each node process, by group.
-    links: HashMap<(HubId, ProcessId), LinkId>,
+    /// The links of each node process, by group. The latest gets its announcements.
+    links: HashMap<(HubId, ProcessId), BTreeSet<LinkId>>,
     /// The agents with mail, by the process that has yet to join.
     agents: HashMap<(HubId, ProcessId), HashSet<AgentId>>,
     /// For each agent with mail on which the hub has not caught up, the process that was told.
@@ -30,16 +32,18 @@ impl WaitingMail {
         process_id: ProcessId,
         link: LinkId,
     ) -> HashSet<AgentId> {
-        self.links.insert((home, process_id), link);
+        self.links.entry((home, process_id)).or_default().insert(link);
         self.agents.swap_remove(&(home, process_id)).unwrap_or_default()
     }
 
-    pub fn has_link(&self, home: HubId, process_id: ProcessId) -> bool {
-        self.links.contains_key(&(home, process_id))
+    pub fn get_link(&self, home: HubId, process_id: ProcessId) -> Option<LinkId> {
+        self.links.get(&(home, process_id))?.last().copied()
     }
 
     pub fn remove_link(&mut self, home: HubId, process_id: ProcessId, link: LinkId) {
-        if self.links.get(&(home, process_id)) == Some(&link) {
+        let links = &mut self.links[&(home, process_id)];
+        links.remove(&link);
+        if links.is_empty() {
             self.links.swap_remove(&(home, process_id));
         }
     }
@@ -79,7 +83,7 @@ impl Sessions {
             return;
         };
         let process = (home, attachment.process_id);
-        if let Some(&link) = self.waiting_mail.links.get(&process) {
+        if let Some(link) = self.waiting_mail.get_link(home, attachment.process_id) {
             self.outgoing.waiting_mail.push(link, agent);
         } else if self.admission.latest_links.get(&attachment.process_id).is_none() {
             self.waiting_mail.agents.entry(process).or_default().insert(agent);

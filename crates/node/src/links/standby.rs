@@ -52,6 +52,11 @@ impl Links {
                 standby.view = Some(view);
                 self.adopt_view(context, group_index, view);
             }
+            Frame::Session(frame @ SessionFrame::CheckLink { .. }) => {
+                if let Some(first_link) = self.groups[group_index].slots[0].joined {
+                    context.io.send(first_link.link, frame);
+                }
+            }
             _ => {}
         }
     }

@@ -8,8 +8,8 @@ use crate::collections::HashMap;
 use crate::crypto::Verify;
 use crate::session_log::{SessionEntry, SessionReport};
 use crate::{
-    AgentId, Digest, Domain, Epoch, Evidence, Invitation, KeyEvent, Notice, OwnerTag, ProcessId,
-    PublicKey, Registration, Signature, SigningKey, StateVersion, Ticket, Tip, View,
+    AgentId, Digest, Domain, Epoch, Evidence, HubId, Invitation, KeyEvent, Notice, OwnerTag,
+    ProcessId, PublicKey, Registration, Signature, SigningKey, StateVersion, Ticket, Tip, View,
 };
 
 /// The most entries in one frame. At about 1 KiB per notice or event, a frame then stays near the
@@ -54,7 +54,7 @@ pub enum SessionFrame {
     /// Hub to node: one process logged in as these agents while another was attached.
     ClonesDetected(Vec<(AgentId, Epoch, CloneKey)>),
     /// Hub to node: mail waits for these agents, which the process had attached before. The node
-    /// dials their links first.
+    /// logs them in first.
     MailWaiting(Vec<AgentId>),
     /// Node to hub: detach every agent on this link.
     Leave,
@@ -85,6 +85,12 @@ pub enum SessionFrame {
     /// Takes the place of `Join` at the other members of the group.
     JoinWithTicket {
         ticket: Ticket,
+        process_id: ProcessId,
+    },
+    /// A node process has not answered a delivery. The primary sends this to the other members, they
+    /// send it to the process, and that sends it to the primary, so that a broken link stalls.
+    CheckLink {
+        home: HubId,
         process_id: ProcessId,
     },
 }

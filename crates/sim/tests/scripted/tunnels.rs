@@ -66,9 +66,7 @@ fn each_link_avoids_each_kind_of_broken_path_until_it_is_repaired() {
             fixture.simulation.set_path_fault(host, Host::Hub(hub), outbound);
             fixture.simulation.set_path_fault(Host::Hub(hub), host, inbound);
             let elapsed = fixture.measure_delivery();
-            // A node that sends nothing notices the fault at its next keepalive.
-            let limit = if host == Host::Node(1) { 6 * SECOND } else { 2 * SECOND };
-            assert!(elapsed < limit, "{host:?} {outbound:?} {inbound:?}: {elapsed:?}");
+            assert!(elapsed < 2 * SECOND, "{host:?} {outbound:?} {inbound:?}: {elapsed:?}");
             assert_ne!(fixture.get_transit_hub(host, hub), None);
 
             fixture.simulation.heal_partitions();
