@@ -1,17 +1,15 @@
 //! The links that wait for a login grant, served round-robin by invitation and then by link.
 
-use std::collections::VecDeque;
-
-use zoweave_protocol::InvitationId;
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::{HubId, InvitationId};
 use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::FairQueue;
+
+use crate::witness::Witness;
 
 #[derive(Default)]
 pub(super) struct GrantRequests {
-    /// The keys of `link_queues`, in the order of their turns.
-    turns: VecDeque<InvitationId>,
-    /// The links that wait, oldest first. No queue is empty.
-    link_queues: HashMap<InvitationId, VecDeque<LinkId>>,
+    links: FairQueue<InvitationId, LinkId>,
     /// The logins that each waiting link has yet to be granted.
     requested_counts: HashMap<LinkId, usize>,
 }
@@ -21,35 +19,30 @@ impl GrantRequests {
         self.requested_counts.len()
     }
 
+    /// Whether a link waits, and the group of `home` can witness its logins now.
+    pub fn is_grantable(&self, witness: &Witness, home: HubId) -> bool {
+        !self.links.is_empty()
+            && witness.is_primary(home)
+            && witness.is_current_for_group(home)
+            && !witness.is_stalled()
+    }
+
     /// A further request on `link` replaces the earlier one, and keeps its position.
     pub fn add_request(&mut self, invitation: InvitationId, link: LinkId, login_count: usize) {
         if self.requested_counts.insert(link, login_count).is_none() {
-            let links = self.link_queues.entry(invitation).or_default();
-            self.turns.extend(links.is_empty().then_some(invitation));
-            links.push_back(link);
+            self.links.push(invitation, link);
         }
     }
 
     pub fn remove_link(&mut self, invitation: InvitationId, link: LinkId) {
-        if self.requested_counts.swap_remove(&link).is_none() {
-            return;
-        }
-        self.link_queues[&invitation].retain(|queued| *queued != link);
-        if self.link_queues[&invitation].is_empty() {
-            self.link_queues.swap_remove(&invitation);
-            self.turns.retain(|queued| *queued != invitation);
+        if self.requested_counts.swap_remove(&link).is_some() {
+            self.links.retain_items(&invitation, |queued| *queued != link);
         }
     }
 
     /// Returns the link whose turn it is, and up to `max_count` of its requested logins.
     pub fn pop_request(&mut self, max_count: usize) -> Option<(LinkId, usize)> {
-        let invitation = self.turns.pop_front()?;
-        let link = self.link_queues[&invitation].pop_front()?;
-        if self.link_queues[&invitation].is_empty() {
-            self.link_queues.swap_remove(&invitation);
-        } else {
-            self.turns.push_back(invitation);
-        }
+        let (invitation, link) = self.links.pop()?;
         let requested_count = self.requested_counts.swap_remove(&link)?;
         if requested_count > max_count {
             self.add_request(invitation, link, requested_count - max_count);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::wire::session::MAX_BATCH_LENGTH;
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
-use zoweave_protocol::{AgentId, HubId};
+use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
@@ -28,7 +28,9 @@ pub(super) struct GroupSessions {
     pub batch_waiters: VecDeque<(BatchIndex, BatchWaiter)>,
     /// The batch of each complete entry that the backup may still lack.
     pub unconfirmed_entries: BTreeMap<AgentId, BatchIndex>,
-    pub grant_requests: GrantRequests,
+    pub rotation_requests: GrantRequests,
+    pub idle_requests: GrantRequests,
+    pub next_idle_grant_at: Instant,
     pub is_guest: bool,
     announced_view_number: u64,
     /// While a view change waits for the log: the agents up to this one do not need their entries.

@@ -1,14 +1,16 @@
-//! Flow control for the logins that can wait: routine rotations, and idle agents after a restart.
+//! Flow control for routine rotations.
 //!
 //! Nodes ask before they sign, and the hub serves their invitations in turn, within a window.
 //! However many nodes ask, messages and emergency rotations thus wait behind a bounded amount of
-//! work. journal/rotation-path.md and journal/catch-up-per-agent.md have the measurements.
+//! work. journal/rotation-path.md has the measurements.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use zoweave_protocol::wire::session::LoginPurpose;
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{HubId, Instant, ProcessId};
+use zoweave_runtime::LinkId;
 
 use super::Sessions;
 use crate::Context;
@@ -70,13 +72,10 @@ impl Sessions {
         while self.compute_next_grant_time(witness).is_some_and(|time| time <= now)
             && let Some(home) = self.select_granted_group(witness)
             && let Some((link, expected_count)) =
-                self.groups[&home].grant_requests.pop_request(max_count)
+                self.groups[&home].rotation_requests.pop_request(max_count)
         {
             self.login_grants.open_grant(now, self.nodes[&link].process_id, expected_count);
-            context.io.send_early(
-                link,
-                EarlyFrame::new(SessionFrame::GrantLogins { max_count: max_count as u32 }),
-            );
+            send_grant(context, link, LoginPurpose::RoutineRotations, max_count);
         }
     }
 
@@ -85,8 +84,8 @@ impl Sessions {
         let LoginGrants { open_grants, next_grant_at, .. } = &self.login_grants;
         let free_count =
             compute_window(witness).saturating_sub(self.count_unanswered_logins(witness));
-        let requests = &self.groups[&self.select_granted_group(witness)?].grant_requests;
-        if free_count == 0 || witness.is_stalled() {
+        let requests = &self.groups[&self.select_granted_group(witness)?].rotation_requests;
+        if free_count == 0 {
             return None;
         }
         if open_grants.iter().map(|grant| grant.expected_count).sum::<usize>() >= free_count {
@@ -100,13 +99,22 @@ impl Sessions {
 
     /// The hub's own group precedes those that it serves as an acting primary.
     fn select_granted_group(&self, witness: &Witness) -> Option<HubId> {
-        let groups = self.groups.iter().filter(|(home, group)| {
-            group.grant_requests.count_links() > 0
-                && witness.is_primary(**home)
-                && witness.is_current_for_group(**home)
-        });
+        let groups = self
+            .groups
+            .iter()
+            .filter(|(home, group)| group.rotation_requests.is_grantable(witness, **home));
         groups.min_by_key(|(_, group)| group.is_guest).map(|(home, _)| *home)
     }
+}
+
+pub(super) fn send_grant(
+    context: &mut Context,
+    link: LinkId,
+    purpose: LoginPurpose,
+    max_count: usize,
+) {
+    let frame = SessionFrame::GrantLogins { purpose, max_count: max_count as u32 };
+    context.io.send_early(link, EarlyFrame::new(frame));
 }
 
 fn compute_window(witness: &Witness) -> usize {

@@ -10,6 +10,7 @@
 mod epochs;
 mod grant_requests;
 mod groups;
+mod idle_logins;
 mod intake;
 mod limits;
 mod link_checks;
@@ -25,7 +26,7 @@ mod waiting_mail;
 use std::collections::VecDeque;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
-use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginReply};
+use zoweave_protocol::wire::session::{CloneKey, LinkBatches, LoginPurpose, LoginReply};
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame, split_into_batches};
 use zoweave_protocol::{AgentId, Digest, Epoch, HubId, Instant, InvitationId, Notice, Tip};
 use zoweave_runtime::scheduling::FairQueue;
@@ -148,13 +149,13 @@ impl Sessions {
                 self.login_grants.close_grant(self.nodes[&link].process_id);
                 self.enqueue_logins(context, link, logins);
             }
-            SessionFrame::RequestLogins { login_count } => {
+            SessionFrame::RequestLogins { purpose, login_count } => {
                 let NodeLink { home, invitation, .. } = self.nodes[&link];
-                self.groups[&home].grant_requests.add_request(
-                    invitation,
-                    link,
-                    login_count as usize,
-                )
+                let requests = match purpose {
+                    LoginPurpose::RoutineRotations => &mut self.groups[&home].rotation_requests,
+                    LoginPurpose::IdleAgents => &mut self.groups[&home].idle_requests,
+                };
+                requests.add_request(invitation, link, login_count as usize)
             }
             SessionFrame::Report { reports, confirmation } => {
                 self.handle_reports(context, views, link, reports, confirmation)
@@ -284,10 +285,16 @@ impl Sessions {
         self.send_probes(context);
         self.outgoing.send_frames(context);
         self.grant_logins(context, witness);
+        self.grant_idle_logins(context, witness);
     }
 
     pub(crate) fn next_timeout(&self, witness: &Witness) -> Option<Instant> {
-        self.compute_next_grant_time(witness).into_iter().chain(self.timers.next()).min()
+        let timeouts = [
+            self.compute_next_grant_time(witness),
+            self.compute_next_idle_grant_time(witness),
+            self.timers.next(),
+        ];
+        timeouts.into_iter().flatten().min()
     }
 
     fn count_unanswered_logins(&self, witness: &Witness) -> usize {

@@ -182,7 +182,8 @@ impl Sessions {
         self.waiting_mail.remove_link(node.home, node.process_id, link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);
-        self.groups[&node.home].grant_requests.remove_link(node.invitation, link);
+        group.rotation_requests.remove_link(node.invitation, link);
+        group.idle_requests.remove_link(node.invitation, link);
         node.agents.into_iter().for_each(|agent| self.suspend_session(context, agent));
         if !self.waiting_logins.is_empty() {
             self.timers

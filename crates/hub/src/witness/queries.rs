@@ -115,6 +115,11 @@ impl Witness {
         self.own_proposer().progress.min_duration()
     }
 
+    pub fn get_round_queueing_delay(&self, home: HubId) -> Duration {
+        self.get_proposer(home)
+            .map_or(Duration::ZERO, |proposer| proposer.progress.queueing_delay())
+    }
+
     /// Whether entries wait, and no round has completed for a second longer than the fastest took.
     pub fn is_stalled(&self) -> bool {
         self.list_proposers().any(|proposer| proposer.progress.is_stalled())

@@ -57,8 +57,8 @@ impl Identity {
                 ids.into_iter().for_each(|id| sessions.prioritize_attach(id))
             }
             SessionFrame::Left => sessions.finish_leaving(link),
-            SessionFrame::GrantLogins { max_count } => {
-                sessions.handle_login_grant(context, links, link, max_count)
+            SessionFrame::GrantLogins { purpose, max_count } => {
+                sessions.handle_login_grant(context, links, link, purpose, max_count)
             }
             // Only a node sends the others.
             _ => context.io.close(link),

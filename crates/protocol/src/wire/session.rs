@@ -72,12 +72,14 @@ pub enum SessionFrame {
         agents: Vec<RegisteredAgent>,
         next: Option<AgentId>,
     },
-    /// Node to hub: about this many logins wait, of routine rotations or of idle agents.
+    /// Node to hub: about this many logins wait.
     RequestLogins {
+        purpose: LoginPurpose,
         login_count: u32,
     },
     /// Hub to node: the node may sign this many. The hub repeats it until the request is covered.
     GrantLogins {
+        purpose: LoginPurpose,
         max_count: u32,
     },
     /// Hub to node, after the join and after each change: the latest installed view.
@@ -93,6 +95,13 @@ pub enum SessionFrame {
         home: HubId,
         process_id: ProcessId,
     },
+}
+
+/// The logins that need a grant. The hub serves each kind from a queue of its own.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoginPurpose {
+    RoutineRotations,
+    IdleAgents,
 }
 
 /// When the node needs [`SessionFrame::ConfirmVersions`] for a report.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use zoweave_protocol::wire::federation::{CosignerState, RoundReport};
 use zoweave_protocol::{Group, HubId, Instant, Timestamp};
+use zoweave_runtime::scheduling::RoundTripEstimator;
 
 use crate::Context;
 
@@ -16,7 +17,7 @@ const ANSWER_TIMEOUT: Duration = MAX_ROUND_DURATION.saturating_mul(3);
 
 #[derive(Default)]
 pub(in crate::witness) struct RoundProgress {
-    min_duration: Option<Duration>,
+    durations: RoundTripEstimator,
     /// Since when entries have waited without any round completing.
     waiting_since: Option<Instant>,
     is_stalled: bool,
@@ -32,7 +33,12 @@ struct CosignerAnswer {
 
 impl RoundProgress {
     pub fn min_duration(&self) -> Duration {
-        self.min_duration.unwrap_or_default()
+        self.durations.minimum().unwrap_or_default()
+    }
+
+    /// How much longer the recent rounds took than the fastest.
+    pub fn queueing_delay(&self) -> Duration {
+        self.durations.smoothed().saturating_sub(self.min_duration())
     }
 
     pub fn is_stalled(&self) -> bool {
@@ -84,7 +90,7 @@ impl RoundProgress {
     }
 
     pub(super) fn record_completion(&mut self, duration: Duration) {
-        self.min_duration = Some(self.min_duration.unwrap_or(MAX_ROUND_DURATION).min(duration));
+        self.durations.add_sample(duration.min(MAX_ROUND_DURATION));
         self.waiting_since = None;
     }
 

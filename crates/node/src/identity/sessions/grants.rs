@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use zoweave_protocol::wire::session::LoginPurpose;
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, HubId};
 use zoweave_runtime::LinkId;
@@ -18,8 +19,6 @@ use crate::links::Links;
 
 /// A lone rotation after this pause needs no grant, which saves it a round trip.
 const UNGRANTED_ROTATION_SPACING: Spacing = Spacing::fixed(Duration::from_secs(1));
-/// The idle agents that share a grant. Larger batches delay the logins of agents with work.
-const MAX_IDLE_BATCH_LENGTH: usize = 64;
 
 /// The logins that wait for one group.
 #[derive(Default)]
@@ -27,8 +26,8 @@ pub(super) struct LoginQueue {
     rotating_agents: VecDeque<AgentId>,
     /// The deferred agents. Some may have logged in since.
     pub idle_agents: VecDeque<AgentId>,
-    /// The link of the latest request, and how many of its logins are still to be granted.
-    open_request: Option<(LinkId, u32)>,
+    rotation_request: OpenRequest,
+    idle_request: OpenRequest,
     /// More agents arrive while a request waits. The previous grant shows how many to expect.
     last_batch_length: usize,
     ungranted_rotations: Coalescer,
@@ -42,9 +41,32 @@ pub(super) enum GrantState {
     Granted,
 }
 
-impl LoginQueue {
-    fn compute_idle_batch_length(&self) -> usize {
-        self.idle_agents.len().min(MAX_IDLE_BATCH_LENGTH)
+/// The link of the latest request, and how many of its logins are still to be granted.
+#[derive(Default)]
+struct OpenRequest(Option<(LinkId, u32)>);
+
+impl OpenRequest {
+    fn is_open_on(&self, link: LinkId) -> bool {
+        self.0.is_some_and(|(request_link, _)| request_link == link)
+    }
+
+    fn send_request(
+        &mut self,
+        context: &mut Context,
+        link: LinkId,
+        purpose: LoginPurpose,
+        login_count: usize,
+    ) {
+        let login_count = login_count as u32;
+        self.0 = Some((link, login_count));
+        let frame = SessionFrame::RequestLogins { purpose, login_count };
+        context.io.send_early(link, EarlyFrame::new(frame));
+    }
+
+    fn record_grant(&mut self, link: LinkId, max_count: u32) {
+        self.0 = (self.0)
+            .filter(|&(request_link, count)| request_link == link && count > max_count)
+            .map(|(_, count)| (link, count - max_count));
     }
 }
 
@@ -68,25 +90,34 @@ impl Sessions {
         for index in 0..self.login_queues.len() {
             let (&home, queue) = self.login_queues.get_index_mut(index).expect("index is in range");
             links.set_extra_links_paused(home, !queue.idle_agents.is_empty());
-            let Some(link) = links.get_first_link(home).filter(|&link| {
-                !(queue.rotating_agents.is_empty() && queue.idle_agents.is_empty())
-                    && queue.open_request.is_none_or(|(request_link, _)| request_link != link)
-            }) else {
+            let Some(link) = links.get_first_link(home) else { continue };
+            if let login_count @ 1.. = queue.idle_agents.len()
+                && !queue.idle_request.is_open_on(link)
+            {
+                queue.idle_request.send_request(
+                    context,
+                    link,
+                    LoginPurpose::IdleAgents,
+                    login_count,
+                );
+            }
+            if queue.rotating_agents.is_empty() || queue.rotation_request.is_open_on(link) {
                 continue;
-            };
+            }
             let was_idle = queue.ungranted_rotations.is_due(now);
             queue.ungranted_rotations.record_batch(UNGRANTED_ROTATION_SPACING, now, 1);
-            if was_idle && queue.rotating_agents.len() == 1 && queue.idle_agents.is_empty() {
+            if was_idle && queue.rotating_agents.len() == 1 {
                 self.release_rotations(home, 1);
             } else {
                 // The group stores agents in this order, so it then reads and rehashes each block once.
                 queue.rotating_agents.make_contiguous().sort_unstable();
-                let rotation_count = queue.rotating_agents.len().max(queue.last_batch_length);
-                let login_count = (rotation_count + queue.compute_idle_batch_length()) as u32;
-                queue.open_request = Some((link, login_count));
-                context
-                    .io
-                    .send_early(link, EarlyFrame::new(SessionFrame::RequestLogins { login_count }));
+                let count = queue.rotating_agents.len().max(queue.last_batch_length);
+                queue.rotation_request.send_request(
+                    context,
+                    link,
+                    LoginPurpose::RoutineRotations,
+                    count,
+                );
             }
         }
     }
@@ -96,18 +127,19 @@ impl Sessions {
         context: &Context,
         links: &Links,
         link: LinkId,
+        purpose: LoginPurpose,
         max_count: u32,
     ) {
         let Some(home) = links.get_hub(link).map(|hub| hub.home) else { return };
         let Some(queue) = self.login_queues.get_mut(&home) else { return };
-        queue.open_request = (queue.open_request)
-            .filter(|&(request_link, count)| request_link == link && count > max_count)
-            .map(|(_, count)| (link, count - max_count));
+        if purpose == LoginPurpose::IdleAgents {
+            queue.idle_request.record_grant(link, max_count);
+            return self.release_idle_agents(home, max_count as usize);
+        }
+        queue.rotation_request.record_grant(link, max_count);
         let now = context.io.now.monotonic;
         queue.ungranted_rotations.record_batch(UNGRANTED_ROTATION_SPACING, now, 1);
-        let idle_count = queue.compute_idle_batch_length();
-        self.release_idle_agents(home, idle_count);
-        self.release_rotations(home, (max_count as usize).saturating_sub(idle_count));
+        self.release_rotations(home, max_count as usize);
     }
 
     pub(super) fn release_idle_agents(&mut self, home: HubId, mut remaining_count: usize) {

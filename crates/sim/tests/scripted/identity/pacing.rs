@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 
 use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply};
+use zoweave_protocol::wire::session::LoginPurpose;
 
 use zoweave_protocol::Frame;
 use zoweave_protocol::wire::SessionFrame;
@@ -54,6 +55,27 @@ fn only_agents_with_work_attach_while_a_restored_hub_catches_up() {
         assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 3);
         assert_no_alerts(&simulation);
     }
+}
+
+#[test]
+fn idle_agents_log_in_slowly_while_rounds_are_slow() {
+    const AGENT_COUNT: usize = 2000;
+    let mut simulation = Simulation::start(Options { node_hubs: vec![0], ..Options::default() });
+    create_agents(&mut simulation, AGENT_COUNT);
+    simulation.run_for(2 * SECOND);
+    simulation.stop_host(HUB, StopKind::Kill);
+    while !(1..AGENT_COUNT).contains(&count_attached_agents(&mut simulation)) {
+        simulation.run_for(SECOND / 200);
+    }
+
+    let sync_latency = &mut simulation.timing_mut().sync_latency;
+    let usual_latency = std::mem::replace(sync_latency, SECOND / 40..=SECOND / 40);
+    simulation.run_for(2 * SECOND);
+    assert!(count_attached_agents(&mut simulation) < AGENT_COUNT * 3 / 4);
+
+    simulation.timing_mut().sync_latency = usual_latency;
+    simulation.run_for(3 * SECOND);
+    assert_eq!(count_attached_agents(&mut simulation), AGENT_COUNT);
 }
 
 #[test]
@@ -131,7 +153,10 @@ fn rotations_whose_grant_was_lost_are_requested_again_on_the_next_link() {
 fn node_that_never_uses_its_grants_blocks_no_other() {
     let mut simulation = Simulation::start(Options { node_hubs: vec![0, 0], ..Options::default() });
     create_agents(&mut simulation, 10);
-    let request = SessionFrame::RequestLogins { login_count: u32::MAX };
+    let request = SessionFrame::RequestLogins {
+        purpose: LoginPurpose::RoutineRotations,
+        login_count: u32::MAX,
+    };
     simulation.inject_frame(Host::Node(1), HUB, request);
     simulation.run_for(SECOND);
 

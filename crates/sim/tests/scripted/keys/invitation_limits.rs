@@ -10,6 +10,7 @@ use zoweave_protocol::bulletin::BulletinContent;
 use zoweave_protocol::key_log::RotationKind;
 use zoweave_protocol::wire::broadcast::{MAX_LATER_EVENT_SPAN, WatchEntry};
 use zoweave_protocol::wire::session::AgentSetDigest;
+use zoweave_protocol::wire::session::LoginPurpose;
 use zoweave_protocol::wire::{BroadcastFrame, DirectoryFrame, SessionFrame};
 use zoweave_sim::{Agent, Host, Options, Simulation, StopKind};
 
@@ -110,7 +111,13 @@ fn links_that_never_use_their_grants_share_one_turn() {
     let invitation = simulation.create_invitation(ALICE_HUB);
     for _ in 0..200 {
         let link = join_hub(&mut simulation, invitation.clone()).unwrap();
-        simulation.send_frame(link, SessionFrame::RequestLogins { login_count: u32::MAX });
+        simulation.send_frame(
+            link,
+            SessionFrame::RequestLogins {
+                purpose: LoginPurpose::RoutineRotations,
+                login_count: u32::MAX,
+            },
+        );
     }
     // The first rotation in a second needs no grant.
     simulation.rotate_agent(&alice, RotateRequest::default());
