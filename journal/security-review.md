@@ -159,3 +159,13 @@ These were found by reading, and the figures are computed.
 
 The API reads a token file on each request. That stays: it is why a revocation needs no signal and survives a restore,
 and a token's name cannot leave its directory.
+
+## Views, the session log and tunnels
+
+We read the hub's side of these for what one dishonest member or node can make another store or do. The reader was one of the authors.
+
+| Finding | Result |
+|---|---|
+| One member could have every other promise the number `u64::MAX`. No view could follow, even after that member's removal. | Numbers have a limit that rises with the group's version. A limit from the clock would have let a wrong clock stop a group. |
+| A member could make itself the primary at another, and create any number of entries in its memory. | `group_bytes` bounds them. |
+| Each entry keeps 512 claims whatever the disk's share, so the quota's two million entries can take 24 GB. | Open, and stated in the docs. |

@@ -42,6 +42,11 @@ pub struct Quotas {
     pub group_bytes: ByteSize,
 }
 
+impl Quotas {
+    /// What an agent or a key event counts towards `group_bytes`.
+    pub(crate) const GROUP_ROW_BYTES: u64 = 512;
+}
+
 impl Default for Quotas {
     /// One sender can queue a million 1 KiB messages for an offline recipient.
     fn default() -> Self {

@@ -15,6 +15,7 @@ use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Io, Store, Table};
 
+use crate::relay::Quotas;
 use crate::{Context, Reply, table_ids};
 
 pub(super) const LOG_JOB: Job = Job("session log");
@@ -106,6 +107,11 @@ impl SessionLog {
 
     pub fn is_copying(&self) -> bool {
         self.tag.is_copying
+    }
+
+    /// Entries stay in memory, and another member can invent any number of agents.
+    pub fn is_over_quota(&self, context: &Context) -> bool {
+        self.heads.len() as u64 * Quotas::GROUP_ROW_BYTES > context.config.quotas.group_bytes.0
     }
 
     pub fn describe(&self) -> LogDescription {

@@ -160,6 +160,7 @@ impl Member {
         self.record_copy_progress(context);
         let Some(copy) = &mut self.copy else { return self.start_prefetch(context, reply) };
         match reply {
+            _ if self.log.is_over_quota(context) => copy.has_failed = true,
             ViewReply::EntryList { bucket_count: count @ 1.., entries }
                 if usize::from(count) <= copy.unlisted_buckets.len() =>
             {

@@ -204,7 +204,9 @@ impl Member {
         reports: Vec<SessionReport>,
     ) -> Decision {
         let Some(backup) = self.backup.as_mut().filter(|Backup { view, stored_frame_count }| {
-            (view.primary, view.number) == (primary, number) && index <= *stored_frame_count
+            (view.primary, view.number) == (primary, number)
+                && index <= *stored_frame_count
+                && !self.log.is_over_quota(context)
         }) else {
             return Decision::Refuse;
         };

@@ -98,6 +98,9 @@ impl Member {
         let accepted = old.accepted.max(other.accepted).max(installed);
         let accepted_number = accepted.map_or(0, |view| view.number);
         let promised_number = old.promised_number.max(other.promised_number).max(accepted_number);
+        if promised_number > View::compute_max_number(self.group.version) {
+            return;
+        }
         let rollback_counter = (other.rollback_counter)
             .filter(|new| new.value > get_counter_value(&old) && new.verify(self.group.home))
             .or(old.rollback_counter);

@@ -18,6 +18,14 @@ pub struct View {
     pub group_version: u32,
 }
 
+impl View {
+    /// Members ignore higher numbers. The first limit is above any clock before the year 4000, and
+    /// each change of the group raises it, so removing a member that has used all numbers frees more.
+    pub const fn compute_max_number(group_version: u32) -> u64 {
+        (1 << 50) + ((group_version as u64) << 31)
+    }
+}
+
 /// What a member stores durably for one group. Each field merges by its maximum.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Votes {

@@ -3,6 +3,7 @@
 mod access_lists;
 mod conditions;
 mod counterexamples;
+mod dishonest_members;
 mod federation_changes;
 mod former_cosigners;
 mod health;

@@ -37,6 +37,7 @@ pub use self::migrations::{ENTRY_MIGRATION, GROUP_MIGRATION};
 pub(super) use self::notices::NoticeKey;
 pub(super) use self::updates::UpdateBatch;
 use super::LogSource;
+use crate::relay::Quotas;
 use crate::{Context, table_ids};
 
 /// A short local name for a group, which prefixes the keys of its rows.
@@ -50,8 +51,6 @@ const REGISTRATIONS: Table<(OwnerTag, AgentId), ()> = Table::new(table_ids::REGI
 /// The agents that a group of this hub holds although their inception names another home hub.
 const MOVED_AGENTS: Table<AgentId, ()> = Table::new(table_ids::MOVED_AGENTS);
 
-/// The estimated size of an event's row, and of an entry's.
-const ROW_BYTES: u64 = 512;
 /// A scan reads a block of every run and sorts the unsorted rows, so a few point reads are cheaper.
 const MAX_POINT_READ_COUNT: usize = 4;
 
@@ -174,7 +173,7 @@ impl Replica {
         let store = &context.io.store;
         self.group.home != context.hub_id
             && store.get_usage(&self.account).byte_count > context.config.quotas.group_bytes.0
-            && store.check_admission(&self.account, ROW_BYTES).is_err()
+            && store.check_admission(&self.account, Quotas::GROUP_ROW_BYTES).is_err()
     }
 
     /// Whether the member has promised to refuse the rounds of this view.
@@ -355,7 +354,7 @@ impl Replica {
         let stored_row_count = stored.map_or(0, |stored| 1 + stored.log_length());
         let new_row_count = 1 + entry.log_length() - stored_row_count;
         if new_row_count > 0 {
-            store.charge_account(&self.account, ROW_BYTES * u64::from(new_row_count));
+            store.charge_account(&self.account, Quotas::GROUP_ROW_BYTES * u64::from(new_row_count));
         }
         let was_resident = stored.is_some_and(|stored| stored.is_resident_at(self.group.home));
         if was_resident != entry.is_resident_at(self.group.home) {
