@@ -1,7 +1,7 @@
 //! A member's durable votes, and its catch-up on them after each start.
 //!
-//! A restore can erase a vote. So a started member votes only once it has read from enough others to
-//! include one of every majority of which it was part.
+//! A restore can erase a vote. So a started member votes only once it has read from `t` others, which
+//! include one of every majority of which it was part. The home hub counts like any other member.
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
@@ -48,12 +48,8 @@ impl Member {
     pub fn record_pull(&mut self, request: OpenRequest, is_peer_current: bool) {
         let (group, Some(pulls)) = (&self.group, &mut self.voter.pulls) else { return };
         pulls.insert(request.peer, is_peer_current);
-        let count_current =
-            |peers: &[HubId]| peers.iter().filter(|peer| pulls.get(*peer) == Some(&true)).count();
-        let cosigner_count = count_current(&group.cosigners);
-        let has_quorum = cosigner_count >= group.read_quorum()
-            && cosigner_count + count_current(&[group.home]) >= group.threshold();
-        if has_quorum || pulls.len() == group.cosigners.len() {
+        let current_count = pulls.values().filter(|is_current| **is_current).count();
+        if current_count >= group.threshold() || pulls.len() == group.cosigners.len() {
             self.voter.pulls = None;
             self.requests.cancel_requests(Purpose::CatchUp);
         } else if !is_peer_current {

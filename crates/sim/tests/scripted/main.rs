@@ -17,3 +17,4 @@ mod session_log;
 mod steady_state;
 mod store;
 mod tunnels;
+mod views;

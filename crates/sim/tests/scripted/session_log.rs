@@ -16,11 +16,11 @@ use zoweave_sim::{
 };
 
 const NODE: Host = Host::Node(1);
-const HOME: Host = Host::Hub(1);
+pub const HOME: Host = Host::Hub(1);
 /// Covers a view change, a background copy and the replication of a rollback counter.
-const SETTLE_TIME: Duration = Duration::from_secs(3);
+pub const SETTLE_TIME: Duration = Duration::from_secs(3);
 
-fn start_pair(hub_count: usize) -> (Simulation, Agent, Agent) {
+pub fn start_pair(hub_count: usize) -> (Simulation, Agent, Agent) {
     let options = Options { hub_count, node_hubs: vec![0, 1], ..Options::default() };
     let mut simulation = Simulation::start(options);
     let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
@@ -29,17 +29,17 @@ fn start_pair(hub_count: usize) -> (Simulation, Agent, Agent) {
     (simulation, alice, bob)
 }
 
-fn deliver_message(simulation: &mut Simulation, sender: &Agent, recipient: &Agent) -> Duration {
+pub fn deliver_message(simulation: &mut Simulation, sender: &Agent, recipient: &Agent) -> Duration {
     let (start, message) = (simulation.now(), simulation.send_message(sender, recipient, "hello"));
     simulation.assert_delivered(message);
     simulation.now().duration_since(start)
 }
 
-fn get_view(simulation: &mut Simulation) -> View {
+pub fn get_view(simulation: &mut Simulation) -> View {
     simulation.get_hub_status(1).views[0].view.unwrap()
 }
 
-fn find_backup(simulation: &mut Simulation) -> Host {
+pub fn find_backup(simulation: &mut Simulation) -> Host {
     let backup = get_view(simulation).backup;
     Host::Hub(simulation.federation().get_index(backup).unwrap())
 }
@@ -481,12 +481,12 @@ fn running_node_repairs_the_log_after_a_restore_of_every_hub() {
 }
 
 /// The members of bob's group, except for `excluded`.
-fn list_other_hubs(excluded: &[Host]) -> Vec<Host> {
+pub fn list_other_hubs(excluded: &[Host]) -> Vec<Host> {
     (0..6).map(Host::Hub).filter(|hub| !excluded.contains(hub)).collect()
 }
 
 /// The primary of `earlier` must be its group's home hub.
-fn has_installed_successor(simulation: &Simulation, earlier: View) -> bool {
+pub fn has_installed_successor(simulation: &Simulation, earlier: View) -> bool {
     simulation.history().observations().any(|observation| {
         matches!(observation, Observation::Log { fact: LogFact::ViewInstalled { home, view }, .. }
             if *home == earlier.primary && view.number > earlier.number)
