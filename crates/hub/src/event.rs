@@ -2,6 +2,7 @@
 //! step that emitted it, so their reactions commit together.
 
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
+use zoweave_protocol::wire::group::GroupView;
 use zoweave_protocol::{AgentId, Attachment, HubId, InvitationId, Notice, ProcessId, Tip};
 use zoweave_runtime::machine::LinkId;
 use zoweave_runtime::store::CommitNumber;
@@ -17,6 +18,8 @@ pub enum Event {
     PeerConnected { hub: HubId },
     /// The link to `hub` closed or could not be opened. Frames sent on it may be lost.
     PeerDisconnected { hub: HubId },
+    /// An answer is overdue on the link that this hub dialed to `hub`.
+    PeerStalled { hub: HubId },
     /// `hub` runs as `process_id`, according to its hello on `link`.
     PeerIdentified { hub: HubId, process_id: ProcessId, link: LinkId },
     /// A link of any role closed.
@@ -57,7 +60,7 @@ pub enum Event {
     /// A cosigner has refused a round of this hub's view in the group of `home`.
     RoundRefused { home: HubId, promised_number: u64 },
     /// The witness has recorded a new view of the group of `home`.
-    ViewRecorded { home: HubId },
+    ViewRecorded { home: HubId, view: GroupView },
     /// A stored log got verified new events, or better attachments for known ones.
     LogExtended {
         agent: AgentId,

@@ -236,7 +236,7 @@ impl Components {
             }
             self.witness.handle_event(context, &event);
             self.broadcast.handle_event(context, &self.witness, &event);
-            self.lookup.handle_event(context, &self.witness, &event);
+            self.lookup.handle_event(context, &event);
             self.views.handle_event(context, &event);
             self.sessions.handle_event(context, &mut self.witness, &mut self.views, &event);
             self.relay.handle_event(context, &event);

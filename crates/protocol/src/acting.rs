@@ -22,7 +22,7 @@ use crate::{
     Attachment, Digest, Domain, Federation, HubId, Signature, SigningKey, Timestamp, codec,
 };
 
-/// The signatures of `t` cosigners that have installed `view`.
+/// The signatures of `t` cosigners that have promised `view`.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ViewCertificate {
     pub view: GroupView,

@@ -62,6 +62,7 @@ define_rules! {
     NodeKeepsHighestView,
     VoterCatchesUp,
     VotersAnswerAgain,
+    CatchUpRequiresRepeatedVote,
     BackupRefusesLowerView,
     BackupStoresBeforeConfirmation,
     SourceHasLastViewTag,

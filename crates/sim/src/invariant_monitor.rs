@@ -37,6 +37,11 @@ pub enum HubFact {
         view_number: u64,
         promised_number: u64,
     },
+    /// The hub received the votes of a current member.
+    VotesRead {
+        home: HubId,
+        accepted_number: u64,
+    },
     ViewAccepted {
         home: HubId,
         view_number: u64,
@@ -83,6 +88,14 @@ impl InvariantMonitor {
                         .or_insert(HubFact::RoundCosigned { view_number, promised_number });
                 }
                 return list_epochs(body).map(HubFact::EpochsReceived);
+            }
+            Frame::View(ViewFrame {
+                home,
+                body: ViewBody::Reply(ViewReply::State(ref state)),
+                ..
+            }) if state.is_current => {
+                let accepted_number = state.votes.accepted.map_or(0, |view| view.number);
+                return Some(HubFact::VotesRead { home, accepted_number });
             }
             Frame::View(ViewFrame {
                 home,
@@ -144,7 +157,7 @@ impl InvariantMonitor {
             Frame::View(ViewFrame {
                 home,
                 request_id,
-                body: ViewBody::Reply(ViewReply::Granted | ViewReply::Promised { .. }),
+                body: ViewBody::Reply(ViewReply::Voted { .. }),
                 ..
             }) => {
                 let key = RequestKey::Vote(home, request_id);

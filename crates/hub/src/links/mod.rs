@@ -151,7 +151,7 @@ impl Links {
         self.peers.get(&hub).is_some_and(|peer| peer.state == DialState::Backoff)
     }
 
-    /// Returns the smoothed round trip of the latest link to `hub`.
+    /// Returns the fastest round trip of the latest link to `hub`.
     pub fn get_round_trip(&self, hub: HubId) -> Option<Duration> {
         self.peers.get(&hub)?.dialer.round_trip()
     }
@@ -163,9 +163,9 @@ impl Links {
             .is_some_and(|peer| peer.dialer.is_refused() && peer.backoff.failure_count() > 0)
     }
 
-    /// Returns whether an answer is overdue on the open link to `hub`.
-    pub fn is_stalled(&self, hub: HubId) -> bool {
-        self.peers.get(&hub).is_some_and(|peer| peer.dialer.is_stalled())
+    /// Returns whether the link to `hub` is open and not stalled.
+    pub fn is_responsive(&self, hub: HubId) -> bool {
+        self.get_outbound_link(hub).is_some() && !self.peers[&hub].dialer.is_stalled()
     }
 
     /// Counts the tunnels that this hub forwards for others.
@@ -355,6 +355,9 @@ impl Context<'_> {
     pub(crate) fn handle_link_status(&mut self, link: LinkId, status: LinkStatus) {
         if let Some(LinkRole::OutboundHub(hub)) = self.links.get_role(link) {
             self.update_dialer(hub, |dialer, io, _| dialer.handle_status(io, status));
+            if status == LinkStatus::Stalled {
+                self.emit(Event::PeerStalled { hub });
+            }
         }
     }
 

@@ -13,6 +13,7 @@ mod submissions;
 use std::collections::BTreeSet;
 
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::group::GroupView;
 use zoweave_protocol::wire::lookup::{
     Answer, AnswerStatus, LookupFrame, MAX_PAGE_LENGTH, MAX_QUERY_COUNT,
 };
@@ -35,8 +36,8 @@ pub(crate) struct Lookup {
     held_queries: HeldQueries,
     pub limiter: Limiter,
     queued_answers: HashMap<LinkId, Vec<Answer>>,
-    /// The links that watch the view of a group of this hub, by its home hub.
-    view_watchers: HashMap<HubId, BTreeSet<LinkId>>,
+    /// For each group of this hub, by its home hub: the installed view, and the links that watch it.
+    view_watchers: HashMap<HubId, (Option<GroupView>, BTreeSet<LinkId>)>,
 }
 
 impl Lookup {
@@ -77,9 +78,11 @@ impl Lookup {
             }
             (_, LookupFrame::WatchView { home }) => {
                 if context.is_member_of(home)
-                    && self.view_watchers.entry(home).or_default().insert(link)
+                    && let (view, links) = self.view_watchers.entry(home).or_default()
+                    && links.insert(link)
+                    && let Some(view) = *view
                 {
-                    send_view(context, witness, link, home);
+                    context.io.send_early(link, EarlyFrame::new(LookupFrame::View { home, view }));
                 }
             }
             (_, LookupFrame::Query(queries)) => {
@@ -91,7 +94,7 @@ impl Lookup {
         }
     }
 
-    pub fn handle_event(&mut self, context: &mut Context, witness: &Witness, event: &Event) {
+    pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match event {
             Event::NoticesLoaded | Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.held_queries.mark_all_changed()
@@ -108,10 +111,12 @@ impl Lookup {
             &Event::TipChecked { agent, tip, check_number } => {
                 self.held_queries.record_tip_check(agent, tip, check_number);
             }
-            &Event::ViewRecorded { home } => {
+            &Event::ViewRecorded { home, view } => {
                 self.held_queries.mark_all_changed();
-                for &link in self.view_watchers.get(&home).into_iter().flatten() {
-                    send_view(context, witness, link, home);
+                let (installed, links) = self.view_watchers.entry(home).or_default();
+                *installed = Some(view);
+                for &link in &*links {
+                    context.io.send_early(link, EarlyFrame::new(LookupFrame::View { home, view }));
                 }
             }
             &Event::PrimaryChanged { home } => self.forwarder.rerouted_groups.push(home),
@@ -121,7 +126,7 @@ impl Lookup {
             }
             Event::LinkClosed { link } => {
                 self.limiter.remove_link(*link);
-                self.view_watchers.values_mut().for_each(|links| _ = links.remove(link));
+                self.view_watchers.values_mut().for_each(|(_, links)| _ = links.remove(link));
             }
             _ => {}
         }
@@ -157,12 +162,6 @@ impl Lookup {
 
     fn queue_status(&mut self, context: &Context, link: LinkId, tag: u64, status: AnswerStatus) {
         self.queue_answer(context, link, Answer::from_status(tag, status));
-    }
-}
-
-fn send_view(context: &mut Context, witness: &Witness, link: LinkId, home: HubId) {
-    if let Some(view) = witness.get_view(home) {
-        context.io.send_early(link, EarlyFrame::new(LookupFrame::View { home, view }));
     }
 }
 

@@ -6,6 +6,7 @@ use zoweave_protocol::wire::{EarlyFrame, Frame};
 use zoweave_protocol::{Group, HubId, Instant, View};
 
 use super::ViewStatus;
+use super::failure_detector::FailureDetector;
 use super::log::SessionLog;
 use super::log_copy::LogCopy;
 use super::proposal::Proposal;
@@ -23,6 +24,7 @@ pub(super) struct Member {
     pub voter: Voter,
     pub log: SessionLog,
     pub roles: Roles,
+    pub detector: FailureDetector,
     pub proposal: Option<Proposal>,
     pub primary: Option<Primary>,
     pub backup: Option<Backup>,
@@ -35,6 +37,8 @@ pub(super) struct Member {
     /// The requests that cannot be answered yet: at most one of each kind per peer.
     deferred_requests: Vec<InboundRequest>,
     published_view: Option<View>,
+    /// The view that other hubs are told of.
+    reported_view: Option<GroupView>,
     /// Whether another member may have served the group since this process last did.
     pub follows_other_primary: bool,
 }
@@ -69,6 +73,7 @@ impl Member {
             log: SessionLog::load(&context.io.store, group.home),
             group,
             roles: Roles::default(),
+            detector: FailureDetector::default(),
             proposal: None,
             primary: None,
             backup: None,
@@ -78,6 +83,7 @@ impl Member {
             wakeup: Wakeup(Some(Instant(0))),
             deferred_requests: Vec::new(),
             published_view: None,
+            reported_view: None,
             follows_other_primary: false,
         };
         member.start_catch_up(context);
@@ -93,20 +99,18 @@ impl Member {
     }
 
     pub fn get_status(&self) -> ViewStatus {
-        let awaited = [Purpose::CatchUp, Purpose::Proposal].into_iter();
-        let awaited = awaited.flat_map(|purpose| self.requests.list_requests(purpose));
         ViewStatus {
             home: self.group.home,
             view: self.voter.votes.installed,
             is_serving: self.get_serving_view().is_some(),
             is_voting: self.voter.is_current(),
             is_copying: self.backup.is_some() && self.log.is_copying(),
-            awaited_members: awaited.map(|request| request.peer).collect(),
+            awaited_members: self.requests.list_peers([Purpose::CatchUp, Purpose::Proposal]),
         }
     }
 
     pub fn change_group(&mut self, context: &mut Context, guard: &mut RollbackGuard, group: Group) {
-        self.group = group;
+        (self.group, self.reported_view) = (group, None);
         self.abandon_proposal();
         self.deferred_requests.clear();
         if !self.voter.is_current() || !self.is_in_group() {
@@ -166,14 +170,16 @@ impl Member {
         guard: &mut RollbackGuard,
         mut inbound: InboundRequest,
     ) {
+        self.record_frame_arrival(context, inbound.peer);
         // The sender repeats its request once both hubs have the same federation version.
         let has_other_version = inbound.group_version != self.group.version
             && !matches!(inbound.request, ViewRequest::StoreReports { .. });
         if has_other_version || !self.group.contains(inbound.peer) {
             return;
         }
-        if inbound.request == ViewRequest::ReadState && !self.voter.is_current() {
-            self.send_reply(context, &inbound, self.describe_state());
+        if inbound.request == ViewRequest::CatchUp && !self.voter.is_current() {
+            let reply = self.serve_catch_up();
+            self.send_reply(context, &inbound, reply);
         }
         if !self.try_answer_request(context, guard, &mut inbound) {
             // A late request on a peer's former link must not replace its repetition on the new one.
@@ -192,17 +198,22 @@ impl Member {
         request_id: u64,
         reply: ViewReply,
     ) {
+        self.record_frame_arrival(context, peer);
         let Some(request) = self.requests.take_request(peer, request_id) else { return };
         if let ViewReply::State(state) = &reply {
             self.merge_votes(context, state.votes);
         }
+        // The other requests can wait for more than the peer's processor and disk.
+        if matches!(request.purpose, Purpose::Heartbeat | Purpose::Reports | Purpose::Copy)
+            || matches!(reply, ViewReply::Voted { .. })
+        {
+            self.detector.record_delay(context, peer, request.sent_at);
+        }
         match (request.purpose, reply) {
             (Purpose::CatchUp, ViewReply::State(state)) => {
-                self.roles.record_round_trip(context, &request);
                 self.record_pull(request, state.is_current);
             }
             (Purpose::Heartbeat, ViewReply::State(state)) => {
-                self.roles.record_round_trip(context, &request);
                 self.record_heartbeat(context, peer, state.is_leading);
             }
             (Purpose::Counter, ViewReply::Granted) => guard.record_replica(),
@@ -231,6 +242,10 @@ impl Member {
                 self.deferred_requests.push(inbound);
             }
         }
+        // An answer in this step may have ended the cause of a pre-vote.
+        if self.proposal.is_some() {
+            self.update_roles(context, witness);
+        }
         self.advance_proposal(context, guard);
         self.replicate_reports(context, guard);
         if self.voter.is_current() && guard.is_checked() {
@@ -246,18 +261,23 @@ impl Member {
     /// Passes the promise and the installed view to the other components.
     fn publish_view(&mut self, context: &mut Context, witness: &mut Witness) {
         let home = self.group.home;
-        witness.record_promise(context, home, self.promised_number());
+        witness.record_promise(context, home, self.promised_number(), self.get_leader());
+        // The witness's catch-up and certificate need only the promises, so they overlap steps 2 to 4.
+        if self.has_promises() || self.get_serving_view().is_some() {
+            let view = GroupView { number: self.promised_number(), primary: self.hub };
+            let follows_other_primary = std::mem::take(&mut self.follows_other_primary);
+            witness.record_view(context, home, view, follows_other_primary);
+        }
         let Some(view @ View { number, primary, .. }) = self.voter.votes.installed else { return };
         // A view that names this hub may be an earlier process's.
-        if primary != self.hub || self.get_serving_view() == Some(view) {
-            let follows_other_primary =
-                primary == self.hub && std::mem::take(&mut self.follows_other_primary);
-            witness.record_view(
-                context,
-                home,
-                GroupView { number, primary },
-                follows_other_primary,
-            );
+        let reported = GroupView { number, primary };
+        if (primary != self.hub || self.get_serving_view() == Some(view))
+            && self.reported_view.replace(reported) != Some(reported)
+            && self.is_in_group()
+        {
+            witness.record_view(context, home, reported, false);
+            context.record_view_report(home, self.hub, reported);
+            context.emit(Event::ViewRecorded { home, view: reported });
         }
         if self.published_view.replace(view) != Some(view) {
             context.emit(Event::ViewChanged { home });
@@ -291,9 +311,9 @@ impl Member {
         guard: &mut RollbackGuard,
         inbound: &mut InboundRequest,
     ) -> Decision {
-        let peer = inbound.peer;
+        let (peer, status) = (inbound.peer, self.describe_voter(context, guard));
         match inbound.request {
-            ViewRequest::ReadState
+            ViewRequest::CatchUp
             | ViewRequest::PreVote
             | ViewRequest::Promise { .. }
             | ViewRequest::Accept(_)
@@ -302,10 +322,18 @@ impl Member {
                 Decision::Defer
             }
             ViewRequest::ReadState => Decision::Reply(self.describe_state()),
+            ViewRequest::CatchUp => Decision::Reply(self.serve_catch_up()),
             ViewRequest::StoreCounter(counter) => self.store_counter(context, counter).into(),
-            ViewRequest::PreVote => self.decide_pre_vote(context, peer, inbound.received_at),
-            ViewRequest::Promise { number } => self.grant_promise(context, number),
-            ViewRequest::Accept(view) => self.accept_view(context, view).into(),
+            ViewRequest::PreVote => {
+                self.decide_pre_vote(context, peer, inbound.received_at, status)
+            }
+            ViewRequest::Promise { number } if !self.grant_promise(context, number) => {
+                Decision::Refuse
+            }
+            ViewRequest::Accept(view) if !self.accept_view(context, view) => Decision::Refuse,
+            ViewRequest::Promise { .. } | ViewRequest::Accept(_) => {
+                Decision::Reply(ViewReply::Voted { accepted: self.voter.votes.accepted, status })
+            }
             ViewRequest::RepeatVote => true.into(),
             ViewRequest::Announce(view) => {
                 self.record_installed_view(context, view);
@@ -325,6 +353,7 @@ impl Member {
             }
             ViewRequest::StoreReports { number, index, ref mut reports } => {
                 let reports = std::mem::take(reports);
+                self.record_report_arrival(context, peer);
                 self.store_backup_reports(context, guard, (peer, number), index, reports)
             }
             ViewRequest::Resign => self.accept_resignation(context, peer).into(),

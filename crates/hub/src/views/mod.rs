@@ -6,7 +6,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | [`roles`] | Decides when to propose a view. It affects only availability. |
+//! | [`roles`], [`failure_detector`] | Decide when to propose a view. They affect only availability. |
 //! | [`proposal`], [`voter`] | The two sides of a view change |
 //! | [`sources`], [`log_copy`] | Carry the log from one view into the next. |
 //! | [`replication`] | Stores reports at both hubs. |
@@ -14,6 +14,7 @@
 //!
 //! docs/protocol/views.md and docs/protocol/session-log.md give the rules.
 
+mod failure_detector;
 mod log;
 mod log_copy;
 mod member;
@@ -183,6 +184,7 @@ impl Views {
             Event::PeerDisconnected { hub } => {
                 members.for_each(|member| member.handle_disconnect(context, hub));
             }
+            Event::PeerStalled { .. } => members.for_each(|member| member.wakeup.request_flush()),
             Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.members[0].wakeup.request_flush()
             }

@@ -9,17 +9,18 @@
 //! 4. A majority accepts the view. Only then may the log grow.
 //!
 //! A member that is restored during a vote can catch up from members that have not voted yet, and so
-//! lose its vote. Steps 1 and 4 therefore count only once the same processes have answered again.
+//! lose its vote. Steps 1 and 4 therefore count only if no voter has served a catch-up between its
+//! answer in an earlier step and its vote, or else once the same processes have answered again.
 
-use std::time::Duration;
-
-use zoweave_protocol::collections::HashSet;
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::view::{ViewReply, ViewRequest};
+use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
+use super::failure_detector::{HEARTBEAT_INTERVAL, SUSPICION_TIMEOUTS};
 use super::member::Member;
 use super::requests::Purpose;
+use super::roles::Cause;
 use super::rollback_guard::RollbackGuard;
 use super::sources::LogSources;
 use crate::{Context, Event};
@@ -29,16 +30,19 @@ const MAX_MEMBER_COUNT: u64 = 16;
 
 pub(super) struct Proposal {
     phase: Phase,
-    /// Whether a peer's silence caused the proposal.
-    is_suspicion: bool,
+    pub cause: Cause,
     /// The members that have granted this phase's request.
     voters: HashSet<HubId>,
+    /// Those that served no catch-up between their previous answer and their vote.
+    unread_voters: HashSet<HubId>,
     /// Once `voters` is a majority, those that have yet to answer again.
     unrepeated_voters: Option<HashSet<HubId>>,
-    /// The members that have granted any request, from which the backup is chosen.
-    responders: HashSet<HubId>,
+    /// The members that have granted any request, and whether each can store reports.
+    responders: HashMap<HubId, bool>,
+    /// From each member's latest vote on its open link.
+    catch_up_counts: HashMap<HubId, u64>,
     last_view: Option<View>,
-    /// The start of the timeout. Absent while waiting cannot be shortened by starting over.
+    /// The start of the timeout. In step 0, that is the first refusal.
     pub progressed_at: Option<Instant>,
 }
 
@@ -48,6 +52,19 @@ enum Phase {
     ReadLog(LogSources),
     InstallLog(View),
     Accept(View),
+}
+
+impl Proposal {
+    fn record_vote(&mut self, peer: HubId, status: VoterStatus) {
+        self.voters.insert(peer);
+        self.responders.insert(peer, status.can_store_reports);
+        let previous_count = self.catch_up_counts.insert(peer, status.catch_up_count);
+        if previous_count == Some(status.catch_up_count)
+            || mutation::is_removed(Rule::CatchUpRequiresRepeatedVote)
+        {
+            self.unread_voters.insert(peer);
+        }
+    }
 }
 
 impl Member {
@@ -67,6 +84,12 @@ impl Member {
         self.proposal.as_ref().is_some_and(|proposal| !matches!(proposal.phase, Phase::PreVote))
     }
 
+    /// Whether a proposal of this member has completed step 1.
+    pub fn has_promises(&self) -> bool {
+        (self.proposal.as_ref())
+            .is_some_and(|open| !matches!(open.phase, Phase::PreVote | Phase::Promise))
+    }
+
     pub fn is_awaiting_log(&self) -> bool {
         matches!(&self.proposal, Some(Proposal { phase: Phase::ReadLog(sources), .. })
             if sources.is_undecided())
@@ -79,13 +102,15 @@ impl Member {
         self.wakeup.request_flush();
     }
 
-    pub fn start_proposal(&mut self, context: &mut Context, is_suspicion: bool) {
+    pub fn start_proposal(&mut self, context: &mut Context, cause: Cause) {
         self.proposal = Some(Proposal {
             phase: Phase::PreVote,
-            is_suspicion,
+            cause,
+            unread_voters: HashSet::default(),
             voters: HashSet::default(),
             unrepeated_voters: None,
-            responders: HashSet::default(),
+            responders: HashMap::default(),
+            catch_up_counts: HashMap::default(),
             last_view: None,
             progressed_at: None,
         });
@@ -102,9 +127,9 @@ impl Member {
 
     /// A link reaches one process, so the next link to `peer` may reach a restored one.
     pub fn withdraw_vote(&mut self, peer: HubId) {
-        if self.proposal.as_ref().is_some_and(|proposal| proposal.voters.contains(&peer))
-            && !mutation::is_removed(Rule::VotersAnswerAgain)
-        {
+        let Some(proposal) = &mut self.proposal else { return };
+        proposal.catch_up_counts.swap_remove(&peer);
+        if proposal.voters.contains(&peer) && !mutation::is_removed(Rule::VotersAnswerAgain) {
             self.abandon_proposal();
         }
     }
@@ -112,30 +137,27 @@ impl Member {
     pub fn handle_proposal_reply(&mut self, context: &mut Context, peer: HubId, reply: ViewReply) {
         let Some(proposal) = &mut self.proposal else { return };
         match (reply, &mut proposal.phase, &mut proposal.unrepeated_voters) {
-            (ViewReply::Granted, _, Some(voters)) => _ = voters.swap_remove(&peer),
-            (ViewReply::Promised { accepted }, Phase::Promise, None) => {
+            (ViewReply::PreVoted(status), Phase::PreVote, _) => proposal.record_vote(peer, status),
+            (ViewReply::Voted { accepted, status }, Phase::Promise | Phase::Accept(_), _) => {
                 proposal.last_view = proposal.last_view.max(accepted);
-                proposal.voters.insert(peer);
+                proposal.record_vote(peer, status);
             }
+            (ViewReply::Granted, _, Some(voters)) => _ = voters.swap_remove(&peer),
             (ViewReply::LogDescription(description), Phase::ReadLog(sources), _) => {
                 sources.add_description(peer, description);
+                proposal.responders.entry(peer).or_insert(true);
             }
-            (ViewReply::Granted, Phase::PreVote | Phase::InstallLog(_) | Phase::Accept(_), _) => {
-                proposal.voters.insert(peer);
-            }
-            _ => {
-                proposal.progressed_at.get_or_insert(context.io.now.monotonic);
-                return;
-            }
+            (ViewReply::Granted, Phase::InstallLog(_), _) => _ = proposal.voters.insert(peer),
+            _ => _ = proposal.progressed_at.get_or_insert(context.io.now.monotonic),
         }
-        proposal.responders.insert(peer);
     }
 
     pub fn advance_proposal(&mut self, context: &mut Context, guard: &mut RollbackGuard) {
         let Some(mut proposal) = self.proposal.take() else { return };
         while self.poll_phase(context, &mut proposal) {
             self.requests.cancel_requests(Purpose::Proposal);
-            (proposal.voters, proposal.unrepeated_voters) = Default::default();
+            (proposal.voters, proposal.unread_voters, proposal.unrepeated_voters) =
+                Default::default();
             proposal.progressed_at = Some(context.io.now.monotonic);
             proposal.phase = match proposal.phase {
                 Phase::PreVote => self.request_promises(context, &mut proposal),
@@ -155,26 +177,46 @@ impl Member {
                 }
             };
         }
-        let timeout = self.compute_proposal_timeout(&proposal);
-        let is_awaiting_log = matches!(&proposal.phase, Phase::ReadLog(log) if log.is_undecided());
-        match proposal.progressed_at.filter(|_| !is_awaiting_log) {
-            Some(time) if self.wakeup.poll_deadline(context, time + timeout) => {
-                if let Phase::InstallLog(view) = proposal.phase {
-                    self.roles.failed_backup = Some(view.backup);
-                }
-                self.proposal = Some(proposal);
-                self.roles.proposal_timeout_count += u32::from(self.is_proposing());
-                self.abandon_proposal();
-            }
-            _ => self.proposal = Some(proposal),
+        let has_timed_out = self.poll_phase_timeout(context, &proposal);
+        if let (true, Phase::InstallLog(view)) = (has_timed_out, &proposal.phase) {
+            self.roles.failed_backup = Some(view.backup);
         }
+        self.proposal = Some(proposal);
+        if has_timed_out {
+            // The next attempt allows for slower machines.
+            for request in self.requests.list_requests(Purpose::Proposal) {
+                self.detector.record_delay(context, request.peer, request.sent_at);
+            }
+            self.abandon_proposal();
+        }
+    }
+
+    /// Returns whether every member that the phase awaits has refused or failed.
+    fn poll_phase_timeout(&mut self, context: &Context, proposal: &Proposal) -> bool {
+        let Some(start) = proposal.progressed_at else { return false };
+        let awaited_members: Vec<_> = match &proposal.phase {
+            Phase::ReadLog(sources) if sources.is_undecided() => return false,
+            Phase::PreVote => Vec::new(),
+            _ => self.requests.list_peers([Purpose::Proposal, Purpose::Copy]),
+        };
+        // Starting over can find another backup, but no faster voter.
+        let is_vote = matches!(proposal.phase, Phase::Promise | Phase::Accept(_));
+        self.wakeup.poll_deadline(context, start + HEARTBEAT_INTERVAL)
+            && awaited_members.into_iter().all(|member| {
+                let is_busy_voter = is_vote && context.links.is_responsive(member);
+                let start = if is_busy_voter { start + *SUSPICION_TIMEOUTS.end() } else { start };
+                self.poll_peer(context, member, Some(start)).is_some()
+            })
     }
 
     /// Returns whether the phase is complete.
     fn poll_phase(&mut self, context: &mut Context, proposal: &mut Proposal) -> bool {
         let has_majority = self.is_majority(proposal.voters.len() + 1);
         match &mut proposal.phase {
-            Phase::PreVote => has_majority,
+            Phase::PreVote => {
+                has_majority
+                    && (proposal.cause != Cause::SilentPeer || self.poll_leader_timeout(context))
+            }
             Phase::ReadLog(sources) => {
                 if sources.is_undecided() {
                     proposal.progressed_at = Some(context.io.now.monotonic);
@@ -185,10 +227,14 @@ impl Member {
             Phase::Promise | Phase::Accept(_) if mutation::is_removed(Rule::VotersAnswerAgain) => {
                 has_majority
             }
+            Phase::Promise | Phase::Accept(_)
+                if self.is_majority(proposal.unread_voters.len() + 1) =>
+            {
+                true
+            }
             Phase::Promise | Phase::Accept(_) => {
                 if has_majority && proposal.unrepeated_voters.is_none() {
                     let voters = proposal.unrepeated_voters.insert(proposal.voters.clone()).clone();
-                    self.requests.cancel_requests(Purpose::Proposal);
                     self.send_request(context, Purpose::Proposal, voters, ViewRequest::RepeatVote);
                 }
                 proposal.unrepeated_voters.as_ref().is_some_and(HashSet::is_empty)
@@ -197,9 +243,7 @@ impl Member {
     }
 
     fn request_promises(&mut self, context: &mut Context, proposal: &mut Proposal) -> Phase {
-        if proposal.is_suspicion {
-            self.record_suspicion(context.io.now.monotonic);
-        }
+        tracing::info!(home = %self.group.home, cause = ?proposal.cause, "changing the view");
         let index = self.group.members().position(|member| member == self.hub).unwrap_or_default();
         // The clock keeps a number from repeating even if the whole group has lost its votes.
         let round =
@@ -225,16 +269,9 @@ impl Member {
 
     fn complete_view_change(&mut self, context: &mut Context, view: View) {
         tracing::info!(home = %self.group.home, view.number, backup = %view.backup, "hub is primary");
-        (self.roles.proposal_timeout_count, self.roles.failed_backup) = (0, None);
+        self.roles.failed_backup = None;
         self.record_installed_view(context, view);
         self.broadcast_request(context, Purpose::Announcement, ViewRequest::Announce(view));
         self.begin_primary(context, view);
-    }
-
-    fn compute_proposal_timeout(&self, proposal: &Proposal) -> Duration {
-        match proposal.phase {
-            Phase::PreVote => self.compute_heartbeat_interval(),
-            _ => self.compute_suspicion_timeout() * (1 + self.roles.proposal_timeout_count),
-        }
     }
 }

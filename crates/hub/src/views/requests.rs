@@ -91,6 +91,11 @@ impl Requests {
         self.open.iter().filter(move |open| open.purpose == purpose)
     }
 
+    pub fn list_peers(&self, purposes: [Purpose; 2]) -> Vec<HubId> {
+        let requests = self.open.iter().filter(|open| purposes.contains(&open.purpose));
+        requests.map(|open| open.peer).collect()
+    }
+
     pub fn get_oldest_time(&self, purpose: Purpose) -> Option<Instant> {
         self.list_requests(purpose).next().map(|open| open.created_at)
     }
@@ -103,7 +108,9 @@ impl OpenRequest {
         let frame = build_frame(group, self.id, ViewBody::Request(self.request.clone()));
         match self.purpose {
             // The sender's own counter, vote or log must be durable first.
-            Purpose::Counter | Purpose::Proposal => context.io.send(link, frame),
+            Purpose::Counter | Purpose::Proposal if self.request != ViewRequest::PreVote => {
+                context.io.send(link, frame)
+            }
             _ => context.io.send_early(link, EarlyFrame::new(frame)),
         }
     }

@@ -5,12 +5,13 @@
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::view::{RollbackCounter, ViewReply, ViewRequest, Votes};
+use zoweave_protocol::wire::view::{RollbackCounter, ViewReply, ViewRequest, VoterStatus, Votes};
 use zoweave_protocol::{HubId, View};
 use zoweave_runtime::{Store, Table};
 
-use super::member::{Decision, Member};
+use super::member::Member;
 use super::requests::{OpenRequest, Purpose};
+use super::rollback_guard::RollbackGuard;
 use crate::{Context, table_ids};
 
 const VOTES: Table<HubId, Votes> = Table::new(table_ids::VOTES);
@@ -19,11 +20,13 @@ pub(super) struct Voter {
     pub votes: Votes,
     /// Until the catch-up ends: the members that were read, and whether each was current.
     pulls: Option<HashMap<HubId, bool>>,
+    /// See [`VoterStatus::catch_up_count`].
+    catch_up_count: u64,
 }
 
 impl Voter {
     pub fn load(store: &Store, home: HubId) -> Self {
-        Self { votes: store.get(&VOTES, &home).unwrap_or_default(), pulls: None }
+        Self { votes: store.get(&VOTES, &home).unwrap_or_default(), pulls: None, catch_up_count: 0 }
     }
 
     pub fn is_current(&self) -> bool {
@@ -40,7 +43,7 @@ impl Member {
         self.voter.pulls = (!mutation::is_removed(Rule::VoterCatchesUp)).then(HashMap::default);
         self.requests.cancel_requests(Purpose::CatchUp);
         if self.is_in_group() {
-            self.broadcast_request(context, Purpose::CatchUp, ViewRequest::ReadState);
+            self.broadcast_request(context, Purpose::CatchUp, ViewRequest::CatchUp);
         }
     }
 
@@ -57,11 +60,19 @@ impl Member {
         }
     }
 
-    pub fn grant_promise(&mut self, context: &mut Context, number: u64) -> Decision {
-        match number > self.promised_number() && self.raise_promise(context, number) {
-            true => Decision::Reply(ViewReply::Promised { accepted: self.voter.votes.accepted }),
-            false => Decision::Refuse,
-        }
+    /// Describes the votes for a member that is catching up.
+    pub fn serve_catch_up(&mut self) -> ViewReply {
+        self.voter.catch_up_count += 1;
+        self.describe_state()
+    }
+
+    pub fn describe_voter(&self, context: &Context, guard: &RollbackGuard) -> VoterStatus {
+        let can_store_reports = guard.may_store_reports() && !context.io.store.is_disk_full();
+        VoterStatus { catch_up_count: self.voter.catch_up_count, can_store_reports }
+    }
+
+    pub fn grant_promise(&mut self, context: &mut Context, number: u64) -> bool {
+        number > self.promised_number() && self.raise_promise(context, number)
     }
 
     /// Returns false if the member has promised a higher number.

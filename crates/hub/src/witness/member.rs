@@ -106,10 +106,16 @@ impl Member {
         self.request_flush();
     }
 
-    pub fn record_promise(&mut self, context: &mut Context, number: u64) {
+    pub fn record_promise(&mut self, context: &mut Context, number: u64, leader: Option<HubId>) {
+        if number >= self.replica.promised_number
+            && std::mem::replace(&mut self.replica.leader, leader) != leader
+        {
+            self.request_flush();
+        }
         if number > self.replica.promised_number {
             self.replica.promised_number = number;
             self.catch_up.notify_subscribers(context);
+            self.request_flush();
         }
     }
 
@@ -124,7 +130,7 @@ impl Member {
         let (hub, home) = (context.hub_id, self.home());
         let was_primary = self.replica.primary() == hub;
         self.replica.view = Some(view);
-        self.record_promise(context, view.number);
+        self.record_promise(context, view.number, Some(view.primary));
         self.request_flush();
         if hub != home && view.primary != hub {
             self.proposer = None;

@@ -94,16 +94,23 @@ impl Witness {
         witness
     }
 
-    /// Has this hub refuse the rounds of the views below `number` in the group of `home`.
-    pub fn record_promise(&mut self, context: &mut Context, home: HubId, number: u64) {
+    /// Has this hub refuse the rounds of the views below `number` in the group of `home`, and
+    /// certify that number for `leader`.
+    pub fn record_promise(
+        &mut self,
+        context: &mut Context,
+        home: HubId,
+        number: u64,
+        leader: Option<HubId>,
+    ) {
         if let Some(member) = self.get_member_mut(home) {
-            member.record_promise(context, number);
+            member.record_promise(context, number, leader);
         }
     }
 
-    /// Records an installed view of the group of `home`. If it names this hub as the primary, this
-    /// process must have installed it, and `follows_other_primary` says whether the preceding view
-    /// named another hub.
+    /// Records a view of the group of `home`. Another member's must be installed. For this hub's own,
+    /// a majority must have promised its number to this process, and `follows_other_primary` says
+    /// whether the preceding view named another hub.
     pub fn record_view(
         &mut self,
         context: &mut Context,
@@ -115,8 +122,6 @@ impl Witness {
             self.get_member_mut(home).filter(|member| member.replica.view < Some(view))
         {
             member.record_view(context, view, follows_other_primary);
-            context.record_view_report(home, context.hub_id, view);
-            context.emit(Event::ViewRecorded { home });
         }
     }
 

@@ -6,7 +6,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
 use zoweave_protocol::wire::federation::RoundReport;
-use zoweave_protocol::wire::group::GroupView;
 use zoweave_protocol::{AgentId, HubId, InvitationId, Notice, OwnerTag, Tip};
 
 use super::member::Member;
@@ -101,10 +100,6 @@ impl Witness {
         self.get_proposer(home).is_some_and(|proposer| proposer.is_overdue(context))
     }
 
-    pub fn get_view(&self, home: HubId) -> Option<GroupView> {
-        self.get_member(home)?.replica.view
-    }
-
     /// Counts the entries that wait for a round or are in one, in all groups.
     pub fn count_proposals(&self) -> usize {
         self.list_proposers().map(Proposer::count_proposals).sum()
@@ -161,7 +156,7 @@ impl Witness {
         self.find_agent(context, agent).map(|(_, entry)| entry)
     }
 
-    /// Whether this hub attaches the agents of `home`.
+    /// Whether this hub attaches the agents of `home`, or is about to.
     pub fn is_primary(&self, home: HubId) -> bool {
         self.get_member(home)
             .is_some_and(|member| member.replica.primary() == self.members[0].home())

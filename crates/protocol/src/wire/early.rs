@@ -42,9 +42,11 @@ impl Frame {
                     )
             ),
             // No quorum counts a state as a vote, so it may include writes that a crash will lose.
-            Self::View(frame) => {
-                !matches!(frame.body, ViewBody::Request(_) | ViewBody::Reply(ViewReply::State(_)))
-            }
+            Self::View(frame) => !matches!(
+                frame.body,
+                ViewBody::Request(_)
+                    | ViewBody::Reply(ViewReply::State(_) | ViewReply::PreVoted(_))
+            ),
             Self::Session(frame) => matches!(
                 frame,
                 SessionFrame::Login(_)

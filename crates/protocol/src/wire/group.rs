@@ -129,7 +129,7 @@ pub struct Proposal {
 pub enum Authority {
     /// The home hub. Outside a view of its own it writes no attachment, and no member refuses it.
     Home { view_number: Option<u64> },
-    /// A cosigner that has become the primary. The round has no updates, and certifies its view.
+    /// A cosigner that is becoming the primary. The round has no updates, and certifies its view.
     Candidate { view_number: u64 },
     /// A cosigner as the primary. Its records have only attachments.
     Acting(Arc<ViewCertificate>),

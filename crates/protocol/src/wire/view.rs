@@ -71,7 +71,7 @@ pub enum ViewBody {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum ViewRequest {
-    /// Answered by [`ViewReply::State`], and again once the member is current.
+    /// A heartbeat, answered by [`ViewReply::State`].
     ReadState,
     StoreCounter(RollbackCounter),
     /// Asks whether the member would vote for the sender. It changes nothing.
@@ -110,13 +110,17 @@ pub enum ViewRequest {
     },
     /// The primary asks its backup to take over.
     Resign,
+    /// Answered by [`ViewReply::State`], and again once the member is current.
+    CatchUp,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum ViewReply {
     Granted,
-    Promised {
+    /// Grants a promise, or accepts a view.
+    Voted {
         accepted: Option<View>,
+        status: VoterStatus,
     },
     ReportsStored {
         frame_count: u64,
@@ -131,6 +135,14 @@ pub enum ViewReply {
     },
     /// The entries of the first requested agents.
     Entries(Vec<Option<SessionEntry>>),
+    PreVoted(VoterStatus),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoterStatus {
+    /// How often the process has answered [`ViewRequest::CatchUp`] in this group.
+    pub catch_up_count: u64,
+    pub can_store_reports: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

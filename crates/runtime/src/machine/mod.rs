@@ -120,6 +120,7 @@ pub struct Transit {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum LinkStatus {
     Responsive {
+        /// The fastest on this link, which excludes most queueing.
         round_trip: std::time::Duration,
     },
     /// An answer is overdue, in either direction. The link stays open until its timeout.

@@ -136,7 +136,9 @@ impl LivenessMonitor {
         (std::mem::take(&mut self.has_new_status) && self.is_dialer).then(|| {
             match self.is_stalled {
                 true => LinkStatus::Stalled,
-                false => LinkStatus::Responsive { round_trip: self.round_trip.smoothed() },
+                false => LinkStatus::Responsive {
+                    round_trip: self.round_trip.minimum().unwrap_or(self.round_trip.smoothed()),
+                },
             }
         })
     }

@@ -4,7 +4,6 @@
 //! which few runs add.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use zoweave_protocol::{AgentId, Epoch, HubId, View};
 
@@ -29,17 +28,22 @@ pub(super) struct ViewInvariants {
 
 /// A hub, and the history index of its start.
 type HubProcess = (usize, usize);
-/// A voter, and the history indexes at which its disk had a view.
-type Acceptance = (usize, Range<usize>);
+
+struct Acceptance {
+    voter: usize,
+    index: usize,
+    /// While a restore has erased it: the history index of each answer to the voter that lacks it too.
+    misses: Option<Vec<usize>>,
+}
 
 impl Check<'_> for ViewInvariants {
     fn check_record(&mut self, model: &Model, record: &Record) -> Result<(), String> {
         match record.observation {
             Observation::Hub { hub, ref fact } => self.check_fact(model, hub, fact)?,
             Observation::Restored { host: Host::Hub(hub), ref backup } => {
-                for (voter, indexes) in self.acceptances.values_mut().flatten() {
-                    if *voter == hub && backup.history_length < indexes.start {
-                        indexes.end = indexes.end.min(model.index);
+                for acceptance in self.acceptances.values_mut().flatten() {
+                    if acceptance.voter == hub && backup.history_length < acceptance.index {
+                        acceptance.misses.get_or_insert_default();
                     }
                 }
             }
@@ -98,10 +102,21 @@ impl ViewInvariants {
                 );
             }
             HubFact::ViewAccepted { home, view_number } => {
-                self.acceptances
-                    .entry((home, view_number))
-                    .or_default()
-                    .push((hub, model.index..usize::MAX));
+                self.acceptances.entry((home, view_number)).or_default().push(Acceptance {
+                    voter: hub,
+                    index: model.index,
+                    misses: None,
+                });
+            }
+            HubFact::VotesRead { home, accepted_number } => {
+                for (&(_, number), acceptances) in
+                    self.acceptances.range_mut((home, 0)..=(home, u64::MAX))
+                {
+                    for acceptance in acceptances.iter_mut().filter(|known| known.voter == hub) {
+                        acceptance.misses.take_if(|_| number <= accepted_number);
+                        acceptance.misses.iter_mut().for_each(|misses| misses.push(model.index));
+                    }
+                }
             }
             HubFact::TipWitnessed { agent, sequence_number } => {
                 self.witnessed_tips.insert(agent, (sequence_number, model.index));
@@ -139,17 +154,19 @@ impl ViewInvariants {
         Ok(())
     }
 
-    /// At some moment, the disks of a majority had the view.
+    /// At some moment a majority had the view. A restored voter counts until it has caught up without it.
     fn check_majority(&self, model: &Model, home: HubId, view: View) -> Result<(), String> {
         let acceptances = self.acceptances.get(&(home, view.number)).map_or(&[][..], Vec::as_slice);
-        let count_voters =
-            |index| acceptances.iter().filter(|(_, indexes)| indexes.contains(&index)).count();
-        let voter_count = 1 + acceptances
-            .iter()
-            .map(|(_, indexes)| count_voters(indexes.start))
-            .max()
-            .unwrap_or(0);
         let member_count = model.count_members(home, view.group_version);
+        let count_voters = |index| {
+            let has_view = |acceptance: &&Acceptance| {
+                let lost_index = acceptance.misses.iter().flatten().nth((member_count - 1) / 2);
+                acceptance.index <= index && lost_index.is_none_or(|lost| index < *lost)
+            };
+            acceptances.iter().filter(has_view).count()
+        };
+        let voter_counts = acceptances.iter().map(|acceptance| count_voters(acceptance.index));
+        let voter_count = 1 + voter_counts.max().unwrap_or(0);
         ensure!(
             2 * voter_count > member_count,
             "view {} was installed, but at most {voter_count} of {member_count} members had it at once",

@@ -408,6 +408,10 @@ impl Network {
             _ if tunnel_request.is_some() => return None,
             _ => self.get_end_mut(id).is_established = true,
         }
+        if id.is_dialer() && matches!(packet, Packet::Open { .. }) {
+            // The echo of the first keepalive measures the round trip.
+            self.timers.push(Reverse((now + self.ends[&id].round_trip, id, Timer::Status)));
+        }
         let packet = if tunnel_request.is_some() { Packet::Close } else { packet };
         match (state, &packet) {
             (EndState::Open(link), _) => Some(Arrival { end: id, host, link: Some(link), packet }),

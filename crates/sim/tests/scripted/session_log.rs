@@ -552,18 +552,25 @@ fn deposed_primary_confirms_no_claim() {
         let (mut simulation, _, bob) = start_pair(6);
         deliver_message(&mut simulation, &bob, &bob);
         // The home hub and the node learn nothing of the takeover.
-        simulation.filter_frames(FrameAction::Drop, |sender, receiver, frame| match frame {
-            Frame::View(frame) => {
-                [sender, receiver].contains(&HOME)
-                    && !matches!(
-                        frame.body,
-                        ViewBody::Request(ViewRequest::StoreReports { .. })
-                            | ViewBody::Reply(ViewReply::ReportsStored { .. })
-                    )
-            }
-            _ => (receiver == NODE && sender != HOME) || (receiver == HOME && sender != NODE),
-        });
-        simulation.run_for(SETTLE_TIME);
+        let isolate_home = |simulation: &mut Simulation, report_action| {
+            simulation.set_frame_filter(move |sender, receiver, frame| match frame {
+                Frame::View(frame) if [sender, receiver].contains(&HOME) => match frame.body {
+                    ViewBody::Request(ViewRequest::StoreReports { .. })
+                    | ViewBody::Reply(ViewReply::ReportsStored { .. }) => report_action,
+                    _ => FrameAction::Drop,
+                },
+                _ if (receiver == NODE && sender != HOME)
+                    || (receiver == HOME && sender != NODE) =>
+                {
+                    FrameAction::Drop
+                }
+                _ => FrameAction::Deliver,
+            });
+        };
+        let first_view = get_view(&mut simulation);
+        isolate_home(&mut simulation, FrameAction::Hold);
+        simulation.wait_until(|simulation| has_installed_successor(simulation, first_view));
+        isolate_home(&mut simulation, FrameAction::Deliver);
         let message = simulation.send_message(&bob, &bob, "late");
         simulation.run_for(SETTLE_TIME);
         simulation.history().count_handler_runs(message) == 0

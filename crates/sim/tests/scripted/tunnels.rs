@@ -67,6 +67,9 @@ fn each_link_avoids_each_kind_of_broken_path_until_it_is_repaired() {
             fixture.simulation.set_path_fault(Host::Hub(hub), host, inbound);
             let elapsed = fixture.measure_delivery();
             assert!(elapsed < 2 * SECOND, "{host:?} {outbound:?} {inbound:?}: {elapsed:?}");
+            // The replaced link closes with its process's next sync.
+            let sync_latency = *fixture.simulation.timing_mut().sync_latency.end();
+            fixture.simulation.run_for(2 * sync_latency);
             assert_ne!(fixture.get_transit_hub(host, hub), None);
 
             fixture.simulation.heal_partitions();

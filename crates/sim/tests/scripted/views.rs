@@ -1,10 +1,18 @@
 //! When a group changes its view, and how many round trips that takes, for bob on node 1 and hub 1.
 
-use zoweave_sim::StopKind;
+use std::time::Duration;
+
+use zoweave_protocol::Frame;
+use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
+use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
+use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use crate::session_log::{
-    HOME, SETTLE_TIME, deliver_message, find_backup, list_other_hubs, start_pair,
+    HOME, SETTLE_TIME, deliver_message, find_backup, get_view, has_installed_successor,
+    list_other_hubs, start_pair,
 };
+
+const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn restored_backup_votes_again_while_two_cosigners_are_down() {
@@ -15,4 +23,99 @@ fn restored_backup_votes_again_while_two_cosigners_are_down() {
     }
     simulation.restore_host(backup, &Default::default());
     assert!(deliver_message(&mut simulation, &bob, &bob) < SETTLE_TIME);
+}
+
+/// Lets only `voters` vote, and only `acceptors` accept.
+fn limit_votes(simulation: &mut Simulation, voters: &[Host], acceptors: &[Host]) {
+    let (voters, acceptors) = (voters.to_vec(), acceptors.to_vec());
+    simulation.filter_frames(FrameAction::Hold, move |_, receiver, frame| {
+        let Frame::View(frame) = frame else { return false };
+        match frame.body {
+            ViewBody::Request(ViewRequest::PreVote) => !voters.contains(&receiver),
+            ViewBody::Request(ViewRequest::Accept(_)) => !acceptors.contains(&receiver),
+            _ => false,
+        }
+    });
+}
+
+#[test]
+fn vote_that_a_catch_up_has_missed_installs_no_view() {
+    assert_rule_is_needed(Rule::CatchUpRequiresRepeatedVote, || {
+        let (mut simulation, ..) = start_pair(6);
+        simulation.prevent_failover();
+        let (first_view, log_source) = (get_view(&mut simulation), find_backup(&mut simulation));
+        let others = list_other_hubs(&[HOME, log_source]);
+        let (voters, backup) =
+            (&[log_source, others[0], others[1]], simulation.take_backup(others[1]));
+        limit_votes(&mut simulation, voters, &voters[2..]);
+        simulation.restart_host(HOME, StopKind::Kill);
+        simulation.run_for(SECOND / 4);
+        // The proposer's link to the restored voter stays open.
+        simulation.partition_hosts(&[HOME], &voters[2..]);
+        simulation.stop_host(voters[2], StopKind::PowerLoss);
+        simulation.restore_host(voters[2], &backup);
+        simulation.run_for(SECOND / 8);
+        limit_votes(&mut simulation, voters, &voters[..2]);
+        simulation.run_for(SECOND / 16);
+
+        // Three of six members have the view.
+        !has_installed_successor(&simulation, first_view)
+    });
+}
+
+#[test]
+fn distant_group_replaces_its_paused_primary_without_a_repeated_vote() {
+    let (mut simulation, _, bob) = start_pair(6);
+    let first_view = get_view(&mut simulation);
+    let round_trip = SECOND / 5;
+    simulation.timing_mut().link_latency = round_trip / 2..=round_trip / 2;
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+        matches!(frame, Frame::View(frame) if frame.body == ViewBody::Request(ViewRequest::RepeatVote))
+    });
+    let fault_free_latency = deliver_message(&mut simulation, &bob, &bob);
+    simulation.pause_host(HOME);
+
+    // The pre-vote, the promise, the backup's log, the acceptance, the login and its round.
+    let latency = deliver_message(&mut simulation, &bob, &bob);
+    assert!(has_installed_successor(&simulation, first_view));
+    assert!(
+        latency < fault_free_latency + SECOND + 6 * round_trip,
+        "{latency:?}, {fault_free_latency:?}"
+    );
+}
+
+#[test]
+fn slow_disks_cause_no_view_change_and_prevent_none() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let (first_view, sync_latency) = (get_view(&mut simulation), SECOND * 3 / 2);
+    simulation.timing_mut().sync_latency = SECOND..=sync_latency;
+    (0..5).for_each(|_| _ = deliver_message(&mut simulation, &alice, &bob));
+    assert!(!has_installed_successor(&simulation, first_view));
+
+    simulation.stop_host(HOME, StopKind::Kill);
+    // Three steps have a sync at each end, and each sync can wait for an earlier one.
+    simulation.run_for(12 * sync_latency);
+    assert!(has_installed_successor(&simulation, first_view));
+}
+
+#[test]
+fn timeout_grows_with_a_starved_hubs_delays_and_shrinks_afterwards() {
+    for is_primary in [true, false] {
+        let (mut simulation, _, bob) = start_pair(6);
+        let first_view = get_view(&mut simulation);
+        let hub = if is_primary { HOME } else { find_backup(&mut simulation) };
+        deliver_message(&mut simulation, &bob, &bob);
+        for pause_ms in [700, 1000, 1500, 2500, 2500] {
+            simulation.pause_host(hub);
+            let message = simulation.send_message(&bob, &bob, "delayed");
+            simulation.run_for(Duration::from_millis(pause_ms));
+            simulation.resume_host(hub);
+            simulation.assert_delivered(message);
+        }
+        assert!(!has_installed_successor(&simulation, first_view));
+
+        simulation.run_for(Duration::from_mins(5));
+        simulation.pause_host(hub);
+        assert!(deliver_message(&mut simulation, &bob, &bob) < SECOND * 5 / 4);
+    }
 }

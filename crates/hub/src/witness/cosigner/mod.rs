@@ -51,7 +51,7 @@ pub(super) struct Cosigner {
     /// The sequence number of each agent's latest tip that meets condition 3.
     confirmed_tips: Cache<AgentId, u32>,
     renewal: RenewalCosigner,
-    /// Each member's request to certify a view that this hub has not installed yet.
+    /// Each member's request to certify a view that this hub has not promised yet.
     candidates: BTreeMap<HubId, (Requester, RoundHeader, u64)>,
 }
 
@@ -200,12 +200,12 @@ impl Cosigner {
             .min()
     }
 
-    /// Signs the installed view, if its primary has asked for that.
+    /// Signs the promised view, if its proposer has asked for that.
     fn certify_view(&mut self, context: &mut Context, replica: &Replica) {
-        let is_installed = |hub: &HubId, &mut (.., number): &mut (_, _, u64)| {
-            replica.get_view_number_of(*hub) == Some(number)
+        let is_promised = |hub: &HubId, &mut (.., number): &mut (_, _, u64)| {
+            (replica.leader, replica.promised_number) == (Some(*hub), number)
         };
-        for (_, (requester, header, _)) in self.candidates.extract_if(.., is_installed) {
+        for (_, (requester, header, _)) in self.candidates.extract_if(.., is_promised) {
             let signature = header.sign_as_cosigner(&context.config.key, EntrySet::default());
             requester.send_reply(context, GroupReply::Cosigned { signature, counters: Vec::new() });
         }

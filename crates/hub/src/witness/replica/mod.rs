@@ -75,7 +75,9 @@ pub(super) struct Replica {
     pub group: Group,
     /// The member refuses the rounds of lower views.
     pub promised_number: u64,
-    /// The latest view that this process knows to be installed.
+    /// The proposer of that number.
+    pub leader: Option<HubId>,
+    /// The latest view that is installed, or that a majority has promised to this process.
     pub view: Option<GroupView>,
     pub acting_verifier: ActingVerifier,
     account: Account,
@@ -144,6 +146,7 @@ impl Replica {
         });
         let mut replica = Self {
             promised_number: 0,
+            leader: None,
             view: None,
             oldest_notice_time: None,
             obsolete_notice_time: None,
