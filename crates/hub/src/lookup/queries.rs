@@ -282,6 +282,7 @@ fn decide_from_replica(context: &mut Context, witness: &mut Witness, query: Quer
             }
         }
         (AgentStatus::Withheld, _) => {
+            witness.recover_notices(home);
             let is_catching_up = witness.is_catching_up_on(home, agent);
             (AnswerStatus::Withheld, notice_wait.or(is_catching_up.then_some(ROUND_TIMEOUT)))
         }

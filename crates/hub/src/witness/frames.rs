@@ -44,7 +44,7 @@ pub(super) struct FrameQueue {
     /// These are cheap and complete rounds, so they go first.
     cosignatures: VecDeque<InboundFrame>,
     frames: VecDeque<InboundFrame>,
-    /// The fetches of pulls and their replies, which all other frames overtake.
+    /// The pages of pulls and of stored notices, and their requests, which all other frames overtake.
     pull_frames: VecDeque<InboundFrame>,
     /// How many leading `pull_frames` have had their verification started.
     verifying_count: usize,
@@ -108,8 +108,10 @@ impl FrameQueue {
         }
         *queued_bytes += inbound.size_bytes;
         match inbound.frame.body {
-            GroupBody::Request(GroupRequest::Fetch(_))
-            | GroupBody::Reply(GroupReply::Fetched { .. }) => self.pull_frames.push_back(inbound),
+            GroupBody::Request(GroupRequest::Fetch(_) | GroupRequest::ReadNotices { .. })
+            | GroupBody::Reply(GroupReply::Fetched { .. } | GroupReply::StoredNotices { .. }) => {
+                self.pull_frames.push_back(inbound)
+            }
             GroupBody::Reply(GroupReply::Cosigned { .. }) => self.cosignatures.push_back(inbound),
             _ => self.frames.push_back(inbound),
         }

@@ -163,8 +163,18 @@ impl Witness {
     /// Starts a round for `agent` unless one is in progress. [`Event::AgentWitnessed`] follows, as
     /// for [`Self::propose_record`].
     pub fn request_notice(&mut self, context: &mut Context, home: HubId, agent: AgentId) {
+        self.recover_notices(home);
         if self.get_proposer(home).is_some_and(|proposer| !proposer.has_proposal(agent)) {
             self.propose_record(context, home, agent, AgentRecord::default());
+        }
+    }
+
+    /// Has an acting primary read the other cosigners' notices, unless it has done so.
+    pub fn recover_notices(&mut self, home: HubId) {
+        let Some(member) = self.get_member_mut(home) else { return };
+        if let Some(Proposer { role: Role::Acting(acting), .. }) = &mut member.proposer {
+            acting.notice_recovery.is_needed |= acting.has_loaded_notices;
+            member.request_flush();
         }
     }
 

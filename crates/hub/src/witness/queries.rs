@@ -87,11 +87,11 @@ impl Witness {
     }
 
     /// Whether a notice for `agent` may follow soon: the home hub has reached its cosigners and needs
-    /// one read and one round, or an acting primary is loading its stored notices.
+    /// one read and one round, or an acting primary has yet to read the stored notices.
     pub fn is_catching_up_on(&self, home: HubId, agent: AgentId) -> bool {
         self.get_proposer(home).is_some_and(|proposer| match &proposer.role {
             Role::Home(_) => proposer.is_established() && !proposer.is_current_for(agent),
-            Role::Acting(acting) => !acting.has_loaded_notices,
+            Role::Acting(acting) => !acting.notice_recovery.is_finished(),
         })
     }
 

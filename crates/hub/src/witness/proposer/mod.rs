@@ -291,7 +291,10 @@ impl Proposer {
             Role::Acting(acting) => {
                 acting.load_notices(context, replica, &mut self.notices);
                 // A notice is merged only for a stored agent, so the catch-up goes first.
-                if acting.has_loaded_notices && self.is_caught_up {
+                if acting.notice_recovery.is_needed
+                    && acting.has_loaded_notices
+                    && self.is_caught_up
+                {
                     acting.notice_recovery.start_reads(context, &replica.group);
                 }
                 acting.notice_recovery.send_requests(context, &replica.group);

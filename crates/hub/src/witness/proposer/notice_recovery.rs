@@ -1,7 +1,8 @@
 //! Recovers the notices that an acting primary did not get from the home hub.
 //!
-//! It reads the other cosigners' stored notices, and a node can add its own to a login. Unlike the home
-//! hub, neither may make an agent unreachable, so their notices are verified.
+//! Once someone needs a missing one, it reads the other cosigners' stored notices, and a node can add
+//! its own to a login. Unlike the home hub, neither may make an agent unreachable, so their
+//! notices are verified.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +20,8 @@ use crate::{Context, Event};
 
 #[derive(Default)]
 pub(in crate::witness) struct NoticeRecovery {
+    /// Usually no notice is missing, and the reads would delay the first logins.
+    pub is_needed: bool,
     reads: BTreeMap<HubId, Read>,
     /// When to send each unfinished read's next request, or to repeat it.
     request_timers: Timers<HubId>,
@@ -41,6 +44,10 @@ impl NoticeRecovery {
                 Read::default()
             });
         }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        !self.reads.is_empty() && self.request_timers.next().is_none()
     }
 
     pub(super) fn discard_read(&mut self, peer: HubId) {
