@@ -12,6 +12,7 @@
 //! lose its vote. Steps 1 and 4 therefore count only if no voter has served a catch-up between its
 //! answer in an earlier step and its vote, or else once the same processes have answered again.
 
+use rand::RngExt;
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
@@ -27,6 +28,8 @@ use crate::{Context, Event};
 
 /// A view number is a multiple of this, plus its proposer's index in the group.
 const MAX_MEMBER_COUNT: u64 = 16;
+/// Leaves over 100,000 view changes in the numbers that each version of a group adds.
+const MAX_ROUND_STEP: u64 = 1024;
 
 pub(super) struct Proposal {
     phase: Phase,
@@ -245,9 +248,12 @@ impl Member {
     fn request_promises(&mut self, context: &mut Context, proposal: &mut Proposal) -> Phase {
         tracing::info!(home = %self.group.home, cause = ?proposal.cause, "changing the view");
         let index = self.group.members().position(|member| member == self.hub).unwrap_or_default();
-        // The clock keeps a number from repeating even if the whole group has lost its votes.
-        let round =
-            (self.promised_number() / MAX_MEMBER_COUNT + 1).max(context.read_bounded_clock().0);
+        // The clock keeps a number from repeating even if the whole group has lost its votes. While the
+        // promise is ahead of the clock, a random step makes that unlikely.
+        let (promised_round, clock) =
+            (self.promised_number() / MAX_MEMBER_COUNT, context.read_bounded_clock().0);
+        let max_step = promised_round.saturating_sub(clock).clamp(1, MAX_ROUND_STEP);
+        let round = clock.max(promised_round + context.io.rng.random_range(1..=max_step));
         let number = round.saturating_mul(MAX_MEMBER_COUNT).saturating_add(index as u64);
         self.raise_promise(context, number);
         proposal.last_view = self.voter.votes.accepted;

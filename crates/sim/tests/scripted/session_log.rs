@@ -579,8 +579,12 @@ fn deposed_primary_confirms_no_claim() {
 
 #[test]
 fn epoch_does_not_repeat_after_a_restore_of_every_host() {
-    assert_rule_is_needed(Rule::EpochsNeverRepeat, || {
+    let is_safe = |clock_offset_ms| {
         let (mut simulation, _, bob) = start_pair(2);
+        simulation.set_clock_offset(HOME, clock_offset_ms);
+        simulation.restart_host(HOME, StopKind::Kill);
+        simulation.run_for(SETTLE_TIME);
+        simulation.set_clock_offset(HOME, 0);
         let hosts = [Host::Hub(0), HOME, NODE];
         let backups = hosts.map(|host| simulation.take_backup(host));
         let (sender, epochs) = mpsc::channel();
@@ -599,7 +603,9 @@ fn epoch_does_not_repeat_after_a_restore_of_every_host() {
             epochs.try_iter().last().unwrap()
         });
         first_epoch != second_epoch
-    });
+    };
+    assert_rule_is_needed(Rule::EpochsNeverRepeat, || is_safe(0));
+    assert!(is_safe(20_000), "the epoch repeats while the promise is ahead of the clock");
 }
 
 #[test]
