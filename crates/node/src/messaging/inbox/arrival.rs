@@ -4,14 +4,14 @@
 //! `expires_at`, and the session log stands in for those that a restore erased.
 
 use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart};
-use zoweave_protocol::{Failure, FailureReason, Timestamp};
+use zoweave_protocol::{EnvelopeHeader, Failure, FailureReason, Timestamp};
 
 use super::backpressure::exceeds_finished_share;
 use super::logged_claims::may_have_lost_claim;
 use super::pruning::delete_record;
 use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, Link, State,
-    StoredBody, UNFINISHED, read_body,
+    StoredBody, read_body,
 };
 use super::task_effects::apply_cancellation;
 use super::validity::is_blocked;
@@ -38,7 +38,7 @@ impl Inbox {
                 expired_record => self.record_first_copy(services, key, expired_record, accepted),
             }
         };
-        self.link_early_successors(services, key);
+        self.gaps.notify_successors(key);
         if let Some(disposition) = disposition {
             queue_receipt(services, key, header.expires_at, disposition);
         }
@@ -51,9 +51,11 @@ impl Inbox {
         mut finished: FinishedMessage,
         accepted: &AcceptedMessage,
     ) {
-        if may_have_moved(accepted, finished.link, finished.expires_at) {
-            let link = build_link(&accepted.content);
-            let predecessor = self.find_skipped_predecessor(services, key, link);
+        if finished.link.predecessor.is_some()
+            || may_have_moved(&accepted.header, finished.link, finished.expires_at)
+        {
+            let link = build_link(&accepted.header, &accepted.content);
+            let predecessor = self.find_predecessor(services, key, link).map(|earlier| earlier.id);
             finished.link = Link { predecessor, ..link };
             finished.is_extended |= accepted.header.expires_at > finished.expires_at;
             finished.expires_at = finished.expires_at.max(accepted.header.expires_at);
@@ -105,7 +107,7 @@ impl Inbox {
                 retained_until: io.clock.compute_retention_deadline(expires_at),
                 recipient_sequence_number,
                 is_extended: false,
-                link: build_link(&accepted.content),
+                link: build_link(&accepted.header, &accepted.content),
                 sender_hub: accepted.sender.home,
             };
             store_outcome(services, key, accepted.content.task, finished);
@@ -121,18 +123,16 @@ impl Inbox {
         key: InboxKey,
         accepted: AcceptedMessage,
     ) {
-        let link = build_link(&accepted.content);
+        let link = build_link(&accepted.header, &accepted.content);
         let recipient_sequence_number = accepted.content.recipient_sequence_number;
         let (copy, body) = split_accepted_message(services, accepted);
         let mut message = InboxMessage {
             body_number: self.next_body_number,
             copy,
-            state: State::AwaitingCopy,
+            state: State::Queued,
             position: None,
             ordinal: None,
             link,
-            skipped_predecessor: None,
-            successors: Vec::new(),
             task_context: None,
             recipient_sequence_number,
             is_extended: false,
@@ -144,7 +144,7 @@ impl Inbox {
         services.context.counters.received_count += 1;
         self.accounts.charge_message(key, &message.copy);
         apply_cancellation(services, key, &mut message);
-        self.enqueue_message(services, key, &mut message, link.predecessor);
+        self.link_message(services, key, &mut message, link);
     }
 
     fn record_later_copy(
@@ -156,6 +156,10 @@ impl Inbox {
     ) -> Option<Disposition> {
         if let Some(reason) = message.dead_letter_reason {
             return Some(build_uncertain_disposition(reason));
+        }
+        let mut link = build_link(&accepted.header, &accepted.content);
+        if link.sender_sequence_number < message.link.sender_sequence_number {
+            return None;
         }
         let has_had_effect = message.is_claimed() || message.task_context.is_some();
         let reason = if self.sweeps.is_abandoned(key, &message) {
@@ -174,14 +178,7 @@ impl Inbox {
             return Some(build_limit_rejection(&accepted));
         }
 
-        let link = build_link(&accepted.content);
-        let stored_link = Link { predecessor: message.skipped_predecessor, ..message.link };
-        let is_claim_moved =
-            message.is_claimed() && may_have_moved(&accepted, stored_link, message.copy.expires_at);
-        message.link = link;
-        message.skipped_predecessor =
-            is_claim_moved.then(|| self.find_skipped_predecessor(services, key, link)).flatten();
-        let delayed_until = self.delays.get_deadline(&key);
+        let is_moved = may_have_moved(&accepted.header, message.link, message.copy.expires_at);
         let (mut copy, body) = split_accepted_message(services, accepted);
         copy.expires_at = copy.expires_at.max(message.copy.expires_at);
         let is_changed =
@@ -190,8 +187,21 @@ impl Inbox {
         // with a revoked key would be shown under the owner's new key.
         let is_replaced =
             is_changed && (!has_had_effect || has_same_content(services, &message, &copy, &body));
-        if !message.is_claimed() {
-            self.remove_from_indexes(key, &mut message);
+        let changes_stream = link.sender_sequence_number > message.link.sender_sequence_number
+            || (is_replaced && copy.queue != message.copy.queue);
+        // The new stream may have a gap, behind which no consumer may get the message.
+        let must_return = match message.state {
+            State::AwaitingCopy => true,
+            State::AwaitingOwner { .. } => changes_stream && !message.is_cancellation(),
+            _ => changes_stream && self.streams.is_unseen_claim(key, &message),
+        };
+        if must_return {
+            self.return_to_stream(services, key, &mut message, State::Queued);
+        }
+        self.remove_from_order(services.store(), key, &message);
+        message.ordinal.take_if(|_| changes_stream);
+        if !(is_moved || message.follows_gap()) {
+            link = message.link;
         }
         if is_replaced {
             self.accounts.release_message(key, &message.copy);
@@ -200,22 +210,16 @@ impl Inbox {
             self.accounts.charge_message(key, &message.copy);
             services.store_mut().put(&BODIES, &message.body_number, &body);
         }
-        if message.is_claimed() {
-            if is_replaced || is_claim_moved {
-                services.store_mut().put(&UNFINISHED, &key, &message);
-            }
-            return None;
-        }
-        match delayed_until {
-            Some(deadline) => self.delay_message(services, key, &mut message, deadline),
-            None => self.enqueue_message(services, key, &mut message, link.predecessor),
-        }
+        self.link_message(services, key, &mut message, link);
         None
     }
 }
 
-pub(super) fn build_link(content: &MessageContent) -> Link {
-    Link { predecessor: content.predecessor, sender_fence: content.sender_fence }
+pub(super) fn build_link(header: &EnvelopeHeader, content: &MessageContent) -> Link {
+    Link {
+        predecessor: content.predecessor,
+        sender_sequence_number: header.sender_tip.sequence_number,
+    }
 }
 
 /// A record can outlast its expiry, after which its sender may use the idempotency key again.
@@ -223,12 +227,11 @@ fn is_id_reused(services: &Services, finished: &FinishedMessage, expires_at: Tim
     (finished.expires_at..expires_at).contains(&services.steady_time())
 }
 
-/// Returns whether a copy of a claimed or finished message may change which message its successors
-/// wait for. A restored sender appends a retried message to its stream again, with a later expiry.
-fn may_have_moved(accepted: &AcceptedMessage, stored: Link, expires_at: Timestamp) -> bool {
-    accepted.content.sender_fence > stored.sender_fence
-        || accepted.header.expires_at > expires_at
-        || stored.predecessor.is_some()
+/// Returns whether a copy of a recorded message may follow other messages than the earlier copies.
+/// A restored sender appends a retried message to its stream again, with a later expiry.
+pub(super) fn may_have_moved(header: &EnvelopeHeader, stored: Link, expires_at: Timestamp) -> bool {
+    header.sender_tip.sequence_number > stored.sender_sequence_number
+        || header.expires_at > expires_at
 }
 
 /// Returns why the message must never be offered, if that is so.
@@ -293,9 +296,7 @@ fn has_same_content(
 
 /// Whether `content` is larger than the admitted copy, or may wait for a consumer where that did not.
 fn needs_more_space(message: &InboxMessage, content: &MessageContent) -> bool {
-    content.body.size_bytes() > message.copy.size_bytes
-        || content.queue != message.copy.queue
-        || (content.predecessor.is_some() && message.link.predecessor.is_none())
+    content.body.size_bytes() > message.copy.size_bytes || content.queue != message.copy.queue
 }
 
 fn build_limit_rejection(accepted: &AcceptedMessage) -> Disposition {

@@ -57,7 +57,11 @@ impl Inbox {
         exceeds_share(0, store.available_bytes() / 8)
             && (!has_consumer
                 || exceeds_share(1, 0)
-                || self.is_predecessor_missing(services, key, build_link(&message.content)))
+                || self.is_predecessor_missing(
+                    services,
+                    key,
+                    build_link(&message.header, &message.content),
+                ))
     }
 }
 

@@ -70,15 +70,15 @@ impl FreeSlots {
         Self { total, by_agent }
     }
 
-    pub fn try_take(&mut self, agent: AgentId) -> bool {
-        match self.by_agent.get_mut(&agent) {
-            _ if self.total == 0 => return false,
-            Some(0) => return false,
-            Some(count) => *count -= 1,
-            None => {}
+    pub fn has_slot(&self, agent: AgentId) -> bool {
+        self.total > 0 && self.by_agent.get(&agent) != Some(&0)
+    }
+
+    pub fn take_slot(&mut self, agent: AgentId) {
+        if self.has_slot(agent) {
+            self.total -= 1;
+            self.by_agent.get_mut(&agent).into_iter().for_each(|count| *count -= 1);
         }
-        self.total -= 1;
-        true
     }
 }
 

@@ -1,8 +1,7 @@
-//! Claims ready messages for a consumer, after checking their sender's key, order, expiry and task again.
+//! Claims ready messages for a consumer, after checking their sender's key, expiry and task again.
 
 use std::time::Duration;
 
-use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, Rejection};
 use zoweave_protocol::{AgentId, Instant, MessageId, Name};
 use zoweave_runtime::Store;
@@ -25,48 +24,27 @@ impl Inbox {
         if !services.pins.is_synchronized() {
             return;
         }
-        self.claim_released_predecessors(services, name);
         self.claim_task_updates(services, name, false);
         self.claim_ready_messages(services, name, Duration::ZERO);
         self.claim_task_updates(services, name, true);
         self.consumers.unschedule(name);
     }
 
-    /// A claim that the consumer may have seen cannot return to its queue, and its offer waits for
-    /// released predecessors. It occupies a slot meanwhile, so these are claimed beyond the demand.
-    fn claim_released_predecessors(&mut self, services: &mut Services, name: &Name) -> Option<()> {
-        let consumer = self.consumers.get(name)?;
-        consumer.poll.filter(|poll| poll.max_in_flight > 0)?;
-        let queue = consumer.subscription.as_ref()?.queue.clone();
-        let offers = consumer.offers.iter().filter(|(_, offer)| offer.unseen_version.is_none());
-        let last_positions: HashMap<_, _> =
-            offers.map(|(&position, offer)| (offer.key.agent, position)).collect();
-        for (agent, last_position) in last_positions {
-            while services.is_attached(agent)
-                && let Some(key) = self.get_first_ready(agent, &queue)
-                && let Some(mut message) = self.get_unfinished(services.store(), key)
-                && message.position < Some(last_position)
-                && try_charge_claim(services)
-            {
-                if !self.postpone_claim(services, key, &mut message, name) {
-                    self.claim_message(services, key, message, name);
-                }
-            }
-        }
-        Some(())
-    }
-
-    /// Returns whether the ready `message` now waits for its predecessor or its task's owner.
-    fn postpone_claim(
+    /// A claim that the consumer may have seen cannot return to its queue. It occupies a slot while its
+    /// offer waits for the released message `key`, so that one is claimed beyond the demand.
+    pub(super) fn claim_blocking_message(
         &mut self,
         services: &mut Services,
         key: InboxKey,
-        message: &mut InboxMessage,
         name: &Name,
-    ) -> bool {
-        (message.dead_letter_reason.is_none()
-            && self.wait_for_released_predecessor(services, key, message))
-            || self.reserve_for_owner(services, key, message, name)
+    ) -> Option<()> {
+        let consumer = self.consumers.get(name)?;
+        let message = self.get_unfinished(services.store(), key)?;
+        let may_claim = message.state == State::Queued
+            && consumer.poll?.max_in_flight > 0
+            && consumer.subscription.as_ref()?.queue == message.copy.queue
+            && services.is_active(key.agent);
+        may_claim.then(|| self.claim_message(services, key, message, name))
     }
 
     /// Claims what the consumer will have asked for after `lookahead`.
@@ -94,7 +72,6 @@ impl Inbox {
             if share == 0 || self.get_first_ready(agent, &queue).is_none() {
                 continue;
             }
-            self.release_claims_of_absent_consumers(services, agent, &queue);
             for _ in 0..share {
                 let has_demand = self
                     .consumers
@@ -104,14 +81,12 @@ impl Inbox {
                 let Some(key) = key.filter(|_| has_demand && try_charge_claim(services)) else {
                     break;
                 };
-                let Some(mut message) = self.get_unfinished(services.store(), key) else { break };
+                let Some(message) = self.get_unfinished(services.store(), key) else { break };
                 if !(lookahead.is_zero() || message.may_be_claimed_ahead()) {
                     postponed_agents.push(agent);
                     continue 'agents;
                 }
-                if !self.postpone_claim(services, key, &mut message, name) {
-                    self.claim_message(services, key, message, name);
-                }
+                self.claim_message(services, key, message, name);
             }
             if self.get_first_ready(agent, &queue).is_some()
                 && let Some(consumer) = self.consumers.get_mut(name)
@@ -132,9 +107,7 @@ impl Inbox {
         message: &mut InboxMessage,
         deadline: Instant,
     ) {
-        self.vacate_task(services, key, message);
-        message.skipped_predecessor = message.awaited_predecessor();
-        self.set_state(services.store_mut(), key, message, State::Delayed);
+        self.return_to_stream(services, key, message, State::Delayed);
         self.delays.set(key, deadline);
     }
 
@@ -145,7 +118,7 @@ impl Inbox {
             && let Some(key) = self.delays.pop_due(now)
             && let Some(mut message) = self.get_unfinished(services.store(), key)
         {
-            self.requeue_message(services, key, &mut message);
+            self.return_to_stream(services, key, &mut message, State::Queued);
         }
     }
 
@@ -162,22 +135,19 @@ impl Inbox {
         let keys: Vec<_> =
             keys.filter(|key| agent.is_none_or(|agent| agent == key.agent)).collect();
         for key in keys {
-            if let Some(mut message) = self.get_unfinished(services.store(), key) {
-                self.requeue_message(services, key, &mut message);
+            if let Some(mut message) = self.get_unfinished(services.store(), key)
+                && message.is_claimed()
+            {
+                self.return_to_stream(services, key, &mut message, State::Queued);
             }
         }
     }
 
-    /// A consumer between two polls may never return. Its unseen claims go back to the queue, so
-    /// that the consumer which replaces it does not get later messages first.
-    fn release_claims_of_absent_consumers(
-        &mut self,
-        services: &mut Services,
-        agent: AgentId,
-        queue: &Option<Name>,
-    ) {
-        for name in self.consumers.list_absent_subscribers(agent, queue) {
-            self.release_unseen_claims(services, &name, Some(agent));
+    /// Also stops claiming ahead until the consumer's next settlement.
+    pub(super) fn release_stalled_claims(&mut self, services: &mut Services, name: &Name) {
+        self.release_unseen_claims(services, name, None);
+        if let Some(consumer) = self.consumers.get_mut(name) {
+            (consumer.handler_time, consumer.release_at) = (None, None);
         }
     }
 
@@ -189,6 +159,9 @@ impl Inbox {
         mut message: InboxMessage,
         name: &Name,
     ) {
+        if self.reserve_for_owner(services, key, &mut message, name) {
+            return;
+        }
         if let Some(reason) = self.find_failure_reason(services, key, &message) {
             return self.fail_message(services, key, message, reason);
         }
@@ -220,12 +193,14 @@ impl Inbox {
         }
         let lease = self.consumers.get(name).expect("the consumer is being served").lease;
         let state = State::Claimed { consumer: name.clone(), lease };
-        self.unlink_message(services, key, &mut message, state);
+        let position = *message.position.get_or_insert_with(|| self.allocate_position());
+        self.set_state(services.store_mut(), key, &mut message, state);
+        self.streams.add_unseen_claim(key, &message);
         self.acquire_task(services, key, &message, name, lease);
         let version = report_claim(services, key, expires_at);
         let now = services.now().monotonic;
         self.confirmation_timer.record_claim(key.agent, version, now);
-        if let (Some(consumer), Some(position)) = (self.consumers.get_mut(name), message.position) {
+        if let Some(consumer) = self.consumers.get_mut(name) {
             consumer.claims.entry(position).and_modify(|claim| claim.since = Some(now));
             consumer.offers.insert(position, Offer { key, unseen_version: Some(version) });
         }

@@ -58,8 +58,8 @@ pub(super) struct Consumer {
     exclusive_claim: Option<u64>,
     /// From an offer to its settlement.
     pub handler_time: Option<RoundTripEstimator>,
-    /// An offer that has a free slot waits for its confirmation.
-    pub awaits_confirmation: bool,
+    /// An offer that has a free slot waits for its confirmation, or for an earlier message.
+    pub has_pending_offer: bool,
     /// When the oldest claim that was made ahead returns to its queue, unless a slot is free by then.
     pub release_at: Option<Instant>,
     pub tasks: HashSet<TaskStream>,
@@ -68,7 +68,7 @@ pub(super) struct Consumer {
     /// The agents that may have a message for this consumer, in the order of their turns.
     candidates: VecDeque<AgentId>,
     candidate_set: HashSet<AgentId>,
-    last_call_at: Instant,
+    pub last_call_at: Instant,
     lease_deadline: Instant,
     is_in_grace_period: bool,
 }
@@ -271,18 +271,6 @@ impl Consumers {
         self.iter_subscribers(agent).map(|(name, _)| name.clone()).collect()
     }
 
-    /// Returns the consumers of this queue that have offers but no open poll.
-    pub fn list_absent_subscribers(&self, agent: AgentId, queue: &Option<Name>) -> Vec<Name> {
-        let is_absent =
-            |consumer: &Consumer| consumer.poll.is_none() && !consumer.offers.is_empty();
-        self.iter_subscribers(agent)
-            .filter(|(name, subscribed)| {
-                subscribed == queue && self.get(name).is_some_and(is_absent)
-            })
-            .map(|(name, _)| name.clone())
-            .collect()
-    }
-
     pub fn iter_subscribed_queues(&self, agent: AgentId) -> impl Iterator<Item = &Option<Name>> {
         self.iter_subscribers(agent).map(|(_, queue)| queue)
     }
@@ -315,6 +303,13 @@ impl Consumers {
                 self.scheduled.insert(name.clone());
             }
         }
+    }
+
+    /// Schedules the consumers whose offers may wait for an earlier message of `agent`.
+    pub fn schedule_claimants(&mut self, agent: AgentId) {
+        let claimants = self.claimants.get(&agent).into_iter().flatten();
+        let has_offers = |name: &&Name| !self.consumers[*name].offers.is_empty();
+        self.scheduled.extend(claimants.filter(has_offers).cloned());
     }
 
     pub fn schedule_all(&mut self) {
@@ -364,6 +359,11 @@ impl Consumer {
     pub fn has_demand_for(&self, agent: AgentId) -> bool {
         self.compute_demand(Duration::ZERO).min(self.compute_agent_demand(agent, Duration::ZERO))
             > 0
+    }
+
+    pub fn has_demand_in(&self, agent: AgentId, queue: &Option<Name>) -> bool {
+        self.subscription.as_ref().is_some_and(|subscription| subscription.queue == *queue)
+            && self.has_demand_for(agent)
     }
 
     pub fn max_in_flight_per_agent(&self) -> Option<usize> {
@@ -445,7 +445,7 @@ impl Consumer {
 
     pub fn compute_deadline(&self, now: Instant) -> Instant {
         match self.poll {
-            Some(poll) if !self.awaits_confirmation => poll.deadline,
+            Some(poll) if !self.has_pending_offer => poll.deadline,
             Some(poll) => poll.deadline + CONFIRMATION_TIMEOUT,
             None if self.is_idle(now) => self.lease_deadline,
             None => self.last_call_at + IDLE_TIMEOUT,

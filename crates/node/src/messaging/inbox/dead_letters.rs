@@ -13,7 +13,7 @@ use zoweave_runtime::Store;
 
 use super::Inbox;
 use super::accounts::build_finished_account;
-use super::poll::build_received_message;
+use super::offers::build_received_message;
 use super::tables::{
     BODIES, DEAD_LETTER_EXPIRY, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredBody,
     StoredDeadLetter, read_body,
@@ -95,14 +95,14 @@ impl Inbox {
             );
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
-        message.position = None;
-        message.skipped_predecessor = None;
+        (message.position, message.link.predecessor) = (None, None);
+        message.ordinal = Some(self.allocate_position());
         message.failed_attempt_count += 1;
         message.dead_letter_reason.get_or_insert(reason);
         remove_dead_letter(services.store_mut(), key, &dead_letter);
         self.retried_messages.insert(key);
         self.accounts.charge_message(key, &message.copy);
-        self.set_state(services.store_mut(), key, &mut message, State::Ready);
+        self.set_state(services.store_mut(), key, &mut message, State::Queued);
         Ok(())
     }
 }

@@ -44,7 +44,7 @@ pub const CONVERT_FINISHED: Migration = Migration {
                 retained_until: old.expires_at,
                 recipient_sequence_number: old.recipient_sequence_number,
                 is_extended: false,
-                link: Link { predecessor: old.awaited_predecessor, sender_fence: 0 },
+                link: Link { predecessor: old.awaited_predecessor, sender_sequence_number: 0 },
                 // Format 1 did not record the hub.
                 sender_hub: HubId::MIN,
             };
@@ -75,7 +75,7 @@ struct OldMessage {
     state: OldState,
     position: Option<u64>,
     predecessor: Option<MessageId>,
-    successors: Vec<MessageId>,
+    _successors: Vec<MessageId>,
     task_context: Option<(TaskId, TaskRole, Option<TaskState>, Timestamp)>,
     recipient_sequence_number: u32,
     is_redelivered: bool,
@@ -101,15 +101,22 @@ struct OldRecord {
 
 impl From<OldMessage> for InboxMessage {
     fn from(old: OldMessage) -> Self {
+        // A message had a position once it was ready, so positions increase along a stream.
+        let predecessor = match old.state {
+            OldState::AwaitingPredecessor(id) | OldState::AwaitingUnknownPredecessor(id) => {
+                Some(id)
+            }
+            _ => old.predecessor.filter(|_| old.position.is_none()),
+        };
+        let link =
+            Link { predecessor, sender_sequence_number: old.copy.sender_tip.sequence_number };
         let state = match old.state {
-            OldState::AwaitingPredecessor(id) => State::AwaitingPredecessor(id),
-            OldState::AwaitingUnknownPredecessor(id) => State::AwaitingUnknownPredecessor(id),
             OldState::AwaitingCopy => State::AwaitingCopy,
-            OldState::Ready => State::Ready,
             OldState::Claimed { consumer, duration_ms, redeliver } => State::Claimed {
                 consumer,
                 lease: Lease { duration_ms, redeliver, ..Lease::default() },
             },
+            _ => State::Queued,
         };
         let reason = old.copy.task.and_then(|part| part.failure_reason());
         Self {
@@ -117,10 +124,8 @@ impl From<OldMessage> for InboxMessage {
             copy: old.copy,
             state,
             position: old.position,
-            ordinal: None,
-            link: Link { predecessor: old.predecessor, sender_fence: 0 },
-            skipped_predecessor: None,
-            successors: old.successors,
+            ordinal: old.position.filter(|_| predecessor.is_none()),
+            link,
             task_context: (old.task_context).map(|(id, role, state, deadline)| TaskContext {
                 id,
                 role,

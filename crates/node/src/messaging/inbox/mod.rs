@@ -1,8 +1,7 @@
 //! The durable inbox: records each message once, and offers it to one consumer, in order.
 //!
 //! A message's row is the only durable state. The queues and claims in memory are indexes of those
-//! rows, and [`Inbox::set_state`] keeps the two equal. Only the first unclaimed message of each
-//! sender is ready, so a backlog takes no memory, except for an index entry per task update.
+//! rows, and [`Inbox::set_state`] keeps the two equal.
 
 mod accounts;
 mod arrival;
@@ -14,12 +13,14 @@ mod credit;
 mod dead_letters;
 mod logged_claims;
 pub mod migrations;
+mod offers;
 mod order;
 mod poll;
 mod probes;
 mod pruning;
 mod queues;
 mod settle;
+mod streams;
 mod tables;
 mod task_effects;
 mod task_results;
@@ -41,10 +42,12 @@ pub use self::claims::read_claims;
 use self::consumers::{Claim, Consumers};
 use self::credit::WithheldCredit;
 use self::logged_claims::ClaimCollections;
+use self::order::Gaps;
 use self::settle::Settlements;
+use self::streams::Streams;
 pub(super) use self::tables::TaskStream;
 use self::tables::{
-    BODIES, DEAD_LETTER_EXPIRY, EXPIRY, FINISHED, FinishedMessage, InboxKey, InboxMessage, Link,
+    BODIES, DEAD_LETTER_EXPIRY, EXPIRY, FINISHED, FinishedMessage, InboxKey, InboxMessage,
     PRUNED_UNTIL, State, TASK_RESULT_EXPIRY, UNFINISHED,
 };
 use self::task_routes::TaskRoutes;
@@ -59,17 +62,15 @@ use crate::command::InboxCommand;
 
 pub(super) struct Inbox {
     accounts: Accounts,
-    /// By agent, queue and position.
+    gaps: Gaps,
+    streams: Streams,
+    /// The first message of each stream that can be claimed, by agent, queue and turn.
     ready: BTreeMap<(AgentId, Option<Name>, u64), ReadyMessage>,
     /// When each message in [`State::Delayed`] returns to its queue.
     delays: Timers<InboxKey>,
-    /// The messages whose predecessor may have got its ordinal, by agent.
-    ordinal_candidates: HashMap<AgentId, Vec<InboxKey>>,
     task_routes: TaskRoutes,
     unused_queues: UnusedQueues,
     sweeps: Sweeps,
-    /// Each unknown predecessor's key, with a message that waits for it.
-    unknown_predecessors: BTreeSet<(InboxKey, MessageId)>,
     withheld_credit: WithheldCredit,
     /// For each agent that had claims at its latest attach, the version that reports them again.
     reported_claim_versions: HashMap<AgentId, StateVersion>,
@@ -80,6 +81,7 @@ pub(super) struct Inbox {
     consumers: Consumers,
     settlements: Settlements,
     next_body_number: u64,
+    /// The counter for positions, ordinals and turns.
     next_position: u64,
     pruned_until: Timestamp,
     expiry: ExpiryIndex<InboxKey>,
@@ -104,11 +106,11 @@ impl Inbox {
             accounts: Accounts::default(),
             ready: BTreeMap::new(),
             delays: Timers::new(),
-            ordinal_candidates: HashMap::default(),
+            gaps: Gaps::default(),
+            streams: Streams::default(),
             task_routes: TaskRoutes::default(),
             unused_queues: UnusedQueues::default(),
             sweeps,
-            unknown_predecessors: BTreeSet::new(),
             withheld_credit: WithheldCredit::default(),
             reported_claim_versions: HashMap::default(),
             claim_collections: ClaimCollections::default(),
@@ -130,8 +132,8 @@ impl Inbox {
                 let last_position = message.position.max(message.ordinal).unwrap_or(0);
                 inbox.next_position = inbox.next_position.max(last_position + 1);
                 inbox.accounts.charge_message(key, &message.copy);
-                if message.may_get_ordinal() {
-                    inbox.add_ordinal_candidate(key);
+                if message.follows_gap() {
+                    inbox.gaps.add_candidate(key);
                 }
                 inbox.add_to_indexes(key, &message);
                 if message.dead_letter_reason.is_some() {
@@ -268,10 +270,7 @@ impl Inbox {
         message: &mut InboxMessage,
         state: State,
     ) {
-        self.remove_from_indexes(key, message);
-        if matches!(state, State::Ready | State::Claimed { .. }) && message.position.is_none() {
-            message.position = Some(self.allocate_position());
-        }
+        self.remove_from_indexes(store, key, message);
         message.state = state;
         self.add_to_indexes(key, message);
         store.put(&UNFINISHED, &key, message);
@@ -280,23 +279,10 @@ impl Inbox {
     fn add_to_indexes(&mut self, key: InboxKey, message: &InboxMessage) {
         let queue = &message.copy.queue;
         let position = message.position.unwrap_or_default();
-        self.index_task_update(key, message);
+        self.add_to_order(key, message);
         match &message.state {
-            State::AwaitingPredecessor(_) | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
+            State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
             State::Delayed => self.delays.set(key, Instant::default()),
-            State::AwaitingUnknownPredecessor(predecessor) => {
-                self.unknown_predecessors.insert((key.with_id(*predecessor), key.id));
-            }
-            State::Ready => {
-                let ready = ReadyMessage {
-                    sender: key.sender,
-                    id: key.id,
-                    accepted_at: message.copy.accepted_at,
-                };
-                self.ready.insert((key.agent, queue.clone(), position), ready);
-                self.unused_queues.handle_ready_message(key.agent, message);
-                self.consumers.notify_subscribers(key.agent, |subscribed| subscribed == queue);
-            }
             State::Claimed { consumer, lease } => {
                 self.accounts.claims.add_message((key.agent, queue.clone()), 0);
                 let is_exclusive = lease.redeliver
@@ -313,22 +299,19 @@ impl Inbox {
         }
     }
 
-    /// Leaves the message in the state [`State::AwaitingCopy`], which has no index.
-    fn remove_from_indexes(&mut self, key: InboxKey, message: &mut InboxMessage) {
+    /// Leaves the message in the state [`State::Queued`].
+    fn remove_from_indexes(&mut self, store: &Store, key: InboxKey, message: &mut InboxMessage) {
         let position = message.position.unwrap_or_default();
-        self.task_routes.remove_update(key, message);
-        match std::mem::replace(&mut message.state, State::AwaitingCopy) {
-            State::AwaitingPredecessor(_) | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
+        self.remove_from_order(store, key, message);
+        match std::mem::replace(&mut message.state, State::Queued) {
+            State::Queued | State::AwaitingCopy | State::AwaitingOwner { .. } => {}
             State::Delayed => self.delays.cancel(&key),
-            State::AwaitingUnknownPredecessor(predecessor) => {
-                self.unknown_predecessors.remove(&(key.with_id(predecessor), key.id));
-            }
-            State::Ready => {
-                self.ready.remove(&(key.agent, message.copy.queue.clone(), position));
-            }
             State::Claimed { consumer, .. } => {
                 self.accounts.claims.remove_message((key.agent, message.copy.queue.clone()), 0);
                 self.consumers.remove_claim(&consumer, position);
+                if self.streams.remove_unseen_claim(key, message).is_some() {
+                    self.consumers.schedule_claimants(key.agent);
+                }
             }
         }
     }
@@ -353,8 +336,7 @@ impl Inbox {
         message: &mut InboxMessage,
         result: Result<(), Failure>,
     ) {
-        let awaited_predecessor = message.awaited_predecessor();
-        self.remove_from_indexes(key, message);
+        self.remove_from_indexes(services.store(), key, message);
         self.accounts.release_message(key, &message.copy);
         services.store_mut().delete(&UNFINISHED, &key);
         if message.dead_letter_reason.is_some() {
@@ -370,13 +352,12 @@ impl Inbox {
                     .compute_retention_deadline(message.copy.expires_at),
                 recipient_sequence_number: message.recipient_sequence_number,
                 is_extended: message.is_extended,
-                link: Link { predecessor: awaited_predecessor, ..message.link },
+                link: message.link,
                 sender_hub: message.copy.sender_hub,
             };
             store_outcome(services, key, message.copy.task, finished);
         }
-        let successors = std::mem::take(&mut message.successors);
-        self.unblock_successors(services, key, successors, awaited_predecessor);
+        self.gaps.notify_successors(key);
         self.handle_finished_task_message(services, key, message);
     }
 

@@ -1,25 +1,18 @@
-//! Serves consumers' polls. A message is offered once the hub has confirmed its claim.
-//!
-//! A node that is restored to before a confirmed claim imports that claim from the session log. A node
-//! that is restored to after it offers the message only to the same consumer, which has a record of
-//! it. Either way no handler runs twice.
+//! Serves consumers' polls: claims for their demand, and answers with offers or at the deadline.
 
 use std::time::Duration;
 
-use zoweave_client::types::limits::{MAX_BATCH_ITEMS, TARGET_RESPONSE_BYTES};
-use zoweave_client::types::{ApiError, NoticeInfo, PollRequest, PollResponse, ReceivedMessage};
+use zoweave_client::types::limits::MAX_BATCH_ITEMS;
+use zoweave_client::types::{ApiError, PollRequest, PollResponse, ReceivedMessage};
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion, TaskState};
+use zoweave_protocol::{Instant, Name};
 use zoweave_runtime::RequestId;
 
 use super::Inbox;
-use super::claim_ahead::FreeSlots;
 use super::claims::is_claim_budget_exhausted;
-use super::consumers::{IDLE_TIMEOUT, OpenPoll, Subscription};
-use super::tables::{InboxKey, InboxMessage, Lease, StoredBody, read_body};
-use super::task_effects::is_obsolete;
-use super::validity::has_revoked_key;
+use super::consumers::{OpenPoll, Subscription};
+use super::tables::Lease;
 use crate::messaging::services::Services;
 
 impl Inbox {
@@ -118,8 +111,8 @@ impl Inbox {
         let mut has_more_work = false;
         if consumer.poll.is_some() {
             has_more_work = is_claim_budget_exhausted(services);
-            let (messages, has_rejections) = self.take_confirmed_offers(services, name);
-            has_more_work |= has_rejections;
+            let (messages, has_changed_claims) = self.take_confirmed_offers(services, name);
+            has_more_work |= has_changed_claims;
             let deadline = self.consumers.get(name).map(|consumer| consumer.compute_deadline(now));
             if !messages.is_empty() || (deadline <= Some(now) && !has_more_work) {
                 self.answer_poll(services, name, messages);
@@ -130,11 +123,28 @@ impl Inbox {
             self.release_unseen_claims(services, name, None);
             self.remove_if_dead(services, name);
         }
+        let mut reassign_at = self.compute_reassignment_time(name);
+        if reassign_at.take_if(|time| *time <= now).is_some() {
+            self.release_stalled_claims(services, name);
+        }
         if let Some(consumer) = self.consumers.get(name) {
             let deadline = if has_more_work { now } else { consumer.compute_deadline(now) };
             let release_at = consumer.release_at.filter(|_| consumer.poll.is_some());
-            self.consumers.set_timer(name, release_at.map_or(deadline, |time| time.min(deadline)));
+            let time = release_at.into_iter().chain(reassign_at).fold(deadline, Ord::min);
+            self.consumers.set_timer(name, time);
         }
+    }
+
+    /// Unseen claims for which a consumer has no poll or no slot block the rest of its pool. Returns
+    /// when they go back to their queue, from where a new claim costs one confirmation.
+    fn compute_reassignment_time(&self, name: &Name) -> Option<Instant> {
+        let consumer = (self.consumers.get(name))
+            .filter(|consumer| consumer.poll.is_none() || consumer.release_at.is_some())?;
+        let offer = consumer.offers.values().find(|offer| offer.unseen_version.is_some())?;
+        let queue = &consumer.subscription.as_ref()?.queue;
+        let queues = self.consumers.iter_subscribed_queues(offer.key.agent);
+        (queues.filter(|other| *other == queue).count() > 1)
+            .then(|| consumer.last_call_at + 2 * self.confirmation_timer.smoothed())
     }
 
     /// The reply waits for no sync, since the hub confirms only versions that are durable.
@@ -157,151 +167,4 @@ impl Inbox {
         }
         services.context.io.reply_early(request, reply);
     }
-
-    /// Also returns whether it ended a claim instead, which gives the consumer new demand.
-    fn take_confirmed_offers(
-        &mut self,
-        services: &mut Services,
-        name: &Name,
-    ) -> (Vec<ReceivedMessage>, bool) {
-        let (mut messages, mut rejected, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        let Some(consumer) = self.consumers.get_mut(name) else { return (messages, false) };
-        let (mut waiting_agents, mut agents_with_revoked_claims) = (HashSet::default(), Vec::new());
-        let (now, mut free_slots) = (services.now().monotonic, FreeSlots::new(consumer));
-        let max_slot_wait = IDLE_TIMEOUT + 2 * self.confirmation_timer.smoothed();
-        let mut blocked_pairs = HashSet::default();
-        consumer.release_at = None;
-        consumer.offers.retain(|position, offer| {
-            let key = offer.key;
-            if byte_count >= TARGET_RESPONSE_BYTES || waiting_agents.contains(&key.agent) {
-                return true;
-            }
-            // A handler may be waiting for an update while it occupies the slot.
-            if blocked_pairs.contains(&(key.agent, key.sender)) && !is_task_update(services, key) {
-                return true;
-            }
-            let claim = consumer.claims.get_mut(position).expect("each offer has a claim");
-            if !free_slots.try_take(key.agent) && claim.may_be_ahead {
-                let claimed_at = offer.unseen_version.and(claim.since);
-                consumer.release_at =
-                    consumer.release_at.or(claimed_at.map(|time| time + max_slot_wait));
-                blocked_pairs.insert((key.agent, key.sender));
-                return true;
-            }
-            let version = offer
-                .unseen_version
-                .or_else(|| self.reported_claim_versions.get(&key.agent).copied());
-            if !is_confirmed(services, key.agent, version) {
-                waiting_agents.insert(key.agent);
-                return true;
-            }
-            let Some(message) = services.store().get(&super::UNFINISHED, &key) else {
-                return false;
-            };
-            if offer.unseen_version.is_none() && has_released_predecessor(services, key, &message) {
-                blocked_pairs.insert((key.agent, key.sender));
-                return true;
-            }
-            if offer.unseen_version.is_some() && has_revoked_key(services, key, &message) {
-                waiting_agents.insert(key.agent);
-                agents_with_revoked_claims.push(key.agent);
-                return true;
-            }
-            // A consumer that may have seen the message must still be able to acknowledge it.
-            let has_task_ended = match offer.unseen_version {
-                Some(_) => is_obsolete(services, key, &message),
-                None => has_failed_task(services, key, &message),
-            };
-            if has_task_ended {
-                rejected.push((*offer, FailureReason::TaskEnded));
-            } else if let Some(body) = read_body(services.store(), &message)
-                && let Some(message) = build_received_message(services, key, &message, body)
-            {
-                byte_count += message.payload.bytes.len() + message.headers.size_bytes();
-                claim.since = Some(now);
-                messages.push(message);
-            } else {
-                rejected.push((*offer, FailureReason::Rejected));
-            }
-            false
-        });
-        consumer.awaits_confirmation = !waiting_agents.is_empty();
-        let is_stalled = consumer.release_at.take_if(|time| *time <= now).is_some();
-        if is_stalled {
-            consumer.handler_time = None;
-            self.release_unseen_claims(services, name, None);
-        }
-        let has_rejections =
-            is_stalled || !rejected.is_empty() || !agents_with_revoked_claims.is_empty();
-        for agent in agents_with_revoked_claims {
-            self.release_unseen_claims(services, name, Some(agent));
-        }
-        for (offer, reason) in rejected {
-            if let Some(mut message) = self.get_unfinished(services.store(), offer.key) {
-                message.failed_attempt_count += u32::from(offer.unseen_version.is_none());
-                self.fail_message(services, offer.key, message, reason);
-            }
-        }
-        (messages, has_rejections)
-    }
-}
-
-fn has_released_predecessor(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
-    (message.link.predecessor.filter(|_| message.dead_letter_reason.is_none()))
-        .and_then(|id| services.store().get(&super::UNFINISHED, &key.with_id(id)))
-        .is_some_and(|predecessor| {
-            predecessor.blocks_successors()
-                && predecessor.position.is_some_and(|position| Some(position) < message.position)
-        })
-}
-
-fn is_task_update(services: &Services, key: InboxKey) -> bool {
-    (services.store().get(&super::UNFINISHED, &key))
-        .and_then(|message| message.task_context)
-        .is_some_and(|task| task.state != Some(TaskState::Submitted))
-}
-
-fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
-    message.task_context.is_some_and(|task| {
-        services.tasks.get_failure_reason(services.store(), (key.agent, task.id)).is_some()
-    })
-}
-
-fn is_confirmed(services: &Services, agent: AgentId, version: Option<StateVersion>) -> bool {
-    services.identity.get_agent(agent).is_some_and(|agent| {
-        agent.is_attached()
-            && (version <= Some(agent.confirmed_version())
-                || mutation::is_removed(Rule::HubConfirmsClaim))
-    })
-}
-
-pub(super) fn build_received_message(
-    services: &Services,
-    key: InboxKey,
-    message: &InboxMessage,
-    StoredBody { notice, body }: StoredBody,
-) -> Option<ReceivedMessage> {
-    let copy = &message.copy;
-    Some(ReceivedMessage {
-        agent: services.get_agent_name(key.agent)?,
-        sender: key.sender,
-        id: key.id,
-        payload: body.payload,
-        headers: body.headers,
-        sender_hub: services.context.federation.format_hub_name(copy.sender_hub),
-        sender_tip: copy.sender_tip,
-        notice: NoticeInfo {
-            tip: copy.sender_tip,
-            home_hub: copy.sender_hub,
-            issued_at: copy.notice_issued_at,
-            encoded: notice,
-        },
-        accepted_at: copy.accepted_at,
-        expires_at: copy.expires_at,
-        reply_queue: body.reply_queue,
-        reply_to: body.reply_to,
-        task: message.task_context,
-        redelivered: message.failed_attempt_count > 0,
-        attempt: message.failed_attempt_count.saturating_add(1),
-    })
 }

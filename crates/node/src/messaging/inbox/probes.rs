@@ -2,6 +2,7 @@
 
 use zoweave_protocol::wire::relay::{Location, Probe, ProbePurpose};
 
+use super::arrival::may_have_moved;
 use super::tables::{FINISHED, InboxKey, State};
 use super::{Inbox, queue_outcome};
 use crate::messaging::services::Services;
@@ -22,15 +23,16 @@ impl Inbox {
             return Location::Missing;
         }
         if let Some(message) = self.get_unfinished(services.store(), key) {
+            let needs_link = message.follows_gap()
+                && (*purpose == ProbePurpose::LocateFirst
+                    || self.is_predecessor_missing(services, key, message.link));
             return match message.state {
-                _ if message.dead_letter_reason.is_some() => Location::Missing,
-                _ if message.copy.expires_at < header.expires_at => Location::Missing,
-                _ if message.is_claimed() => Location::Claimed,
-                _ if message.copy.sender_tip != header.sender_tip => Location::Missing,
-                State::AwaitingPredecessor(_) if *purpose == ProbePurpose::LocateFirst => {
+                _ if needs_link || message.dead_letter_reason.is_some() => Location::Missing,
+                _ if may_have_moved(header, message.link, message.copy.expires_at) => {
                     Location::Missing
                 }
-                State::AwaitingUnknownPredecessor(_) | State::AwaitingCopy => Location::Missing,
+                State::Claimed { .. } => Location::Claimed,
+                State::AwaitingCopy => Location::Missing,
                 _ => Location::Queued,
             };
         }

@@ -206,9 +206,7 @@ impl Inbox {
         match settlement {
             Settlement::Acknowledge => self.finish_message(services, key, message, Ok(())),
             Settlement::Release => {
-                // Later claims that the consumer has not seen must not overtake the message.
-                self.release_unseen_claims(services, name, Some(key.agent));
-                self.requeue_message(services, key, &mut message)
+                self.return_to_stream(services, key, &mut message, State::Queued)
             }
             Settlement::Reject => {
                 self.move_to_dead_letters(services, key, message, FailureReason::Rejected)

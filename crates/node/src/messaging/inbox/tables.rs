@@ -65,12 +65,13 @@ pub(super) struct TaskOwner {
     pub may_overtake: bool,
 }
 
-/// A message's reference to the one before it in its stream.
+/// A message's reference to an earlier one in its stream.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct Link {
+    /// In a row, the nearest message that was missing or followed a gap.
     pub predecessor: Option<MessageId>,
-    /// Of the copy that named the predecessor.
-    pub sender_fence: u32,
+    /// Of the sender's tip in the copy that named the predecessor.
+    pub sender_sequence_number: u32,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -78,17 +79,11 @@ pub(super) struct InboxMessage {
     pub body_number: u64,
     pub copy: AcceptedCopy,
     pub state: State,
-    /// The position in its queue. It is assigned when the message first becomes ready, so it is
-    /// above that of the predecessor, and senders take turns.
+    /// Orders a consumer's claims. It is assigned at the first claim.
     pub position: Option<u64>,
     /// Increases along the stream. Absent until all earlier messages have arrived.
     pub ordinal: Option<u64>,
-    /// As in the latest copy.
     pub link: Link,
-    /// The message left its stream while this one preceded it, so its successors wait for that.
-    pub skipped_predecessor: Option<MessageId>,
-    /// The messages that are blocked on this one.
-    pub successors: Vec<MessageId>,
     /// Present once the message has had its effect on its task.
     pub task_context: Option<TaskContext>,
     pub recipient_sequence_number: u32,
@@ -115,13 +110,10 @@ pub(super) struct AcceptedCopy {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum State {
-    /// Waits for a recorded message to be claimed or to finish.
-    AwaitingPredecessor(MessageId),
-    /// Waits for a message of which the inbox has no record.
-    AwaitingUnknownPredecessor(MessageId),
+    /// Waits for the earlier messages of its stream, or for a consumer.
+    Queued,
     /// Waits for a copy under the sender's current key.
     AwaitingCopy,
-    Ready,
     Claimed {
         consumer: Name,
         lease: Lease,
@@ -241,18 +233,16 @@ impl Key for InboxKey {
 
 impl InboxMessage {
     pub fn blocks_successors(&self) -> bool {
-        !self.is_claimed()
-            && self.state != (State::AwaitingOwner { has_left_stream: true })
-            && self.dead_letter_reason.is_none()
+        !self.is_claimed() && self.state != (State::AwaitingOwner { has_left_stream: true })
     }
 
-    /// Returns the message for which the successors wait once this one no longer blocks them.
-    pub fn awaited_predecessor(&self) -> Option<MessageId> {
-        self.state.awaited_predecessor().or(self.skipped_predecessor)
+    /// Whether the message's successors cannot have an ordinal yet.
+    pub fn follows_gap(&self) -> bool {
+        self.ordinal.is_none() || self.link.predecessor.is_some()
     }
 
-    pub fn may_get_ordinal(&self) -> bool {
-        self.ordinal.is_none() && matches!(self.state, State::Ready | State::AwaitingPredecessor(_))
+    pub fn is_task_update(&self) -> bool {
+        self.copy.task.is_some_and(|part| part.is_update())
     }
 
     /// The claim of a task's message changes the task, and that of a redelivered one can be exclusive.
@@ -276,15 +266,6 @@ impl InboxMessage {
     /// Returns the failure of a message that no consumer holds, as far as this state of the node knows.
     pub fn build_failure(&self, reason: FailureReason) -> Failure {
         Failure { reason, may_have_been_processed: self.failed_attempt_count > 0 }
-    }
-}
-
-impl State {
-    pub fn awaited_predecessor(&self) -> Option<MessageId> {
-        match self {
-            Self::AwaitingPredecessor(id) | Self::AwaitingUnknownPredecessor(id) => Some(*id),
-            _ => None,
-        }
     }
 }
 

@@ -8,7 +8,7 @@ use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Inbox;
 use super::accounts::build_results_account;
-use super::poll::build_received_message;
+use super::offers::build_received_message;
 use super::tables::{
     BODIES, DEAD_LETTERS, InboxKey, InboxMessage, TASK_RESULTS, TaskStream, read_body,
 };

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{ApiError, TaskRole};
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{MessageId, Name};
+use zoweave_protocol::{FailureReason, MessageId, Name};
 use zoweave_runtime::Store;
 
 use super::Inbox;
@@ -42,6 +42,10 @@ enum UpdateStatus {
 impl TaskRoutes {
     pub fn has_cancellation(&self, stream: TaskStream) -> bool {
         self.updates.range(build_range(stream, CANCELLATION_ORDINAL)).next().is_some()
+    }
+
+    pub fn is_owned(&self, stream: TaskStream) -> bool {
+        self.get_owner(stream).is_some()
     }
 
     pub fn remove_update(&mut self, key: InboxKey, message: &InboxMessage) {
@@ -122,23 +126,18 @@ impl Inbox {
     ) -> bool {
         let owner = build_update_key(key, message)
             .and_then(|(stream, ..)| self.task_routes.owners.get(&stream));
-        match owner {
+        let has_left_stream = match owner {
             None => return false,
             Some(Some(owner)) if owner.consumer == *consumer => return false,
-            // If this owner dies, `consumer` gets the update, and must get it before any later message.
-            Some(Some(owner)) if !owner.may_overtake => self.set_state(
-                services.store_mut(),
-                key,
-                message,
-                State::AwaitingOwner { has_left_stream: false },
-            ),
-            Some(_) => self.unlink_message(
-                services,
-                key,
-                message,
-                State::AwaitingOwner { has_left_stream: true },
-            ),
-        }
+            // If an owner without the request dies, `consumer` gets the update, before any later message.
+            Some(owner) => owner.as_ref().is_none_or(|owner| owner.may_overtake),
+        };
+        self.set_state(
+            services.store_mut(),
+            key,
+            message,
+            State::AwaitingOwner { has_left_stream },
+        );
         true
     }
 
@@ -209,7 +208,12 @@ impl Inbox {
             if status == UpdateStatus::AwaitingOwner
                 && let Some(mut message) = self.get_unfinished(services.store(), key)
             {
-                self.requeue_message(services, key, &mut message);
+                // Later messages have passed the cancellation, and no handler is left to cancel.
+                if message.is_cancellation() && !message.blocks_successors() {
+                    self.fail_message(services, key, message, FailureReason::TaskEnded);
+                } else {
+                    self.return_to_stream(services, key, &mut message, State::Queued);
+                }
             }
         }
     }
@@ -247,9 +251,8 @@ impl Inbox {
         let is_exempt = (self.task_routes.get_owner(stream)?.may_overtake || max_in_flight == 0)
             && consumer.claims.len() < max_in_flight + MAX_BATCH_ITEMS;
         let (key, status) = self.task_routes.iter_unclaimed(stream).next()?;
-        let has_demand = consumer.has_demand_for(stream.agent);
         let is_allowed = match status {
-            UpdateStatus::AwaitingOwner => is_exempt || has_demand,
+            UpdateStatus::AwaitingOwner => is_exempt || consumer.has_demand_for(key.agent),
             _ => is_exempt && may_overtake,
         };
         if !(is_allowed && services.is_attached(key.agent)) {
@@ -260,7 +263,7 @@ impl Inbox {
             State::AwaitingOwner { .. } => true,
             State::AwaitingCopy | State::Delayed => false,
             // A consumer that can take the earlier messages gets the update after them.
-            _ => !(has_demand && consumer.subscription.as_ref()?.queue == message.copy.queue),
+            _ => !consumer.has_demand_in(key.agent, &message.copy.queue),
         };
         is_claimable.then_some((key, message))
     }

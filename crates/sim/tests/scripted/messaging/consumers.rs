@@ -397,3 +397,21 @@ fn settlement_waits_for_a_later_batch_only_if_its_consumer_polls_meanwhile() {
         assert!(simulation.is_request_finished(call));
     }
 }
+
+#[test]
+fn pool_gets_a_stream_in_order_although_a_member_with_claims_ahead_stalls() {
+    let (mut simulation, _) = start_with_backlog(600);
+    simulation.timing_mut().link_latency = Duration::from_millis(20)..=Duration::from_millis(20);
+    let [stalled, other] = &mut ["stalled", "other"]
+        .map(|name| PollRequest { wait_ms: 10_000, ..create_consumer(name, 1) });
+    handle_one_at_a_time(&mut simulation, stalled, 100);
+    assert_eq!(poll_payloads(&mut simulation, stalled), "100");
+    simulation.submit_command(1, InboxCommand::Poll(stalled.clone()));
+    let start = simulation.now();
+
+    assert_eq!(poll_payloads(&mut simulation, other), "101");
+
+    // Each confirmation takes 80 ms.
+    let elapsed = simulation.now().duration_since(start);
+    assert!(elapsed < Duration::from_millis(400), "the reassignment took {elapsed:?}");
+}

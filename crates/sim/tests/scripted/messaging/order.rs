@@ -1,9 +1,10 @@
 //! Messages from one agent to one queue are offered in the order sent.
 
-use zoweave_client::types::RotateRequest;
+use zoweave_client::types::{PollRequest, RotateRequest};
 use zoweave_protocol::mutation::{Rule, assert_rule_is_needed};
 use zoweave_sim::{ConsumerMode, StopKind};
 
+use super::consumers::{LEASE, create_consumer, poll_payloads};
 use super::*;
 
 #[test]
@@ -272,4 +273,38 @@ fn repeated_key_of_a_restored_sender_does_not_let_its_successor_overtake() {
             "{mode:?}, {is_copy_lost}"
         );
     }
+}
+
+#[test]
+fn released_claim_is_not_overtaken_across_an_expired_message() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_path_blocked(BOB_NODE, BOB_HUB, true);
+    let first = simulation.send_message(&alice, &bob, "0");
+    send_with_ttl(&mut simulation, &alice, &bob, SETTLE_TIME);
+    let last = simulation.send_message(&alice, &bob, "1");
+    simulation.run_for(SETTLE_TIME);
+    // The detach returns all three unconfirmed claims to the queue.
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    simulation.pause_host(ALICE_NODE);
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_| true);
+    simulation.cut_links(BOB_NODE, BOB_HUB);
+    simulation.heal_partitions();
+    simulation.run_for(4 * SETTLE_TIME);
+
+    // Each dead consumer returns the first message again, the second one after a delay.
+    for name in ["first", "second"] {
+        let consumer = &mut PollRequest {
+            redeliver: true,
+            redeliver_delay_ms: 20_000,
+            ..create_consumer(name, 1)
+        };
+        assert_eq!(poll_payloads(&mut simulation, consumer), "0");
+        simulation.run_for(2 * LEASE);
+    }
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+    simulation.run_for(SETTLE_TIME);
+    simulation.resume_host(ALICE_NODE);
+
+    assert_delivered_in_order(&mut simulation, &[first, last], Duration::from_secs(20));
 }

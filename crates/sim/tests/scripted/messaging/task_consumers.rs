@@ -104,6 +104,21 @@ fn update_for_a_dead_handler_delays_no_later_request() {
 }
 
 #[test]
+fn cancellation_for_a_dead_handler_is_not_offered_after_a_later_request() {
+    let (mut simulation, alice, bob, tasks) = start_with_requests(1);
+    poll_inbox(&mut simulation, &mut create_consumer("dead", 1));
+    let cancellation =
+        update_task(&mut simulation, &alice, tasks[0], Some(TaskState::Canceled), "cancel");
+    simulation.open_task(&alice, &bob, "next");
+    simulation.run_for(SETTLE_TIME);
+
+    let other = &mut PollRequest { wait_ms: 10_000, ..create_consumer("other", 9) };
+    assert_eq!([(); 2].map(|()| poll_payloads(&mut simulation, other)), ["next", ""]);
+    assert_failed(&mut simulation, cancellation, FailureReason::TaskEnded, false);
+    assert_task_ended(&mut simulation, &bob, tasks[0], Ok(TaskState::Canceled));
+}
+
+#[test]
 fn update_goes_to_any_consumer_once_the_task_has_no_owner() {
     for (own_tasks, delay) in [(false, Duration::ZERO), (true, 2 * LEASE)] {
         let (mut simulation, alice, _, tasks) = start_with_requests(1);

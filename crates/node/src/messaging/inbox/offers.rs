@@ -1,0 +1,191 @@
+//! Selects the claims that a poll's response holds. A message is offered once the hub has confirmed
+//! its claim, a slot is free, and the earlier messages of its stream have been offered.
+//!
+//! A node that is restored to before a confirmed claim imports that claim from the session log. A node
+//! that is restored to after it offers the message only to the same consumer, which has a record of
+//! it. Either way no handler runs twice.
+
+use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
+use zoweave_client::types::{NoticeInfo, ReceivedMessage};
+use zoweave_protocol::collections::{HashMap, HashSet};
+use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion};
+
+use super::Inbox;
+use super::claim_ahead::FreeSlots;
+use super::consumers::IDLE_TIMEOUT;
+use super::tables::{InboxKey, InboxMessage, StoredBody, TaskStream, UNFINISHED, read_body};
+use super::task_effects::is_obsolete;
+use super::validity::has_revoked_key;
+use crate::messaging::services::Services;
+
+/// The offers that a response omits, which the consumer's later ones must not overtake.
+#[derive(Default)]
+struct OmittedOffers {
+    /// The lowest ordinal, by agent and sender.
+    ordinals: HashMap<(AgentId, AgentId), u64>,
+    tasks: HashSet<TaskStream>,
+}
+
+impl OmittedOffers {
+    fn add_offer(&mut self, key: InboxKey, ordinal: u64, task: Option<TaskStream>) {
+        let lowest = self.ordinals.entry((key.agent, key.sender)).or_insert(ordinal);
+        *lowest = ordinal.min(*lowest);
+        self.tasks.extend(task);
+    }
+
+    fn has_earlier_offer(&self, key: InboxKey, ordinal: u64) -> bool {
+        self.ordinals.get(&(key.agent, key.sender)).is_some_and(|lowest| *lowest < ordinal)
+    }
+}
+
+impl Inbox {
+    /// Also returns whether it ended or made a claim, after which the consumer must be served again.
+    pub(super) fn take_confirmed_offers(
+        &mut self,
+        services: &mut Services,
+        name: &Name,
+    ) -> (Vec<ReceivedMessage>, bool) {
+        let (mut messages, mut rejected, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        let Some(consumer) = self.consumers.get_mut(name) else { return (messages, false) };
+        let (mut waiting_agents, mut agents_with_revoked_claims) = (HashSet::default(), Vec::new());
+        let (now, mut free_slots) = (services.now().monotonic, FreeSlots::new(consumer));
+        let max_slot_wait = IDLE_TIMEOUT + 2 * self.confirmation_timer.smoothed();
+        let (mut omitted, mut blocking_keys) = (OmittedOffers::default(), HashSet::default());
+        let mut served_agents = Vec::new();
+        consumer.release_at = None;
+        let mut offers = std::mem::take(&mut consumer.offers);
+        offers.retain(|position, offer| {
+            let key = offer.key;
+            if byte_count >= TARGET_RESPONSE_BYTES || waiting_agents.contains(&key.agent) {
+                return true;
+            }
+            let (claim, has_slot) = (consumer.claims[position], free_slots.has_slot(key.agent));
+            let claimed_at = offer.unseen_version.and(claim.since).filter(|_| !has_slot);
+            let release_at = consumer.release_at.or(claimed_at.map(|time| time + max_slot_wait));
+            if claim.may_be_ahead && !has_slot {
+                consumer.release_at = release_at;
+                omitted.add_offer(key, 0, None);
+                return true;
+            }
+            let version = offer
+                .unseen_version
+                .or_else(|| self.reported_claim_versions.get(&key.agent).copied());
+            if !is_confirmed(services, key.agent, version) {
+                free_slots.take_slot(key.agent);
+                waiting_agents.insert(key.agent);
+                return true;
+            }
+            let Some(message) = services.store().get(&UNFINISHED, &key) else { return false };
+            let task = message.copy.task.map(|part| key.to_task_stream(part));
+            // A handler may be waiting for the update while it occupies the slot.
+            let may_overtake = task.filter(|_| message.is_task_update()).is_some_and(|task| {
+                self.task_routes.is_owned(task)
+                    && !omitted.tasks.contains(&task)
+                    && !consumer.has_demand_in(key.agent, &message.copy.queue)
+            });
+            let ordinal = message.ordinal.unwrap_or(u64::MAX);
+            let blocking_key = self.streams.find_blocking_message(services.store(), key, &message);
+            if !may_overtake && (blocking_key.is_some() || omitted.has_earlier_offer(key, ordinal))
+            {
+                blocking_keys.extend(blocking_key.filter(|_| has_slot));
+                consumer.release_at = release_at;
+                omitted.add_offer(key, ordinal, task);
+                return true;
+            }
+            if offer.unseen_version.is_some() && has_revoked_key(services, key, &message) {
+                waiting_agents.insert(key.agent);
+                agents_with_revoked_claims.push(key.agent);
+                return true;
+            }
+            // A consumer that may have seen the message must still be able to acknowledge it.
+            let has_task_ended = match offer.unseen_version {
+                Some(_) => is_obsolete(services, key, &message),
+                None => has_failed_task(services, key, &message),
+            };
+            if has_task_ended {
+                rejected.push((*offer, FailureReason::TaskEnded));
+            } else if let Some(body) = read_body(services.store(), &message)
+                && let Some(received) = build_received_message(services, key, &message, body)
+            {
+                byte_count += received.payload.bytes.len() + received.headers.size_bytes();
+                free_slots.take_slot(key.agent);
+                consumer.claims.entry(*position).and_modify(|claim| claim.since = Some(now));
+                self.streams.remove_unseen_claim(key, &message);
+                served_agents.push(key.agent);
+                messages.push(received);
+            } else {
+                rejected.push((*offer, FailureReason::Rejected));
+            }
+            false
+        });
+        consumer.offers = offers;
+        consumer.has_pending_offer = !(waiting_agents.is_empty() && blocking_keys.is_empty());
+        let is_stalled = consumer.release_at.is_some_and(|time| time <= now);
+        if is_stalled {
+            self.release_stalled_claims(services, name);
+        }
+        let mut has_changed_claims =
+            is_stalled || !rejected.is_empty() || !agents_with_revoked_claims.is_empty();
+        for agent in agents_with_revoked_claims {
+            self.release_unseen_claims(services, name, Some(agent));
+        }
+        for (offer, reason) in rejected {
+            if let Some(mut message) = self.get_unfinished(services.store(), offer.key) {
+                message.failed_attempt_count += u32::from(offer.unseen_version.is_none());
+                self.fail_message(services, offer.key, message, reason);
+            }
+        }
+        for key in blocking_keys {
+            has_changed_claims |= self.claim_blocking_message(services, key, name).is_some();
+        }
+        served_agents.dedup();
+        served_agents.into_iter().for_each(|agent| self.consumers.schedule_claimants(agent));
+        (messages, has_changed_claims)
+    }
+}
+
+fn has_failed_task(services: &Services, key: InboxKey, message: &InboxMessage) -> bool {
+    message.task_context.is_some_and(|task| {
+        services.tasks.get_failure_reason(services.store(), (key.agent, task.id)).is_some()
+    })
+}
+
+fn is_confirmed(services: &Services, agent: AgentId, version: Option<StateVersion>) -> bool {
+    services.identity.get_agent(agent).is_some_and(|agent| {
+        agent.is_attached()
+            && (version <= Some(agent.confirmed_version())
+                || mutation::is_removed(Rule::HubConfirmsClaim))
+    })
+}
+
+pub(super) fn build_received_message(
+    services: &Services,
+    key: InboxKey,
+    message: &InboxMessage,
+    StoredBody { notice, body }: StoredBody,
+) -> Option<ReceivedMessage> {
+    let copy = &message.copy;
+    Some(ReceivedMessage {
+        agent: services.get_agent_name(key.agent)?,
+        sender: key.sender,
+        id: key.id,
+        payload: body.payload,
+        headers: body.headers,
+        sender_hub: services.context.federation.format_hub_name(copy.sender_hub),
+        sender_tip: copy.sender_tip,
+        notice: NoticeInfo {
+            tip: copy.sender_tip,
+            home_hub: copy.sender_hub,
+            issued_at: copy.notice_issued_at,
+            encoded: notice,
+        },
+        accepted_at: copy.accepted_at,
+        expires_at: copy.expires_at,
+        reply_queue: body.reply_queue,
+        reply_to: body.reply_to,
+        task: message.task_context,
+        redelivered: message.failed_attempt_count > 0,
+        attempt: message.failed_attempt_count.saturating_add(1),
+    })
+}
