@@ -9,7 +9,7 @@ use crate::messaging::{inbox_migrations, outbox_migrations, task_migrations};
 pub const MIGRATIONS: &[Migration] = &[
     ADD_HUB_LOCATIONS,
     outbox_migrations::EXTEND_PENDING_MESSAGES,
-    outbox_migrations::CHARGE_OUTCOMES,
+    outbox_migrations::CONVERT_OUTCOMES,
     crate::pins::CHARGE_PINS,
     crate::identity::sessions::MAIL_FENCES,
     inbox_migrations::CONVERT_UNFINISHED,

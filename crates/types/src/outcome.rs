@@ -38,7 +38,8 @@ pub enum FailureReason {
     Conflict,
     /// The message belongs to a task that has ended or that the recipient does not know.
     TaskEnded,
-    /// This node recovered from a restore while the task was open.
+    /// This node recovered from a restore while the task was open, or while the message had an
+    /// expiry that hubs refuse.
     Restored,
     /// The peer's node recovered from a restore while the task was open.
     PeerRestored,

@@ -1,7 +1,9 @@
 //! Deadlines in the store, for state that is too large to keep timers in memory.
 
+use std::ops::Add;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use zoweave_protocol::{Instant, Now, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::Key;
@@ -13,6 +15,32 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 pub(super) const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a step short when many deadlines pass at once.
 const MAX_BATCH_SIZE: usize = 512;
+
+/// A time on both clocks of [`zoweave_runtime::ExpiryClock`]. A lifetime ends when either reaches it:
+/// only the wall clock counts downtime, and only the run time cannot be set.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct ExpiryTime {
+    pub wall: Timestamp,
+    pub run_time: Timestamp,
+}
+
+impl ExpiryTime {
+    pub fn has_passed_at(self, now: Self) -> bool {
+        self.duration_since(now).is_zero()
+    }
+
+    pub fn duration_since(self, now: Self) -> Duration {
+        self.wall.duration_since(now.wall).min(self.run_time.duration_since(now.run_time))
+    }
+}
+
+impl Add<Duration> for ExpiryTime {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self { wall: self.wall + duration, run_time: self.run_time + duration }
+    }
+}
 
 /// Entries are never cancelled. The owner checks its own row when a deadline passes.
 pub(super) struct ExpiryIndex<K: 'static> {

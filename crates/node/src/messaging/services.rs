@@ -8,6 +8,7 @@ use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::{AgentId, FailureReason, MessageId, Name, Now, Timestamp};
 use zoweave_runtime::{LinkId, Store};
 
+use super::expiry::ExpiryTime;
 use super::tasks::Tasks;
 use super::transport::ReceiptQueue;
 use crate::Context;
@@ -32,6 +33,10 @@ impl Services<'_, '_> {
     /// The time that deadlines are compared with.
     pub fn steady_time(&self) -> Timestamp {
         self.context.io.clock.steady_time()
+    }
+
+    pub fn expiry_time(&self) -> ExpiryTime {
+        ExpiryTime { wall: self.steady_time(), run_time: self.context.io.clock.run_time() }
     }
 
     pub fn store(&self) -> &Store {
@@ -80,6 +85,10 @@ impl Services<'_, '_> {
     ) -> LoggedClaim {
         let agent = self.identity.get_agent(agent).expect("the agent has a session");
         LoggedClaim { expires_at, digest: LoggedClaim::compute_digest(agent.name(), sender, id) }
+    }
+
+    pub fn get_fence(&self, agent: AgentId) -> u32 {
+        self.identity.get_agent(agent).map_or(0, Agent::fence)
     }
 
     pub fn get_agent_state(&self, agent: AgentId) -> Option<AgentState> {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zoweave_client::types::{EventData, TaskRole};
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{AgentId, FailureReason, Instant, MessageId, TaskId, TaskState};
 
 use super::message_model::Message;
@@ -95,17 +96,6 @@ impl CauseCheck {
         let sender = message.sender;
         let task_request = message.task.and_then(|task| model.messages.find_task_request(task));
         match reason {
-            // A wrong clock's expiry is not corrected if another process may have the message.
-            Expired
-                if model.max_clock_offset > model.settings.max_clock_skew
-                    && (model.get_host(Host::Node(sender.node)).start_index
-                        > message.creation_index
-                        || model.get_attach(sender.node, sender.id).index
-                            > message.creation_index
-                        || model.is_cloned(sender.id)) =>
-            {
-                true
-            }
             // A task's messages expire with it.
             Expired => [message].into_iter().chain(task_request).any(|message| {
                 message.created_at + message.get_ttl(&model.settings)
@@ -124,6 +114,11 @@ impl CauseCheck {
             Retired => message.any_agent(|agent| model.is_retiring(agent)),
             Blocked | Rejected | HandlerError | TooLarge | TooManyAttempts | NoConsumer
             | Canceled | PayloadDamaged => false,
+            // Hubs refuse the expiry of a clock that is this far ahead.
+            Restored if message.task.is_none() => {
+                model.max_clock_offset + message.get_ttl(&model.settings) > MAX_MESSAGE_TTL
+                    && model.get_attach(sender.node, sender.id).fence_index > message.creation_index
+            }
             _ if message.task.is_none() => false,
             Conflict => model.is_cloned(sender.id) || model.may_be_forked(sender.id),
             Restored => model.may_have_recovered(sender.id),

@@ -106,10 +106,11 @@ impl MessageCheck {
     ) -> Result<(), String> {
         let (message, is_handled) =
             (model.messages.get_message(index), self.handled.contains(&index));
-        let clock_error = model.max_clock_offset * 2;
-        let expiry = message.submitted_at + message.get_ttl(&model.settings) + clock_error;
+        let (ttl, submitted_at) = (message.get_ttl(&model.settings), message.submitted_at);
         let disturbed_at = model.get_host(Host::Node(message.sender.node)).disturbed_at;
-        let delay = now.duration_since(expiry.max(disturbed_at));
+        let wall_expiry = (submitted_at + ttl + model.max_clock_offset * 2).max(disturbed_at);
+        let run_time_expiry = submitted_at.max(disturbed_at) + ttl;
+        let delay = now.duration_since(wall_expiry.min(run_time_expiry));
         ensure!(delay <= OUTCOME_BOUND, "{index:?} became final {delay:?} after its expiry");
 
         match failure {

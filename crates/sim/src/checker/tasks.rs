@@ -72,8 +72,13 @@ impl TaskCheck {
             task.owner
         );
         let (request, previous) = (model.messages.get_message(task.request), task.last_message);
+        // After an undetected restore, the worker runs its handlers again from the backup's state.
+        let is_unfenced = model.find_agent(node, &received.agent).is_some_and(|worker| {
+            model.is_unprotected(worker) && model.has_diverged_since(worker, request.creation_index)
+        });
         ensure!(
             previous <= message
+                || is_unfenced
                 || model.has_diverged_since(received.sender, request.creation_index),
             "{message:?} was processed after {previous:?} of the same task"
         );

@@ -224,7 +224,8 @@ impl Driver {
         if self.rng.random_ratio(1, 3) && self.simulation.is_running(host) {
             self.simulation.restart_host(host, StopKind::Kill);
         }
-        self.send_message();
+        let actions: [fn(&mut Self); 3] = [Self::send_message, Self::open_task, Self::update_task];
+        self.choose_item(&actions)(self);
         self.simulation.run_for(Duration::from_secs(3));
         self.simulation.set_clock_offset(host, 0);
     }

@@ -41,6 +41,7 @@ impl Inbox {
                     deadline,
                     queue: message.copy.queue.clone(),
                     last_message: None,
+                    run_time_deadline: None,
                 };
                 let stream = key.to_task_stream(part);
                 let context =

@@ -50,7 +50,7 @@ impl Outbox {
         Ok(self.describe_message(services, transmitter, message_key)?.outcome)
     }
 
-    fn withdraw_copies(
+    pub(super) fn withdraw_copies(
         &mut self,
         services: &mut Services,
         transmitter: &mut Transmitter,

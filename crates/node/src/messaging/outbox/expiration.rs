@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use zoweave_client::types::EventData;
-use zoweave_protocol::{Failure, FailureReason, Timestamp};
+use zoweave_protocol::{Failure, FailureReason};
+use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::Job;
 
 use super::Outbox;
@@ -15,12 +16,14 @@ use super::accounts::build_outcome_account;
 use super::tables::{
     EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, FinishedMessage, OutboxKey, PENDING, PendingMessage,
 };
+use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::services::Services;
+use crate::messaging::transport::Transmitter;
 
 /// How long after `expires_at` a receipt is still awaited. The promised bound is 2 s.
 pub(super) const EXPIRY_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// An outcome stays readable until the message expires, and at least this long.
-const MIN_OUTCOME_RETENTION: Duration = Duration::from_mins(10);
+pub(super) const MIN_OUTCOME_RETENTION: Duration = Duration::from_mins(10);
 
 pub(super) const EXPIRED: Failure =
     Failure { reason: FailureReason::Expired, may_have_been_processed: true };
@@ -31,9 +34,13 @@ pub(super) enum MessageRecord {
 }
 
 impl PendingMessage {
+    pub(super) fn expiry(&self) -> ExpiryTime {
+        ExpiryTime { wall: self.expires_at, run_time: self.run_time_expiry }
+    }
+
     /// When the message fails if no receipt has arrived.
-    pub(super) fn deadline(&self) -> Timestamp {
-        self.expires_at + EXPIRY_GRACE_PERIOD
+    pub(super) fn deadline(&self) -> ExpiryTime {
+        self.expiry() + EXPIRY_GRACE_PERIOD
     }
 }
 
@@ -47,13 +54,12 @@ impl Outbox {
         let Some(message) = services.store().get(&PENDING, &key) else {
             return services.store().get(&FINISHED, &key).map(MessageRecord::Finished);
         };
-        if message.deadline() <= services.steady_time() && !self.is_cut_off(&message) {
+        let now = services.expiry_time();
+        if message.deadline().has_passed_at(now) && !self.is_cut_off(&message) {
             self.record_cutoff(services);
         }
         Some(match self.is_cut_off(&message) {
-            true => {
-                MessageRecord::Finished(message.to_finished(key, Err(EXPIRED), message.deadline()))
-            }
+            true => MessageRecord::Finished(message.to_finished(key, Err(EXPIRED), now)),
             false => MessageRecord::Pending(message),
         })
     }
@@ -61,23 +67,30 @@ impl Outbox {
     /// Whether an application may have been told that `message` has expired.
     pub(super) fn is_cut_off(&self, message: &PendingMessage) -> bool {
         (self.cutoffs.iter()).any(|cutoff| {
-            message.position < cutoff.end_position && message.deadline() <= cutoff.time
+            message.position < cutoff.end_position && message.deadline().has_passed_at(cutoff.time)
         })
     }
 
     /// Makes the expiry of all overdue messages final.
     pub(super) fn record_cutoff(&mut self, services: &mut Services) {
-        let time = services.steady_time();
-        // Only a step back of the clock leaves an earlier cutoff that the new one does not cover.
-        self.cutoffs.retain(|cutoff| cutoff.time > time);
+        let time = services.expiry_time();
+        // Only a step back of a clock leaves an earlier cutoff that the new one does not cover.
+        self.cutoffs
+            .retain(|cutoff| cutoff.time.wall > time.wall || cutoff.time.run_time > time.run_time);
         self.cutoffs.push(ExpiryCutoff { time, end_position: self.next_position });
         services.store_mut().put(&EXPIRY_CUTOFFS, &(), &self.cutoffs);
     }
 
-    pub(super) fn expire_messages(&mut self, services: &mut Services) {
+    pub(super) fn expire_messages(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+    ) {
         let time = services.steady_time();
-        for key in self.expiry.pop_due(services.context.io, Job("outbox expiry"), time) {
-            self.expire_message(services, key);
+        let mut keys = self.expiry.pop_due(services.context.io, Job("outbox expiry"), time);
+        keys.extend(self.run_time_expiry.pop_due_by_run_time(services.context.io));
+        for key in keys {
+            self.expire_message(services, transmitter, key);
         }
         if self.streams.is_empty() && !std::mem::take(&mut self.cutoffs).is_empty() {
             services.store_mut().delete(&EXPIRY_CUTOFFS, &());
@@ -89,7 +102,9 @@ impl Outbox {
     /// query the messages that they await.
     fn report_scan_delay(&mut self, services: &mut Services) {
         let now = services.now().monotonic;
-        if self.streams.is_empty() || self.expiry.next_timeout().is_none_or(|time| now < time) {
+        let mut scan_times =
+            self.expiry.next_timeout().into_iter().chain(self.run_time_expiry.next_timeout());
+        if self.streams.is_empty() || scan_times.all(|time| now < time) {
             self.next_gap_at = None;
         } else if *self.next_gap_at.get_or_insert(now + EXPIRY_GRACE_PERIOD) <= now {
             self.next_gap_at = Some(now + EXPIRY_GRACE_PERIOD);
@@ -97,21 +112,45 @@ impl Outbox {
         }
     }
 
-    fn expire_message(&mut self, services: &mut Services, key: OutboxKey) {
-        let now = services.steady_time();
+    fn expire_message(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+        key: OutboxKey,
+    ) {
+        let now = services.expiry_time();
         let finished = services.store().get(&FINISHED, &key).or_else(|| {
             let message = services.store().get(&PENDING, &key);
-            let message = message.filter(|message| message.deadline() <= now)?;
+            let message = message.filter(|message| message.deadline().has_passed_at(now))?;
+            if now.wall < message.expires_at && services.is_active(key.0) {
+                self.withdraw_copies(services, transmitter, key, &message);
+            }
             self.finish_message(services, key, &message, Err(EXPIRED));
             services.store().get(&FINISHED, &key)
         });
         let Some(finished) = finished else { return };
-        let retained_until = finished.finished_at + MIN_OUTCOME_RETENTION;
-        if now < retained_until {
-            self.expiry.insert(services.store_mut(), retained_until, key);
+        if now.run_time < finished.retained_until {
+            self.run_time_expiry.insert(services.store_mut(), finished.retained_until, key);
         } else {
-            services.store_mut().delete(&FINISHED, &key);
-            services.store_mut().release_account(&build_outcome_account(), 0);
+            delete_outcome(services.store_mut(), key);
         }
     }
+}
+
+/// Downtime prolongs an outcome's retention, but not the time for which its idempotency key is used.
+/// Returns whether that time has passed.
+pub(super) fn release_expired_key(services: &mut Services, key: OutboxKey) -> bool {
+    let has_expired = services.store().get(&FINISHED, &key).is_some_and(|finished| {
+        finished.expires_at.max(finished.finished_at + MIN_OUTCOME_RETENTION)
+            <= services.steady_time()
+    });
+    if has_expired {
+        delete_outcome(services.store_mut(), key);
+    }
+    has_expired
+}
+
+fn delete_outcome(store: &mut Store, key: OutboxKey) {
+    store.delete(&FINISHED, &key);
+    store.release_account(&build_outcome_account(), 0);
 }

@@ -2,34 +2,48 @@
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::TaskPart;
-use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
+use zoweave_protocol::{AgentId, Failure, HubId, MessageId, Name, TaskId, Timestamp};
 use zoweave_runtime::Table;
 use zoweave_runtime::store::Migration;
 
 use super::accounts::build_outcome_account;
-use super::tables::{FINISHED, OutboxKey};
+use super::expiration::MIN_OUTCOME_RETENTION;
+use super::tables::OutboxKey;
 use crate::table_ids;
 
 const OLD_PENDING: Table<OutboxKey, OldPendingMessage> = Table::new(table_ids::OUTBOX_PENDING);
-/// The current row is the old one, followed by `created_at` and `is_expiry_lowered`.
-const EXTENDED_PENDING: Table<OutboxKey, (OldPendingMessage, Option<Timestamp>, bool)> =
-    Table::new(table_ids::OUTBOX_PENDING);
+/// The current row is the old one, followed by the fields from `created_at` on.
+const EXTENDED_PENDING: Table<
+    OutboxKey,
+    (OldPendingMessage, Option<Timestamp>, bool, Timestamp, u32),
+> = Table::new(table_ids::OUTBOX_PENDING);
+const OLD_FINISHED: Table<OutboxKey, OldOutcome> = Table::new(table_ids::OUTBOX_FINISHED);
+/// The current row is the old one, followed by `retained_until`.
+const EXTENDED_FINISHED: Table<OutboxKey, (OldOutcome, Timestamp)> =
+    Table::new(table_ids::OUTBOX_FINISHED);
+
+type OldOutcome = (Result<(), Failure>, AgentId, Timestamp, Timestamp, u32, Option<TaskId>);
 
 pub const EXTEND_PENDING_MESSAGES: Migration = Migration {
     format_version: 2,
     name: "extend_pending_messages",
     run_batch: |batch| {
         batch.rewrite_rows(&OLD_PENDING, |store, key, old| {
-            store.put(&EXTENDED_PENDING, &key, &(old, None, false));
+            // A store's run time starts at its wall time.
+            let run_time_expiry = old.expires_at;
+            store.put(&EXTENDED_PENDING, &key, &(old, None, false, run_time_expiry, 0));
         })
     },
 };
 
-pub const CHARGE_OUTCOMES: Migration = Migration {
+pub const CONVERT_OUTCOMES: Migration = Migration {
     format_version: 2,
-    name: "charge_outcomes",
+    name: "outcomes",
     run_batch: |batch| {
-        batch.rewrite_rows(&FINISHED, |store, _, _| {
+        batch.rewrite_rows(&OLD_FINISHED, |store, key, old| {
+            let (_, _, expires_at, finished_at, ..) = old;
+            let retained_until = expires_at.max(finished_at + MIN_OUTCOME_RETENTION);
+            store.put(&EXTENDED_FINISHED, &key, &(old, retained_until));
             store.charge_account(&build_outcome_account(), 0)
         })
     },

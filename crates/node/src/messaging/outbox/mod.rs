@@ -40,7 +40,7 @@ pub(super) use self::submit::{Submission, create_message_id};
 pub(super) use self::tables::OutboxKey;
 use self::tables::{
     BODIES, EXPIRY, EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, PENDING, PendingMessage,
-    QUEUE_TAG_SECRET,
+    QUEUE_TAG_SECRET, RUN_TIME_EXPIRY,
 };
 use super::expiry::ExpiryIndex;
 use super::paged_scan::PagedScan;
@@ -59,6 +59,7 @@ pub(super) struct Outbox {
     first_private_positions: HashMap<AgentId, u64>,
     next_position: u64,
     expiry: ExpiryIndex<OutboxKey>,
+    run_time_expiry: ExpiryIndex<OutboxKey>,
     cutoffs: Vec<ExpiryCutoff>,
     /// Set while the scan of `expiry` is behind.
     next_gap_at: Option<Instant>,
@@ -85,7 +86,7 @@ pub(super) struct Outbox {
 impl Outbox {
     pub fn load(store: &Store) -> Self {
         let (mut streams, mut accounts) = (Streams::default(), PendingAccounts::default());
-        let mut clock_correction = ClockCorrection::load(store);
+        let mut clock_correction = ClockCorrection::default();
         let cutoffs = store.get(&EXPIRY_CUTOFFS, &()).unwrap_or_default();
         let mut next_position = cutoffs.last().map_or(1, |cutoff| cutoff.end_position);
         let mut position_ranges = HashMap::default();
@@ -105,7 +106,7 @@ impl Outbox {
                 }
                 stream.register_message(&message);
                 accounts.add_message(message.recipient, message.size_bytes);
-                clock_correction.record_reading(message.min_created_at());
+                clock_correction.record_reading(message.expiry());
                 next_position = next_position.max(message.position + 1);
             }
         }
@@ -117,6 +118,11 @@ impl Outbox {
             first_private_positions: HashMap::default(),
             next_position,
             expiry: ExpiryIndex::load(store, &EXPIRY, (AgentId::MIN, MessageId::MIN)),
+            run_time_expiry: ExpiryIndex::load(
+                store,
+                &RUN_TIME_EXPIRY,
+                (AgentId::MIN, MessageId::MIN),
+            ),
             cutoffs,
             next_gap_at: None,
             clock_correction,
@@ -166,9 +172,9 @@ impl Outbox {
 
     pub fn flush(&mut self, services: &mut Services, transmitter: &mut Transmitter) {
         self.refusing_streams.clear();
-        self.correct_stored_times(services);
+        self.handle_clock_step(services);
         self.continue_failure_scans(services);
-        self.expire_messages(services);
+        self.expire_messages(services, transmitter);
         self.answer_due_waiters(services);
         self.cancel_requested_messages(services, transmitter);
         self.start_due_resends(services);
@@ -180,8 +186,12 @@ impl Outbox {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        let timeouts =
-            [self.expiry.next_timeout(), self.waiters.next_deadline(), self.stream_timers.next()];
+        let timeouts = [
+            self.expiry.next_timeout(),
+            self.run_time_expiry.next_timeout(),
+            self.waiters.next_deadline(),
+            self.stream_timers.next(),
+        ];
         timeouts.into_iter().flatten().min()
     }
 
@@ -207,7 +217,7 @@ impl Outbox {
 
         let task_key = message.compute_task_key(key);
         let result = if self.is_cut_off(message) { Err(EXPIRED) } else { result };
-        let finished = message.to_finished(key, result, now.wall);
+        let finished = message.to_finished(key, result, services.expiry_time());
         services.store_mut().charge_account(&build_outcome_account(), 0);
         services.store_mut().delete(&BODIES, &message.position);
         services.store_mut().put(&FINISHED, &key, &finished);

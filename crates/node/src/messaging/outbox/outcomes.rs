@@ -4,20 +4,21 @@
 use std::time::Duration;
 
 use zoweave_client::types::{MessageKey, Outcome, OutcomesRequest, WaitCondition};
+use zoweave_protocol::Instant;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{Instant, Timestamp};
 use zoweave_runtime::RequestId;
 
 use super::Outbox;
 use super::expiration::{EXPIRED, EXPIRY_GRACE_PERIOD, MessageRecord};
 use super::tables::OutboxKey;
 use crate::Context;
+use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::services::Services;
 
 pub(super) struct OutcomeWaiter {
     outcomes: Vec<Outcome>,
     /// For each pending message, its deadline and its indexes in `outcomes`.
-    awaited: HashMap<OutboxKey, (Timestamp, Vec<usize>)>,
+    awaited: HashMap<OutboxKey, (ExpiryTime, Vec<usize>)>,
     /// The reply is due once at most this many messages are awaited.
     max_awaited_count: usize,
     timeout_at: Instant,
@@ -83,10 +84,11 @@ impl Outbox {
 
     /// Reads no row, so its time does not depend on how many other messages have expired.
     pub(super) fn answer_due_waiters(&mut self, services: &mut Services) {
-        let now = services.steady_time();
+        let now = services.expiry_time();
         while let Some((request, mut waiter)) = self.waiters.pop_due(services.now().monotonic) {
             let awaited_count = waiter.awaited.len();
-            let overdue = waiter.awaited.extract_if(.., |_, (deadline, _)| *deadline <= now);
+            let overdue =
+                waiter.awaited.extract_if(.., |_, (deadline, _)| deadline.has_passed_at(now));
             for index in overdue.flat_map(|(_, (_, indexes))| indexes) {
                 let MessageKey { agent, id } = waiter.outcomes[index].key();
                 waiter.outcomes[index] = Outcome::from_result(agent, id, Err(EXPIRED));
@@ -108,8 +110,9 @@ impl Outbox {
         if waiter.is_satisfied() || waiter.timeout_at <= now {
             return services.context.io.reply(request, waiter.outcomes.into());
         }
-        let first_deadline = waiter.awaited.values().map(|(deadline, _)| *deadline).min();
-        let delay = first_deadline.unwrap_or_default().duration_since(services.steady_time());
+        let time = services.expiry_time();
+        let delays = waiter.awaited.values().map(|(deadline, _)| deadline.duration_since(time));
+        let delay = delays.min().unwrap_or_default();
         // The minimum limits how often a large request is searched.
         let check_at = waiter.timeout_at.min(now + delay.max(EXPIRY_GRACE_PERIOD));
         self.waiters.insert(request, waiter.awaited.keys().copied().collect(), check_at, waiter);

@@ -362,6 +362,8 @@ mod tests {
             task: None,
             created_at: None,
             is_expiry_lowered: false,
+            run_time_expiry: Timestamp(0),
+            sender_fence: 0,
         }
     }
 

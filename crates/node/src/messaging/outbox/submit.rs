@@ -9,7 +9,7 @@ use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
 
 use super::Outbox;
 use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
-use super::expiration::MessageRecord;
+use super::expiration::{MessageRecord, release_expired_key};
 use super::stream::StreamKey;
 use super::tables::{BODIES, PendingMessage};
 use crate::messaging::services::Services;
@@ -36,7 +36,9 @@ pub struct Submission {
     pub recipient: AgentId,
     pub hub_hint: Option<HubId>,
     pub queue: Option<Name>,
-    pub expires_at: Timestamp,
+    pub ttl: Duration,
+    /// The message expires then, if that is before the end of `ttl`.
+    pub task_deadline: Option<Timestamp>,
     pub task: Option<TaskPart>,
     pub body: MessageBody,
 }
@@ -96,7 +98,8 @@ impl Outbox {
             recipient,
             hub_hint,
             queue,
-            expires_at: services.now().wall + ttl,
+            ttl,
+            task_deadline: None,
             task: None,
             body: MessageBody { reply_queue, headers: request.headers, reply_to, payload },
         };
@@ -116,7 +119,9 @@ impl Outbox {
             return Ok(None);
         }
         let Submission { agent, id, ref agent_name, .. } = *submission;
-        let (fingerprint, outcome) = match self.resolve_message(services, (agent, id)) {
+        let mut record = self.resolve_message(services, (agent, id));
+        record.take_if(|_| !submission.is_retry && release_expired_key(services, (agent, id)));
+        let (fingerprint, outcome) = match record {
             Some(MessageRecord::Pending(message)) => {
                 (message.fingerprint, Outcome::pending(agent_name.clone(), id))
             }
@@ -143,7 +148,7 @@ impl Outbox {
         services: &mut Services,
         submission: Submission,
     ) -> Result<Outcome, ApiError> {
-        let Submission { agent, id, recipient, expires_at, .. } = submission;
+        let Submission { agent, id, recipient, ttl, task_deadline, .. } = submission;
         if let Some(state) = services.get_terminal_reason(agent) {
             let message =
                 format!("agent {} cannot send in the state {state}", submission.agent_name);
@@ -161,7 +166,7 @@ impl Outbox {
             position: self.next_position,
             recipient,
             hub_hint: submission.hub_hint,
-            expires_at,
+            expires_at: task_deadline.into_iter().fold(services.now().wall + ttl, Ord::min),
             size_bytes,
             fingerprint: submission.compute_fingerprint(),
             queue: submission.queue,
@@ -173,13 +178,15 @@ impl Outbox {
             task: submission.task,
             created_at: Some(services.now().wall),
             is_expiry_lowered: false,
+            run_time_expiry: services.expiry_time().run_time + ttl,
+            sender_fence: services.get_fence(agent),
         };
         self.next_position += 1;
         self.accounts.add_message(recipient, message.size_bytes);
         self.congestion.add_message(recipient);
         let store = services.store_mut();
         store.put(&BODIES, &message.position, &submission.body);
-        self.expiry.insert(store, message.deadline(), (agent, id));
+        self.expiry.insert(store, message.deadline().wall, (agent, id));
         self.streams.get_or_create(&stream_key).append(store, (agent, id), message);
         self.streams.schedule(&stream_key);
         Ok(Outcome::pending(submission.agent_name, id))

@@ -7,7 +7,9 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::Table;
 
+use super::expiration::MIN_OUTCOME_RETENTION;
 use super::stream::StreamKey;
+use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::tasks::TaskKey;
 use crate::table_ids;
 
@@ -20,6 +22,9 @@ pub(super) const BODIES: Table<u64, MessageBody> = Table::new(table_ids::OUTBOX_
 pub(super) const FINISHED: Table<OutboxKey, FinishedMessage> =
     Table::new(table_ids::OUTBOX_FINISHED);
 pub(super) const EXPIRY: Table<(Timestamp, OutboxKey), ()> = Table::new(table_ids::OUTBOX_EXPIRY);
+/// Has an entry only where the one in [`EXPIRY`] is too late for a message or too early for its outcome.
+pub(super) const RUN_TIME_EXPIRY: Table<(Timestamp, OutboxKey), ()> =
+    Table::new(table_ids::OUTBOX_RUN_TIME_EXPIRY);
 pub(super) const EXPIRY_CUTOFFS: Table<(), Vec<ExpiryCutoff>> =
     Table::new(table_ids::OUTBOX_EXPIRY_CUTOFFS);
 pub(super) const QUEUE_TAG_SECRET: Table<(), [u8; 32]> =
@@ -27,7 +32,7 @@ pub(super) const QUEUE_TAG_SECRET: Table<(), [u8; 32]> =
 /// The run time until which an agent's retry may repeat a send that an undetected restore erased.
 pub(super) const UNDETECTED_LOSSES: Table<AgentId, Timestamp> =
     Table::new(table_ids::OUTBOX_UNDETECTED_LOSSES);
-/// When each agent last recovered.
+/// The run time at which each agent last recovered.
 pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_RECOVERIES);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -57,12 +62,16 @@ pub(super) struct PendingMessage {
     pub created_at: Option<Timestamp>,
     /// A copy with a later `expires_at` may exist, because the clock was ahead at the creation.
     pub is_expiry_lowered: bool,
+    /// The run time at which the lifetime has passed, whatever the wall clock read at the creation.
+    pub run_time_expiry: Timestamp,
+    /// The sender's fence at the creation.
+    pub sender_fence: u32,
 }
 
-/// The pending messages below `end_position` whose deadline is not after `time` have expired.
+/// The pending messages below `end_position` whose deadline has passed at `time` have expired.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct ExpiryCutoff {
-    pub time: Timestamp,
+    pub time: ExpiryTime,
     pub end_position: u64,
 }
 
@@ -74,6 +83,8 @@ pub(super) struct FinishedMessage {
     pub finished_at: Timestamp,
     pub fingerprint: u32,
     pub task: Option<TaskId>,
+    /// In run time.
+    pub retained_until: Timestamp,
 }
 
 impl PendingMessage {
@@ -81,11 +92,20 @@ impl PendingMessage {
         &self,
         key: OutboxKey,
         result: Result<(), Failure>,
-        finished_at: Timestamp,
+        ExpiryTime { wall: finished_at, run_time }: ExpiryTime,
     ) -> FinishedMessage {
         let Self { recipient, expires_at, fingerprint, .. } = *self;
         let task = self.compute_task_key(key).map(|(_, task)| task);
-        FinishedMessage { result, recipient, expires_at, finished_at, fingerprint, task }
+        let retained_until = self.run_time_expiry.max(run_time + MIN_OUTCOME_RETENTION);
+        FinishedMessage {
+            result,
+            recipient,
+            expires_at,
+            finished_at,
+            fingerprint,
+            task,
+            retained_until,
+        }
     }
 
     pub fn build_stream_key(&self, agent: AgentId) -> StreamKey {

@@ -41,8 +41,8 @@ impl Outbox {
     pub fn record_recovery(&mut self, services: &mut Services, agent: AgentId) {
         // A clone that has attached and stopped causes the same verdict as a restore.
         self.record_possible_clone(agent);
-        let now = services.now().wall;
-        services.store_mut().put(&RECOVERIES, &agent, &now);
+        let run_time = services.context.io.clock.run_time();
+        services.store_mut().put(&RECOVERIES, &agent, &run_time);
     }
 
     /// A restore may have erased some of the agent's sends without causing a recovery.
@@ -68,11 +68,11 @@ impl Outbox {
     pub fn may_have_lost_sends(&self, services: &Services, agent: AgentId, is_task: bool) -> bool {
         let run_time = services.context.io.clock.run_time();
         let message_ttl = services.context.config.settings.message_ttl;
-        let is_recent = |recovered_at| services.now().wall < recovered_at + message_ttl;
+        let is_recent = |recovered_at| run_time.abs_diff(recovered_at) < message_ttl;
+        // A task's message leaves only after a confirmation, so its loss causes a recovery.
         services.identity.get_agent(agent).is_some_and(Agent::has_recovered_since_start)
             || services.store().get(&RECOVERIES, &agent).is_some_and(is_recent)
-// A task's message leaves only after a confirmation, so its loss causes a recovery.
-|| (!is_task && services.store().get(&UNDETECTED_LOSSES, &agent) > Some(run_time))
+            || (!is_task && services.store().get(&UNDETECTED_LOSSES, &agent) > Some(run_time))
     }
 
     pub(super) fn transmit_scheduled(
@@ -172,16 +172,20 @@ impl Outbox {
         services: &mut Services,
         transmitter: &mut Transmitter,
         key @ (agent, id): OutboxKey,
-        message: PendingMessage,
-        peer: Result<Peer, FailureReason>,
+        mut message: PendingMessage,
+        mut peer: Result<Peer, FailureReason>,
         lane: Lane,
     ) -> bool {
-        let now = services.steady_time();
-        let is_overdue = message.deadline() <= now || self.is_cut_off(&message);
+        let now = services.expiry_time();
+        let is_overdue = message.deadline().has_passed_at(now) || self.is_cut_off(&message);
         // Within the grace period a receipt can still arrive, but the recipient would fail a copy.
-        let is_live =
-            now < message.expires_at && !is_overdue && !self.canceled_messages.contains(&key);
-        let peer = get_task_failure(services, key, &message).map_or(peer, Err);
+        let is_live = !message.expiry().has_passed_at(now)
+            && !is_overdue
+            && !self.canceled_messages.contains(&key);
+        peer = get_task_failure(services, key, &message).map_or(peer, Err);
+        if is_live && peer.is_ok() {
+            peer = self.lower_refused_expiry(services, key, &mut message).and(peer);
+        }
         let Some(stream) = self.streams.get_mut(&message.build_stream_key(agent)) else {
             return false;
         };
@@ -342,10 +346,10 @@ impl Outbox {
             queue_tag,
             peer,
             expires_at: message.expires_at,
-            // A restore that loses a task's message must be detected, even if the primary crashes.
-            awaited_version: message
-                .task
-                .map(|_| services.identity.request_confirmation(services.context, agent)),
+            // A restore that loses a task's message or a lowered expiry must be detected, even if the
+            // primary crashes.
+            awaited_version: (message.task.is_some() || message.is_expiry_lowered)
+                .then(|| services.identity.request_confirmation(services.context, agent)),
             receipt: None,
         };
         stream.hub = Some(peer.home);

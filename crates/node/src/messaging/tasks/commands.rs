@@ -7,7 +7,7 @@ use zoweave_client::types::{
     Page, TaskChange, TaskInfo, TaskRole, TaskUpdate, UpdateTaskRequest,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
-use zoweave_protocol::{FailureReason, Instant, Name, TaskId, TaskState, Timestamp};
+use zoweave_protocol::{FailureReason, Instant, Name, TaskId, TaskState};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::Waiters;
 
@@ -145,7 +145,7 @@ pub(super) fn open_task(
     }
     let default_timeout = services.context.config.settings.message_ttl;
     let timeout = request.timeout_ms.map_or(default_timeout, Duration::from_millis);
-    let deadline = services.steady_time() + timeout;
+    let deadline = services.now().wall + timeout;
     let submission = Submission {
         agent,
         agent_name: agent_name.clone(),
@@ -156,7 +156,8 @@ pub(super) fn open_task(
         hub_hint: peer_hub,
         queue: queue.clone(),
         // The worker may hold its claim for as long as the task runs.
-        expires_at: deadline,
+        ttl: timeout,
+        task_deadline: None,
         // The first transmission sets both numbers.
         task: Some(TaskPart::Request {
             deadline,
@@ -195,6 +196,7 @@ pub(super) fn open_task(
         deadline,
         queue: reply_queue,
         last_message: None,
+        run_time_deadline: Some(services.expiry_time().run_time + timeout),
     };
     services.tasks.open_task(services.context, (agent, id), task);
     // The first call may have opened this task before the restore, and then the worker has ended it.
@@ -221,7 +223,8 @@ pub(super) fn update_task(
         recipient: task.peer,
         hub_hint: task.peer_hub,
         queue: task.peer_queue.clone(),
-        expires_at: compute_expiry(services, task.deadline),
+        ttl: services.context.config.settings.message_ttl,
+        task_deadline: Some(task.deadline),
         task: Some(part),
         body: MessageBody {
             payload: request.payload,
@@ -272,10 +275,6 @@ fn check_update(
         return Err(ApiError::new(ErrorCode::Unavailable, message));
     }
     Ok(())
-}
-
-fn compute_expiry(services: &Services, deadline: Timestamp) -> Timestamp {
-    deadline.min(services.steady_time() + services.context.config.settings.message_ttl)
 }
 
 fn build_change(

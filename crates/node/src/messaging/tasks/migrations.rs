@@ -47,6 +47,7 @@ impl From<OldTask> for Task {
             deadline: old.deadline,
             queue: None,
             last_message: None,
+            run_time_deadline: None,
         }
     }
 }

@@ -57,6 +57,8 @@ pub(super) struct Task {
     pub queue: Option<Name>,
     /// At the requester, the worker's result or unanswered question.
     pub last_message: Option<MessageId>,
+    /// At the requester, the run time at which the timeout has passed, even if `deadline` is too late.
+    pub run_time_deadline: Option<Timestamp>,
 }
 
 impl Task {
@@ -328,9 +330,20 @@ impl Tasks {
         self.expiry.next_timeout().into_iter().chain(deadline).min()
     }
 
-    /// Handles a task whose timeout and retention have passed in run time.
+    /// Ends a task at its `run_time_deadline`, and deletes it after its retention.
     fn prune_task(&mut self, context: &mut Context, key: TaskKey) {
         let Some(task) = self.get_task(&context.io.store, key) else { return };
+        if let Some(deadline) = task.run_time_deadline {
+            let run_time = context.io.clock.run_time();
+            if deadline <= run_time {
+                self.fail_task(context, key, FailureReason::DeadlineExceeded);
+            }
+            return match [deadline, deadline + RETENTION].into_iter().find(|time| run_time < *time)
+            {
+                Some(time) => self.expiry.insert(&mut context.io.store, time, key),
+                None => context.io.store.delete(&TASKS, &key),
+            };
+        }
         let io = &mut context.io;
         if task.state.is_terminal() && task.deadline + RETENTION <= io.clock.steady_time() {
             return io.store.delete(&TASKS, &key);
@@ -347,7 +360,7 @@ impl Tasks {
         let store = &mut context.io.store;
         store.put(&TASKS, &key, &task);
         store.put(&OPEN_TASKS, &key, &());
-        self.expiry.insert(store, retained_until, key);
+        self.expiry.insert(store, task.run_time_deadline.unwrap_or(retained_until), key);
         self.by_deadline.insert((task.deadline, key));
         context.publish(EventData::Task(task.to_info(key.1)));
         self.by_peer.insert(task.build_peer_index_key(key));

@@ -1,7 +1,7 @@
-//! A recipient's clock that is briefly wrong leaves no trace.
+//! A node's clock that is briefly wrong leaves no trace.
 
-use zoweave_client::types::Settlement;
-use zoweave_protocol::TaskState;
+use zoweave_client::types::{OpenTaskRequest, Settlement};
+use zoweave_protocol::{TaskId, TaskState};
 use zoweave_sim::{ConsumerMode, StopKind};
 
 use super::consumers::{create_consumer, poll_inbox, settle_message};
@@ -73,9 +73,33 @@ fn key_is_usable_after_its_expiry_although_downtime_has_prolonged_its_record() {
         };
         call_send(&mut simulation, &alice, request).unwrap();
         simulation.run_for(4 * SETTLE_TIME);
+        simulation.stop_host(ALICE_NODE, StopKind::Graceful);
         simulation.stop_host(BOB_NODE, StopKind::Graceful);
         simulation.run_for(Duration::from_mins(11));
-        simulation.start_host(BOB_NODE);
+        simulation.start_stopped_hosts();
     }
     assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1"]);
+}
+
+#[test]
+fn task_that_is_opened_after_a_forward_step_gets_its_whole_timeout_and_no_more() {
+    for later_offset_ms in [60_000, 0] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.hosts().for_each(|host| simulation.set_clock_offset(host, 60_000));
+        let request = OpenTaskRequest {
+            timeout_ms: Some(10_000),
+            ..OpenTaskRequest::new(bob.address.clone(), "")
+        };
+        // A new process accepts its clock at once.
+        simulation.restart_host(BOB_NODE, StopKind::Kill);
+        let request = simulation.send_request(&alice, MessageRequest::OpenTask(request));
+        simulation.assert_delivered(request);
+
+        simulation.set_clock_offset(ALICE_NODE, later_offset_ms);
+        simulation.run_for(Duration::from_secs(11));
+
+        let task = TaskId::from_request(alice.id, simulation.get_message_id(request));
+        let details = simulation.get_task_details(&alice, task, Duration::ZERO).unwrap();
+        assert_eq!(details.info.reason, Some(FailureReason::DeadlineExceeded));
+    }
 }

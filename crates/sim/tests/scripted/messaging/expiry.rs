@@ -89,14 +89,63 @@ fn message_that_was_sent_while_the_clock_was_ahead_blocks_no_later_one() {
         simulation.start_stopped_hosts();
 
         let second = simulation.send_message(&alice, &bob, "1");
-        simulation.run_for(Duration::from_secs(10));
-        let expected = if is_restarted { &["1"][..] } else { &["0", "1"] };
-        assert_eq!(list_handled_payloads(&simulation, bob.node), expected);
-        simulation.assert_delivered(second);
-        if is_restarted {
-            assert_failed(&mut simulation, first, FailureReason::Expired, true);
-        }
+        assert_delivered_in_order(&mut simulation, &[first, second], Duration::from_secs(10));
     }
+}
+
+#[test]
+fn backup_from_under_a_fast_clock_runs_no_handler_twice() {
+    for (offset_ms, expected) in [(2 * DAY_MS, None), (365 * DAY_MS, Some(FailureReason::Restored))]
+    {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.isolate_host(ALICE_NODE);
+        simulation.set_clock_offset(ALICE_NODE, offset_ms);
+        let message = call_send(&mut simulation, &alice, build_request(&bob, 6 * TTL)).unwrap();
+        let backup = simulation.take_backup(ALICE_NODE);
+        simulation.set_clock_offset(ALICE_NODE, 0);
+        simulation.heal_partitions();
+        assert_eq!(wait_until_final(&mut simulation, &message, TTL).state, MessageState::Delivered);
+        simulation.run_for(7 * TTL);
+
+        simulation.restore_host(ALICE_NODE, &backup);
+
+        let outcome = wait_until_final(&mut simulation, &message, TTL);
+        assert!(outcome.is_final());
+        assert_eq!(outcome.failure.map(|failure| failure.reason), expected);
+        assert_eq!(list_handled_payloads(&simulation, bob.node), ["expiring"]);
+    }
+}
+
+#[test]
+fn message_survives_a_step_back_of_both_its_senders_and_its_hubs_clock() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    let message = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_hours(1));
+    simulation.run_for(SETTLE_TIME);
+    for offset_ms in [-DAY_MS / 8, 0] {
+        simulation.set_clock_offset(Host::Hub(0), offset_ms);
+        simulation.set_clock_offset(ALICE_NODE, offset_ms);
+        simulation.restart_host(ALICE_NODE, StopKind::Kill);
+        simulation.run_for(2 * SETTLE_TIME);
+    }
+
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn outcome_survives_a_start_under_a_fast_clock() {
+    let (mut simulation, alice, bob) = start_pair();
+    let message = call_send(&mut simulation, &alice, build_request(&bob, TTL)).unwrap();
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.set_clock_offset(ALICE_NODE, 25 * DAY_MS);
+    simulation.restart_host(ALICE_NODE, StopKind::Kill);
+    simulation.run_for(2 * SETTLE_TIME);
+    simulation.set_clock_offset(ALICE_NODE, 0);
+
+    assert_eq!(wait_until_final(&mut simulation, &message, TTL).state, MessageState::Delivered);
 }
 
 #[test]
@@ -110,6 +159,11 @@ fn message_that_was_sent_while_the_clock_was_ahead_keeps_its_lifetime() {
     let outcome = wait_until_final(&mut simulation, &message, TTL + Duration::from_secs(2));
     let expected = Failure { reason: FailureReason::Expired, may_have_been_processed: true };
     assert_eq!(outcome.failure, Some(expected));
+
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
+    simulation.run_for(SETTLE_TIME);
+    assert!(list_handled_payloads(&simulation, bob.node).is_empty());
 }
 
 #[test]
