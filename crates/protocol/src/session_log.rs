@@ -34,12 +34,15 @@ pub struct SessionEntry {
     pub horizon: Timestamp,
     /// `claims` is incomplete for the messages whose recipient sequence number is below this.
     pub mail_fence: u32,
+    /// Recent claims that a consumer has acknowledged. Only the primary keeps them, in memory.
+    pub deliveries: Vec<LoggedClaim>,
 }
 
 impl SessionEntry {
     pub fn merge(&mut self, other: Self) {
         self.version = self.version.max(other.version);
         self.claims.extend(other.claims);
+        self.deliveries.extend(other.deliveries);
         self.horizon = self.horizon.max(other.horizon);
         self.mail_fence = self.mail_fence.max(other.mail_fence);
     }

@@ -224,7 +224,9 @@ impl Sessions {
             (Freshness::Stale, _) => Verdict::StaleState,
             (Freshness::Unconfirmed, _) => Verdict::Unconfirmed,
             (Freshness::NeedsImport, _) => {
-                let mut logged = views.read_entry(context, home, agent);
+                let deliveries = self.deliveries.list_deliveries(agent);
+                let mut logged = (views.read_entry(context, home, agent))
+                    .map(|entry| SessionEntry { deliveries, ..entry });
                 if let Some(logged) = logged.as_mut().filter(|_| !is_entry_relevant) {
                     logged.mail_fence = node.fence;
                 }

@@ -7,6 +7,7 @@
 //! primary it is ([`groups`]).
 //! docs/protocol/sessions.md gives the rules.
 
+mod deliveries;
 mod epochs;
 mod grant_requests;
 mod groups;
@@ -33,6 +34,7 @@ use zoweave_runtime::scheduling::FairQueue;
 use zoweave_runtime::scheduling::Job;
 use zoweave_runtime::{LinkId, Timers};
 
+use self::deliveries::RecentDeliveries;
 use self::epochs::{Session, SessionState};
 use self::groups::GroupSessions;
 use self::intake::PendingLogin;
@@ -56,6 +58,7 @@ pub struct Sessions {
     sessions: HashMap<AgentId, Session>,
     /// By home hub.
     groups: HashMap<HubId, GroupSessions>,
+    deliveries: RecentDeliveries,
     limiter: Limiter,
     login_grants: LoginGrants,
     /// By invitation, and by whether the login claims an emergency.

@@ -29,12 +29,13 @@ impl Sessions {
     ) {
         let (home, is_urgent) = (self.nodes[&link].home, confirmation == Confirmation::Immediate);
         let (mut versions, mut batch) = (Vec::new(), None);
-        for report in reports {
+        for mut report in reports {
             let (agent, version) = (report.agent, report.entry.version);
             if (report.is_complete || views.get_entry_summary(home, agent).is_some())
                 && self.record_version(link, agent, version)
             {
                 versions.push((agent, version));
+                self.deliveries.add_deliveries(agent, std::mem::take(&mut report.entry.deliveries));
                 batch = self.append_report(context, views, home, report, is_urgent);
             }
         }

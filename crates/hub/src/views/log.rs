@@ -179,7 +179,13 @@ impl SessionLog {
         let rows = self.scan_claims(io, agent, head, usize::MAX);
         let claims = rows.into_iter().flat_map(|(_, row)| row.claims).collect();
         let SessionSummary { version, mail_fence } = head.summary;
-        Some(SessionEntry { version, claims, horizon: head.horizon, mail_fence })
+        Some(SessionEntry {
+            version,
+            claims,
+            horizon: head.horizon,
+            mail_fence,
+            deliveries: Vec::new(),
+        })
     }
 
     /// Merges `entry` into the agent's. Over a limit, the earliest claims give way to the horizon.

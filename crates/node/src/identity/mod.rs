@@ -132,6 +132,16 @@ impl Identity {
         self.sessions.request_confirmation(context, id, Some(claim), Confirmation::Immediate)
     }
 
+    /// See [`Sessions::report_delivery`].
+    pub fn report_delivery(&mut self, context: &mut Context, id: AgentId, claim: LoggedClaim) {
+        self.sessions.report_delivery(context, id, claim);
+    }
+
+    /// See [`Sessions::has_lost_delivery`].
+    pub fn has_lost_delivery(&self, context: &Context, id: AgentId, claim: LoggedClaim) -> bool {
+        self.sessions.has_lost_delivery(&context.io.store, id, claim)
+    }
+
     /// Answers [`Event::ClaimsRequired`].
     pub fn supply_claims(&mut self, context: &mut Context, id: AgentId, entry: SessionEntry) {
         self.sessions.supply_claims(context, id, entry);

@@ -19,8 +19,8 @@ use crate::identity::keys::{AGENTS, Controller};
 use crate::{Context, Reply, table_ids};
 
 const IMPORTS: Table<AgentId, Import> = Table::new(table_ids::IMPORTS);
-/// The expiry of each claim, by its digest.
-const IMPORTED_CLAIMS: Table<(AgentId, [u8; 16]), Timestamp> =
+/// The expiry of each claim, and whether its message was delivered, by its digest.
+const IMPORTED_CLAIMS: Table<(AgentId, [u8; 16]), (Timestamp, bool)> =
     Table::new(table_ids::IMPORTED_CLAIMS);
 const IMPORT_JOB: Job = Job("imported claims");
 
@@ -87,6 +87,12 @@ impl Sessions {
                 && io.store.contains(&IMPORTED_CLAIMS, &(id, claim.digest)))
     }
 
+    /// Whether an earlier state of the agent is known to have delivered the message of `claim`.
+    pub fn has_lost_delivery(&self, store: &Store, id: AgentId, claim: LoggedClaim) -> bool {
+        self.imports.contains_key(&id)
+            && store.get(&IMPORTED_CLAIMS, &(id, claim.digest)) == Some((claim.expires_at, true))
+    }
+
     /// Prevents a second alert from [`Self::import_entry`], also after a crash.
     pub fn record_recovery_alert(&mut self, store: &mut Store, id: AgentId) {
         let import = self.imports.entry(id).or_default();
@@ -127,8 +133,10 @@ impl Sessions {
         let io = &mut *context.io;
         entry.merge(self.take_imported_entry(io, id));
         entry.normalize_claims();
+        entry.deliveries.sort_unstable();
         for claim in &entry.claims {
-            io.store.put(&IMPORTED_CLAIMS, &(id, claim.digest), &claim.expires_at);
+            let is_delivered = entry.deliveries.binary_search(claim).is_ok();
+            io.store.put(&IMPORTED_CLAIMS, &(id, claim.digest), &(claim.expires_at, is_delivered));
         }
         io.budget.charge(IMPORT_JOB, Cost::of_rows(entry.claims.len()));
         let import = self.imports.entry(id).or_default();
@@ -172,8 +180,9 @@ impl Sessions {
             self.imports.get(&id).copied().unwrap_or_default();
         let limit = if claims_deadline.is_some() { usize::MAX } else { 0 };
         let claims = (store.scan_prefix(&IMPORTED_CLAIMS, &id, limit).into_iter())
-            .map(|((_, digest), expires_at)| LoggedClaim { expires_at, digest });
-        SessionEntry { version: self[id].version, claims: claims.collect(), horizon, mail_fence }
+            .map(|((_, digest), (expires_at, _))| LoggedClaim { expires_at, digest });
+        let (version, claims) = (self[id].version, claims.collect());
+        SessionEntry { version, claims, horizon, mail_fence, deliveries: Vec::new() }
     }
 
     /// Returns false if the step's budget ends first.

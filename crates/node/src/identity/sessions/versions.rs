@@ -51,6 +51,14 @@ impl Sessions {
         version
     }
 
+    /// Adds to the report of an attached agent that a consumer has acknowledged `claim`.
+    pub fn report_delivery(&mut self, context: &mut Context, id: AgentId, claim: LoggedClaim) {
+        if !self.unsent_reports.contains_key(&id) {
+            self.advance_version(context, id);
+        }
+        self.unsent_reports[&id].entry.deliveries.push(claim);
+    }
+
     pub fn confirm_versions(
         &mut self,
         context: &mut Context,

@@ -204,7 +204,19 @@ impl Inbox {
             consumer.record_settlement(position, services.now().monotonic);
         }
         match settlement {
-            Settlement::Acknowledge => self.finish_message(services, key, message, Ok(())),
+            Settlement::Acknowledge => {
+                // The sender's outcome for a dead letter is final.
+                if message.dead_letter_reason.is_none() {
+                    let claim = services.build_claim(
+                        key.agent,
+                        key.sender,
+                        key.id,
+                        message.copy.expires_at,
+                    );
+                    services.identity.report_delivery(services.context, key.agent, claim);
+                }
+                self.finish_message(services, key, message, Ok(()))
+            }
             Settlement::Release => {
                 self.return_to_stream(services, key, &mut message, State::Queued)
             }

@@ -131,7 +131,12 @@ impl Inbox {
         reason: FailureReason,
     ) {
         if reason == FailureReason::OutcomeUnknown {
-            return self.move_to_dead_letters(services, key, message, reason);
+            let claim =
+                services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
+            return match services.identity.has_lost_delivery(services.context, key.agent, claim) {
+                true => self.finish_message(services, key, message, Ok(())),
+                false => self.move_to_dead_letters(services, key, message, reason),
+            };
         }
         let failure = message.build_failure(reason);
         self.finish_message(services, key, message, Err(failure));

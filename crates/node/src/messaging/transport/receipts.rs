@@ -45,11 +45,14 @@ impl Receipt {
     /// The node may have decided the outcome before it imported the claims that a restore erased.
     fn to_content(self, services: &Services, sender_fence: u32) -> ReceiptContent {
         let Self { agent, recipient_sequence_number: number, mut disposition, .. } = self;
-        if let Disposition::Finished(Err(failure)) = &mut disposition {
-            failure.may_have_been_processed |=
-                services.identity.may_have_lost_claim(services.context, agent, number, || {
-                    self.build_claim(services)
-                });
+        let (identity, context) = (&services.identity, &services.context);
+        if let Disposition::Finished(Err(failure)) = &mut disposition
+            && identity.may_have_lost_claim(context, agent, number, || self.build_claim(services))
+        {
+            failure.may_have_been_processed = true;
+            if identity.has_lost_delivery(context, agent, self.build_claim(services)) {
+                disposition = Disposition::Finished(Ok(()));
+            }
         }
         ReceiptContent { sender_fence, disposition }
     }

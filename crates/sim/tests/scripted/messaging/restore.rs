@@ -50,6 +50,21 @@ fn fence_stops_a_resend_but_not_the_mail_that_queued_up() {
 }
 
 #[test]
+fn message_whose_receipt_is_in_transit_at_its_recipients_restore_is_delivered() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backup = simulation.take_backup(BOB_NODE);
+    hold_transfers(&mut simulation, ALICE_NODE);
+    let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+    simulation.run_for(SETTLE_TIME);
+
+    simulation.restore_host(BOB_NODE, &backup);
+    simulation.run_for(2 * SETTLE_TIME);
+    simulation.clear_frame_filter();
+
+    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+}
+
+#[test]
 fn mail_behind_a_silent_link_survives_the_recipients_restore() {
     for isolated_host in [BOB_NODE, BOB_HUB] {
         let (mut simulation, alice, bob) = start_pair();
@@ -197,13 +212,19 @@ fn node_that_lost_its_disk_does_not_let_a_consumer_forget_a_claim() {
     simulation.assert_delivered(message);
 }
 
+/// Afterwards bob's node knows which messages it had claimed, but not their outcomes.
+fn wipe_recipient_and_its_deliveries(simulation: &mut Simulation) {
+    simulation.restart_host(BOB_HUB, StopKind::Graceful);
+    simulation.restore_host(BOB_NODE, &Backup::default());
+    simulation.run_for(Duration::from_secs(5));
+}
+
 #[test]
 fn message_that_a_clone_of_its_sender_transmitted_is_fenced() {
     let (mut simulation, alice, bob) = start_with_isolated_sender();
     let message = simulation.send_message(&alice, &bob, "once");
     run_clone_of_sender(&mut simulation);
-    simulation.restore_host(BOB_NODE, &Backup::default());
-    simulation.run_for(SETTLE_TIME);
+    wipe_recipient_and_its_deliveries(&mut simulation);
 
     simulation.heal_partitions();
 
@@ -282,8 +303,7 @@ fn message_that_a_clone_transmitted_before_the_senders_first_attach_is_fenced() 
     simulation.restart_host(ALICE_NODE, StopKind::Kill);
     let message = simulation.send_message(&alice, &bob, "once");
     run_clone_of_sender(&mut simulation);
-    simulation.restore_host(BOB_NODE, &Backup::default());
-    simulation.run_for(SETTLE_TIME);
+    wipe_recipient_and_its_deliveries(&mut simulation);
 
     simulation.heal_partitions();
 
