@@ -31,10 +31,33 @@ and its checker allowed expiry to be off by the largest step. The lab's were as 
 | Fail a message that a hub refuses with `InvalidExpiry` | Not built. A refusal is not authenticated, and the hub's clock may be the wrong one. |
 | Lower the expiry whenever the creation time is in the future | Not built. A clock that is briefly *behind* would then shorten every message's life for good. |
 | Compute the expiry anew for each copy | Not built. A later copy could outlive the recipient's deduplication record. |
-| Lower it once the node's clock agrees with its hub's | Chosen. |
+| Lower it once the node's clock agrees with its hub's | Chosen at first. |
 
 Deadlines follow a clock that ignores a forward step for up to a minute. An error that lasts longer, or that a process starts with,
 still expires waiting messages early. They then fail with `may_have_been_processed`, which is true.
 
 The first version also corrected messages that it had loaded from the store. Seed 64039502 restored the sender, which corrected one
-message twice; the second expiry outlived the recipient's record, and the handler ran again. Such a message now fails.
+message twice; the second expiry outlived the recipient's record, and the handler ran again. Such a message then failed as `expired`.
+
+## Two clocks instead of a correction
+
+Seven of 200,000 seeds still had an early `expired` or a false `sender_restored`, although the checker excused the failure above. The correction was wrong in four ways:
+
+- A task's deadline came from the steady time and its creation time from the wall clock, so a right deadline was lowered by the step.
+- A node and its hub can agree and both be *behind* (70418205). Right messages then looked as if from the future.
+- It failed a loaded message after any restart, although only a restore can repeat a correction.
+- Outcomes were deleted by the wall clock alone, so a start 25 days ahead deleted them all (70169617).
+
+| Option | Result |
+|---|---|
+| Repair each case | Not built. No reading of a hub's clock tells "was ahead" from "is behind". |
+| Log the lowered expiry as a claim, and import it after a restore | Not built. Claims with an expiry years ahead would evict all others from the entry. |
+| Store each lifetime's end in run time too, and expire by whichever clock is first | Chosen. Run time never exceeds the real time, so it is never early. |
+
+`expires_at` now stays, so every state of the node sends the same one. It is lowered only if hubs refuse it, which by default takes an error of six days.
+That transmission waits for a confirmation, so a restore that loses it causes a recovery, and only then does the message fail. That much is needed
+without a log of corrections: a backup from under the wrong clock does not know its message's age, nor whether the recipient still has its record.
+
+Reading the code found a fifth fault. The steady time lags for up to a minute after a suspension, so a task opened then could be expired from its start.
+Deadlines now come from the wall clock. In exchange, a worker's side of a task from a fast clock ends late by the error, unless the task ends otherwise.
+The simulator's clock errors now also open and update tasks, and its checker bounds each outcome by the run time too.
