@@ -30,6 +30,9 @@ its predecessor's claim rewrites another row.
 The first design had one index per sender and queue. A message that a restored sender has lost would then wait for a copy under the new key until it
 expired, and block the stream. So the sender's sequence number is part of the stream's key. That also replaced the comparison of fences.
 
+We then biased a copy of the random driver toward pools, tasks and dying consumers, and one of 20,000 seeds failed. A response leaves before its step's commit.
+That step had failed a canceled request and offered the cancellation, and a crash brought the request's claim back. A claim that fails at its offer now first returns to its stream.
+
 ## Pools
 
 An offer now waits for the earlier claims of other consumers. Without that, no rule keeps even one consumer's order: the earlier claim can return

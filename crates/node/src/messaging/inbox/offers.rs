@@ -14,7 +14,7 @@ use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion};
 use super::Inbox;
 use super::claim_ahead::FreeSlots;
 use super::consumers::IDLE_TIMEOUT;
-use super::tables::{InboxKey, InboxMessage, StoredBody, TaskStream, UNFINISHED, read_body};
+use super::tables::{InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, read_body};
 use super::task_effects::is_obsolete;
 use super::validity::has_revoked_key;
 use crate::messaging::services::Services;
@@ -103,9 +103,8 @@ impl Inbox {
                 Some(_) => is_obsolete(services, key, &message),
                 None => has_failed_task(services, key, &message),
             };
-            if has_task_ended {
-                rejected.push((*offer, FailureReason::TaskEnded));
-            } else if let Some(body) = read_body(services.store(), &message)
+            if !has_task_ended
+                && let Some(body) = read_body(services.store(), &message)
                 && let Some(received) = build_received_message(services, key, &message, body)
             {
                 byte_count += received.payload.bytes.len() + received.headers.size_bytes();
@@ -115,7 +114,10 @@ impl Inbox {
                 served_agents.push(key.agent);
                 messages.push(received);
             } else {
-                rejected.push((*offer, FailureReason::Rejected));
+                let reason =
+                    if has_task_ended { FailureReason::TaskEnded } else { FailureReason::Rejected };
+                rejected.push((*offer, reason));
+                omitted.add_offer(key, ordinal, task);
             }
             false
         });
@@ -133,6 +135,8 @@ impl Inbox {
         for (offer, reason) in rejected {
             if let Some(mut message) = self.get_unfinished(services.store(), offer.key) {
                 message.failed_attempt_count += u32::from(offer.unseen_version.is_none());
+                // A crash can undo the failure, so later offers must wait for a confirmation that follows it.
+                self.return_to_stream(services, offer.key, &mut message, State::Queued);
                 self.fail_message(services, offer.key, message, reason);
             }
         }

@@ -50,7 +50,7 @@ pub(super) fn settle_message(
     simulation.call_node::<Vec<SettleStatus>>(1, InboxCommand::Settle { settlement, request })[0]
 }
 
-fn hold_version_reports(simulation: &mut Simulation) {
+pub(super) fn hold_version_reports(simulation: &mut Simulation) {
     simulation.set_frame_filter(|sender, _, frame| match frame {
         Frame::Session(SessionFrame::Report { .. }) if sender == BOB_NODE => FrameAction::Hold,
         _ => FrameAction::Deliver,

@@ -7,7 +7,9 @@ use zoweave_node::command::TasksCommand;
 use zoweave_protocol::{TaskId, TaskState};
 use zoweave_sim::{ConsumerMode, StopKind};
 
-use super::consumers::{LEASE, create_consumer, poll_inbox, poll_payloads, settle_message};
+use super::consumers::{
+    LEASE, create_consumer, hold_version_reports, poll_inbox, poll_payloads, settle_message,
+};
 use super::tasks::{assert_task_ended, start_task, update_task};
 use super::*;
 
@@ -159,6 +161,23 @@ fn canceled_task_starts_no_handler() {
     for agent in [&alice, &bob] {
         assert_task_ended(&mut simulation, agent, tasks[1], Ok(TaskState::Canceled));
     }
+}
+
+#[test]
+fn crash_after_the_offer_of_a_cancellation_does_not_revive_its_unseen_request() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.run_for(SETTLE_TIME);
+    hold_version_reports(&mut simulation);
+    let (task, request) = simulation.open_task(&alice, &bob, "request");
+    simulation.run_for(SETTLE_TIME);
+    transmit_update(&mut simulation, &alice, task, Some(TaskState::Canceled), "cancel");
+    simulation.timing_mut().sync_latency = SETTLE_TIME / 10..=SETTLE_TIME / 10;
+    simulation.clear_frame_filter();
+    simulation.wait_until(|simulation| list_handled_payloads(simulation, 1) == ["cancel"]);
+
+    simulation.restart_host(BOB_NODE, StopKind::PowerLoss);
+
+    assert_failed(&mut simulation, request, FailureReason::TaskEnded, false);
 }
 
 #[test]
