@@ -17,6 +17,8 @@ pub enum HubFact {
     /// To a node that has recovered.
     EntrySent {
         agent: AgentId,
+        /// The login's.
+        sequence_number: u32,
         entry: Box<SessionEntry>,
     },
     EpochsReceived(Vec<(AgentId, Epoch)>),
@@ -135,9 +137,11 @@ impl InvariantMonitor {
                         Verdict::Attached { epoch, .. } => {
                             Some(HubFact::EpochGranted { agent, epoch, mail_fence })
                         }
-                        Verdict::ImportEntry(ref entry) => {
-                            Some(HubFact::EntrySent { agent, entry: entry.clone()? })
-                        }
+                        Verdict::ImportEntry(ref entry) => Some(HubFact::EntrySent {
+                            agent,
+                            sequence_number,
+                            entry: entry.clone()?,
+                        }),
                         Verdict::AwaitingNotice => {
                             Some(HubFact::TipWitnessed { agent, sequence_number })
                         }

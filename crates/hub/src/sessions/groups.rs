@@ -61,9 +61,9 @@ impl Sessions {
             self.remove_session(agent);
         }
         let logins = self.waiting_logins.values_mut().flatten();
-        logins
-            .filter(|pending| pending.home == home)
-            .for_each(|pending| pending.is_entry_appended = false);
+        logins.filter(|pending| pending.home == home).for_each(|pending| {
+            (pending.is_entry_appended, pending.liveness_probe_number) = (false, None)
+        });
     }
 
     pub(super) fn begin_stop(&mut self, context: &Context) {

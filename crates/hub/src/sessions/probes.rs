@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::wire::session::CloneKey;
+use zoweave_protocol::wire::session::{CloneKey, Intent};
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, AlertKind, Attachment};
 use zoweave_runtime::LinkId;
@@ -73,18 +73,13 @@ impl Sessions {
         Some(true)
     }
 
-    /// Returns `None` while the login may be from a dead predecessor of the last attached process.
-    /// Its attach would put that process in `conflict`. A predecessor's link is the older one, so
-    /// an ordinary restart or restore needs no probe.
+    /// Returns `None` while the login's process may have stopped, or abandoned the login's link.
     pub(super) fn require_running_process(
         &mut self,
         pending: &mut PendingLogin,
         last: Option<Attachment>,
     ) -> Option<()> {
-        let last_link = last
-            .filter(|last| last.process_id != pending.process_id)
-            .and_then(|last| self.admission.latest_links.get(&last.process_id));
-        if last_link.is_none_or(|link| *link < pending.link) {
+        if !last.is_some_and(|last| self.may_predate_attachment(pending, last)) {
             return Some(());
         }
         let number = *pending.liveness_probe_number.get_or_insert_with(|| {
@@ -92,6 +87,24 @@ impl Sessions {
             self.probe_count + 1
         });
         self.require_probe_reply(pending.link, number, pending.login.agent)
+    }
+
+    fn may_predate_attachment(&mut self, pending: &PendingLogin, last: Attachment) -> bool {
+        match pending.login.intent {
+            // The attach of a dead predecessor would put the last process in `conflict`. A
+            // predecessor's link is the older one, so an ordinary restart or restore needs no probe.
+            _ if last.process_id != pending.process_id => {
+                (self.admission.latest_links.get(&last.process_id))
+                    .is_some_and(|link| *link >= pending.link)
+            }
+            // The process may since have attached at another primary. The login's obsolete version
+            // would become the final one, which admits a restored node.
+            Intent::Attach { state, .. } => {
+                state.attached_epoch < Some(last.epoch)
+                    && !self.sessions.contains_key(&pending.login.agent)
+            }
+            Intent::Inquire | Intent::TakeOver => false,
+        }
     }
 
     /// Returns `None` until `link` has answered probe `number`. The reply wakes the logins of `agent`.

@@ -48,13 +48,14 @@ fn has_cause(model: &Model, host: Host, kind: AlertKind, agent: AgentId) -> bool
         AlertKind::Restored => {
             model.has_diverged_since(agent, fence_index)
                 || model.has_lost_event_beyond(agent, sequence_number)
+                || model.has_unreported_restore(agent)
         }
         AlertKind::Unconfirmed => {
             let has_lost_view = (model.list_home_hubs(agent))
                 .any(|home| model.log.has_lost_view(agent, model.get_hub_id(home)));
             // Neither side knows of an attach whose reply and attachment are both lost.
             let may_have_lost_attach = (has_lost_view || model.has_group_loss(agent))
-                && !model.log.has_reported_since(agent, attach_index);
+                && model.log.get_report_index(agent) < attach_index;
             (model.log.is_lost_entry_explained(agent) || model.has_group_loss(agent))
                 && (is_restarted(host) || model.is_cloned(agent) || may_have_lost_attach)
         }

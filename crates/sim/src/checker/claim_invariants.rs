@@ -9,9 +9,9 @@ use zoweave_protocol::{AgentId, Epoch, Failure, FailureReason};
 
 use super::{Check, Model, ensure};
 use crate::history::Record;
-use crate::{HubFact, MessageIndex, Observation};
+use crate::{HubFact, MessageIndex, MessageRequest, Observation};
 
-/// Only a recipient decides this.
+/// Only a recipient decides this, except for the untransmitted update of a task that has expired.
 const EXPIRED_UNPROCESSED: Failure =
     Failure { reason: FailureReason::Expired, may_have_been_processed: false };
 
@@ -57,16 +57,19 @@ impl Check<'_> for ClaimInvariants {
                     model.compute_claim_digest(recipient, (message.sender.id, outcome.id))
                 });
                 ensure!(
-                    digest.is_none_or(|digest| self.backed_up_digests.contains(&digest)),
+                    digest.is_none_or(|digest| self.backed_up_digests.contains(&digest))
+                        || matches!(message.request, MessageRequest::UpdateTask(..)),
                     "{index:?} was answered as unprocessed before a backup had that answer"
                 );
             }
-            Observation::Hub { hub, fact: HubFact::EntrySent { agent, ref entry } }
-                if !model.is_unprotected(agent) =>
-            {
+            Observation::Hub {
+                hub,
+                fact: HubFact::EntrySent { agent, sequence_number, ref entry },
+            } if !model.is_unprotected(agent) => {
                 for run in self.handler_runs.get(&agent).into_iter().flatten() {
+                    // A former group can answer a login that the node has abandoned.
                     ensure!(
-                        run.is_covered_by(entry),
+                        run.is_covered_by(entry) || run.sequence_number > sequence_number,
                         "hub {hub} sent an entry of {agent} that does not cover {:?}",
                         run.message
                     );

@@ -254,8 +254,8 @@ impl LogModel {
         since.is_some_and(|since| self.groups[&home].lost_proposals.contains(since))
     }
 
-    pub fn has_reported_since(&self, agent: AgentId, index: usize) -> bool {
-        self.report_indexes.get(&agent) > Some(&index)
+    pub fn get_report_index(&self, agent: AgentId) -> usize {
+        self.report_indexes.get(&agent).copied().unwrap_or(0)
     }
 
     pub fn is_lost_entry_explained(&self, agent: AgentId) -> bool {

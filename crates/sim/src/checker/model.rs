@@ -83,6 +83,8 @@ struct AgentModel {
     lost_sequence_number: u32,
     /// Whether a command or an alert has called for a recovery.
     has_recovery_cause: bool,
+    /// The latest `restored` or `unconfirmed` alert of a node.
+    recovery_alert_index: usize,
     /// Whether a second process has had the rotation secret.
     has_shared_secret: bool,
     is_retiring: bool,
@@ -175,10 +177,17 @@ impl<'a> Model<'a> {
                 self.apply_operator_action(self.get_original(node), names, action);
             }
             Observation::Alert {
-                alert: Alert { kind: AlertKind::Unconfirmed, agent: Some(agent), .. },
-                ..
+                host: Host::Node(_),
+                alert:
+                    Alert {
+                        kind: kind @ (AlertKind::Unconfirmed | AlertKind::Restored),
+                        agent: Some(agent),
+                        ..
+                    },
             } => {
-                self.agents.entry(agent).or_default().has_recovery_cause = true;
+                let agent = self.agents.entry(agent).or_default();
+                agent.has_recovery_cause |= kind == AlertKind::Unconfirmed;
+                agent.recovery_alert_index = index;
             }
             Observation::AgentCreated { ref agent } => {
                 let node = self.get_original(agent.node);
@@ -282,6 +291,13 @@ impl<'a> Model<'a> {
     pub fn has_diverged_since(&self, agent: AgentId, index: usize) -> bool {
         let is_restored = |node| self.get_host(Host::Node(node)).restore_index > index;
         self.is_cloned(agent) || self.list_nodes(agent).into_iter().any(is_restored)
+    }
+
+    /// Whether neither an alert nor a report has followed the latest restore of the agent's node.
+    /// A node that rotates again ignores the verdict `Attached`, so that proves nothing.
+    pub fn has_unreported_restore(&self, agent: AgentId) -> bool {
+        let alert_index = self.agents.get(&agent).map_or(0, |agent| agent.recovery_alert_index);
+        self.has_diverged_since(agent, alert_index.max(self.log.get_report_index(agent)))
     }
 
     /// Whether the agent's node sent an event beyond `sequence_number` before its latest restore.

@@ -378,6 +378,39 @@ fn running_node_does_not_recover_if_restores_erase_its_entry_and_its_attachment(
 }
 
 #[test]
+fn login_that_predates_an_attach_at_another_primary_hides_no_restore() {
+    let (mut simulation, _, bob) = start_pair(6);
+    let backup = simulation.take_backup(NODE);
+    // The login waits at the home hub, which has no view and never receives the close of its link.
+    simulation.filter_frames(FrameAction::Hold, |sender, receiver, frame| {
+        [sender, receiver].contains(&HOME) && matches!(frame, Frame::View(_))
+    });
+    simulation.restart_host(HOME, StopKind::Kill);
+    let login_count = count_logins(&simulation);
+    let message = simulation.send_message(&bob, &bob, "once");
+    simulation.wait_until(|simulation| count_logins(simulation) > login_count);
+    simulation.run_for(Duration::from_millis(2));
+    simulation.partition_hosts(&[NODE], &[HOME]);
+    simulation.assert_delivered(message);
+
+    let views = simulation.get_hub_status(0).views;
+    let view =
+        views.iter().find(|status| status.home == simulation.hub_id(1)).unwrap().view.unwrap();
+    simulation.stop_host(NODE, StopKind::PowerLoss);
+    for hub in [view.primary, view.backup] {
+        let hub = Host::Hub(simulation.federation().get_index(hub).unwrap());
+        simulation.restore_host(hub, &Backup::default());
+    }
+    simulation.clear_frame_filter();
+    simulation.run_for(SETTLE_TIME);
+    simulation.heal_partitions();
+    simulation.cut_links(NODE, HOME);
+    simulation.run_for(SETTLE_TIME);
+    simulation.restore_host(NODE, &backup);
+    assert!(wait_for_fence(&mut simulation, &bob) > 0);
+}
+
+#[test]
 fn former_backups_obsolete_entry_causes_no_second_recovery() {
     for is_disk_empty in [true, false] {
         let (mut simulation, alice, bob) = start_pair(3);
