@@ -112,6 +112,19 @@ Ten of 250,000 seeds failed in this area, and we expected gaps in the checker be
 | 1 | Two hubs are restored to an old federation file, sign a tip, and are restored again. Their new cosigner never saw the tip, and prevents a cold start. | No process can tell this from a restart. We added it to the limit on old files. |
 | 1 | Restores of all hubs erase the bulletin of a recovery, and a sender with the old pin gets `outcome_unknown`. | The mail fence's rule. Republishing every tip after a cold start would avoid it, at the price of a full broadcast per power loss. |
 
+## Obsolete logins
+
+A login can wait at one hub while its process attaches at another and claims messages. If the first hub then becomes the primary
+without an entry, it attaches "the same process" at the login's old version, and a detach stores that as final. The invariant
+that a mail fence never falls found this; no run had added the node restore that turns it into a second handler run.
+
+| Option | Why not |
+|---|---|
+| Discard the waiting logins at a view change | It misses a login that is delayed in transit, and costs every failover a round trip. |
+| A view number in the login | After restores of a majority the node's number can exceed the hub's, so it needs an exception. |
+| The login's number in the attachment | It changes a stored and signed type. |
+| **Probe the link if the attachment is this process's and later than its `attached_epoch`** | Chosen. A node closes its links to a former primary, and a lost `Attached` costs one round trip. |
+
 ## The counter's window
 
 The black-box audit restored a node, its primary and its backup to copies that were 130 ms old. No counter had been replicated in between, so two

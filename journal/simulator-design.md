@@ -74,3 +74,11 @@ rarest removals need tens of thousands of seeds to be found again. Such a list w
 | Commit the seeds | Stale after each change |
 | Search for all 24 in CI | Many minutes, and a second build profile |
 | Search for the 11 frequent ones, and script all 24 | Chosen. Each script runs with and without its rule, so it cannot pass by accident. |
+
+## Speed with failover
+
+A profile of a sweep is flat, apart from Ed25519 verification at 23%, allocation at 6% and `memmove` at 5%. A temporary copy that
+remembered valid signatures, built with thin link-time optimization and without incremental compilation, ran 110 seeds a second on 8 cores,
+against 69. We did not measure the two changes separately, and kept neither: the cache would sit inside the product's only signature check, and
+the build takes two minutes after each edit. Restricting the runs to views, crashes and moves found nothing in 14,000 seeds, while the
+invariants found five cases in 28,000 ordinary ones.
