@@ -1,7 +1,7 @@
 //! This hub's state in one group, and the routing of the group's frames.
 
 use zoweave_protocol::wire::group::GroupView;
-use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest, VoterState};
+use zoweave_protocol::wire::view::{ViewBody, ViewReply, ViewRequest, VoterState, Votes};
 use zoweave_protocol::wire::{EarlyFrame, Frame};
 use zoweave_protocol::{Group, HubId, Instant, View};
 
@@ -201,7 +201,12 @@ impl Member {
         self.record_frame_arrival(context, peer);
         let Some(request) = self.requests.take_request(peer, request_id) else { return };
         if let ViewReply::State(state) = &reply {
-            self.merge_votes(context, state.votes);
+            // A proposer's state overtakes its request, which a member with that promise would refuse.
+            let is_promise_pending = state.is_leading
+                && matches!(request.purpose, Purpose::Heartbeat | Purpose::Proposal)
+                && !self.is_leading();
+            let promised_number = if is_promise_pending { 0 } else { state.votes.promised_number };
+            self.merge_votes(context, Votes { promised_number, ..state.votes });
         }
         // The other requests can wait for more than the peer's processor and disk.
         if matches!(request.purpose, Purpose::Heartbeat | Purpose::Reports | Purpose::Copy)

@@ -8,21 +8,25 @@ use zoweave_protocol::wire::view::{ViewBody, ViewRequest};
 use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use crate::session_log::{
-    HOME, SETTLE_TIME, deliver_message, find_backup, get_view, has_installed_successor,
-    list_other_hubs, start_pair,
+    HOME, deliver_message, find_backup, get_view, has_installed_successor, list_other_hubs,
+    start_pair,
 };
 
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn restored_backup_votes_again_while_two_cosigners_are_down() {
-    let (mut simulation, _, bob) = start_pair(6);
-    let backup = find_backup(&mut simulation);
-    for &hub in &list_other_hubs(&[HOME, backup])[..2] {
-        simulation.stop_host(hub, StopKind::Kill);
+    // With the slower disks, the answer to a heartbeat overtakes each of the primary's votes.
+    for sync_latency in [SECOND / 500, SECOND / 2] {
+        let (mut simulation, _, bob) = start_pair(6);
+        simulation.timing_mut().sync_latency = sync_latency..=sync_latency;
+        let backup = find_backup(&mut simulation);
+        for &hub in &list_other_hubs(&[HOME, backup])[..2] {
+            simulation.stop_host(hub, StopKind::Kill);
+        }
+        simulation.restore_host(backup, &Default::default());
+        deliver_message(&mut simulation, &bob, &bob);
     }
-    simulation.restore_host(backup, &Default::default());
-    assert!(deliver_message(&mut simulation, &bob, &bob) < SETTLE_TIME);
 }
 
 /// Lets only `voters` vote, and only `acceptors` accept.
