@@ -186,6 +186,7 @@ fn load_plan(path: &Path, placement: Placement) -> Result<Plan> {
 fn check_histories(arguments: CheckArguments) -> Result<bool> {
     let mut history = read_histories(&arguments.histories)?;
     let plan = history.build_plan()?;
+    history.resolve_alert_agents(&plan)?;
     let faults = match &arguments.faults {
         Some(path) => toml::from_str(&read_text(path)?)
             .with_context(|| format!("invalid faults file {}", path.display()))?,

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::RwLock;
 
 use anyhow::Result;
+use rayon::prelude::*;
 use zoweave_client::types::{Address, AgentInfo};
 use zoweave_protocol::federation::FederationFile;
 use zoweave_protocol::{
@@ -67,7 +68,7 @@ impl Keys {
 
     /// Returns the secret with which the original node `node` starts.
     pub fn derive_secret(&self, node: u32) -> RotationSecret {
-        RotationSecret::from_bytes(derive_bytes(self.seed, &format!("node {node}")))
+        derive_secret(self.seed, node)
     }
 
     pub fn get_hub_id(&self, hub: u32) -> HubId {
@@ -95,9 +96,8 @@ impl Keys {
     pub fn get_agent_id(&self, agent: u32) -> AgentId {
         let known_id = self.identifiers.read().unwrap().by_agent.get(&agent).copied();
         known_id.unwrap_or_else(|| {
-            let secret = self.derive_secret(self.topology.find_node(agent));
             let home_hub = self.get_hub_id(self.topology.find_hub(agent));
-            let id = secret.build_inception(format_agent_name(agent).as_str(), home_hub).agent();
+            let id = derive_agent_id(self.seed, self.topology.find_node(agent), home_hub, agent);
             self.add_agent_id(agent, id);
             id
         })
@@ -121,6 +121,27 @@ impl Keys {
             ProcessKey::Hub(self.topology.find_hub(agent)).to_string(),
         )
     }
+}
+
+/// Returns the key seed of a run on several hosts that starts at `epoch`.
+pub fn derive_shared_key_seed(scenario_seed: u64, epoch: Timestamp) -> u64 {
+    scenario_seed ^ epoch.0.rotate_left(16)
+}
+
+/// Returns the agents of the original node `node`, with their identifiers.
+pub fn derive_agent_ids(seed: u64, topology: &Topology, node: u32) -> Vec<(u32, AgentId)> {
+    let layout = topology.get_node(node);
+    let home_hub = derive_hub_key(seed, layout.hub).public_key().into();
+    let agents = layout.agents.clone().into_par_iter();
+    agents.map(|agent| (agent, derive_agent_id(seed, node, home_hub, agent))).collect()
+}
+
+fn derive_agent_id(seed: u64, node: u32, home_hub: HubId, agent: u32) -> AgentId {
+    derive_secret(seed, node).build_inception(format_agent_name(agent).as_str(), home_hub).agent()
+}
+
+fn derive_secret(seed: u64, node: u32) -> RotationSecret {
+    RotationSecret::from_bytes(derive_bytes(seed, &format!("node {node}")))
 }
 
 fn derive_hub_key(seed: u64, hub: u32) -> SigningKey {

@@ -20,7 +20,9 @@ use anyhow::{Context, Result};
 use self::addresses::LoopbackAddresses;
 pub use self::configuration::read_secrets;
 use self::configuration::{Configurator, FEDERATION_FILE};
-pub use self::keys::{Keys, format_agent_name, parse_agent_name};
+pub use self::keys::{
+    Keys, derive_agent_ids, derive_shared_key_seed, format_agent_name, parse_agent_name,
+};
 pub use self::network::Network;
 pub use self::process::{Process, ProcessState};
 pub use self::resources::{ResourceSampler, read_cpu_ticks, read_proportional_set_size};

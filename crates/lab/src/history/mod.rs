@@ -2,6 +2,7 @@
 //!
 //! It lives outside every data directory, so a restore cannot erase the record of a handler run.
 
+mod identifiers;
 mod record;
 mod recorder;
 mod writer;

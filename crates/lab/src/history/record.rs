@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use zoweave_protocol::{AlertKind, Timestamp, Tip};
+use zoweave_protocol::{AgentId, AlertKind, Timestamp, Tip};
 
 use crate::plan::{MessageNumber, Placement, ProcessKey};
 
@@ -336,6 +336,9 @@ pub struct Alert {
     pub process: ProcessKey,
     pub kind: AlertKind,
     pub agent: Option<u32>,
+    /// Replaces `agent` if the recording host had not derived this identifier.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub agent_id: Option<AgentId>,
     /// On the process's clock.
     pub raised: Time,
     pub detail: String,

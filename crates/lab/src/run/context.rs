@@ -70,11 +70,13 @@ impl Context {
             alert.agent,
             alert.raised_at,
         )) {
+            let agent = alert.agent.and_then(|id| self.cluster.keys.find_agent(id));
             self.recorder.append(Alert {
                 time: self.recorder.now(),
                 process,
                 kind: alert.kind,
-                agent: alert.agent.and_then(|id| self.cluster.keys.find_agent(id)),
+                agent,
+                agent_id: alert.agent.filter(|_| agent.is_none()),
                 raised: self.recorder.convert_timestamp(alert.raised_at),
                 detail: alert.detail,
             });

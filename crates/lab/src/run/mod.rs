@@ -31,7 +31,7 @@ use self::progress::Phase;
 use self::resume::EarlierHistory;
 use self::setup::SETUP_TIME;
 use crate::application::{Application, Consumer};
-use crate::cluster::{Cluster, ResourceSampler, Workspace};
+use crate::cluster::{Cluster, ResourceSampler, Workspace, derive_shared_key_seed};
 use crate::history::{
     End, FORMAT_VERSION, Heartbeat, HistoryWriter, MILLISECOND, Record, Recorder, SECOND, Start,
     Time, read_wall_clock,
@@ -100,7 +100,7 @@ pub async fn run_on_host(
     if is_resumed {
         earlier.announce_resumption(&plan.scenario, epoch)?;
     }
-    let key_seed = plan.scenario.seed ^ epoch.0.rotate_left(16);
+    let key_seed = derive_shared_key_seed(plan.scenario.seed, epoch);
     let context = create_context(plan, Some(hosts), key_seed, workspace, writer)?;
     derive_alert_subjects(&context);
     // The load of setup would delay the readings.

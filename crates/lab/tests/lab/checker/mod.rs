@@ -141,7 +141,16 @@ fn build_lookup(seconds: Time, hub: u32, answer: LookupAnswer) -> Record {
 
 fn build_alert(seconds: Time, process: ProcessKey, kind: AlertKind) -> Record {
     let time = seconds * SECOND;
-    Alert { time, process, kind, agent: Some(0), raised: time, detail: String::new() }.into()
+    Alert {
+        time,
+        process,
+        kind,
+        agent: Some(0),
+        agent_id: None,
+        raised: time,
+        detail: String::new(),
+    }
+    .into()
 }
 
 #[test]

@@ -1,5 +1,9 @@
 //! Each test plants a violation in a history, and has a similar history that passes.
 
+use zoweave_lab::cluster::{derive_agent_ids, derive_shared_key_seed};
+use zoweave_lab::plan::Plan;
+use zoweave_lab::scenario::Scenario;
+
 use super::*;
 
 #[track_caller]
@@ -287,6 +291,25 @@ fn alert_that_a_restart_and_a_hub_restore_do_not_explain() {
         let records = [faults.clone(), vec![build_alert(30, Node(0), kind)]].concat();
         assert_finding(&records, "false_alert", kind.as_str());
     }
+}
+
+#[test]
+fn alert_that_names_its_agent_by_identifier_is_checked_for_that_agent() {
+    let plan = Plan::new(Scenario::parse(SCENARIO).unwrap(), Placement::SINGLE_HOST).unwrap();
+    let build = |epoch, node| {
+        let key_seed = derive_shared_key_seed(plan.scenario.seed, epoch);
+        let [(_, id)] = derive_agent_ids(key_seed, &plan.topology, node)[..] else {
+            unreachable!()
+        };
+        let Record::Alert(alert) = build_alert(8, Hub(0), AlertKind::Restored) else {
+            unreachable!()
+        };
+        let alert = Alert { agent: None, agent_id: Some(id), ..alert };
+        [build_restore(5, Node(0)), vec![alert.into()]].concat()
+    };
+    assert_eq!(assert_passes(&build(Timestamp(0), 0))["alerts"]["restored"], 1);
+    assert_finding(&build(Timestamp(0), 1), "false_alert", "restored");
+    assert_finding(&build(Timestamp(1), 0), "false_alert", "restored");
 }
 
 #[test]
