@@ -61,6 +61,9 @@ struct RunArguments {
     /// Where each hub's nodes run
     #[arg(long, value_enum, default_value_t, help_heading = MULTI_HOST_HEADING)]
     node_placement: NodePlacement,
+    /// The region of each of --hosts, as hints for the choice of cosigners; a shorter list repeats
+    #[arg(long, requires = "host_index", value_delimiter = ',', value_name = "REGION,...", help_heading = MULTI_HOST_HEADING)]
+    regions: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -129,8 +132,8 @@ fn run_scenario(arguments: RunArguments) -> Result<bool> {
     ensure!(hosts.is_empty() == arguments.host_index.is_none(), "--hosts needs --host-index");
     let placement =
         Placement { host_count: hosts.len().max(1) as u32, nodes: arguments.node_placement };
-    let hosts =
-        arguments.host_index.map(|index| Hosts::new(hosts, index, base_port)).transpose()?;
+    let create_hosts = |index| Hosts::new(hosts, index, base_port)?.with_regions(arguments.regions);
+    let hosts = arguments.host_index.map(create_hosts).transpose()?;
     let plan = Arc::new(load_plan(&arguments.scenario, placement)?);
     let binary = arguments.binary.map_or_else(find_binary, Ok)?;
     let workspace = Arc::new(Workspace::new(&binary, arguments.directory.as_deref())?);

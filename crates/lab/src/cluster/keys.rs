@@ -15,6 +15,7 @@ use zoweave_protocol::{
     SigningKey, Timestamp,
 };
 
+use crate::hosts::Hosts;
 use crate::plan::random::derive_bytes;
 use crate::plan::{ProcessKey, Topology};
 
@@ -43,13 +44,18 @@ pub fn parse_agent_name(name: &Name) -> Option<u32> {
 }
 
 impl Keys {
-    pub fn new(seed: u64, topology: &Topology, hub_addresses: Vec<String>) -> Result<Self> {
+    pub fn new(
+        seed: u64,
+        topology: &Topology,
+        hub_addresses: Vec<String>,
+        hosts: Option<&Hosts>,
+    ) -> Result<Self> {
         let descriptors = (0..).zip(hub_addresses).map(|(hub, address)| HubDescriptor {
             name: ProcessKey::Hub(hub).to_string(),
             id: derive_hub_key(seed, hub).public_key().into(),
             operator: format!("operator-{}", hub % topology.operator_count),
             address,
-            location: Default::default(),
+            location: hosts.map(|hosts| hosts.get_hub_location(hub)).unwrap_or_default(),
         });
         let maintainer_key = SigningKey::from_seed(derive_bytes(seed, "maintainer"));
         let file =

@@ -54,7 +54,7 @@ impl Cluster {
         };
         let (listen_addresses, dial_addresses): (Vec<SocketAddr>, Vec<String>) =
             (0..plan.topology.hub_count).map(choose_addresses).collect::<Result<_>>()?;
-        let keys = Keys::new(key_seed, &plan.topology, dial_addresses)?;
+        let keys = Keys::new(key_seed, &plan.topology, dial_addresses, hosts)?;
         std::fs::write(
             workspace.directory.join(FEDERATION_FILE),
             keys.federation.file().to_json(),

@@ -10,6 +10,7 @@ mod service;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result, ensure};
+use zoweave_protocol::federation::HubLocation;
 
 #[derive(Debug, Clone)]
 pub struct Hosts {
@@ -18,6 +19,8 @@ pub struct Hosts {
     pub index: u32,
     /// The lab's own port. A host's hubs listen on the ports after it.
     base_port: u16,
+    /// Host `i` is in region `i % regions.len()`. Empty if the hosts have no regions.
+    regions: Vec<String>,
 }
 
 impl Hosts {
@@ -27,7 +30,22 @@ impl Hosts {
             (index as usize) < count,
             "--host-index is {index}, but --hosts has {count} entries"
         );
-        Ok(Self { names, index, base_port })
+        Ok(Self { names, index, base_port, regions: Vec::new() })
+    }
+
+    pub fn with_regions(self, regions: Vec<String>) -> Result<Self> {
+        let (region_count, host_count) = (regions.len(), self.names.len());
+        ensure!(
+            region_count <= host_count,
+            "--regions has {region_count} entries, but --hosts has only {host_count}"
+        );
+        Ok(Self { regions, ..self })
+    }
+
+    /// The failure domain keeps its default, which is the hub's host.
+    pub fn get_hub_location(&self, hub: u32) -> HubLocation {
+        let region = self.regions.iter().cycle().nth((hub % self.count()) as usize).cloned();
+        HubLocation { region, failure_domain: None }
     }
 
     pub fn count(&self) -> u32 {

@@ -5,6 +5,10 @@ use std::process::{Child, Command};
 use std::time::SystemTime;
 
 use serde_json::Value;
+use zoweave_lab::cluster::Keys;
+use zoweave_lab::hosts::Hosts;
+use zoweave_lab::plan::{Placement, Topology};
+use zoweave_lab::scenario::Scenario;
 
 use crate::support::{EXECUTABLE, ZOWEAVE_BINARY, wait_until};
 
@@ -53,6 +57,24 @@ fn sharded_and_central_checks_agree_after_a_host_resumes() {
 fn crash_of_nodes_together_with_their_hubs_is_no_restore() {
     let report = run_and_compare_checks(210, &[ROTATION_EVENT]);
     assert_eq!(report["alerts"]["unconfirmed"], 0);
+}
+
+#[test]
+fn regions_of_the_hosts_spread_each_group() {
+    let scenario = Scenario::parse(&SCENARIO.replace("hubs = 6", "hubs = 18")).unwrap();
+    let topology = Topology::new(&scenario.topology, Placement::SINGLE_HOST);
+    let names = Vec::from_iter((0..18).map(|host| format!("host-{host}")));
+    let regions = Vec::from_iter((0..18).map(|host| format!("region-{}", host / 6)));
+    let hosts = Hosts::new(names, 0, 7500).unwrap().with_regions(regions).unwrap();
+    let addresses = (0..18).map(|hub| hosts.get_hub_addresses(hub).unwrap().1).collect();
+    let keys = Keys::new(1, &topology, addresses, Some(&hosts)).unwrap();
+    for home in 0..18 {
+        let mut member_counts = [0; 3];
+        for member in keys.list_cosigners(home).into_iter().chain([home]) {
+            member_counts[member as usize / 6] += 1;
+        }
+        assert_eq!(member_counts, [2; 3], "group of hub {home}");
+    }
 }
 
 /// Returns the report. Host `i` has an address in `127.(first_subnet + i).0.0/16`.
