@@ -32,6 +32,7 @@ use crate::hosts::Hosts;
 use crate::plan::{Plan, ProcessKey};
 
 pub struct Cluster {
+    pub host: u32,
     pub keys: Keys,
     pub network: Network,
     processes: BTreeMap<ProcessKey, Arc<Process>>,
@@ -73,7 +74,7 @@ impl Cluster {
             let process = Process::new(key, directory, client, workspace.clone(), recorder.clone());
             processes.insert(key, Arc::new(process));
         }
-        Ok(Self { keys, network, processes })
+        Ok(Self { host, keys, network, processes })
     }
 
     /// Hubs come first.

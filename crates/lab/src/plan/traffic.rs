@@ -1,5 +1,6 @@
 //! Generates the messages of one `[[traffic]]` table on demand, so that memory does not grow with
-//! the run. Every host generates the whole stream and sends the messages of its own nodes.
+//! the run. A Poisson process splits into independent ones, so each host draws only the messages of
+//! its own senders, at their share of the rate.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
 
 use super::Plan;
-use super::random::{PlanRng, Ranking, derive_rng};
+use super::random::{PlanRng, Ranking, RankingSubset, derive_rng};
 use crate::scenario::{PayloadSize, Scenario, Traffic, TrafficKind};
 
 const SEQUENCE_BITS: u32 = 40;
@@ -39,15 +40,17 @@ pub struct TrafficPlan {
     pub recipients: Ranking,
 }
 
-/// Yields messages in the order of their scheduled times.
+/// Yields one host's messages in the order of their scheduled times.
 pub struct MessageStream<'a> {
     plan: &'a Plan,
     traffic: &'a Traffic,
-    rankings: &'a TrafficPlan,
+    senders: RankingSubset,
+    recipients: &'a Ranking,
     rng: PlanRng,
     contact_seed: u64,
-    /// The integral of the rate from the traffic's start to the last arrival.
+    /// The integral of the whole traffic's rate from its start to the last arrival.
     expected_arrivals: f64,
+    /// The hosts take the traffic's numbers in turn.
     next_number: u64,
     queued: VecDeque<PlannedMessage>,
 }
@@ -82,19 +85,24 @@ impl MessageNumber {
 }
 
 impl<'a> MessageStream<'a> {
-    pub fn new(plan: &'a Plan, traffic_index: usize) -> Self {
+    /// Returns `None` if `host` has none of the traffic's senders.
+    pub fn new(plan: &'a Plan, traffic_index: usize, host: u32) -> Option<Self> {
         let traffic = &plan.scenario.traffic[traffic_index];
-        let mut rng = derive_rng(plan.scenario.seed, &format!("traffic {:?}", traffic.name));
-        Self {
+        let TrafficPlan { senders, recipients } = &plan.traffic[traffic_index];
+        let (seed, purpose) = (plan.scenario.seed, format!("traffic {:?}", traffic.name));
+        let first_sequence = u64::from(host) * traffic.step_count();
+        Some(Self {
             plan,
             traffic,
-            rankings: &plan.traffic[traffic_index],
-            contact_seed: rng.random(),
-            rng,
+            senders: senders
+                .select_subset(|sender| plan.topology.find_agent_host(sender) == host)?,
+            recipients,
+            contact_seed: derive_rng(seed, &purpose).random(),
+            rng: derive_rng(seed, &format!("{purpose} host {host}")),
             expected_arrivals: 0.0,
-            next_number: MessageNumber::for_traffic(traffic_index, 0).0,
+            next_number: MessageNumber::for_traffic(traffic_index, first_sequence).0,
             queued: VecDeque::new(),
-        }
+        })
     }
 
     /// Draws a Poisson arrival by inverting the integral of the linear rate.
@@ -103,7 +111,7 @@ impl<'a> MessageStream<'a> {
         let remaining = self.plan.scenario.duration.saturating_sub(start);
         let duration = self.traffic.duration.unwrap_or(remaining);
         let slope = (self.traffic.end_rate.unwrap_or(rate) - rate) / duration.as_secs_f64();
-        self.expected_arrivals += self.rng.sample::<f64, _>(Exp1);
+        self.expected_arrivals += self.rng.sample::<f64, _>(Exp1) / self.senders.probability;
         let current_rate = (rate * rate + 2.0 * slope * self.expected_arrivals).sqrt();
         let seconds = 2.0 * self.expected_arrivals / (rate + current_rate);
         // The conversion fails once a falling rate has reached zero.
@@ -113,12 +121,12 @@ impl<'a> MessageStream<'a> {
 
     fn draw_operation(&mut self) -> Option<()> {
         let at = self.draw_arrival()?;
-        let sender_instance = self.rankings.senders.draw_instance(&mut self.rng);
+        let sender_instance = self.senders.draw_instance(&mut self.rng);
         let size_bytes = draw_size(self.traffic.size, &mut self.rng);
         let topology = &self.plan.topology;
         let sender = topology.find_agent(sender_instance);
         let mut excluded = BTreeSet::from([sender]);
-        let ranked = self.rankings.recipients.instances();
+        let ranked = self.recipients.instances();
         let mut remaining = ranked.iter().map(|&instance| topology.find_agent(instance));
         for index in 0..self.traffic.fanout {
             let recipient = (0..MAX_DRAW_ATTEMPTS)
@@ -128,7 +136,8 @@ impl<'a> MessageStream<'a> {
             // An agent sends to itself only if it is the only recipient.
             let Some(recipient) = recipient.or((index == 0).then_some(sender)) else { break };
             let number = MessageNumber(self.next_number);
-            self.next_number += self.traffic.step_count();
+            self.next_number +=
+                self.traffic.step_count() * u64::from(topology.placement.host_count);
             self.queued.push_back(PlannedMessage {
                 number,
                 at,
@@ -141,7 +150,7 @@ impl<'a> MessageStream<'a> {
     }
 
     fn draw_recipient(&mut self, sender: u32, may_use_contact: bool) -> u32 {
-        let recipients = &self.rankings.recipients;
+        let recipients = self.recipients;
         let instance = match self.traffic.contacts {
             Some(count)
                 if may_use_contact && !self.rng.random_bool(self.traffic.new_contact_fraction) =>

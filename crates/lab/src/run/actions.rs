@@ -53,7 +53,7 @@ impl Executor {
         for (step_index, step) in plan.steps.iter().enumerate() {
             let at = convert_to_time(step.at);
             let is_first = marked.insert((step.event_index, step.repetition));
-            if at >= start {
+            if at >= start && (is_first || !self.is_remote_rotation(step)) {
                 recorder.sleep_until(at).await;
                 if is_first {
                     recorder.append(self.build_marker(step));
@@ -61,6 +61,12 @@ impl Executor {
                 self.begin_step(step_index, step).await;
             }
         }
+    }
+
+    /// Nearly all steps of a large federation are rotations on other hosts, which need no timer here.
+    fn is_remote_rotation(&self, step: &Step) -> bool {
+        matches!(self.context.plan.get_action(step), Action::Rotate { .. } | Action::Move { .. })
+            && self.list_targets(step).next().is_none()
     }
 
     fn build_marker(&self, step: &Step) -> Marker {

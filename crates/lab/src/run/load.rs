@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tokio::task::JoinHandle;
 
+use super::Context;
 use super::actions::Executor;
 use crate::application::{Operation, Outgoing};
 use crate::history::{Time, convert_to_time};
@@ -37,10 +38,10 @@ fn generate_traffic(
     start: Time,
     already_submitted: &HashSet<MessageNumber>,
 ) {
-    let (plan, recorder) = (&executor.context.plan, &executor.context.recorder);
-    for planned in MessageStream::new(plan, traffic_index) {
-        let node = plan.topology.find_node(planned.sender_instance);
-        let Some(application) = executor.applications.get(&node) else { continue };
+    let Context { plan, recorder, cluster, .. } = &*executor.context;
+    let Some(stream) = MessageStream::new(plan, traffic_index, cluster.host) else { return };
+    for planned in stream {
+        let application = &executor.applications[&plan.topology.find_node(planned.sender_instance)];
         if already_submitted.contains(&planned.number) {
             continue;
         }

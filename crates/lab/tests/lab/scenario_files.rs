@@ -20,7 +20,7 @@ fn build_plan(seed: u64, addition: &str) -> Plan {
 
 fn plan_messages(seed: u64, traffic_keys: &str) -> Vec<PlannedMessage> {
     let plan = build_plan(seed, &format!("[[traffic]]\nname = 'traffic'\n{traffic_keys}"));
-    MessageStream::new(&plan, 0).collect()
+    MessageStream::new(&plan, 0, 0).unwrap().collect()
 }
 
 /// Returns the number of files.
@@ -53,6 +53,30 @@ fn end_rate_is_a_linear_ramp() {
     let count_before = |seconds| messages.partition_point(|message| message.at.as_secs() < seconds);
     assert_eq!((count_before(20), count_before(60)), (0, messages.len()));
     assert!(count_before(40).abs_diff(5000) < 250 && messages.len().abs_diff(20_000) < 500);
+}
+
+#[test]
+fn hosts_draw_their_own_senders_shares_of_the_traffic() {
+    let traffic = "name = 'tasks'\nkind = 'task'\nrate = 500\nsenders = { distribution = 'zipf' }";
+    let mut plan = build_plan(1, &format!("[[traffic]]\n{traffic}"));
+    plan.topology.placement.host_count = 5;
+    assert!(MessageStream::new(&plan, 0, 4).is_none(), "host 4 has no hub and no node");
+    let (mut numbers, mut counts_by_sender) = (BTreeSet::new(), [0; 400]);
+    for host in 0..4 {
+        for message in MessageStream::new(&plan, 0, host).unwrap() {
+            assert_eq!(plan.topology.find_agent_host(message.sender_instance), host);
+            assert_eq!(message.number.find_task(&plan.scenario), Some(message.number));
+            assert!(numbers.insert(message.number));
+            counts_by_sender[message.sender_instance as usize] += 1;
+        }
+    }
+    assert!(numbers.len().abs_diff(50_000) < 1000);
+    let total_weight: f64 = (1..=400).map(|rank| 1.0 / f64::from(rank)).sum();
+    for (rank, &sender) in (1..).zip(plan.traffic[0].senders.instances()) {
+        let expected = 50_000.0 / f64::from(rank) / total_weight;
+        let deviation = f64::from(counts_by_sender[sender as usize]) - expected;
+        assert!(deviation.abs() < 5.0 * expected.sqrt(), "rank {rank} deviates by {deviation}");
+    }
 }
 
 #[test]
