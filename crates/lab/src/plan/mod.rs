@@ -10,11 +10,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::RngExt;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
 
-use self::random::{Ranking, derive_rng};
+use self::random::{PlanRng, Ranking, derive_rng};
 use self::selection::{Resolver, SelectorUse};
 pub use self::topology::{NodeLayout, NodePlacement, Placement, ProcessKey, Topology};
 pub use self::traffic::{MessageNumber, MessageStream, PlannedMessage, TrafficPlan, draw_size};
@@ -55,7 +55,9 @@ impl Plan {
         let mut steps = Vec::new();
         for mut step in list_repetitions(&scenario) {
             resolve_targets(&scenario, &mut resolver, &mut step)?;
-            steps.extend(spread_targets(&scenario, &resolver.topology, step));
+            for step in spread_targets(&scenario, &resolver.topology, step) {
+                steps.extend(sample_hub_pairs(&scenario, step));
+            }
         }
         steps.retain(|step| step.at <= scenario.duration);
         steps.sort_by_key(|step| (step.at, step.event_index));
@@ -233,4 +235,26 @@ fn spread_targets(scenario: &Scenario, topology: &Topology, mut step: Step) -> V
         ..step.clone()
     };
     (0..).zip(targets).map(create_step).collect()
+}
+
+/// Applies `pair_fraction`: gives each hub its own step, with a sample of `other_hubs`.
+fn sample_hub_pairs(scenario: &Scenario, mut step: Step) -> Vec<Step> {
+    let action = &scenario.events[step.event_index].action;
+    let Action::Partition { pair_fraction: Some(fraction), .. } = *action else {
+        return vec![step];
+    };
+    let purpose = format!("event {} {} pairs", step.event_index, step.repetition);
+    let seed: u64 = derive_rng(scenario.seed, &purpose).random();
+    // A pair has one draw, even if each of its hubs is on both sides.
+    let is_cut = |hub: u32, other: u32| {
+        let pair = u64::from(hub.min(other)) << 32 | u64::from(hub.max(other));
+        hub != other && PlanRng::seed_from_u64(seed ^ pair).random_bool(fraction)
+    };
+    let (processes, candidates) =
+        (std::mem::take(&mut step.processes), std::mem::take(&mut step.other_hubs));
+    let create_step = |process: ProcessKey| {
+        let other_hubs = candidates.iter().copied().filter(|&other| is_cut(process.index(), other));
+        Step { processes: vec![process], other_hubs: other_hubs.collect(), ..step.clone() }
+    };
+    processes.into_iter().map(create_step).filter(|step| !step.other_hubs.is_empty()).collect()
 }

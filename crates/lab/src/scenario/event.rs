@@ -51,6 +51,8 @@ pub enum Action {
     Partition {
         hubs: HubSelector,
         from: Option<HubSelector>,
+        /// The probability with which each pair of hubs is cut. The default is all pairs.
+        pair_fraction: Option<f64>,
         #[serde(default)]
         one_way: bool,
         #[serde(default, with = "humantime_serde")]

@@ -98,10 +98,7 @@ fn validate_traffic(traffic: &Traffic) -> Result<(), String> {
     require_condition(!(is_task && traffic.repeat_keys), "repeat_keys needs kind = \"message\"")?;
     require_condition(traffic.fanout > 0, "fanout must be at least 1")?;
     require_condition(traffic.contacts != Some(0), "contacts must be at least 1")?;
-    require_condition(
-        (0.0..=1.0).contains(&traffic.new_contact_fraction),
-        "new_contact_fraction must be from 0 to 1",
-    )?;
+    require_fraction("new_contact_fraction", traffic.new_contact_fraction)?;
     let max_size = match traffic.size {
         PayloadSize::Fixed { value } => value,
         PayloadSize::Lognormal { median, sigma, max } => {
@@ -130,6 +127,9 @@ fn validate_event(event: &Event, hub_count: u32) -> Result<(), String> {
         Action::LimitBandwidth { bytes_per_second, .. } => {
             require_condition(bytes_per_second.0 > 0, "bytes_per_second must be at least 1")
         }
+        Action::Partition { pair_fraction: Some(fraction), .. } => {
+            require_fraction("pair_fraction", fraction)
+        }
         Action::Move { to, .. } => require_hub_index("to", to, hub_count),
         _ => Ok(()),
     }
@@ -144,6 +144,10 @@ fn require_non_negative(key: &str, value: f64) -> Result<(), String> {
         value.is_finite() && value >= 0.0,
         &format!("{key} = {value} must be finite and at least 0"),
     )
+}
+
+fn require_fraction(key: &str, value: f64) -> Result<(), String> {
+    require_condition((0.0..=1.0).contains(&value), &format!("{key} = {value} must be from 0 to 1"))
 }
 
 fn require_hub_index(key: &str, hub: u32, hub_count: u32) -> Result<(), String> {

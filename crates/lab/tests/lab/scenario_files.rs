@@ -114,6 +114,21 @@ fn over_spreads_the_targets_of_each_repetition() {
 }
 
 #[test]
+fn pair_fraction_cuts_that_share_of_the_hub_pairs() {
+    let text = "name = 'pairs'\nduration = '1s'\ntopology = { hubs = 200, agents = 1 }\n\
+        [[event]]\nat = '0s'\naction = 'partition'\nhubs = {}\nfrom = {}\npair_fraction = 0.1";
+    let plan = Plan::new(Scenario::parse(text).unwrap(), Placement::SINGLE_HOST).unwrap();
+    let mut pairs = BTreeSet::new();
+    for step in plan.steps {
+        let [ProcessKey::Hub(hub)] = step.processes[..] else { panic!("expected 1 hub") };
+        pairs.extend(step.other_hubs.iter().map(|&other| (hub.min(other), hub.max(other))));
+    }
+    assert!(pairs.len().abs_diff(200 * 199 / 2 / 10) < 200, "{} pairs", pairs.len());
+    let error = Scenario::parse(&text.replace("0.1", "1.5")).unwrap_err();
+    assert_eq!(error.to_string(), "event 1: pair_fraction = 1.5 must be from 0 to 1");
+}
+
+#[test]
 fn agent_group_as_node_selector_means_the_nodes_that_host_it() {
     let plan = build_plan(
         1,
