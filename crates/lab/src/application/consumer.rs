@@ -2,6 +2,9 @@
 //!
 //! The consumer does the least that the inbox contract asks. It forgets a message as early as the
 //! contract allows, so a node that offers it again causes a second handler record.
+//!
+//! Its memory is the history, so it survives a power loss. It then keeps its id, and repeats the
+//! acknowledgements of all messages that it has processed.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -10,6 +13,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
+use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{
     DeliveryKey, ErrorCode, PollRequest, PollResponse, ReceivedMessage, SettleRequest,
     SettleStatus, Settlement,
@@ -80,18 +84,32 @@ impl Consumer {
 impl Application {
     pub(super) async fn run_consumer(self: Arc<Self>, index: usize, pool_index: u32) {
         let consumer = &self.consumers[index];
+        // A clone inherits claims, but not the memory of the consumers that hold them.
+        let mut name =
+            format!("consumer-{:08x}-{}-{index}-{pool_index}", self.context.history_id, self.node);
+        let mut processed = self.tracker.lock().unwrap().list_processed_messages(pool_index);
+        if let Some(agents) = &consumer.agents {
+            let is_served = |agent| agents.binary_search(&agent).is_ok();
+            processed.retain(|key| parse_agent_name(&key.agent).is_some_and(is_served));
+        }
         loop {
+            let id = name.parse().expect("the name is valid");
             tokio::select! {
-                () = self.consume_messages(consumer, pool_index) => {}
+                () = self.consume_messages(consumer, pool_index, id, std::mem::take(&mut processed)) => {}
                 () = consumer.kill_signal.notified() => {}
             }
+            name = format!("consumer-{:016x}", rand::random::<u64>());
         }
     }
 
     /// Plays one consumer process. Dropping the future drops its connections and its memory.
-    async fn consume_messages(self: &Arc<Self>, consumer: &Consumer, pool_index: u32) {
-        let name: Name =
-            format!("consumer-{:016x}", rand::random::<u64>()).parse().expect("the name is valid");
+    async fn consume_messages(
+        self: &Arc<Self>,
+        consumer: &Consumer,
+        pool_index: u32,
+        name: Name,
+        processed: Vec<DeliveryKey>,
+    ) {
         let mut request = PollRequest {
             agents: consumer
                 .agents
@@ -103,8 +121,12 @@ impl Application {
             ..PollRequest::new(name.clone())
         };
         let mut processing_times = consumer.processing_times.subscribe();
-        let mut started: HashSet<DeliveryKey> = HashSet::new();
         let mut handlers: JoinSet<Vec<DeliveryKey>> = JoinSet::new();
+        for keys in processed.chunks(MAX_BATCH_ITEMS) {
+            let acknowledgement = SettleRequest { consumer: name.clone(), messages: keys.to_vec() };
+            handlers.spawn(self.clone().finish_handlers(acknowledgement, None));
+        }
+        let mut started: HashSet<DeliveryKey> = processed.into_iter().collect();
         loop {
             // No poll is open here, so a message whose acknowledgement was answered may be forgotten.
             while let Some(Ok(keys)) = handlers.try_join_next() {

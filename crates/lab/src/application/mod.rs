@@ -23,7 +23,7 @@ pub use self::payload::build_payload;
 pub use self::rotation::RotationKind;
 use self::rotation::RotationQueues;
 pub use self::submission::{Operation, Outgoing};
-pub use self::tracker::{OpenTask, TaskSide, Tracker};
+pub use self::tracker::{InterruptedTask, OpenTask, TaskSide, Tracker};
 use crate::cluster::Process;
 use crate::run::Context;
 
@@ -70,6 +70,7 @@ impl Application {
                 context.spawn_until_stopped(application.clone().run_consumer(index, pool_index));
             }
         }
+        application.resume_workers();
         let sender = tokio::spawn(application.clone().run_send_queue(receiver));
         (application, sender)
     }

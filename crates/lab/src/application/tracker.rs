@@ -2,8 +2,10 @@
 
 use std::collections::HashMap;
 
+use zoweave_client::types::DeliveryKey;
 use zoweave_protocol::{Failure, MessageId, TaskId};
 
+use crate::history::Handler;
 use crate::plan::MessageNumber;
 
 #[derive(Default)]
@@ -18,6 +20,17 @@ pub struct Tracker {
     pub(super) answered_call_count: u64,
     /// For `repeat_keys`, the first accepted message of each sender and recipient.
     pub(super) first_messages: HashMap<[u32; 2], super::Outgoing>,
+    /// What an earlier lab process handled, with each consumer's index in its pool.
+    pub processed_messages: Vec<(u32, DeliveryKey)>,
+    /// The requests on which an earlier lab process was still working.
+    pub interrupted_tasks: Vec<InterruptedTask>,
+}
+
+pub struct InterruptedTask {
+    pub id: TaskId,
+    pub request: Handler,
+    /// The task's messages that have a submission record.
+    pub submitted: Vec<MessageNumber>,
 }
 
 struct SentMessage {
@@ -77,6 +90,11 @@ impl Tracker {
 
     pub fn open_task(&mut self, side: TaskSide, task: OpenTask) {
         self.open_tasks.insert(side, task);
+    }
+
+    pub(super) fn list_processed_messages(&self, pool_index: u32) -> Vec<DeliveryKey> {
+        let messages = self.processed_messages.iter().filter(|(index, _)| *index == pool_index);
+        messages.map(|(_, key)| key.clone()).collect()
     }
 
     pub fn count_unfinished(&self) -> usize {

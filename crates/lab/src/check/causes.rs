@@ -160,7 +160,7 @@ impl Index<'_> {
         self.was_rolled_back(agent, time)
             || self.planned_forks.contains(&agent)
             || self.nodes_with_killed_consumers.contains(&node)
-            || self.has_gap(node, -NEVER, time)
+            || self.has_gap(node, -NEVER, -NEVER)
             || self.faults.get_node(node).application_stops.overlaps(-NEVER, time)
             || self.list_home_hubs(agent, time).any(has_lost_group)
             || self.may_have_lost_entry(agent, time)

@@ -84,6 +84,9 @@ pub struct Start {
     pub time: Time,
     pub format_version: u32,
     pub host: u32,
+    /// Random, and kept when the lab resumes. It is part of the consumers' ids.
+    #[serde(default)]
+    pub history_id: u32,
     pub placement: Placement,
     /// The wall clock at time 0.
     pub epoch: Timestamp,

@@ -20,6 +20,8 @@ pub struct Context {
     pub stop: CancellationToken,
     /// The run spans several hosts, and continues after this one loses power.
     pub is_resumable: bool,
+    /// The `history_id` of the start record.
+    pub history_id: u32,
     recorded_alerts: Mutex<HashSet<AlertKey>>,
 }
 
@@ -29,9 +31,10 @@ impl Context {
         recorder: Arc<Recorder>,
         cluster: Cluster,
         is_resumable: bool,
+        history_id: u32,
     ) -> Self {
         let (stop, recorded_alerts) = (CancellationToken::new(), Mutex::default());
-        Self { plan, recorder, cluster, stop, is_resumable, recorded_alerts }
+        Self { plan, recorder, cluster, stop, is_resumable, history_id, recorded_alerts }
     }
 
     /// The time at which traffic and events stop.

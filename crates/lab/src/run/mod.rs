@@ -74,15 +74,15 @@ pub async fn run_locally(
     workspace: &Arc<Workspace>,
     history_path: &Path,
 ) -> Result<()> {
-    let context =
-        create_context(plan, None, rand::random(), workspace, open_history(history_path, false)?)?;
+    let (writer, earlier) = (open_history(history_path, false)?, EarlierHistory::default());
+    let context = create_context(plan, None, rand::random(), workspace, writer, &earlier)?;
     let setup_records = setup::set_up_federation(&context).await?;
     let connect_time =
         MIN_CONNECT_TIME + CONNECT_TIME_PER_NODE * context.plan.topology.nodes.len() as Time;
     let epoch = Timestamp(((read_wall_clock() + connect_time) / MILLISECOND) as u64);
     start_history(&context, 0, epoch, 0);
     context.recorder.append_all(setup_records);
-    drive_run(context, EarlierHistory::default(), 0, async |is_drained| is_drained).await
+    drive_run(context, earlier, 0, async |is_drained| is_drained).await
 }
 
 /// Runs this host's share. Time 0 is `epoch` on host 0's clock. If that has passed, the run is resumed.
@@ -101,7 +101,7 @@ pub async fn run_on_host(
         earlier.announce_resumption(&plan.scenario, epoch)?;
     }
     let key_seed = derive_shared_key_seed(plan.scenario.seed, epoch);
-    let context = create_context(plan, Some(hosts), key_seed, workspace, writer)?;
+    let context = create_context(plan, Some(hosts), key_seed, workspace, writer, &earlier)?;
     derive_alert_subjects(&context);
     // The load of setup would delay the readings.
     let clock = match earlier.find_clock() {
@@ -142,10 +142,17 @@ fn create_context(
     key_seed: u64,
     workspace: &Arc<Workspace>,
     writer: HistoryWriter,
+    earlier: &EarlierHistory,
 ) -> Result<Arc<Context>> {
     let recorder = Arc::new(Recorder::new(writer));
     let cluster = Cluster::create(&plan, hosts, key_seed, workspace, &recorder)?;
-    Ok(Arc::new(Context::new(plan, recorder, cluster, hosts.is_some())))
+    Ok(Arc::new(Context::new(
+        plan,
+        recorder,
+        cluster,
+        hosts.is_some(),
+        earlier.choose_history_id(),
+    )))
 }
 
 /// Learns the identifiers of other hosts' agents that this host's processes may raise alerts about.
@@ -163,6 +170,7 @@ fn start_history(context: &Context, host: u32, epoch: Timestamp, clock_offset: T
         time: SETUP_TIME,
         format_version: FORMAT_VERSION,
         host,
+        history_id: context.history_id,
         placement: topology.placement,
         epoch,
         cosigners: (0..topology.hub_count)

@@ -1,16 +1,19 @@
 //! Continues a run across several hosts after this host crashed, lost power or was replaced.
 //!
-//! The history is the applications' durable state: it says which messages and tasks they await.
+//! The history is the applications' durable state: it says which messages they have processed, and
+//! which messages and tasks they await.
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
+use zoweave_client::types::DeliveryKey;
 use zoweave_protocol::{TaskId, Timestamp};
 
 use super::Context;
-use crate::application::{OpenTask, TaskSide, Tracker};
+use crate::application::{InterruptedTask, OpenTask, TaskSide, Tracker};
+use crate::cluster::format_agent_name;
 use crate::history::{
     Answer, Change, Clock, Gap, History, Process, Record, SECOND, Time, read_wall_clock,
 };
@@ -50,6 +53,11 @@ impl EarlierHistory {
             if self.0.lines.is_empty() { "joining as a replaced host" } else { "resuming" };
         eprintln!("--start-time was {elapsed_seconds} s ago; {action}");
         Ok(())
+    }
+
+    /// Returns a new id if there is no earlier history.
+    pub fn choose_history_id(&self) -> u32 {
+        self.0.get_start().map_or_else(|_| rand::random(), |start| start.history_id)
     }
 
     pub fn find_clock(&self) -> Option<Clock> {
@@ -114,33 +122,56 @@ impl EarlierHistory {
                 _ => {}
             }
         }
+        let (scenario, keys) = (&context.plan.scenario, &context.cluster.keys);
+        let submitted = self.list_submitted_messages();
+        let reopen_task = |tracker: &mut Tracker,
+                           number: MessageNumber,
+                           [requester, agent]: [u32; 2],
+                           is_requester| {
+            let is_open = number.find_task(scenario) == Some(number)
+                && !ended_tasks.contains(&(number, is_requester));
+            is_open.then(|| {
+                let id = TaskId::from_request(keys.get_agent_id(requester), number.to_message_id());
+                let task = OpenTask { number, agent, is_known_to_node: true };
+                tracker.open_task(TaskSide { id, is_requester }, task);
+                id
+            })
+        };
         let mut trackers: BTreeMap<u32, Tracker> = BTreeMap::new();
         for record in self.0.records() {
-            let (number, node, sender, agent, is_sender) = match record {
+            match record {
                 Record::Submission(sent) if sent.answer == Answer::Accepted => {
-                    (sent.message, sent.node, sent.sender, sent.sender, true)
+                    let (tracker, number) = (trackers.entry(sent.node).or_default(), sent.message);
+                    if !final_messages.contains(&number) {
+                        tracker.add_message(number.to_message_id(), number);
+                        tracker.mark_accepted(number.to_message_id(), sent.sender);
+                    }
+                    reopen_task(tracker, number, [sent.sender; 2], true);
                 }
                 Record::Handler(handler) => {
-                    (handler.message, handler.node, handler.sender, handler.recipient, false)
+                    let (tracker, number) =
+                        (trackers.entry(handler.node).or_default(), handler.message);
+                    let key = DeliveryKey {
+                        agent: format_agent_name(handler.recipient),
+                        sender: keys.get_agent_id(handler.sender),
+                        id: number.to_message_id(),
+                    };
+                    tracker.processed_messages.push((handler.consumer, key));
+                    if let Some(id) =
+                        reopen_task(tracker, number, [handler.sender, handler.recipient], false)
+                    {
+                        let submitted = ((number.0..).map(MessageNumber))
+                            .take_while(|step| step.find_task(scenario) == Some(number))
+                            .filter(|step| submitted.contains(step))
+                            .collect();
+                        tracker.interrupted_tasks.push(InterruptedTask {
+                            id,
+                            request: handler.clone(),
+                            submitted,
+                        });
+                    }
                 }
-                _ => continue,
-            };
-            let tracker = trackers.entry(node).or_default();
-            if is_sender && !final_messages.contains(&number) {
-                tracker.add_message(number.to_message_id(), number);
-                tracker.mark_accepted(number.to_message_id(), sender);
-            }
-            if number.find_task(&context.plan.scenario) == Some(number)
-                && !ended_tasks.contains(&(number, is_sender))
-            {
-                let id = TaskId::from_request(
-                    context.cluster.keys.get_agent_id(sender),
-                    number.to_message_id(),
-                );
-                tracker.open_task(
-                    TaskSide { id, is_requester: is_sender },
-                    OpenTask { number, agent, is_known_to_node: true },
-                );
+                _ => {}
             }
         }
         trackers

@@ -20,9 +20,15 @@ name = "multi-host"
 duration = "8s"
 topology = { hubs = 6, agents = 30 }
 settings = { message_ttl = "60s" }
-traffic = [{ name = "messages", rate = 30 }]
+traffic = [
+    { name = "messages", rate = 30 },
+    { name = "tasks", rate = 15, kind = "task", task_updates = 2, duration = "5s" },
+]
 "#;
 const ROTATION_EVENT: &str = r#"{ at = "1s", action = "rotate", emergency = true, over = "6s" }"#;
+/// The consumers then hold claims when their host crashes.
+const SLOW_CONSUMER_EVENT: &str =
+    r#"{ at = "0s", action = "slow_consumer", processing_time = "200ms", heal_after = "3s" }"#;
 const BACKUP_EVENT: &str = r#"{ at = "500ms", action = "backup", hubs = [0], label = "old" }"#;
 const RESTORE_EVENT: &str = r#"{ at = "5s", action = "restore", hubs = [0], label = "old" }"#;
 
@@ -55,7 +61,9 @@ fn sharded_and_central_checks_agree_after_a_host_resumes() {
 
 #[test]
 fn crash_of_nodes_together_with_their_hubs_is_no_restore() {
-    let report = run_and_compare_checks(210, &[ROTATION_EVENT]);
+    let report = run_and_compare_checks(210, &[ROTATION_EVENT, SLOW_CONSUMER_EVENT]);
+    assert_eq!(report["traffic"]["messages"]["delivered_fraction"], 1.0);
+    assert_eq!(report["traffic"]["tasks"]["tasks"]["failed"], serde_json::json!({}));
     assert_eq!(report["alerts"]["unconfirmed"], 0);
 }
 
@@ -125,7 +133,8 @@ fn run_and_compare_checks(first_subnet: u8, events: &[&str]) -> Value {
         report
     });
     assert_eq!(central, sharded);
-    assert_eq!(central["checked"]["P4"], central["traffic"]["messages"]["scheduled"]);
+    let count_scheduled = |name| central["traffic"][name]["scheduled"].as_u64().unwrap();
+    assert_eq!(central["checked"]["P4"], count_scheduled("messages") + count_scheduled("tasks"));
 
     assert_eq!(run_lab("merge 0.json 1.json"), Some(2));
     assert_eq!(run_lab("check 0.jsonl 1.jsonl"), Some(1));

@@ -29,6 +29,7 @@ fn format_history(records: &[Record]) -> String {
         time: -1,
         format_version: FORMAT_VERSION,
         host: 0,
+        history_id: 0,
         placement: Placement::SINGLE_HOST,
         epoch: Timestamp(0),
         cosigners: vec![vec![1], vec![0]],
