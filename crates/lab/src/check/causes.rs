@@ -86,17 +86,44 @@ impl Index<'_> {
         })
     }
 
-    /// Whether the session log may, at `time`, lack the version in which `handler`'s message left.
-    /// A plain message does not wait for its report, which a primary that fails or is replaced
-    /// can lose. The sender's node then needs time to report to the next primary.
-    pub(super) fn may_have_lost_report(&self, handler: &Handler, time: Time) -> bool {
-        handler.message.find_task(self.scenario).is_none()
-            && self.list_home_hubs(handler.sender, handler.time).any(|home| {
-                let find_deadline = self.build_settling_deadline(handler.sender_node, home);
-                (self.faults.get_hub(home).impaired)
-                    .list_starts(0, handler.time + OBSERVATION_DELAY)
-                    .any(|start| time < find_deadline(start))
+    /// Whether the session log may, at `time`, lack the version in which `sent` left.
+    /// A plain message does not wait for its report. A primary that fails between the send and the
+    /// report's confirmation loses it, and the sender's node then needs time to report again.
+    pub(super) fn may_have_lost_report(
+        &self,
+        sent: &Submission,
+        handler: &Handler,
+        time: Time,
+    ) -> bool {
+        let unconfirmed = sent.called - self.clock_error..=handler.time + OBSERVATION_DELAY;
+        sent.message.find_task(self.scenario).is_none()
+            && self.list_home_hubs(sent.sender, handler.time).any(|home| {
+                let mut outages = self.find_times_without_majority(home);
+                outages.add_all(&self.faults.get_node(sent.node).impaired);
+                self.list_primary_failures(home).any(|failure| {
+                    unconfirmed.contains(&failure)
+                        && time < outages.find_deadline(failure, self.compute_settling_time(home))
+                })
             })
+    }
+
+    /// Returns when a possible primary of the group of `home` was stopped, paused or cut off.
+    /// A cosigner can be the primary only from a fault of the home hub until the failback.
+    fn list_primary_failures(&self, home: u32) -> impl Iterator<Item = Time> {
+        let home_outages = &self.faults.get_hub(home).impaired;
+        let settling_time = self.compute_settling_time(home);
+        (self.list_group(home))
+            .flat_map(|hub| self.faults.get_hub(hub).impaired.list_starts(0, NEVER))
+            .filter(move |&start| home_outages.overlaps(start - settling_time, start))
+    }
+
+    fn find_times_without_majority(&self, home: u32) -> Intervals {
+        let impairments = self.list_group(home).map(|hub| &self.faults.get_hub(hub).impaired);
+        Intervals::find_overlaps(impairments, self.list_group(home).count().div_ceil(2))
+    }
+
+    fn compute_settling_time(&self, home: u32) -> Time {
+        SETTLING_TIME + ATTACH_TIME_PER_AGENT * self.topology.find_hub_agents(home).len() as Time
     }
 
     /// Returns a function from a fault's time to the time by which `node` has reported to the
@@ -104,10 +131,8 @@ impl Index<'_> {
     fn build_settling_deadline(&self, node: u32, home: u32) -> impl Fn(Time) -> Time {
         let mut outages = self.faults.get_node(node).impaired.clone();
         self.list_group(home).for_each(|hub| outages.add_all(&self.faults.get_hub(hub).impaired));
-        let agent_count = self.topology.find_hub_agents(home).len() as Time;
-        move |start| {
-            outages.find_deadline(start, SETTLING_TIME + ATTACH_TIME_PER_AGENT * agent_count)
-        }
+        let settling_time = self.compute_settling_time(home);
+        move |start| outages.find_deadline(start, settling_time)
     }
 
     /// Returns when, until `time`, `hub` was restored or corrupted, went away for `recovery_timeout`,

@@ -68,9 +68,12 @@ impl Checker<'_> {
         });
         let sent = records.handlers_as_sender.iter().find(|handler| {
             let submission = index.messages[&handler.message].submission.as_ref();
-            submission.is_some_and(|sent| sent.node == source_node && sent.called > backup_time)
-                && handler.time + index.clock_error < rollback.stopped
-                && !index.may_have_lost_report(handler, rollback.stopped)
+            submission.is_some_and(|sent| {
+                sent.node == source_node
+                    && sent.called > backup_time
+                    && handler.time + index.clock_error < rollback.stopped
+                    && !index.may_have_lost_report(sent, handler, rollback.stopped)
+            })
         });
         let rotated = records.rotations.iter().find(|rotation| {
             rotation.node == source_node

@@ -119,6 +119,30 @@ fn p3_permits_an_undetected_restore_only_for_plain_sends_at_a_change_of_primary(
 }
 
 #[test]
+fn p3_absent_home_hub_excuses_no_send_through_a_running_primary() {
+    let count_violations = |send_seconds, restore_seconds, cosigner_fault| {
+        let home_outage = [(2, Change::Killed), (50, Change::Started), (50, Change::Ready)]
+            .map(|(seconds, change)| build_change(seconds, Hub(0), change));
+        let records = [
+            home_outage.into(),
+            cosigner_fault,
+            build_delivery(send_seconds, 0),
+            build_restore(restore_seconds, Node(0)),
+            build_delivery(40, 1),
+        ];
+        let history = format_history(&records.concat())
+            .replace("hubs = 2", "hubs = 3")
+            .replace("[[1],[0]]", "[[1,2],[0,2],[0,1]]");
+        check_text(&history).report["violations"]["P3"].take()
+    };
+    assert_eq!(count_violations(1, 6, Vec::new()), 0);
+    assert_eq!(count_violations(1, 25, Vec::new()), 1);
+    assert_eq!(count_violations(20, 25, Vec::new()), 1);
+    assert_eq!(count_violations(20, 25, build_restart(21, Hub(1))), 0);
+    assert_eq!(count_violations(20, 25, build_restart(18, Hub(1))), 1);
+}
+
+#[test]
 fn p3_task_continues_after_a_restore() {
     let mut records = [build_delivery(1, TASK), build_restore(4, Node(0))].concat();
     records.extend([build_recovery(6).into(), build_task_end(6, 0), build_task_end(6, 1)]);
