@@ -35,6 +35,7 @@ impl Checker<'_> {
                 && failure.reason != FailureReason::SenderRestored
                 && !(is_canceled && failure.reason == FailureReason::TaskEnded)
                 && !index.may_fail(sent, outcome.time)
+                && !index.is_failed_by_rollback(sent, Some(failure.reason), outcome.time)
             {
                 let problem = format!("no fault explains a failure as {}", failure.reason);
                 self.report(Category::P4, &problem, [sent.line_index, outcome.line_index]);
@@ -43,6 +44,7 @@ impl Checker<'_> {
             if let Some(end) = ends.find(|end| end.node == sent.node && end.reason.is_some())
                 && !(is_canceled && end.reason == Some(TaskState::Canceled.to_string()))
                 && !index.may_fail(sent, end.time)
+                && !index.is_failed_by_rollback(sent, None, end.time)
             {
                 let line_indexes = [sent.line_index, end.line_index];
                 self.report(Category::P4, "no fault explains a task's failure", line_indexes);
@@ -153,7 +155,29 @@ impl Index<'_> {
             .collect()
     }
 
-    /// Whether `sent`, or the task that it opened, may have failed by `time`.
+    /// Whether a node's rollback explains that `sent`, or the task that it opened, failed at `time`.
+    /// A rollback ends tasks on either side, but fails a plain message only if it may have erased
+    /// the recipient's claim.
+    fn is_failed_by_rollback(
+        &self,
+        sent: &Submission,
+        reason: Option<FailureReason>,
+        time: Time,
+    ) -> bool {
+        let has_rollback = |agent: u32, start: Time| {
+            let faults = self.faults.get_node(self.topology.find_node(agent));
+            faults.has_rollback(start - self.clock_error, time + self.clock_error)
+        };
+        match sent.message.find_task(self.scenario) {
+            Some(_) => has_rollback(sent.sender, -NEVER) || has_rollback(sent.recipient, -NEVER),
+            None => {
+                reason == Some(FailureReason::OutcomeUnknown)
+                    && has_rollback(sent.recipient, sent.called)
+            }
+        }
+    }
+
+    /// Whether `sent`, or the task that it opened, may have failed by `time` without a rollback.
     fn may_fail(&self, sent: &Submission, time: Time) -> bool {
         let (time, agents) = (time + self.clock_error, [sent.sender, sent.recipient]);
         let get_faults = |&agent: &u32| self.faults.get_node(self.topology.find_node(agent));
@@ -182,7 +206,13 @@ impl Index<'_> {
                 self.list_group(home).filter(|&hub| self.faults.get_hub(hub).has_lost_data(time));
             2 * restored.count() > self.list_group(home).count()
         };
-        self.was_rolled_back(agent, time)
+        self.is_cloned(agent, time)
+            || self
+                .faults
+                .get_node(node)
+                .corruption_times
+                .iter()
+                .any(|&corrupted| corrupted <= time)
             || self.planned_forks.contains(&agent)
             || self.nodes_with_killed_consumers.contains(&node)
             || self.has_gap(node, -NEVER, -NEVER)

@@ -393,7 +393,28 @@ fn p4_crash_of_every_process_explains_no_failure() {
         [build_delivery(1, TASK), vec![failed_task.into(), build_task_end(5, 1)]].concat(),
     ] {
         assert_finding(&[crashes.concat(), failure.clone()].concat(), "P4", "no fault explains");
-        assert_passes(&[build_restore(0, Node(1)), failure].concat());
+    }
+}
+
+#[test]
+fn p4_restore_explains_only_failures_of_tasks_and_of_claimed_messages() {
+    let Record::TaskEnd(task_end) = build_task_end(6, 0) else { unreachable!() };
+    let failed_task = TaskEnd { reason: Some("peer_restored".into()), ..task_end };
+    let task = [build_delivery(1, TASK), vec![failed_task.into(), build_task_end(6, 1)]].concat();
+    assert_passes(&[build_restore(4, Node(1)), task].concat());
+
+    let build = |restore_seconds, node, reason| {
+        let failure =
+            vec![build_submission(3, 0).into(), build_outcome(6, 0, Some((reason, true)))];
+        [build_restore(restore_seconds, Node(node)), failure].concat()
+    };
+    assert_passes(&build(4, 1, FailureReason::OutcomeUnknown));
+    for records in [
+        build(1, 1, FailureReason::OutcomeUnknown),
+        build(4, 0, FailureReason::OutcomeUnknown),
+        build(4, 1, FailureReason::Expired),
+    ] {
+        assert_finding(&records, "P4", "no fault explains");
     }
 }
 
