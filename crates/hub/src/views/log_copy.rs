@@ -2,8 +2,10 @@
 //!
 //! The copy changes the log in place, one whole entry at a time. If it is interrupted, each entry
 //! is the old one or the source's, and both have all that was confirmed under the log's tag.
+//!
+//! A view change waits for the copy, and 100,000 agents fill 25 pages, so requests are pipelined.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::session_log::SessionEntry;
@@ -14,7 +16,7 @@ use zoweave_runtime::scheduling::Cost;
 
 use super::log::{LOG_JOB, MAX_PAGE_LENGTH, SessionLog};
 use super::member::{Decision, Member};
-use super::requests::Purpose;
+use super::requests::{OpenRequest, Purpose};
 use crate::{Context, Reply};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,11 +31,14 @@ pub(super) enum CopyMode {
 pub(super) struct LogCopy {
     source: HubId,
     mode: CopyMode,
-    /// The differing buckets that the source has yet to list, in ascending order.
-    unlisted_buckets: Vec<u8>,
-    /// The agents of listed buckets that are in `unread_agents` or `read_entries`.
+    /// The differing buckets that the source has yet to list.
+    unlisted_buckets: BTreeSet<u8>,
+    unrequested_buckets: PageQueue<u8>,
+    /// The agents of listed buckets whose entries have yet to be read or written.
     differing_agents: HashSet<AgentId>,
-    unread_agents: VecDeque<AgentId>,
+    unrequested_agents: PageQueue<AgentId>,
+    /// How many requests may be unanswered.
+    window: usize,
     read_entries: VecDeque<(AgentId, Option<SessionEntry>)>,
     /// The agents that had a report during the copy, which a read entry may predate.
     reported_agents: HashSet<AgentId>,
@@ -41,17 +46,112 @@ pub(super) struct LogCopy {
     pub has_failed: bool,
 }
 
+/// Keys that await a request. The source answers only as many as fit into a page.
+struct PageQueue<T> {
+    keys: VecDeque<T>,
+    /// How many keys the next page is expected to cover.
+    page_length: usize,
+}
+
+impl<T> PageQueue<T> {
+    fn new(keys: Vec<T>) -> Self {
+        Self { keys: keys.into(), page_length: MAX_PAGE_LENGTH }
+    }
+
+    fn pop_page(&mut self) -> Option<Vec<T>> {
+        let length = self.page_length.min(self.keys.len());
+        (length > 0).then(|| self.keys.drain(..length).collect())
+    }
+
+    /// Takes back the requested `keys` beyond `answered_count`.
+    fn requeue_unanswered(&mut self, keys: &mut Vec<T>, answered_count: usize) {
+        self.page_length = match answered_count < keys.len() {
+            true => answered_count,
+            false => self
+                .page_length
+                .max(answered_count + answered_count.div_ceil(8))
+                .min(MAX_PAGE_LENGTH),
+        };
+        self.keys.extend(keys.drain(answered_count..));
+    }
+}
+
 impl LogCopy {
+    fn new(
+        log: &SessionLog,
+        source: HubId,
+        fingerprints: &BucketFingerprints,
+        mode: CopyMode,
+    ) -> Self {
+        let (unlisted_buckets, empty_buckets) = log.compare_fingerprints(fingerprints);
+        let (differing_agents, read_entries, reported_agents) = Default::default();
+        let mut copy = Self {
+            source,
+            mode,
+            unlisted_buckets: unlisted_buckets.iter().copied().collect(),
+            unrequested_buckets: PageQueue::new(unlisted_buckets),
+            differing_agents,
+            unrequested_agents: PageQueue::new(Vec::new()),
+            window: 1,
+            read_entries,
+            reported_agents,
+            has_failed: false,
+        };
+        copy.compare_entries(log, &empty_buckets, HashMap::default());
+        copy
+    }
+
     pub fn is_complete(&self) -> bool {
         self.unlisted_buckets.is_empty() && self.differing_agents.is_empty()
     }
 
     /// Returns whether the agent's entry has yet to be copied.
     pub fn record_report(&mut self, agent: AgentId) -> bool {
-        let is_uncopied = self.unlisted_buckets.binary_search(&agent.0[0]).is_ok()
-            || self.differing_agents.contains(&agent);
+        let is_uncopied =
+            self.unlisted_buckets.contains(&agent.0[0]) || self.differing_agents.contains(&agent);
         self.reported_agents.extend(is_uncopied.then_some(agent));
         is_uncopied
+    }
+
+    /// Lists precede reads, so that few differences fit into one page.
+    fn pop_request(&mut self, number: u64, open_count: usize) -> Option<ViewRequest> {
+        if open_count >= self.window {
+            return None;
+        }
+        Some(match self.unrequested_buckets.pop_page() {
+            Some(buckets) => ViewRequest::ListEntries { number, buckets },
+            None => {
+                ViewRequest::ReadEntries { number, agents: self.unrequested_agents.pop_page()? }
+            }
+        })
+    }
+
+    /// The window doubles in each round trip, until a reply `is_late`.
+    fn record_reply(
+        &mut self,
+        log: &SessionLog,
+        request: ViewRequest,
+        reply: ViewReply,
+        is_late: bool,
+    ) {
+        self.window = if is_late { self.window.div_ceil(2) } else { self.window + 1 };
+        match (request, reply) {
+            (
+                ViewRequest::ListEntries { mut buckets, .. },
+                ViewReply::EntryList { bucket_count, entries },
+            ) if (1..=buckets.len()).contains(&bucket_count.into()) => {
+                self.unrequested_buckets.requeue_unanswered(&mut buckets, bucket_count.into());
+                self.unlisted_buckets.retain(|bucket| !buckets.contains(bucket));
+                self.compare_entries(log, &buckets, entries.into_iter().collect());
+            }
+            (ViewRequest::ReadEntries { mut agents, .. }, ViewReply::Entries(entries))
+                if (1..=agents.len()).contains(&entries.len()) =>
+            {
+                self.unrequested_agents.requeue_unanswered(&mut agents, entries.len());
+                self.read_entries.extend(agents.into_iter().zip(entries));
+            }
+            _ => self.has_failed = true,
+        }
     }
 
     /// `entries` are all that the source has in `buckets`.
@@ -74,7 +174,7 @@ impl LogCopy {
                 (_, own) => own != Some(summary),
             };
             if is_needed && self.differing_agents.insert(agent) {
-                self.unread_agents.push_back(agent);
+                self.unrequested_agents.keys.push_back(agent);
             }
         }
     }
@@ -112,21 +212,8 @@ impl Member {
         fingerprints: &BucketFingerprints,
         mode: CopyMode,
     ) {
-        let (unlisted_buckets, empty_buckets) = self.log.compare_fingerprints(fingerprints);
-        let (differing_agents, unread_agents, read_entries, reported_agents) = Default::default();
-        let mut copy = LogCopy {
-            source,
-            mode,
-            unlisted_buckets,
-            differing_agents,
-            unread_agents,
-            read_entries,
-            reported_agents,
-            has_failed: false,
-        };
-        copy.compare_entries(&self.log, &empty_buckets, HashMap::default());
         self.cancel_copy();
-        self.copy = Some(copy);
+        self.copy = Some(LogCopy::new(&self.log, source, fingerprints, mode));
         self.advance_copy(context);
     }
 
@@ -145,34 +232,27 @@ impl Member {
         if copy.is_complete() {
             return self.complete_background_copy(context);
         }
-        if self.requests.get_oldest_time(Purpose::Copy).is_none() {
-            let agents: Vec<_> = copy.unread_agents.iter().take(MAX_PAGE_LENGTH).copied().collect();
-            let request = match agents.is_empty() {
-                true => ViewRequest::ListEntries { number, buckets: copy.unlisted_buckets.clone() },
-                false => ViewRequest::ReadEntries { number, agents },
-            };
-            let source = copy.source;
-            self.send_request(context, Purpose::Copy, [source], request);
+        let open_counts = self.requests.list_requests(Purpose::Copy).count()..;
+        let source = copy.source;
+        for request in open_counts.map_while(|open_count| copy.pop_request(number, open_count)) {
+            self.requests.send_request(context, &self.group, Purpose::Copy, [source], &request);
         }
     }
 
-    pub fn handle_copy_reply(&mut self, context: &mut Context, reply: ViewReply) {
+    pub fn handle_copy_reply(
+        &mut self,
+        context: &mut Context,
+        request: OpenRequest,
+        reply: ViewReply,
+    ) {
         self.record_copy_progress(context);
         let Some(copy) = &mut self.copy else { return self.start_prefetch(context, reply) };
-        match reply {
-            _ if self.log.is_over_quota(context) => copy.has_failed = true,
-            ViewReply::EntryList { bucket_count: count @ 1.., entries }
-                if usize::from(count) <= copy.unlisted_buckets.len() =>
-            {
-                let buckets: Vec<_> = copy.unlisted_buckets.drain(..usize::from(count)).collect();
-                copy.compare_entries(&self.log, &buckets, entries.into_iter().collect());
-            }
-            ViewReply::Entries(entries)
-                if (1..=copy.unread_agents.len()).contains(&entries.len()) =>
-            {
-                copy.read_entries.extend(copy.unread_agents.drain(..entries.len()).zip(entries));
-            }
-            _ => copy.has_failed = true,
+        // Heartbeats share the link, so queued pages must not delay them until a suspicion.
+        let deadline = request.sent_at + self.detector.compute_timeout(context, request.peer) / 2;
+        let is_late = deadline < context.io.now.monotonic;
+        match self.log.is_over_quota(context) {
+            true => copy.has_failed = true,
+            false => copy.record_reply(&self.log, request.request, reply, is_late),
         }
     }
 
@@ -194,5 +274,74 @@ impl Member {
         if let Some(time) = self.proposal.as_mut().and_then(|open| open.progressed_at.as_mut()) {
             *time = context.io.now.monotonic;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zoweave_protocol::SigningKey;
+    use zoweave_runtime::Store;
+
+    use super::*;
+
+    const AGENTS_PER_BUCKET: u16 = 400;
+
+    /// Plays a source whose pages hold 10 buckets or 3,000 entries.
+    fn answer_request(request: &ViewRequest) -> ViewReply {
+        let list_bucket = |&bucket: &u8| {
+            (0..AGENTS_PER_BUCKET).map(move |index| {
+                let mut agent = AgentId::MIN;
+                agent.0[0] = bucket;
+                agent.0[1..3].copy_from_slice(&index.to_be_bytes());
+                (agent, SessionSummary::default())
+            })
+        };
+        match request {
+            ViewRequest::ListEntries { buckets, .. } => ViewReply::EntryList {
+                bucket_count: buckets.len().min(10) as u16,
+                entries: buckets.iter().take(10).flat_map(list_bucket).collect(),
+            },
+            ViewRequest::ReadEntries { agents, .. } => {
+                ViewReply::Entries(vec![Some(SessionEntry::default()); agents.len().min(3000)])
+            }
+            _ => panic!("unexpected request {request:?}"),
+        }
+    }
+
+    /// Copies a whole log into an empty one, and returns the request count of each round trip.
+    fn copy_log(is_late: impl Fn(usize) -> bool) -> Vec<usize> {
+        let hub = SigningKey::from_seed([1; 32]).public_key().into();
+        let log = SessionLog::load(&Store::in_memory(), hub);
+        let fingerprints = (0..=u8::MAX).map(|bucket| (bucket, [1; 16])).collect();
+        let mut copy = LogCopy::new(&log, hub, &fingerprints, CopyMode::Replace);
+        let mut request_counts = Vec::new();
+        loop {
+            let requests = Vec::from_iter((0..).map_while(|count| copy.pop_request(1, count)));
+            if requests.is_empty() {
+                break;
+            }
+            request_counts.push(requests.len());
+            for (index, request) in requests.into_iter().enumerate() {
+                let reply = answer_request(&request);
+                copy.record_reply(&log, request, reply, is_late(index));
+            }
+        }
+        let read_agents: HashSet<_> = copy.read_entries.iter().map(|(agent, _)| *agent).collect();
+        let expected_count = 256 * usize::from(AGENTS_PER_BUCKET);
+        assert_eq!([copy.read_entries.len(), read_agents.len()], [expected_count; 2]);
+        assert!(copy.unlisted_buckets.is_empty() && !copy.has_failed);
+        request_counts
+    }
+
+    #[test]
+    fn copy_of_60_pages_takes_few_round_trips() {
+        let request_counts = copy_log(|_| false);
+        assert!(request_counts.len() <= 9, "{request_counts:?}");
+    }
+
+    #[test]
+    fn slow_link_keeps_the_window_small() {
+        let request_counts = copy_log(|queued_page_count| queued_page_count >= 2);
+        assert!(request_counts.iter().all(|&count| count <= 4), "{request_counts:?}");
     }
 }

@@ -37,7 +37,7 @@ pub(super) struct OpenRequest {
     pub created_at: Instant,
     pub sent_at: Instant,
     id: u64,
-    request: ViewRequest,
+    pub request: ViewRequest,
 }
 
 #[derive(Default)]
