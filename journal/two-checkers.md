@@ -34,7 +34,8 @@ of three lines: four lines of struct fields.
 Two checkers can drift apart, and they had. The simulator demands a cause for each failure's reason, and that a failed plain message was
 claimed. The lab excused every failure of an agent after any restore of its node or any crash of its host. In the soak that soon covered every
 message. It now accepts a plain message's failure only as `outcome_unknown`, with a rollback of the recipient between the send and the outcome.
-A crash excuses nothing.
+A host's crash excuses only one thing, which the stricter check found in 1 of 24 test runs on two cores: an emergency rotation of an agent that has
+not attached yet is a recovery, and ends its tasks although the disk is intact. That is a documented limit.
 
 It also excused an undetected restore for all plain sends while the home hub was away. Now a possible primary must have failed between the send
 and a second after its handler.

@@ -166,7 +166,8 @@ impl Index<'_> {
     ) -> bool {
         let has_rollback = |agent: u32, start: Time| {
             let faults = self.faults.get_node(self.topology.find_node(agent));
-            faults.has_rollback(start - self.clock_error, time + self.clock_error)
+            let (start, end) = (start - self.clock_error, time + self.clock_error);
+            faults.has_rollback(start, end) || self.may_have_rotated_detached(agent, start, end)
         };
         match sent.message.find_task(self.scenario) {
             Some(_) => has_rollback(sent.sender, -NEVER) || has_rollback(sent.recipient, -NEVER),
@@ -175,6 +176,17 @@ impl Index<'_> {
                     && has_rollback(sent.recipient, sent.called)
             }
         }
+    }
+
+    /// Whether an emergency rotation took effect from `start` to `end`, before the agent had attached
+    /// after its host's crash. The node cannot rule out a rollback then, so it recovers.
+    fn may_have_rotated_detached(&self, agent: u32, start: Time, end: Time) -> bool {
+        let node = self.topology.find_node(agent);
+        let settling_time = self.compute_settling_time(self.topology.find_hub(agent));
+        let mut rotations = self.planned_emergency_rotations.range((agent, -NEVER)..=(agent, end));
+        rotations.any(|&(_, at)| {
+            start <= at + settling_time && self.has_gap(node, at - settling_time, at)
+        })
     }
 
     /// Whether `sent`, or the task that it opened, may have failed by `time` without a rollback.

@@ -10,8 +10,9 @@ use super::faults::Faults;
 use crate::history::{
     Alert, Attached, Fork, Handler, History, Line, Lookup, Marker, Move, Outcome, Pin, Record,
     Recovery, RecoveryProbe, Rotation, StaleRound, Start, Submission, TaskEnd, Time,
+    convert_to_time,
 };
-use crate::plan::{MessageNumber, Plan, ProcessKey, Topology};
+use crate::plan::{MessageNumber, Plan, ProcessKey, Step, Topology};
 use crate::scenario::{Action, Scenario};
 
 /// A record and its index in [`History::lines`].
@@ -56,6 +57,8 @@ pub(super) struct Index<'a> {
     pub clock_error: Time,
     pub faults: Faults,
     pub planned_forks: BTreeSet<u32>,
+    /// Each agent, and the time at which its rotation is due.
+    pub planned_emergency_rotations: BTreeSet<(u32, Time)>,
     pub nodes_with_killed_consumers: BTreeSet<u32>,
     pub external_markers: Vec<Marker>,
     pub end_times: BTreeMap<u32, Time>,
@@ -87,6 +90,7 @@ impl<'a> Index<'a> {
             external_markers: external_faults.apply(first_start.epoch, topology, &mut faults)?,
             faults,
             planned_forks: plan.list_target_agents(|action| matches!(action, Action::Fork { .. })),
+            planned_emergency_rotations: list_emergency_rotations(plan).collect(),
             nodes_with_killed_consumers: (plan
                 .list_target_agents(|action| matches!(action, Action::KillConsumer { .. }))
                 .into_iter())
@@ -203,6 +207,15 @@ impl<'a> Index<'a> {
     pub fn list_group(&self, hub: u32) -> impl Iterator<Item = u32> {
         std::iter::once(hub).chain(self.cosigners[hub as usize].iter().copied())
     }
+}
+
+fn list_emergency_rotations(plan: &Plan) -> impl Iterator<Item = (u32, Time)> {
+    let is_emergency =
+        |step: &&Step| matches!(plan.get_action(step), Action::Rotate { emergency: true, .. });
+    plan.steps.iter().filter(is_emergency).flat_map(|step| {
+        let agents = step.instances.iter().map(|&instance| plan.topology.find_agent(instance));
+        agents.map(|agent| (agent, convert_to_time(step.at)))
+    })
 }
 
 fn require_same_run(first: &Start, other: &Start) -> Result<()> {
