@@ -239,7 +239,9 @@ impl Process {
     fn spawn_child(self: &Arc<Self>) -> Result<()> {
         self.recorder.record_change(self.key, Change::Started);
         let mut server = self.lock_server();
-        server.start().with_context(|| format!("cannot start {}", self.key))?;
+        self.workspace
+            .start_server(&mut server)
+            .with_context(|| format!("cannot start {}", self.key))?;
         self.state.send_modify(|state| {
             state.pid = server.pid();
             state.start_count += 1;

@@ -8,7 +8,7 @@ use std::io::PipeWriter;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::Mutex;
+use std::sync::RwLock;
 
 use anyhow::{Context, Result, ensure};
 use zoweave_launcher::{Role, ServerProcess};
@@ -23,7 +23,7 @@ const CLEANUP_SCRIPT: &str = r#"trap '' HUP INT TERM; cat; kill -s KILL -- "-$1"
 pub struct Workspace {
     pub directory: PathBuf,
     process_group: u32,
-    cleanup: Mutex<Option<Cleanup>>,
+    cleanup: RwLock<Option<Cleanup>>,
 }
 
 struct Cleanup {
@@ -54,7 +54,7 @@ impl Workspace {
             .stdout(group_leader.stdin.take().expect("stdin is piped"))
             .spawn()?;
         let process_group = group_leader.id();
-        let cleanup = Mutex::new(Some(Cleanup { pipe, script, group_leader }));
+        let cleanup = RwLock::new(Some(Cleanup { pipe, script, group_leader }));
         let workspace = Self { directory, process_group, cleanup };
 
         // A rebuild during the run must not change what a restarted process executes.
@@ -78,10 +78,17 @@ impl Workspace {
             .with_process_group(self.process_group)
     }
 
+    /// Starts `server` unless the cleanup has begun, which would miss it.
+    pub fn start_server(&self, server: &mut ServerProcess) -> Result<()> {
+        let cleanup = self.cleanup.read().unwrap();
+        ensure!(cleanup.is_some(), "the run has ended");
+        server.start()
+    }
+
     /// Kills every process, and waits until a temporary directory is removed.
     pub fn clean_up(&self) {
         if let Some(Cleanup { pipe, mut script, mut group_leader }) =
-            self.cleanup.lock().unwrap().take()
+            self.cleanup.write().unwrap().take()
         {
             drop(pipe);
             let _ = (script.wait(), group_leader.wait());

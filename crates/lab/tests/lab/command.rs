@@ -5,9 +5,12 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
+use zoweave_lab::cluster::Workspace;
+use zoweave_launcher::Role;
 
 use crate::support::{
-    build_run_command, check_history_file, run_lab, wait_until, write_temporary_file,
+    ZOWEAVE_BINARY, build_run_command, check_history_file, run_lab, wait_until,
+    write_temporary_file,
 };
 
 const SCENARIO: &str = r#"
@@ -116,4 +119,19 @@ fn no_process_or_file_outlives_the_lab() {
         wait_until(|| list_process_states(directory.path()).is_empty());
         wait_until(|| directory.path().read_dir().unwrap().count() == 0);
     }
+}
+
+#[tokio::test]
+async fn no_process_starts_after_the_cleanup() {
+    let directory = tempfile::tempdir().unwrap();
+    let workspace = Workspace::new(&ZOWEAVE_BINARY, Some(directory.path())).unwrap();
+    let [mut first, mut second] =
+        [(); 2].map(|()| workspace.create_server(Role::Hub, directory.path()));
+    // Until it is reaped, this process keeps the process group in existence. The first attempt fails if
+    // a concurrent fork has inherited the descriptor that wrote the binary.
+    wait_until(|| workspace.start_server(&mut first).is_ok());
+
+    workspace.clean_up();
+
+    assert!(workspace.start_server(&mut second).is_err());
 }

@@ -51,7 +51,7 @@ pub fn write_temporary_file(text: &str) -> tempfile::NamedTempFile {
     file
 }
 
-pub fn wait_until(condition: impl Fn() -> bool) {
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + WAIT_TIMEOUT;
     while !condition() {
         assert!(Instant::now() < deadline, "the condition is false after {WAIT_TIMEOUT:?}");
