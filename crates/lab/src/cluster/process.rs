@@ -107,15 +107,17 @@ impl Process {
         self.spawn_child()
     }
 
-    /// Returns the generation for the matching [`Self::start`].
-    pub async fn kill(&self) -> u64 {
+    /// Sends `signal`, and waits for the exit. Returns the generation for the matching [`Self::start`].
+    pub async fn kill(&self, signal: Signal) -> u64 {
         let mut control = self.control.lock().await;
         control.generation += 1;
         if let Some(pid) = self.get_state().pid {
             let cpu_ticks = super::resources::read_cpu_ticks(pid);
             self.state.send_modify(|state| (state.is_ready, state.is_being_killed) = (false, true));
             self.recorder.record_change(self.key, Change::Killed);
-            self.send_signal(Signal::KILL);
+            self.send_signal(signal);
+            // A paused process handles no SIGTERM.
+            self.send_signal(Signal::CONT);
             self.wait_until(|state| state.pid.is_none()).await;
             self.state.send_modify(|state| state.earlier_cpu_ticks += cpu_ticks);
         }

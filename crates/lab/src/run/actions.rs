@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use rustix::process::Signal;
 
 use super::Context;
 use super::fork::fork_log;
@@ -162,7 +163,11 @@ impl Executor {
                 }
             }
             action => {
-                let generation = process.kill().await;
+                let signal = match action {
+                    Action::Kill { graceful: true, .. } => Signal::TERM,
+                    _ => Signal::KILL,
+                };
+                let generation = process.kill(signal).await;
                 match action {
                     Action::Restore { label, .. } => process.restore_backup(label)?,
                     Action::Wipe { .. } => process.wipe_data()?,

@@ -35,6 +35,8 @@ pub enum Action {
     Kill {
         hubs: Option<HubSelector>,
         nodes: Option<Selector>,
+        #[serde(default)]
+        graceful: bool,
         #[serde(default, with = "humantime_serde")]
         restart_after: Option<Duration>,
     },

@@ -135,3 +135,20 @@ async fn no_process_starts_after_the_cleanup() {
 
     assert!(workspace.start_server(&mut second).is_err());
 }
+
+#[test]
+fn only_a_graceful_kill_lets_the_process_stop_by_itself() {
+    let events = [(0, true), (1, false)].map(|(hub, graceful)| {
+        format!("[[event]]\nat = '0s'\naction = 'kill'\nhubs = [{hub}]\ngraceful = {graceful}\n")
+    });
+    let text = SCENARIO.replace("\"1s\"", "'0s'\ndrain_timeout = '0s'") + &events.concat();
+    let (scenario, directory) = (write_temporary_file(&text), tempfile::tempdir().unwrap());
+
+    let result =
+        run_lab(build_run_command(scenario.path()).arg("--directory").arg(directory.path()));
+
+    assert_eq!(result.exit_code, Some(0), "{}", result.output);
+    let logs = ["hub-0/hub.log", "hub-1/hub.log"]
+        .map(|name| std::fs::read_to_string(directory.path().join(name)).unwrap());
+    assert_eq!(logs.each_ref().map(|log| log.contains("hub stopped")), [true, false], "{logs:?}");
+}
