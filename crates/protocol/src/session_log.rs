@@ -47,6 +47,11 @@ impl SessionEntry {
         self.mail_fence = self.mail_fence.max(other.mail_fence);
     }
 
+    /// Whether `claim` is listed, or is at or before the horizon. The claims must be normalized.
+    pub fn covers_claim(&self, claim: &LoggedClaim) -> bool {
+        claim.expires_at <= self.horizon || self.claims.binary_search(claim).is_ok()
+    }
+
     /// Sorts the claims, removes duplicates, and drops the earliest beyond [`MAX_CLAIM_COUNT`].
     pub fn normalize_claims(&mut self) {
         self.claims.sort_unstable();

@@ -226,6 +226,27 @@ impl SessionLog {
         self.write_head(io, agent, Some(head));
     }
 
+    /// Stores another hub's `entry`. If it only adds to this log's, the stored rows stay. New rows would
+    /// restart their claims' retention, so under frequent view changes no claim would ever be dropped.
+    pub fn replace_entry(&mut self, io: &mut Io<Reply>, agent: AgentId, mut entry: SessionEntry) {
+        entry.normalize_claims();
+        let mut own = self.read_entry(io, agent).unwrap_or_default();
+        own.normalize_claims();
+        let is_extension = own.version <= entry.version
+            && own.mail_fence <= entry.mail_fence
+            && own.horizon <= entry.horizon.max(io.clock.steady_time())
+            && own.claims.iter().all(|claim| entry.covers_claim(claim));
+        if is_extension {
+            entry.claims.retain(|claim| !own.covers_claim(claim));
+            if self.heads.get(&agent).is_some_and(|head| head.has_gap) {
+                self.clear_gap(io, agent);
+            }
+        } else {
+            self.delete_entry(io, agent);
+        }
+        self.extend_entry(io, agent, entry, false);
+    }
+
     pub fn clear_gap(&mut self, io: &mut Io<Reply>, agent: AgentId) {
         let head = self.heads.get(&agent).map(|&head| Head { has_gap: false, ..head });
         self.write_head(io, agent, head);

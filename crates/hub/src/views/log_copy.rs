@@ -193,8 +193,7 @@ impl LogCopy {
                     if was_reported || self.mode != CopyMode::Replace {
                         entry.merge(log.read_entry(io, agent).unwrap_or_default());
                     }
-                    log.delete_entry(io, agent);
-                    log.extend_entry(io, agent, entry, false);
+                    log.replace_entry(io, agent, entry);
                 }
             }
             self.differing_agents.swap_remove(&agent);

@@ -10,6 +10,11 @@ const SEND_INTERVAL: Duration = Duration::from_secs(2);
 /// Exceeds the longest retention, which is that of outcomes.
 const WARM_UP_TIME: Duration = Duration::from_mins(12);
 
+fn measure_store(simulation: &mut Simulation, host: Host) -> u64 {
+    let backup = simulation.take_backup(host);
+    backup.snapshot.rows().iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+}
+
 /// Returns the bytes on the heap and in the store of each process after `duration`. The store's are the
 /// most in the last minute, since a cosigner's notices come and go with each renewal.
 fn measure_usage(duration: Duration) -> Vec<(Host, [u64; 2])> {
@@ -28,12 +33,7 @@ fn measure_usage(duration: Duration) -> Vec<(Host, [u64; 2])> {
         simulation.run_for(SEND_INTERVAL);
         if simulation.now() + Duration::from_mins(1) > end_time {
             for (host, peak) in simulation.hosts().zip(&mut peak_stored_bytes) {
-                let backup = simulation.take_backup(host);
-                let rows = backup.snapshot.rows().iter();
-                *peak = rows
-                    .map(|(key, value)| (key.len() + value.len()) as u64)
-                    .sum::<u64>()
-                    .max(*peak);
+                *peak = measure_store(&mut simulation, host).max(*peak);
             }
         }
     }
@@ -52,4 +52,26 @@ fn memory_and_store_do_not_grow_after_the_warm_up() {
         let has_grown = early.into_iter().zip(late).any(|(early, late)| late > early + early / 10);
         assert!(!has_grown, "{host:?}: early={early:?}, late={late:?}");
     }
+}
+
+#[test]
+fn frequent_view_changes_do_not_keep_expired_claims() {
+    let overrides =
+        SettingOverrides { message_ttl: Some(Duration::from_mins(1)), ..Default::default() };
+    let settings = Settings::new(overrides).unwrap();
+    let options = Options { hub_count: 3, node_hubs: vec![0, 1], settings, ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    // Each hub is away once in three minutes, so bob's log keeps moving.
+    let [_, early, _, late] = [(); 4].map(|()| {
+        for hub in (0..3).map(Host::Hub).cycle().take(WARM_UP_TIME.as_secs() as usize / 60) {
+            simulation.stop_host(hub, StopKind::PowerLoss);
+            let messages = [(); 20].map(|()| simulation.send_message(&alice, &bob, "hello"));
+            messages.into_iter().for_each(|message| simulation.assert_delivered(message));
+            simulation.start_host(hub);
+            simulation.run_for(Duration::from_mins(1));
+        }
+        (0..3).map(|hub| measure_store(&mut simulation, Host::Hub(hub))).sum::<u64>()
+    });
+    assert!(late <= early + early / 10, "early={early}, late={late}");
 }
