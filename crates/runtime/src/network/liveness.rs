@@ -56,8 +56,9 @@ impl LivenessMonitor {
     /// Returns the signals of a write that the caller makes now.
     pub fn start_write(&mut self, now: Instant, has_chunks: bool) -> SignalSet {
         let mut signals = std::mem::take(&mut self.unsent_signals);
-        // A passive acceptor sends only replies, so the dialer notices their loss.
-        if has_chunks && (self.is_dialer || self.liveness == Liveness::Active) {
+        // The dialer notices the loss of a reply, and a passive acceptor sends nothing else.
+        let is_reply = self.liveness == Liveness::Passive || self.ack_deadline.is_some();
+        if has_chunks && (self.is_dialer || !is_reply) {
             signals.insert(Signal::AckRequest);
         }
         if signals.contains(Signal::Keepalive) {
@@ -261,6 +262,15 @@ mod tests {
             pair.run_for(1).unwrap();
             assert!(matches!(pair.statuses[1..], [(_, LinkStatus::Responsive { .. })]));
         }
+    }
+
+    #[test]
+    fn acceptor_requests_an_ack_for_each_write_except_a_reply() {
+        let (now, [mut dialer, mut acceptor]) =
+            (Instant::now(), [true, false].map(LivenessMonitor::new));
+        acceptor.handle_read(now, dialer.start_write(now, true), false);
+        assert!(!acceptor.start_write(now, true).contains(Signal::AckRequest));
+        assert!(acceptor.start_write(now, true).contains(Signal::AckRequest));
     }
 
     #[test]
