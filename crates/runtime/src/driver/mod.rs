@@ -33,7 +33,7 @@ use crate::store::{CommitNumber, Migration, Store, StoreError, migrate_store};
 /// A process that did not run for this long may be a restored memory snapshot.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
 
-/// How often the driver checks the clocks and the free disk space.
+/// The oldest that the clock offset and the free disk space can be at a step.
 pub const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long writes that no output waits for may stay unsynced, so that they share a later sync.
 pub const LAZY_SYNC_DELAY: Duration = Duration::from_secs(1);
@@ -93,6 +93,8 @@ pub struct Driver<M: Machine> {
     was_disk_full: bool,
     /// The machine's timeout, which only a step changes.
     machine_deadline: Option<Instant>,
+    /// When a step runs without any other cause.
+    idle_deadline: Instant,
     maintenance_deadline: Instant,
     sync_deadline: Option<Instant>,
     last_commit: CommitNumber,
@@ -126,6 +128,7 @@ impl<M: Machine> Driver<M> {
             measurement_threshold: 0,
             was_disk_full: false,
             machine_deadline: None,
+            idle_deadline: Instant(0),
             maintenance_deadline: Instant(0),
             sync_deadline: None,
             last_commit: 0,
@@ -183,6 +186,7 @@ impl<M: Machine> Driver<M> {
     async fn run_until_stopped(&mut self) -> Result<(), StoreError> {
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
         loop {
+            self.run_due_maintenance();
             self.restart_if_suspended()?;
             if self.release_durable_outputs()? && self.has_work() {
                 // Released outputs leave before the next step, which may be long.
@@ -200,7 +204,8 @@ impl<M: Machine> Driver<M> {
             }
             let deadline = self.clock.convert_deadline(self.compute_deadline());
             if timer.deadline() != deadline {
-                timer.as_mut().reset(deadline);
+                // After a reset to a later deadline, tokio would still wake up at the earlier one.
+                timer.set(tokio::time::sleep_until(deadline));
             }
             tokio::select! {
                 () = self.wait_for_input() => {}
@@ -239,7 +244,7 @@ impl<M: Machine> Driver<M> {
     fn compute_deadline(&self) -> Instant {
         let machine_deadline = self.machine_deadline.filter(|_| self.writer.has_capacity());
         let deadlines = [machine_deadline, self.sync_deadline];
-        deadlines.into_iter().flatten().fold(self.maintenance_deadline, Instant::min)
+        deadlines.into_iter().flatten().fold(self.idle_deadline, Instant::min)
     }
 
     fn run_step(&mut self) -> Result<(), StoreError> {
@@ -259,19 +264,23 @@ impl<M: Machine> Driver<M> {
             self.network.finish_step();
             return Ok(());
         }
-        if now.monotonic >= self.maintenance_deadline {
-            self.maintenance_deadline = now.monotonic + MAINTENANCE_INTERVAL;
-            self.clock.reload_offset();
-            self.update_available_bytes();
-            self.network.limit_invitation_buffers(MAX_INVITATION_BUFFER_BYTES);
-        }
         if self.runner.io().store.available_bytes() < self.measurement_threshold {
             self.update_available_bytes();
         }
         let started_at = std::time::Instant::now();
-        let step = self.runner.step(now, std::mem::take(&mut self.inputs));
+        let step = self.runner.step(now, self.inputs.drain(..));
         self.runner.io_mut().statistics.step_duration.record_duration(started_at.elapsed());
         self.finish_step(step)
+    }
+
+    fn run_due_maintenance(&mut self) {
+        let now = self.clock.read_monotonic_time();
+        if now >= self.maintenance_deadline {
+            self.maintenance_deadline = now + MAINTENANCE_INTERVAL;
+            self.clock.reload_offset();
+            self.update_available_bytes();
+            self.network.limit_invitation_buffers(MAX_INVITATION_BUFFER_BYTES);
+        }
     }
 
     fn accept_connections(&mut self) {
@@ -306,6 +315,11 @@ impl<M: Machine> Driver<M> {
             self.sync_deadline = None;
         }
         self.machine_deadline = self.runner.next_timeout();
+        // A sleep cannot be told from a suspension, so it is the error in the measurement of one.
+        self.idle_deadline = match self.was_disk_full {
+            true => self.maintenance_deadline,
+            false => now + self.suspension_threshold / 10,
+        };
         self.worker_pool.submit_items(self.runner.io_mut().workers.take_started_items());
         self.perform_outputs(step.outputs);
         self.network.finish_step();
