@@ -221,7 +221,7 @@ impl Member {
             (Purpose::Heartbeat, ViewReply::State(state)) => {
                 self.record_heartbeat(context, peer, state.is_leading);
             }
-            (Purpose::Counter, ViewReply::Granted) => guard.record_replica(),
+            (Purpose::Counter, ViewReply::Granted) => guard.record_replica(peer),
             (Purpose::Proposal, reply) => self.handle_proposal_reply(context, peer, reply),
             (Purpose::Copy, reply) => self.handle_copy_reply(context, request, reply),
             (Purpose::Reports, reply) => self.handle_reports_reply(context, reply),

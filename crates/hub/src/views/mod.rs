@@ -213,7 +213,7 @@ impl Views {
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         let timeouts = self.members.values().filter_map(|member| member.wakeup.deadline());
-        timeouts.chain(self.guard.next_counter_time()).min()
+        timeouts.chain(self.guard.next_timeout()).min()
     }
 
     fn update_groups(&mut self, context: &mut Context) {

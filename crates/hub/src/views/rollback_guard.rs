@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::view::{RollbackCounter, ViewRequest};
-use zoweave_protocol::{AlertKind, Instant};
+use zoweave_protocol::{AlertKind, HubId, Instant};
 use zoweave_runtime::scheduling::{Coalescer, Spacing};
 use zoweave_runtime::{Store, Table};
 
@@ -48,6 +48,8 @@ pub(super) struct RollbackGuard {
     /// The time of the first write after the latest counter.
     uncovered_since: Option<Instant>,
     replication: Option<Replication>,
+    /// The members that stored the last counter first. With this hub they are a majority.
+    fastest_members: Vec<HubId>,
     coalescer: Coalescer,
     is_stopping: bool,
 }
@@ -56,7 +58,10 @@ struct Replication {
     counter: RollbackCounter,
     /// The time of the first write that only this counter covers.
     covers_since: Instant,
-    replica_count: usize,
+    /// The other members that store the counter.
+    replicas: Vec<HubId>,
+    /// When the members outside `fastest_members` get the counter too.
+    fallback_time: Option<Instant>,
 }
 
 /// Returns the counter in a hub's store, and whether the store is marked.
@@ -72,6 +77,7 @@ impl RollbackGuard {
             phase: Phase::Unchecked,
             uncovered_since: None,
             replication: None,
+            fastest_members: Vec::new(),
             coalescer: Coalescer::default(),
             is_stopping: false,
         }
@@ -96,11 +102,12 @@ impl RollbackGuard {
         self.update_mark(context);
     }
 
-    pub fn record_replica(&mut self) {
-        self.replication.iter_mut().for_each(|replication| replication.replica_count += 1);
+    pub fn record_replica(&mut self, member: HubId) {
+        self.replication.iter_mut().for_each(|replication| replication.replicas.push(member));
     }
 
     pub fn abandon_replication(&mut self) {
+        self.fastest_members.clear();
         if let Some(replication) = self.replication.take() {
             self.uncovered_since = Some(replication.covers_since);
         }
@@ -114,7 +121,11 @@ impl RollbackGuard {
         }
     }
 
-    pub fn next_counter_time(&self) -> Option<Instant> {
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.next_counter_time().or_else(|| self.replication.as_ref()?.fallback_time)
+    }
+
+    fn next_counter_time(&self) -> Option<Instant> {
         let is_needed =
             self.is_checked() && self.uncovered_since.is_some() && self.replication.is_none();
         is_needed.then_some(self.coalescer.next_batch_time())
@@ -143,7 +154,11 @@ impl Views {
             self.check_counter(context);
         }
         let (guard, own) = (&mut self.guard, &mut self.members[0]);
-        if let Some(done) = guard.replication.take_if(|open| own.is_majority(open.replica_count)) {
+        let own_count = usize::from(own.is_in_group());
+        if let Some(done) =
+            guard.replication.take_if(|open| own.is_majority(own_count + open.replicas.len()))
+        {
+            guard.fastest_members = done.replicas;
             own.store_counter(context, done.counter);
             guard.phase = Phase::Replicated;
             if guard.stored.is_marked {
@@ -156,10 +171,27 @@ impl Views {
             guard.stored.value += 1;
             context.io.store.put(&STORED_COUNTER, &(), &guard.stored);
             let counter = RollbackCounter::new(&context.config.key, guard.stored.value);
-            own.broadcast_request(context, Purpose::Counter, ViewRequest::StoreCounter(counter));
-            let replica_count = usize::from(own.is_in_group());
-            guard.replication = Some(Replication { counter, covers_since, replica_count });
+            let members = &mut guard.fastest_members;
+            members.retain(|&hub| context.links.get_outbound_link(hub).is_some());
+            own.requests.cancel_requests(Purpose::Counter);
+            own.send_request(
+                context,
+                Purpose::Counter,
+                members.clone(),
+                ViewRequest::StoreCounter(counter),
+            );
+            let has_majority = own.is_majority(own_count + members.len());
+            let fallback_time = Some(if has_majority { now + COUNTER_INTERVAL / 2 } else { now });
+            guard.replication =
+                Some(Replication { counter, covers_since, replicas: Vec::new(), fallback_time });
             guard.coalescer.record_batch(Spacing::fixed(COUNTER_INTERVAL), now, 1);
+        }
+        if let Some(open) = &mut guard.replication
+            && open.fallback_time.take_if(|time| *time <= now).is_some()
+        {
+            let others = own.group.members().filter(|hub| !guard.fastest_members.contains(hub));
+            let request = ViewRequest::StoreCounter(open.counter);
+            own.send_request(context, Purpose::Counter, Vec::from_iter(others), request);
         }
         if guard.phase != previous_phase {
             self.members.values_mut().for_each(|member| member.wakeup.request_flush());

@@ -11,6 +11,7 @@ mod identity;
 mod keys;
 mod limits;
 mod links;
+mod message_cost;
 mod messaging;
 mod relay;
 mod session_log;

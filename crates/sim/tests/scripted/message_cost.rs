@@ -1,0 +1,56 @@
+//! The frames and links that lone messages cost between hubs.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc;
+use std::time::Duration;
+
+use zoweave_protocol::Frame;
+use zoweave_protocol::wire::view::{ViewBody, ViewFrame, ViewRequest};
+use zoweave_sim::{Agent, FrameAction, Host, Options, Simulation};
+
+fn start_pair(options: Options) -> (Simulation, Agent, Agent) {
+    let mut simulation = Simulation::start(options);
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    deliver_message(&mut simulation, &alice, &bob);
+    simulation.run_for(Duration::from_secs(15));
+    (simulation, alice, bob)
+}
+
+fn deliver_message(simulation: &mut Simulation, sender: &Agent, recipient: &Agent) {
+    let message = simulation.send_message(sender, recipient, "hello");
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn rollback_counter_goes_beyond_a_majority_only_while_one_of_it_is_silent() {
+    let options = Options { hub_count: 6, node_hubs: vec![0, 1], ..Options::default() };
+    let (mut simulation, alice, bob) = start_pair(options);
+    let mut list_counter_receivers = |silent_member: Option<Host>| {
+        let (recorder, receivers) = mpsc::channel();
+        simulation.set_frame_filter(move |sender, receiver, frame| match frame {
+            Frame::View(ViewFrame {
+                body: ViewBody::Request(ViewRequest::StoreCounter(_)),
+                ..
+            }) if sender == Host::Hub(1) => {
+                recorder.send(receiver).unwrap();
+                if Some(receiver) == silent_member {
+                    FrameAction::Drop
+                } else {
+                    FrameAction::Deliver
+                }
+            }
+            _ => FrameAction::Deliver,
+        });
+        deliver_message(&mut simulation, &alice, &bob);
+        simulation.run_for(Duration::from_secs(3));
+        BTreeSet::from_iter(receivers.try_iter())
+    };
+    let majority = list_counter_receivers(None);
+    assert_eq!(majority.len(), 3);
+
+    let silent_member = majority.first().copied();
+    assert_eq!(list_counter_receivers(silent_member).len(), 5);
+    let next_majority = list_counter_receivers(silent_member);
+    assert_eq!(next_majority.len(), 3);
+    assert!(!next_majority.contains(&silent_member.unwrap()));
+}
