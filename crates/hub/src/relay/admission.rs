@@ -23,7 +23,7 @@ pub(super) fn check_envelope(
         |home, hub| context.federation.get_group(home).is_some_and(|group| group.contains(hub));
     let (is_authorized, is_routable) = match role {
         // A former primary of the recipient's group forwards its mailboxes.
-        LinkRole::InboundHub(peer) => (
+        LinkRole::InboundHub(peer) | LinkRole::OutboundHub(peer) => (
             has_member(header.sender_hub, peer) || has_member(header.recipient_hub, peer),
             header.recipient_hub == context.hub_id || context.is_member_of(header.recipient_hub),
         ),

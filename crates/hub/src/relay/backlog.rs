@@ -63,7 +63,10 @@ impl EnvelopeSummary {
             expires_at: header.expires_at,
             size_bytes: size_bytes as u64,
             invitation: context.links.get_invitation(link),
-            source_hub: if let LinkRole::InboundHub(peer) = role { peer } else { context.hub_id },
+            source_hub: match role {
+                LinkRole::InboundHub(peer) | LinkRole::OutboundHub(peer) => peer,
+                _ => context.hub_id,
+            },
             guest_group: [header.recipient_hub, header.sender_hub].into_iter().find(is_guest),
             queue_tag,
             stored_at: Some(context.io.now.wall),

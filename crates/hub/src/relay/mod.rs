@@ -12,6 +12,7 @@ pub(crate) mod migrations;
 mod probes;
 mod queue;
 mod quota;
+mod replies;
 mod restarts;
 mod routes;
 mod scheduler;
@@ -28,6 +29,7 @@ use zoweave_runtime::{LinkId, Timers};
 use self::backlog::{EnvelopeSummary, Position};
 use self::queue::{Destination, QueueId};
 pub use self::quota::{BacklogUsage, Quotas, Usage};
+use self::replies::Replies;
 use self::restarts::RestartNotifier;
 pub(crate) use self::routes::Routes;
 use self::routes::list_served_groups;
@@ -55,6 +57,7 @@ pub(crate) struct Relay {
     /// The answers that depend on no write of this hub.
     early_acks: AckQueue,
     durable_acks: AckQueue,
+    replies: Replies,
     restarts: RestartNotifier,
     next_position: Position,
     /// The link on which each mailbox delivers. Only [`Event::AgentAttached`] replaces it, because a
@@ -84,6 +87,7 @@ impl Relay {
             transmitter: Transmitter::default(),
             early_acks: AckQueue::default(),
             durable_acks: AckQueue::default(),
+            replies: Replies::default(),
             restarts: RestartNotifier::default(),
             next_position: backlog::read_next_position(store),
             delivery_links: HashMap::default(),
@@ -107,13 +111,16 @@ impl Relay {
         match (frame, role) {
             (
                 RelayFrame::Transfer(transfers) | RelayFrame::BackgroundTransfer(transfers),
-                LinkRole::Node | LinkRole::InboundHub(_),
+                LinkRole::Node | LinkRole::InboundHub(_) | LinkRole::OutboundHub(_),
             ) => {
                 for transfer in transfers {
                     self.receive_transfer(context, routes, (link, role), transfer);
                 }
             }
-            (RelayFrame::Acknowledge(acks), LinkRole::Node | LinkRole::OutboundHub(_)) => {
+            (
+                RelayFrame::Acknowledge(acks),
+                LinkRole::Node | LinkRole::InboundHub(_) | LinkRole::OutboundHub(_),
+            ) => {
                 self.handle_acks(context, routes, (link, role), acks);
             }
             (RelayFrame::Probe(probes), LinkRole::Node | LinkRole::InboundHub(_)) => {

@@ -51,7 +51,7 @@ impl Relay {
         }
         let queue = select_queue(context, &header, transfer.queue_tag);
         // The receipt must go to the member that serves the sender now.
-        if matches!(role, LinkRole::InboundHub(peer) if peer != context.get_primary(header.sender_hub))
+        if matches!(role, LinkRole::InboundHub(peer) | LinkRole::OutboundHub(peer) if peer != context.get_primary(header.sender_hub))
         {
             context.suspect_primary(header.sender_hub);
         }
@@ -61,18 +61,24 @@ impl Relay {
         let arrival =
             Arrival { link, role, transfer, position: self.next_position, received_at: now };
         self.next_position += 1;
-        // A receipt need not be durable: a resend or a probe of its message yields another.
-        if arrival.is_receipt() {
+        let reply_link = if arrival.is_receipt() {
+            // A receipt need not be durable: a resend or a probe of its message yields another.
             self.defer_answer(&arrival, TransferAnswer::ACCEPTED);
-        }
-        let next_link = routes.connect_to_destination(context, queue.destination);
+            self.replies.find_receipt_link(context, queue.destination)
+        } else {
+            self.replies.record_message(&arrival);
+            None
+        };
+        let next_link =
+            reply_link.or_else(|| routes.connect_to_destination(context, queue.destination));
         if next_link.is_none() && routes.is_unknown(context, &header) {
             return self.refuse_arrival(&arrival, Refusal::UnknownRecipient);
         }
         match next_link.filter(|link| self.transmitter.is_responsive(*link, now)) {
             Some(link) if self.can_cut_through(context, link, queue, header.key(), size_bytes) => {
                 self.prepare_delivery(context, routes, link, &header);
-                self.transmitter.forward_arrival(link, queue, arrival);
+                let ack_delay_ms = self.replies.choose_ack_delay(&arrival, queue.destination);
+                self.transmitter.forward_arrival(link, queue, arrival, ack_delay_ms);
             }
             Some(_) => {
                 self.store_arrival(context, queue, &arrival, Progress::Received(Credit::Scarce))
@@ -109,7 +115,9 @@ impl Relay {
             .iter()
             .map(|(entry, _)| entry)
             .filter(|entry| entry.kind == EnvelopeKind::Message);
-        if let (LinkRole::OutboundHub(peer), Some(entry)) = (role, messages.clone().next()) {
+        if let (LinkRole::OutboundHub(peer), Some(entry)) =
+            (role, messages.clone().find(|entry| !entry.has_ack_delay))
+        {
             context.record_peer_lag(peer, entry.sent_at);
         }
         let bulk_messages = messages.filter(|entry| entry.lane == Lane::Bulk);
@@ -139,7 +147,9 @@ impl Relay {
                     if arrival.is_receipt() {
                         continue;
                     }
-                    context.measurements.timing.relay_latency.record_duration(latency);
+                    if !entry.has_ack_delay {
+                        context.measurements.timing.relay_latency.record_duration(latency);
+                    }
                     // The previous hop keeps its credit, since this hub can store the stream.
                     if let TransferAnswer::Accepted(credit) = &mut answer
                         && (*credit == Credit::Exhausted
@@ -285,13 +295,14 @@ impl Relay {
         }
     }
 
-    fn defer_answer(
-        &mut self,
-        Arrival { link, transfer, received_at, .. }: &Arrival,
-        answer: TransferAnswer,
-    ) {
-        let (size_bytes, deadline) =
-            (transfer.envelope.size_bytes(), *received_at + transfer.ack_delay());
-        self.early_acks.defer_answer(*link, transfer.tag, answer, size_bytes, deadline);
+    fn defer_answer(&mut self, arrival: &Arrival, answer: TransferAnswer) {
+        let (size_bytes, deadline) = (arrival.envelope().size_bytes(), arrival.ack_deadline());
+        self.early_acks.defer_answer(
+            arrival.link,
+            arrival.transfer.tag,
+            answer,
+            size_bytes,
+            deadline,
+        );
     }
 }

@@ -8,8 +8,8 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
-    CUT_THROUGH_TIMEOUT, MAX_QUEUEING_DELAY, Probe, RECEIPT_ACK_DELAY_MS, Transfer, TransferAck,
-    TransferAnswer, WINDOW_BYTES,
+    CUT_THROUGH_TIMEOUT, MAX_QUEUEING_DELAY, Probe, Transfer, TransferAck, TransferAnswer,
+    WINDOW_BYTES,
 };
 use zoweave_protocol::{Envelope, EnvelopeKey, EnvelopeKind, Instant};
 use zoweave_runtime::flow_control::{SendWindow, Unanswered};
@@ -142,10 +142,15 @@ impl Transmitter {
     }
 
     /// Sends `arrival` on at the end of the step, and keeps it in memory.
-    pub fn forward_arrival(&mut self, link: LinkId, queue: QueueId, arrival: Arrival) {
+    pub fn forward_arrival(
+        &mut self,
+        link: LinkId,
+        queue: QueueId,
+        arrival: Arrival,
+        ack_delay_ms: u16,
+    ) {
         let (now, size_bytes) = (arrival.received_at, arrival.envelope().size_bytes());
         let is_receipt = arrival.is_receipt();
-        let ack_delay_ms = if is_receipt { RECEIPT_ACK_DELAY_MS } else { 0 };
         let transfer = Transfer { ack_delay_ms, ..arrival.transfer.clone() };
         let in_flight = InFlight { queue, origin: Origin::CutThrough(Box::new(arrival)) };
         let (tag, lane) = self.send_transfer(now, link, transfer, in_flight);
@@ -286,6 +291,10 @@ impl Transmitter {
 impl Arrival {
     pub fn envelope(&self) -> &Envelope {
         &self.transfer.envelope
+    }
+
+    pub fn ack_deadline(&self) -> Instant {
+        self.received_at + self.transfer.ack_delay()
     }
 
     pub fn is_receipt(&self) -> bool {

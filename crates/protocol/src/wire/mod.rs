@@ -1,7 +1,8 @@
 //! The frames that travel on links between hubs, nodes and unauthenticated clients.
 //!
 //! A hub's first frame on every link is [`Hello`]. A hub sends requests and envelopes to another
-//! hub only on a link that it dialed, and replies on the link that carried the request.
+//! hub only on a link that it dialed, and replies on the link that carried the request. A prompt
+//! receipt counts as a reply.
 
 pub mod access;
 pub mod broadcast;

@@ -24,6 +24,8 @@ pub const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const MAX_PROBE_TIMEOUT: Duration = Duration::from_mins(5);
 /// A hop or a consumer that takes a message within this time keeps up, however busy it is.
 pub const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(100);
+/// Lets the answer to a message accompany its receipt. After 200 ms the link would need a packet anyway.
+pub const MESSAGE_ACK_DELAY_MS: u16 = 180;
 /// Nothing waits for the answer to a receipt, so it can accompany a much later frame.
 pub const RECEIPT_ACK_DELAY_MS: u16 = 10_000;
 

@@ -32,6 +32,8 @@ pub struct Unanswered<T> {
     pub size_bytes: usize,
     pub sent_at: Instant,
     pub kind: EnvelopeKind,
+    /// Whether the peer may hold the answer.
+    pub has_ack_delay: bool,
 }
 
 impl<T> Default for SendWindow<T> {
@@ -72,8 +74,17 @@ impl<T> SendWindow<T> {
         self.next_tag += 1;
         self.lanes.record_transfer(tag, key, lane);
         self.unanswered_bytes[lane] += size_bytes;
-        self.unanswered
-            .insert(tag, Unanswered { state, lane, size_bytes, sent_at: now, kind: key.kind });
+        self.unanswered.insert(
+            tag,
+            Unanswered {
+                state,
+                lane,
+                size_bytes,
+                sent_at: now,
+                kind: key.kind,
+                has_ack_delay: false,
+            },
+        );
         if key.kind == EnvelopeKind::Message {
             self.awaited_since.get_or_insert(now);
         }
@@ -86,6 +97,7 @@ impl<T> SendWindow<T> {
         self.unanswered_bytes[entry.lane] -= entry.size_bytes;
         entry.size_bytes = transfer.envelope.size_bytes();
         self.unanswered_bytes[entry.lane] += entry.size_bytes;
+        entry.has_ack_delay = transfer.ack_delay_ms > 0;
         self.transfers[entry.lane].push(transfer);
     }
 

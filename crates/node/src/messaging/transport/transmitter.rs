@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use zoweave_protocol::collections::{Entry, HashMap, HashSet};
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::wire::relay::{
-    Probe, ProbePurpose, QueueTag, RECEIPT_ACK_DELAY_MS, Transfer, TransferAck, TransferAnswer,
-    WINDOW_BYTES,
+    MESSAGE_ACK_DELAY_MS, Probe, ProbePurpose, QueueTag, RECEIPT_ACK_DELAY_MS, Transfer,
+    TransferAck, TransferAnswer, WINDOW_BYTES,
 };
 use zoweave_protocol::{
     AgentId, Credentials, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant, MessageId,
@@ -24,8 +24,6 @@ use crate::pins::Peer;
 
 /// Bounds each lane's memory however many links the node has, and leaves room beside stalled ones.
 const MAX_TOTAL_WINDOW_BYTES: usize = 4 * WINDOW_BYTES;
-/// Lets the answer to a message accompany its receipt.
-const MESSAGE_ACK_DELAY_MS: u16 = 250;
 /// An upper bound of what sealing adds to the content. The window counts it until then.
 const MAX_OVERHEAD_BYTES: usize = Credentials::MAX_BYTES + 1024;
 

@@ -142,12 +142,14 @@ fn answers_to_receipts_accompany_later_frames() {
     });
     for _ in 0..MESSAGE_COUNT {
         simulation.send_message(&alice, &bob, "lone");
-        simulation.run_for(SETTLE_TIME);
+        simulation.run_for(Duration::from_millis(100));
     }
+    simulation.run_for(SETTLE_TIME);
     assert_eq!(list_handled_payloads(&simulation, 1).len(), MESSAGE_COUNT);
-    // Each hop carries the message, its answer and the receipt. On the two node links, each later
-    // message is accompanied by the answer to the previous receipt.
-    assert_eq!(frame_count.get(), MESSAGE_COUNT * 3 * PATH.len() + (MESSAGE_COUNT - 1) * 2);
+    // Each hop carries the message, its answer and the receipt. Each later message is accompanied by
+    // the answer to the previous receipt. The first message measures the path, so its receipt
+    // has a link of its own between the hubs.
+    assert_eq!(frame_count.get(), (MESSAGE_COUNT * 3 + MESSAGE_COUNT - 1) * PATH.len() - 1);
 }
 
 #[test]
