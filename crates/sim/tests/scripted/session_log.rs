@@ -475,6 +475,8 @@ fn backup_from_between_a_recovery_and_its_import_sets_the_mail_fence() {
         });
         simulation.restart_host(NODE, StopKind::Kill);
         assert_eq!(wait_for_fence(&mut simulation, &bob), 1);
+        // The filter must drop that report before the faults end.
+        simulation.run_for(SETTLE_TIME);
         is_processed_at_most_once(&mut simulation, message, &recovered_backup)
     });
 }

@@ -153,6 +153,8 @@ fn each_agent_reattaches_on_its_own_link_after_a_hub_wipe() {
 
     let status = simulation.get_node_status(0);
     assert_eq!(status.agent_counts, [(AgentState::Attached, 50)].into());
+    // The agents move to their own links one after another.
+    simulation.run_for(SECOND);
     assert_eq!(join_count.get(), 50);
     assert_no_alerts(&simulation);
 }
