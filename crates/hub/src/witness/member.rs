@@ -6,7 +6,7 @@ use zoweave_protocol::wire::group::{
     AgentUpdate, GroupBody, GroupReply, GroupRequest, GroupView, MemberState, Proposal,
 };
 use zoweave_protocol::{AgentId, Group, HubId, Instant};
-use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::scheduling::{Cost, Job, StepBudget};
 
 use super::GroupStatus;
 use super::admission::admit_frame;
@@ -242,7 +242,7 @@ impl Member {
         }
         loop {
             self.catch_up.send_fetches(context, &mut self.replica, &self.downloads);
-            if context.io.budget.is_exhausted(PULLING) {
+            if context.io.budget.has_spent_share(PULLING) {
                 self.pulls_resume_at = Some(now);
                 return;
             }
@@ -398,7 +398,7 @@ impl Member {
                 requester.send_reply(context, reply);
             }
             GroupRequest::Compare { root, min_promised_number } => {
-                self.replica.rehash_buckets(context);
+                self.replica.rehash_buckets(context, StepBudget::is_exhausted);
                 self.catch_up.serve_compare(
                     context,
                     &self.replica,

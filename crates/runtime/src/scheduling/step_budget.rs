@@ -75,9 +75,12 @@ impl StepBudget {
     }
 
     pub fn is_exhausted(&self, job: Job) -> bool {
-        let has_spent_share =
-            |&(charged, cost): &(Job, Cost)| charged == job && cost >= Self::MIN_JOB_SHARE;
-        self.total_cost >= Self::STEP_LIMIT && self.job_costs.iter().any(has_spent_share)
+        self.total_cost >= Self::STEP_LIMIT && self.has_spent_share(job)
+    }
+
+    /// A long job that no message waits for stops at its share, since a message passes through a dozen steps.
+    pub fn has_spent_share(&self, job: Job) -> bool {
+        self.job_costs.iter().any(|&(charged, cost)| charged == job && cost >= Self::MIN_JOB_SHARE)
     }
 
     pub fn has_deferred_job(&self) -> bool {

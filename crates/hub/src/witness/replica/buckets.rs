@@ -14,7 +14,7 @@ use zoweave_protocol::acting::ActingVerifier;
 use zoweave_protocol::record_proof::RecordVerifier;
 use zoweave_protocol::wire::group::{AgentSummary, Bucket, BucketSummary, Fingerprint};
 use zoweave_protocol::{AgentId, Digest, Instant, codec};
-use zoweave_runtime::scheduling::Cost;
+use zoweave_runtime::scheduling::{Cost, Job, StepBudget};
 use zoweave_runtime::{Store, Table};
 
 use super::{AgentEntry, EntryCache, GroupNumber, Replica};
@@ -103,11 +103,15 @@ impl Replica {
     /// Continues one ascending pass over the dirty buckets. A bucket that changes behind the cursor
     /// waits for the next pass, so continuous writes cannot keep a pass running. Returns whether
     /// the pass is complete.
-    pub fn rehash_buckets(&mut self, context: &mut Context) -> bool {
+    pub fn rehash_buckets(
+        &mut self,
+        context: &mut Context,
+        must_yield: fn(&StepBudget, Job) -> bool,
+    ) -> bool {
         let (store, budget) = (&mut context.io.store, &mut context.io.budget);
         while let Some(&bucket) = self.buckets.dirty.range(self.buckets.rehash_cursor..).next() {
             self.buckets.rehash_cursor = bucket;
-            if budget.is_exhausted(SCANNING) {
+            if must_yield(budget, SCANNING) {
                 return false;
             }
             let entries = self.list_bucket_entries(store, bucket);
@@ -126,7 +130,7 @@ impl Replica {
     pub fn rehash_if_due(&mut self, context: &mut Context) {
         let now = context.io.now.monotonic;
         if self.buckets.rehash_at.is_some_and(|rehash_at| rehash_at <= now)
-            && self.rehash_buckets(context)
+            && self.rehash_buckets(context, StepBudget::has_spent_share)
         {
             self.buckets.rehash_at = None;
             self.cache = EntryCache::default();
