@@ -19,6 +19,9 @@ use crate::{Io, LinkId};
 /// next one starts. The longest bounds the load that a hub which is down causes at the transit hubs.
 const ATTEMPT_DELAYS: RangeInclusive<Duration> =
     Duration::from_millis(250)..=Duration::from_secs(30);
+/// Added before the first tunnel to a hub that refuses connections. It has probably crashed, and its
+/// clients' handshakes would delay the transit hubs while they replace it.
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// How often the direct route is tried while a tunnel is in use. A switch resends what is in
 /// flight, so this also bounds the cost of a path that fails repeatedly.
 const DIRECT_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -182,6 +185,9 @@ impl Dialer {
     pub fn handle_attempt_failure(&mut self, link: LinkId, is_refused: bool) -> bool {
         match self.remove_attempt(link) {
             Some(Route::Direct) if self.route.is_none() => {
+                if is_refused && !self.is_refused {
+                    self.next_attempt_at = self.next_attempt_at.map(|time| time + REFUSAL_DELAY);
+                }
                 self.is_refused = is_refused;
                 return true;
             }

@@ -513,8 +513,9 @@ impl GroupLinks {
         let delay = if is_rejected {
             REFUSED_REDIAL_DELAY
         } else {
-            (now.duration_since(started_at) / REDIAL_DELAY_DIVISOR)
-                .clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY)
+            // A standby link announces the next primary, so the node then backs off exponentially.
+            let divisor = if self.expects_takeover() { 1 } else { REDIAL_DELAY_DIVISOR };
+            (now.duration_since(started_at) / divisor).clamp(MIN_REDIAL_DELAY, MAX_REDIAL_DELAY)
         };
         let next_dial_at = now + context.io.rng.random_range(delay / 2..=delay);
         self.outage = Some(Outage { started_at, next_dial_at });

@@ -106,6 +106,11 @@ impl Links {
 }
 
 impl GroupLinks {
+    /// A single cosigner never takes over.
+    pub(super) fn expects_takeover(&self) -> bool {
+        self.tickets.len() > 1 && self.standbys.values().any(|standby| standby.is_joined)
+    }
+
     /// Selects the home hub, the backup, and a further cosigner for each whose link has failed.
     fn select_standby_members(&self, needs_all: bool) -> Vec<HubId> {
         if !self.is_active {

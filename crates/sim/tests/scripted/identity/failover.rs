@@ -119,6 +119,25 @@ fn messages_and_tasks_continue_through_a_failover_and_a_failback() {
 }
 
 #[test]
+fn slow_takeover_from_a_crashed_hub_causes_no_tunnel() {
+    let (mut simulation, alice, bob) = start_with_one_group();
+    let (tunnel_sender, tunnels) = std::sync::mpsc::channel();
+    simulation.set_frame_filter(move |sender, _, frame| {
+        if matches!(frame, Frame::Tunnel(_)) {
+            tunnel_sender.send(sender).unwrap();
+        }
+        if matches!(frame, Frame::View(_)) { FrameAction::Hold } else { FrameAction::Deliver }
+    });
+
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.run_for(SECOND * 3 / 4);
+
+    assert_eq!(Vec::from_iter(tunnels.try_iter()), []);
+    simulation.clear_frame_filter();
+    assert_delivery_within(&mut simulation, [&alice, &bob], SECOND);
+}
+
+#[test]
 fn crash_loop_of_the_home_hub_delays_each_message_by_one_failover_at_most() {
     let (mut simulation, alice, bob) = start_with_one_group();
     for uptime_ms in [1, 3, 5, 10, 15, 20, 30, 50, 100, 1000] {
