@@ -177,7 +177,7 @@ impl Components {
                 self.directory.handle_command(
                     context,
                     &self.links,
-                    &self.identity,
+                    &mut self.identity,
                     request,
                     command,
                 );

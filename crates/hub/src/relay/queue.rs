@@ -48,7 +48,11 @@ impl QueueId {
     }
 
     pub fn turn_group(self) -> TurnGroup {
-        (self.destination, self.sender_hub_hash, self.bucket % 2 == 1)
+        (self.destination, self.sender_hub_hash, self.has_receipts())
+    }
+
+    pub fn has_receipts(self) -> bool {
+        self.bucket % 2 == 1
     }
 }
 

@@ -122,6 +122,8 @@ impl Relay {
             }
             match (routes.connect_to_destination(context, queue.destination), queue.destination) {
                 (Some(link), _) => self.scheduler.request_turn((link, Lane::Bulk), queue),
+                // A node knows which of its agents await receipts, and most stored ones are repetitions.
+                (None, Destination::Mailbox(_)) if queue.has_receipts() => {}
                 (None, Destination::Mailbox(agent)) => {
                     context.emit(Event::MailWaiting { home, agent })
                 }

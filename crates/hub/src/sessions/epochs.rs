@@ -128,6 +128,9 @@ impl Sessions {
             self.notify_node(agent);
         }
         self.remove_session(agent);
+        if let Some(last) = last {
+            self.waiting_mail.remove_agent(pending.home, last.process_id, agent);
+        }
         let predecessor = match last.filter(|last| last.process_id != pending.process_id) {
             None => Predecessor::Same,
             Some(Attachment { final_version: Some(version), .. }) if version <= last_version => {

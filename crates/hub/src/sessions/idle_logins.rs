@@ -29,8 +29,7 @@ impl Sessions {
             while group.get_idle_grant_time(witness, home).is_some_and(|time| time <= now)
                 && let Some((link, count)) = group.idle_requests.pop_request(BATCH_LENGTH)
             {
-                let interval = (witness.get_round_queueing_delay(home) * INTERVAL_FACTOR)
-                    .clamp(*BATCH_INTERVALS.start(), *BATCH_INTERVALS.end());
+                let interval = compute_batch_interval(context, witness, home);
                 group.next_idle_grant_at = group.next_idle_grant_at.max(now - interval / 2)
                     + interval * count as u32 / BATCH_LENGTH as u32;
                 send_grant(context, link, LoginPurpose::IdleAgents, BATCH_LENGTH);
@@ -48,4 +47,13 @@ impl GroupSessions {
     fn get_idle_grant_time(&self, witness: &Witness, home: HubId) -> Option<Instant> {
         self.idle_requests.is_grantable(witness, home).then_some(self.next_idle_grant_at)
     }
+}
+
+fn compute_batch_interval(context: &Context, witness: &Witness, home: HubId) -> Duration {
+    // A home hub that has returned will take over soon, and every agent then logs in again.
+    if context.links.is_responsive(home) {
+        return *BATCH_INTERVALS.end();
+    }
+    (witness.get_round_queueing_delay(home) * INTERVAL_FACTOR)
+        .clamp(*BATCH_INTERVALS.start(), *BATCH_INTERVALS.end())
 }

@@ -1,5 +1,5 @@
 //! Tells the nodes that outlived the group's previous primary which of their agents have mail, so
-//! that those log in first. It is only a hint: every agent logs in soon without one.
+//! that those log in first. The others [can take minutes](super::idle_logins).
 
 use std::collections::BTreeSet;
 
@@ -34,6 +34,16 @@ impl WaitingMail {
     ) -> HashSet<AgentId> {
         self.links.entry((home, process_id)).or_default().insert(link);
         self.agents.swap_remove(&(home, process_id)).unwrap_or_default()
+    }
+
+    /// Call this when `agent` attaches, with the process of its previous attachment.
+    pub fn remove_agent(&mut self, home: HubId, process_id: ProcessId, agent: AgentId) {
+        if let Some(agents) = self.agents.get_mut(&(home, process_id))
+            && agents.swap_remove(&agent)
+            && agents.is_empty()
+        {
+            self.agents.swap_remove(&(home, process_id));
+        }
     }
 
     pub fn get_link(&self, home: HubId, process_id: ProcessId) -> Option<LinkId> {
@@ -85,7 +95,7 @@ impl Sessions {
         let process = (home, attachment.process_id);
         if let Some(link) = self.waiting_mail.get_link(home, attachment.process_id) {
             self.outgoing.waiting_mail.push(link, agent);
-        } else if self.admission.latest_links.get(&attachment.process_id).is_none() {
+        } else {
             self.waiting_mail.agents.entry(process).or_default().insert(agent);
         }
     }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use zoweave_client::types::{ApiError, CardInfo, CardRequest, ErrorCode, Listing};
 use zoweave_protocol::card::{Card, CardContent};
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::json::parse_untrusted_json;
 use zoweave_protocol::wire::DirectoryFrame;
 use zoweave_protocol::{AgentId, Instant, Name};
@@ -33,6 +34,8 @@ pub(crate) struct Directory {
     searches: Searches,
     /// The commands that wait for the hub, by the tag of their update.
     unconfirmed: Waiters<u64, Listing>,
+    /// The tag of each update that waits for its agent's attach.
+    unsent_tags: HashMap<AgentId, u64>,
     next_tag: u64,
 }
 
@@ -41,7 +44,7 @@ impl Directory {
         &mut self,
         context: &mut Context,
         links: &Links,
-        identity: &Identity,
+        identity: &mut Identity,
         request: RequestId,
         command: DirectoryCommand,
     ) {
@@ -98,7 +101,7 @@ impl Directory {
     fn set_card(
         &mut self,
         context: &mut Context,
-        identity: &Identity,
+        identity: &mut Identity,
         request: RequestId,
         name: Name,
         card: Option<CardRequest>,
@@ -117,6 +120,7 @@ impl Directory {
         context.io.store.put(&OWN_CARDS, &agent, &content);
         let listing =
             Listing { agent: name, card: content.clone().map(describe_card), confirmed: false };
+        identity.prioritize_attach(agent);
         let tag = self.send_update(context, identity, agent, content);
         let deadline = context.io.now.monotonic + CONFIRMATION_TIMEOUT;
         self.unconfirmed.insert(request, vec![tag], deadline, listing);
@@ -132,15 +136,16 @@ impl Directory {
         content: Option<CardContent>,
     ) -> u64 {
         self.next_tag += 1;
+        let tag = self.unsent_tags.swap_remove(&agent).unwrap_or(self.next_tag);
         if let Some(attached) = identity.get_attached(agent) {
             let card = content.map(|content| {
                 Box::new(Card::sign(agent, attached.tip, content, attached.signing_key))
             });
-            context
-                .io
-                .send(attached.link, DirectoryFrame::Update { tag: self.next_tag, agent, card });
+            context.io.send(attached.link, DirectoryFrame::Update { tag, agent, card });
+        } else {
+            self.unsent_tags.insert(agent, tag);
         }
-        self.next_tag
+        tag
     }
 }
 

@@ -148,6 +148,10 @@ impl Identity {
                 return self.plan_attach(links, id);
             }
         } else if !is_bypassing_hub {
+            let home = controller.witness_group();
+            if !controller.needs_home_hub() || links.get_acting_primary(home).is_none() {
+                self.sessions.request_login_for_rotation(id, home);
+            }
             return self.plan_attach(links, id);
         } else if mutation::is_removed(Rule::DetachedRotationIsRecovery) {
             // The wait for a permit would mask this removal.

@@ -3,7 +3,7 @@
 //! An agent with waiting work logs in at once. After a restart of the hub the others follow in
 //! batches, each with a [grant](super::grants). journal/restore-path.md has the measurements.
 
-use zoweave_protocol::AgentId;
+use zoweave_protocol::{AgentId, HubId};
 
 use super::{Sessions, State};
 use crate::Context;
@@ -16,6 +16,13 @@ impl Sessions {
         let state = self.sessions.get(&id).map(|session| &session.state);
         if let Some(State::Detached | State::Deferred) = state {
             self.prioritized_agents.insert(id);
+        }
+    }
+
+    /// Lets a deferred agent log in under the grant of its routine rotation.
+    pub fn request_login_for_rotation(&mut self, id: AgentId, home: HubId) {
+        if matches!(self[id].state, State::Deferred) && self.poll_rotation_grant(id, home) {
+            self.end_deferral(id);
         }
     }
 

@@ -72,6 +72,8 @@ pub struct ReceiptQueue {
     unconfirmed_count: usize,
     /// Receipts of closed links whose acknowledgement the hub was probably only deferring.
     probably_forwarded: Vec<Receipt>,
+    /// By agent, the other receipts of closed links.
+    unanswered: HashMap<AgentId, Vec<Receipt>>,
 }
 
 impl ReceiptQueue {
@@ -81,10 +83,11 @@ impl ReceiptQueue {
         }
     }
 
-    /// Queues a receipt again whose link closed `age` after its transmission.
+    /// Queues a receipt again whose link closed `age` after its transmission. It does not prioritize
+    /// its agent's login, since a sender that lacks the receipt resends.
     pub fn push_unanswered(&mut self, receipt: Receipt, age: Duration) {
         if age <= CUT_THROUGH_TIMEOUT {
-            self.push(receipt);
+            self.unanswered.entry(receipt.agent).or_default().push(receipt);
         } else {
             self.probably_forwarded.push(receipt);
         }
@@ -110,6 +113,7 @@ impl ReceiptQueue {
         let receipts = self.deferred.swap_remove(&agent).unwrap_or_default();
         self.deferred_count -= receipts.len();
         self.scheduled.extend(receipts);
+        self.scheduled.extend(self.unanswered.swap_remove(&agent).unwrap_or_default());
     }
 
     pub fn resume_all(&mut self) {

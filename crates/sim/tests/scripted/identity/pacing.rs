@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use zoweave_protocol::wire::group::{GroupBody, GroupFrame, GroupReply};
 use zoweave_protocol::wire::session::LoginPurpose;
 
+use zoweave_node::command::DirectoryCommand;
 use zoweave_protocol::Frame;
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_runtime::RequestId;
@@ -76,6 +77,50 @@ fn idle_agents_log_in_slowly_while_rounds_are_slow() {
     simulation.timing_mut().sync_latency = usual_latency;
     simulation.run_for(3 * SECOND);
     assert_eq!(count_attached_agents(&mut simulation), AGENT_COUNT);
+}
+
+fn is_idle_grant(frame: &Frame) -> bool {
+    matches!(
+        frame,
+        Frame::Session(SessionFrame::GrantLogins { purpose: LoginPurpose::IdleAgents, .. })
+    )
+}
+
+#[test]
+fn commands_end_the_deferral_of_a_login_and_repeated_receipts_do_not() {
+    let (mut simulation, alice, bob) = start_with_agents();
+    let carol = simulation.create_agent(0, "carol");
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    assert_messages_flow(&mut simulation, &bob, &carol);
+    simulation.run_for(SECOND / 2);
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| is_idle_grant(frame));
+    simulation.restart_host(HUB, StopKind::Graceful);
+    simulation.run_for(2 * SECOND);
+    assert_eq!(count_attached_agents(&mut simulation), 0);
+
+    simulation.rotate_agent(&alice, RotateRequest::default());
+    let command = DirectoryCommand::SetCard { agent: carol.name, card: None };
+
+    assert!(simulation.call_node::<Listing>(0, command).confirmed);
+    assert_eq!(count_attached_agents(&mut simulation), 2);
+}
+
+#[test]
+fn mail_is_announced_to_a_node_that_joins_the_new_primary_again() {
+    let mut simulation = Simulation::start(Options { node_hubs: vec![0, 0], ..Options::default() });
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    assert_messages_flow(&mut simulation, &alice, &bob);
+    simulation.run_for(2 * SECOND);
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| is_idle_grant(frame));
+    simulation.pause_host(NODE);
+    (1..simulation.hub_count()).for_each(|hub| simulation.cut_links(NODE, Host::Hub(hub)));
+    simulation.stop_host(HUB, StopKind::Kill);
+    let message = simulation.send_message(&bob, &alice, "waiting");
+    simulation.run_for(SECOND);
+
+    simulation.resume_host(NODE);
+
+    simulation.assert_delivered(message);
 }
 
 #[test]
