@@ -23,6 +23,9 @@ use crate::{Context, Event, table_ids};
 
 /// Beyond this many agents with unapplied events, every pin that advances is asked about again.
 const MAX_UNAPPLIED_AGENT_COUNT: usize = 65_536;
+/// Divided by the number of pages sent. All of a hub's nodes connect together, and their messages then
+/// go first. A list of 10 pages takes 14 s, and one of 1,000 takes 37 s.
+const PAGE_DELAY: Duration = Duration::from_secs(5);
 const UNUSABLE_EVENT_CAPACITY: usize = 4096;
 /// Evidence that the hub has not confirmed is sent again after this time.
 const REPORT_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -34,7 +37,7 @@ const UNREPORTED_EVIDENCE: Table<AgentId, ()> = Table::new(table_ids::UNREPORTED
 pub(super) struct WatchList {
     link: Option<LinkId>,
     is_synchronized: bool,
-    /// The page that the hub has not answered yet.
+    /// The first page that the hub has not answered yet.
     open_page: Option<Page>,
     /// The pins beyond the answered pages that were watched ahead of their page.
     early_pins: HashSet<AgentId>,
@@ -53,10 +56,19 @@ pub(super) struct WatchList {
 }
 
 struct Page {
-    tag: u64,
+    index: u32,
     start: Bound<RecencyKey>,
-    /// The key of the page's last pin, unless no pin follows.
-    last_key: Option<RecencyKey>,
+    state: PageState,
+}
+
+#[derive(Clone, Copy)]
+enum PageState {
+    DueAt(Instant),
+    Sent {
+        tag: u64,
+        /// The key of the page's last pin, unless no pin follows.
+        last_key: Option<RecencyKey>,
+    },
 }
 
 impl Pins {
@@ -165,7 +177,7 @@ impl WatchList {
         self.open_page = None;
         self.early_pins = HashSet::default();
         self.next_report_at = link.map(|_| context.io.now.monotonic);
-        self.send_page(context, Bound::Unbounded);
+        self.send_page(context, 0, Bound::Unbounded);
     }
 
     pub fn queue_entry(&mut self, agent: AgentId, tip: Tip) {
@@ -187,9 +199,11 @@ impl WatchList {
 
     pub fn flush(&mut self, context: &mut Context) {
         let Some(link) = self.link else { return };
-        if !self.queued_entries.is_empty() {
-            let tag = std::mem::take(&mut self.needs_confirmation).then(|| self.allocate_tag());
-            send_entries(context, link, std::mem::take(&mut self.queued_entries), tag);
+        self.send_queued_entries(context, link);
+        if let Some(Page { index, start, state: PageState::DueAt(time) }) = self.open_page
+            && time <= context.io.now.monotonic
+        {
+            self.send_page(context, index, start);
         }
         if self.next_report_at.is_some_and(|time| time <= context.io.now.monotonic) {
             self.send_reports(context, link);
@@ -197,7 +211,18 @@ impl WatchList {
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.next_report_at
+        let page_time = match self.open_page {
+            Some(Page { state: PageState::DueAt(time), .. }) => Some(time),
+            _ => None,
+        };
+        self.next_report_at.into_iter().chain(page_time).min()
+    }
+
+    fn send_queued_entries(&mut self, context: &mut Context, link: LinkId) {
+        if !self.queued_entries.is_empty() {
+            let tag = std::mem::take(&mut self.needs_confirmation).then(|| self.allocate_tag());
+            send_entries(context, link, std::mem::take(&mut self.queued_entries), tag);
+        }
     }
 
     fn is_unusable(&mut self, event: &KeyEvent, tip: Tip) -> bool {
@@ -222,14 +247,14 @@ impl WatchList {
         self.next_tag - 1
     }
 
-    fn send_page(&mut self, context: &mut Context, start: Bound<RecencyKey>) {
+    fn send_page(&mut self, context: &mut Context, index: u32, start: Bound<RecencyKey>) {
         let Some(link) = self.link else { return };
         // Queued confirmations go first, since they expect `next_tag`.
-        self.flush(context);
+        self.send_queued_entries(context, link);
         let rows = table::list_pins(&context.io.store, start, MAX_WATCH_ENTRY_COUNT);
         let last_key = rows.get(MAX_WATCH_ENTRY_COUNT - 1).map(|(key, _)| *key);
         let tag = self.allocate_tag();
-        self.open_page = Some(Page { tag, start, last_key });
+        self.open_page = Some(Page { index, start, state: PageState::Sent { tag, last_key } });
         let entries = rows.into_iter().map(|((_, agent), tip)| (agent, tip));
         send_entries(context, link, entries, Some(tag));
     }
@@ -237,13 +262,16 @@ impl WatchList {
     /// The hub answers in order, so `tag` confirms all earlier tags too.
     fn handle_watched(&mut self, context: &mut Context, tag: u64) {
         self.unconfirmed_pins.retain(|_, pin_tag| *pin_tag > tag);
-        if let Some(Page { last_key, .. }) = self.open_page.take_if(|page| page.tag <= tag) {
+        if let Some(Page { index, state, .. }) = self.open_page
+            && let PageState::Sent { tag: page_tag, last_key } = state
+            && page_tag <= tag
+        {
             if !std::mem::replace(&mut self.is_synchronized, true) {
                 context.emit(Event::PinsSynchronized);
             }
-            if let Some(key) = last_key {
-                self.send_page(context, Bound::Excluded(key));
-            }
+            let index = index + 1;
+            let state = PageState::DueAt(context.io.now.monotonic + PAGE_DELAY / index);
+            self.open_page = last_key.map(|key| Page { index, start: Bound::Excluded(key), state });
         }
         let is_confirmed =
             |agent: &AgentId| self.is_synchronized && !self.unconfirmed_pins.contains_key(agent);

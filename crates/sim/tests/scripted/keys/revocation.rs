@@ -191,13 +191,14 @@ fn pin_beyond_the_first_page_is_watched_before_its_first_use() {
     rotate_for_emergency(&mut simulation, &revoked);
     simulation.run_for(SECOND);
 
-    // The second page never arrives.
-    let mut watch_count = 0;
+    let (count_sender, entry_counts) = std::sync::mpsc::channel();
     simulation.set_frame_filter(move |sender, _, frame| {
-        let is_watch = sender == Host::Node(1)
-            && matches!(frame, Frame::Broadcast(BroadcastFrame::Watch { .. }));
-        watch_count += usize::from(is_watch);
-        if is_watch && watch_count == 2 { FrameAction::Drop } else { FrameAction::Deliver }
+        if let (Host::Node(1), Frame::Broadcast(BroadcastFrame::Watch { entries, .. })) =
+            (sender, frame)
+        {
+            count_sender.send(entries.len()).unwrap();
+        }
+        FrameAction::Deliver
     });
     simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
     simulation.start_host(Host::Node(bob.node));
@@ -205,6 +206,10 @@ fn pin_beyond_the_first_page_is_watched_before_its_first_use() {
 
     let handled = simulation.history().list_handled_messages(bob.node);
     assert_eq!(Vec::from_iter(handled.iter().map(|message| message.sender)), [current.id]);
+    // The first page and the two pins. The second page follows after its delay.
+    assert_eq!(entry_counts.try_iter().sum::<usize>(), MAX_WATCH_ENTRY_COUNT + 2);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(Vec::from_iter(entry_counts.try_iter()), [2]);
 }
 
 #[test]
