@@ -31,7 +31,7 @@ pub enum Event {
         link: LinkId,
         slot: SlotId,
     },
-    PrimaryLinkChanged {
+    LookupLinkChanged {
         link: Option<LinkId>,
     },
 
@@ -104,7 +104,7 @@ pub enum Event {
     PeerDuplicitous {
         agent: AgentId,
     },
-    /// The hub has brought the pins up to date on a new primary link.
+    /// The hub has brought the pins up to date on a new lookup link.
     PinsSynchronized,
 
     // From contacts.

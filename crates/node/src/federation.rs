@@ -79,7 +79,7 @@ impl FederationUpdates {
     }
 
     pub fn handle_event(&mut self, context: &mut Context, event: &Event) {
-        if let Event::PrimaryLinkChanged { link } = event {
+        if let Event::LookupLinkChanged { link } = event {
             self.has_home_link = link.is_some();
             if let Some(link) = link.filter(|link| self.outdated_links.contains(link)) {
                 let version = context.federation.version();

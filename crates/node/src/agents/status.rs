@@ -30,7 +30,7 @@ impl Services<'_, '_> {
             .any(|state| agent_counts.contains_key(state));
         let default_hub = self.identity.keys.secrets.default_hub();
         let acting_primary = self.links.get_acting_primary(default_hub);
-        let ready = self.links.get_primary_link().is_some()
+        let ready = self.links.get_lookup_link().is_some()
             && !is_waiting
             && (discovery.is_complete(self) || acting_primary.is_some());
         NodeStatus {

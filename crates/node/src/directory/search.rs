@@ -75,7 +75,7 @@ impl Searches {
             let message = format!("the node is running its limit of {MAX_SEARCH_COUNT} searches");
             return Err(ApiError::new(ErrorCode::Backpressure, message));
         }
-        let link = (links.get_primary_link()).ok_or_else(|| {
+        let link = (links.get_lookup_link()).ok_or_else(|| {
             ApiError::new(ErrorCode::Unavailable, "the node has no link to its hub")
         })?;
         let unasked_hubs =

@@ -63,7 +63,7 @@ pub struct Links {
     /// The links that a dialer has dialed and no slot has taken, with the index of their group.
     attempts: HashMap<LinkId, usize>,
     join_timers: Timers<LinkId>,
-    primary_link: Option<LinkId>,
+    lookup_link: Option<LinkId>,
     is_stopping: bool,
 }
 
@@ -118,8 +118,8 @@ struct Connection {
 
 impl Links {
     /// Returns the link that carries lookups and the watch list.
-    pub fn get_primary_link(&self) -> Option<LinkId> {
-        self.primary_link
+    pub fn get_lookup_link(&self) -> Option<LinkId> {
+        self.lookup_link
     }
 
     /// Returns the hub at the other end, if `link` belongs to a slot.
@@ -326,7 +326,7 @@ impl Links {
         let previous_process_id = std::mem::replace(&mut group.process_id, hub_process_id);
         let is_hub_restarted = previous_process_id != hub_process_id;
         context.emit(Event::LinkUp { slot, is_hub_restarted });
-        self.select_primary_link(context);
+        self.select_lookup_link(context);
     }
 
     pub(crate) fn handle_link_closed(
@@ -364,7 +364,7 @@ impl Links {
             }
             let is_rejected = refusal.is_some();
             self.begin_outage(context, group_index, refusal.unwrap_or(reason), is_rejected);
-            return self.select_primary_link(context);
+            return self.select_lookup_link(context);
         }
         group.update_dial_queue(index);
         if !was_joined {
@@ -380,7 +380,7 @@ impl Links {
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context) {
-        self.select_primary_link(context);
+        self.select_lookup_link(context);
         while let Some(link) = self.join_timers.pop_due(context.io.now.monotonic) {
             context.io.close(link);
         }
@@ -474,15 +474,15 @@ impl Links {
         context.emit(Event::GroupDisconnected { home: group.invitation.hub, was_joined });
     }
 
-    /// Each change makes the node send its watch list again. So an open primary link is replaced only
+    /// Each change makes the node send its watch list again. So an open lookup link is replaced only
     /// if its hub has none of the node's agents, and another connected hub has some.
-    fn select_primary_link(&mut self, context: &mut Context) {
+    fn select_lookup_link(&mut self, context: &mut Context) {
         let link = (self.groups.iter())
             .filter_map(|(&home, group)| Some((self.get_first_link(home)?, group)))
-            .max_by_key(|&(link, group)| (group.has_agents(), self.primary_link == Some(link)))
+            .max_by_key(|&(link, group)| (group.has_agents(), self.lookup_link == Some(link)))
             .map(|(link, _)| link);
-        if std::mem::replace(&mut self.primary_link, link) != link {
-            context.emit(Event::PrimaryLinkChanged { link });
+        if std::mem::replace(&mut self.lookup_link, link) != link {
+            context.emit(Event::LookupLinkChanged { link });
         }
     }
 }

@@ -89,7 +89,7 @@ impl Pins {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, event: &Event) {
         match event {
-            Event::PrimaryLinkChanged { link } => {
+            Event::LookupLinkChanged { link } => {
                 self.watch_list.restart(context, *link);
                 self.resolver.requeue_queries();
             }

@@ -170,7 +170,7 @@ impl WatchList {
         self.is_synchronized && !self.unconfirmed_pins.contains_key(&agent)
     }
 
-    /// Starts over on a new primary link, since the hub keeps a watch list per link.
+    /// Starts over on a new lookup link, since the hub keeps a watch list per link.
     pub fn restart(&mut self, context: &mut Context, link: Option<LinkId>) {
         self.link = link;
         self.is_synchronized = false;
