@@ -100,7 +100,11 @@ impl<'de> Deserializer<'de> for Generator<'_> {
     }
 
     fn deserialize_str<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
-        visitor.visit_string(format!("s{}", self.draw_number() as u16))
+        // The path keeps the keys of a map distinct.
+        visitor.visit_string(match self.mode {
+            Mode::Random => format!("s{}-{}", self.path_hash as u16, self.draw_number() as u16),
+            Mode::Complete => format!("s{}", self.path_hash as u16),
+        })
     }
 
     fn deserialize_string<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Error> {
