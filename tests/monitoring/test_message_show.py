@@ -2,6 +2,8 @@
 
 import signal
 
+import pytest
+
 from deployment import Deployment, call_node, claim_message, send_text
 from federation import Node, run_zoweave, wait_until
 
@@ -13,6 +15,8 @@ def wait_for_description(node: Node, message_id: str, expected: str) -> None:
     wait_until(has_description)
 
 
+# With two hubs, no failover ends a state before the test has seen it.
+@pytest.mark.parametrize("deployment", [2], indirect=True)
 def test_each_hop_is_named(deployment: Deployment) -> None:
     sender_hub, recipient_hub = deployment.hubs[:2]
     alice, _ = deployment.start_node(0, "alice")
