@@ -109,7 +109,11 @@ impl CauseCheck {
                 message.recipient.is_none_or(|agent| self.may_have_lost_claim(model, agent))
                     || (message.task.is_some() && self.may_have_lost_claim(model, sender.id))
             }
-            UnknownRecipient => (message.recipient).is_none_or(|agent| model.has_group_loss(agent)),
+            // A retired agent's hub can leave the federation, and its log with it.
+            UnknownRecipient => (message.recipient).is_none_or(|agent| {
+                model.has_group_loss(agent)
+                    || (model.is_retiring(agent) && model.has_removed_home(agent))
+            }),
             Duplicitous => message.any_agent(|agent| model.may_be_forked(agent)),
             Retired => message.any_agent(|agent| model.is_retiring(agent)),
             Blocked | Rejected | HandlerError | TooLarge | TooManyAttempts | NoConsumer

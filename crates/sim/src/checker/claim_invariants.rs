@@ -79,6 +79,10 @@ impl Check<'_> for ClaimInvariants {
                 fact: HubFact::EpochGranted { agent, epoch, mail_fence }, ..
             } if !model.is_unprotected(agent) => {
                 let mail_fences = self.mail_fences.entry(agent).or_default();
+                // A group that has lost a view ahead of its clock continues with lower epochs.
+                if model.has_quorum_restore_since(agent, 0) && !model.max_clock_offset.is_zero() {
+                    mail_fences.retain(|other, _| *other < epoch);
+                }
                 mail_fences.insert(epoch, mail_fence);
                 ensure!(
                     mail_fences.values().is_sorted(),

@@ -53,8 +53,9 @@ struct LogRead {
     earliest_timeout: Instant,
     /// The descriptions that arrived before `earliest_timeout`.
     description_count: usize,
-    /// The sources that started after `start_index`, and so may have refused a dial first.
-    restarted_sources: BTreeSet<HubId>,
+    /// The hubs that described their log, and were running at `start_index`. Any other may have
+    /// refused a dial.
+    running_sources: BTreeSet<HubId>,
 }
 
 #[derive(Default)]
@@ -80,7 +81,7 @@ struct HiddenRestore {
 impl GroupLog {
     fn lacks_source(&self, proposer: HubId) -> bool {
         let description_count = (self.latest_reads.get(&proposer))
-            .map_or(0, |read| read.description_count.saturating_sub(read.restarted_sources.len()));
+            .map_or(0, |read| read.description_count.min(read.running_sources.len()));
         self.source_views.iter().any(|view| {
             [view.primary, view.backup].iter().filter(|source| **source != proposer).count()
                 > description_count
@@ -152,7 +153,7 @@ impl LogModel {
                     start_index: index,
                     earliest_timeout: time + MIN_SOURCE_TIMEOUT,
                     description_count: 0,
-                    restarted_sources: BTreeSet::new(),
+                    running_sources: BTreeSet::new(),
                 };
                 self.groups.entry(home).or_default().latest_reads.insert(hub, read);
             }
@@ -174,9 +175,9 @@ impl LogModel {
                 let group = self.groups.entry(home).or_default();
                 for read in group.latest_reads.values_mut() {
                     if let LogFact::LogDescribed { .. } = fact
-                        && read.start_index < self.hubs[&hub].start_index
+                        && read.start_index > self.hubs[&hub].start_index
                     {
-                        read.restarted_sources.insert(hub);
+                        read.running_sources.insert(hub);
                     }
                 }
                 // A crash kept a step 3 that no frame has shown.

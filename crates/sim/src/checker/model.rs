@@ -278,7 +278,7 @@ impl<'a> Model<'a> {
     }
 
     /// Whether a hub that the agent has left was removed.
-    fn has_removed_home(&self, agent: AgentId) -> bool {
+    pub fn has_removed_home(&self, agent: AgentId) -> bool {
         let mut hubs = self.list_home_hubs(agent).map(|hub| self.get_hub_id(hub));
         hubs.any(|hub| self.federations.iter().any(|federation| federation.get_hub(hub).is_none()))
     }
