@@ -1,9 +1,11 @@
 //! Keeps one sender or hub from taking the space of all others.
 
+use zoweave_protocol::{HubId, Name};
+
 use super::Inbox;
 use super::accounts::build_finished_account;
 use super::arrival::build_link;
-use super::tables::InboxKey;
+use super::tables::{InboxKey, Link};
 use crate::messaging::services::Services;
 use crate::messaging::transport::AcceptedMessage;
 use crate::messaging::usage::Usage;
@@ -17,21 +19,45 @@ const SENDER_QUARTERS: u64 = 2;
 const SENDER_HUB_QUARTERS: u64 = 3;
 const RECIPIENT_QUARTERS: u64 = 4;
 
+/// What the limits depend on, so that a refused message can be checked again without its payload.
+pub(super) struct InboxDemand {
+    key: InboxKey,
+    hub: HubId,
+    queue: Option<Name>,
+    link: Link,
+    size_bytes: u64,
+}
+
+impl From<&AcceptedMessage> for InboxDemand {
+    fn from(AcceptedMessage { header, sender, content, .. }: &AcceptedMessage) -> Self {
+        Self {
+            key: InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id },
+            hub: sender.home,
+            queue: content.queue.clone(),
+            link: build_link(header, content),
+            size_bytes: content.body.size_bytes().into(),
+        }
+    }
+}
+
 impl Inbox {
+    pub(super) fn exceeds_limit(&self, services: &Services, message: &AcceptedMessage) -> bool {
+        self.lacks_capacity(services, &message.into())
+    }
+
     /// A message that no consumer can reach gets only part of each share, and leaves the rest to others.
     ///
     /// The first message of a stream is exempt while its consumer has nothing else to claim. It is
     /// soon finished, and may be the predecessor for which the stored messages wait.
-    pub(super) fn exceeds_limit(&self, services: &Services, message: &AcceptedMessage) -> bool {
-        let (agent, queue) = (message.header.recipient, &message.content.queue);
-        let (sender, hub) = (message.header.sender, message.sender.home);
-        let size_bytes = u64::from(message.content.body.size_bytes());
-        if exceeds_finished_share(services, message, size_bytes) {
+    pub(super) fn lacks_capacity(&self, services: &Services, demand: &InboxDemand) -> bool {
+        let InboxDemand { key, hub, ref queue, link, size_bytes } = *demand;
+        let (InboxKey { agent, sender, .. }, store) = (key, services.store());
+        if store.check_admission(&build_finished_account(hub, sender), size_bytes).is_err() {
             return true;
         }
         let has_consumer = self.consumers.iter_subscribed_queues(agent).any(|other| other == queue);
         if has_consumer
-            && message.content.predecessor.is_none()
+            && link.predecessor.is_none()
             && self.get_first_ready(agent, queue).is_none()
         {
             return false;
@@ -41,7 +67,6 @@ impl Inbox {
             (self.accounts.sender_hubs.get_usage(&hub), SENDER_HUB_QUARTERS),
             (self.accounts.recipients.get_usage(&agent), RECIPIENT_QUARTERS),
         ];
-        let store = services.store();
         let exceeds_share = |extra_quarters, headroom_bytes| {
             shares.iter().any(|(usage, quarters)| {
                 usage.has_reached(scale_capacity(
@@ -53,15 +78,10 @@ impl Inbox {
                 .check_disk_share(store, hub, sender, size_bytes + headroom_bytes)
                 .is_err()
         };
-        let key = InboxKey { agent, sender, id: message.header.message_id };
         exceeds_share(0, store.available_bytes() / 8)
             && (!has_consumer
                 || exceeds_share(1, 0)
-                || self.is_predecessor_missing(
-                    services,
-                    key,
-                    build_link(&message.header, &message.content),
-                ))
+                || self.is_predecessor_missing(services, key, link))
     }
 }
 

@@ -12,11 +12,12 @@ use zoweave_protocol::wire::relay::{
     Credit, MAX_QUEUEING_DELAY, Refusal, StreamId, TransferAnswer,
 };
 use zoweave_protocol::{AgentId, Instant};
-use zoweave_runtime::LinkId;
+use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::{LinkId, Timers};
 
 use super::Inbox;
-use super::accounts::{QueueKey, build_finished_root};
-use super::backpressure::scale_capacity;
+use super::accounts::QueueKey;
+use super::backpressure::{InboxDemand, scale_capacity};
 use super::tables::{FINISHED, InboxKey};
 use crate::messaging::services::Services;
 use crate::messaging::transport::AcceptedMessage;
@@ -28,7 +29,10 @@ const SCARCE_CREDIT_PERCENT: u64 = 25;
 const LIGHT_SENDER_PERCENT: u64 = 2;
 const RESERVE_PERCENT: u64 = 200;
 /// Freed disk space causes no input, so the node polls for it.
-const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const REFUSAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A refused message can expire or be canceled at the hub, and a smaller one may be behind it.
+const REFUSAL_TIMEOUT: Duration = Duration::from_mins(5);
+const REFUSAL_CHECKS: Job = Job("inbox refusal checks");
 
 /// Credit belongs to a link, and both ends reset it with the link.
 type LinkStream = (LinkId, StreamId);
@@ -36,12 +40,22 @@ type LinkStream = (LinkId, StreamId);
 #[derive(Default)]
 pub(super) struct WithheldCredit {
     full_queues: HashMap<QueueKey, FullQueue>,
-    /// The streams that were refused for the space that others take.
-    awaiting_space: HashSet<LinkStream>,
-    last_space_check: SpaceCheck,
-    /// The streams of both kinds that had a refusal. Their messages in transit are refused too, so
-    /// that none overtakes the first.
-    refused: HashSet<LinkStream>,
+    /// Their messages in transit are refused too, so that none overtakes the first.
+    refused: HashMap<LinkStream, RefusedStream>,
+    refusal_checks: Timers<LinkStream>,
+}
+
+struct RefusedStream {
+    cause: FullResource,
+    refused_at: Instant,
+}
+
+enum FullResource {
+    /// The stream is also in `full_queues`.
+    Queue,
+    Disk,
+    /// The message's queue is empty, and other queues have taken the capacity.
+    Account(Box<InboxDemand>),
 }
 
 struct FullQueue {
@@ -50,21 +64,13 @@ struct FullQueue {
     streams: HashSet<LinkStream>,
 }
 
-#[derive(Default)]
-struct SpaceCheck {
-    time: Instant,
-    available_bytes: u64,
-    message_count: u64,
-    finished_count: u64,
-}
-
 impl Inbox {
     /// Checks whether a message of `stream` is worth opening.
     pub fn admit_stream(&mut self, services: &Services, stream: LinkStream) -> Result<(), Refusal> {
         if services.store().is_disk_full() {
-            self.await_space(services, stream);
+            self.refuse_stream(services, stream, FullResource::Disk);
         }
-        if self.withheld_credit.refused.contains(&stream) {
+        if self.withheld_credit.refused.contains_key(&stream) {
             Err(Refusal::InboxFull)
         } else {
             Ok(())
@@ -82,12 +88,13 @@ impl Inbox {
         if self.exceeds_limit(services, &accepted) && !self.has_record(services, &accepted) {
             if self.has_ready_message(&queue) || self.is_fully_claimed(&queue) {
                 self.withhold_credit(queue.clone(), stream);
-                self.withheld_credit.refused.insert(stream);
+                self.refuse_stream(services, stream, FullResource::Queue);
             } else if self.get_queue_usage(&queue).message_count == 0 {
-                self.await_space(services, stream);
+                let cause = FullResource::Account(Box::new((&accepted).into()));
+                self.refuse_stream(services, stream, cause);
             }
         }
-        if self.withheld_credit.refused.contains(&stream) {
+        if self.withheld_credit.refused.contains_key(&stream) {
             return TransferAnswer::Refused(Refusal::InboxFull);
         }
         self.record_message(services, accepted);
@@ -99,17 +106,20 @@ impl Inbox {
     }
 
     pub fn reset_credit(&mut self, link: LinkId) {
-        let WithheldCredit { full_queues, awaiting_space, refused, .. } = &mut self.withheld_credit;
-        let sets = full_queues.values_mut().map(|queue| &mut queue.streams);
-        sets.chain([awaiting_space, refused]).for_each(|set| set.retain(|stream| stream.0 != link));
+        let WithheldCredit { full_queues, refused, .. } = &mut self.withheld_credit;
+        refused.retain(|stream, _| stream.0 != link);
+        full_queues.values_mut().for_each(|queue| queue.streams.retain(|stream| stream.0 != link));
         full_queues.retain(|_, queue| !queue.streams.is_empty());
     }
 
     pub(super) fn grant_credit(&mut self, services: &mut Services) {
         let mut full_queues = std::mem::take(&mut self.withheld_credit.full_queues);
+        let refused = &self.withheld_credit.refused;
         let drained_queues =
             full_queues.extract_if(.., |queue, FullQueue { resume_usage, streams }| {
-                let has_refusal = || !streams.is_disjoint(&self.withheld_credit.refused);
+                let has_refusal = || {
+                    !refused.is_empty() && streams.iter().any(|stream| refused.contains_key(stream))
+                };
                 let is_draining = match self.has_ready_message(queue) {
                     true => !has_open_task(services, queue.0) || has_refusal(),
                     false => self.is_fully_claimed(queue) && has_refusal(),
@@ -119,27 +129,38 @@ impl Inbox {
         let mut streams: Vec<_> = drained_queues.flat_map(|(_, queue)| queue.streams).collect();
         self.withheld_credit.full_queues = full_queues;
 
-        if self.next_space_check().is_some_and(|time| time <= services.now().monotonic) {
-            let check = self.measure_space(services);
-            let WithheldCredit { awaiting_space, last_space_check: last, .. } =
-                &mut self.withheld_credit;
-            if check.available_bytes > last.available_bytes
-                || check.message_count < last.message_count
-                || check.finished_count < last.finished_count
-            {
-                streams.extend(awaiting_space.drain(..));
-            }
-            *last = check;
-        }
+        self.check_refusals(services, &mut streams);
         for stream @ (link, id) in streams {
             self.withheld_credit.refused.swap_remove(&stream);
             services.context.io.send(link, RelayFrame::GrantCredit(id));
         }
     }
 
-    pub(super) fn next_space_check(&self) -> Option<Instant> {
-        let WithheldCredit { awaiting_space, last_space_check, .. } = &self.withheld_credit;
-        (!awaiting_space.is_empty()).then(|| last_space_check.time + SPACE_CHECK_INTERVAL)
+    pub(super) fn next_refusal_check(&self) -> Option<Instant> {
+        self.withheld_credit.refusal_checks.next()
+    }
+
+    /// Appends the streams whose refusal has ended to `granted_streams`.
+    fn check_refusals(&mut self, services: &mut Services, granted_streams: &mut Vec<LinkStream>) {
+        let now = services.now().monotonic;
+        while self.next_refusal_check().is_some_and(|time| time <= now)
+            && services.context.io.budget.try_charge(REFUSAL_CHECKS, Cost::of_rows(2))
+            && let Some(stream) = self.withheld_credit.refusal_checks.pop_due(now)
+        {
+            let Some(refused) = self.withheld_credit.refused.get(&stream) else { continue };
+            let is_still_refused = match &refused.cause {
+                _ if services.store().is_disk_full() => true,
+                _ if refused.refused_at + REFUSAL_TIMEOUT <= now => false,
+                FullResource::Queue => true,
+                FullResource::Disk => false,
+                FullResource::Account(demand) => self.lacks_capacity(services, demand),
+            };
+            if is_still_refused {
+                self.withheld_credit.refusal_checks.set(stream, now + REFUSAL_CHECK_INTERVAL);
+            } else {
+                granted_streams.push(stream);
+            }
+        }
     }
 
     /// A queue without a consumer keeps its credit up to the inbox's limits.
@@ -182,21 +203,12 @@ impl Inbox {
         self.withheld_credit.full_queues.entry(queue).or_insert(full_queue).streams.insert(stream);
     }
 
-    fn await_space(&mut self, services: &Services, stream: LinkStream) {
-        if self.withheld_credit.awaiting_space.is_empty() {
-            self.withheld_credit.last_space_check = self.measure_space(services);
-        }
-        self.withheld_credit.awaiting_space.insert(stream);
-        self.withheld_credit.refused.insert(stream);
-    }
-
-    fn measure_space(&self, services: &Services) -> SpaceCheck {
-        SpaceCheck {
-            time: services.now().monotonic,
-            available_bytes: services.store().available_bytes(),
-            message_count: self.total_usage().message_count,
-            finished_count: services.store().get_usage(&build_finished_root()).item_count,
-        }
+    /// The cause of the stream's first refusal stays, because the hub repeats that message first.
+    fn refuse_stream(&mut self, services: &Services, stream: LinkStream, cause: FullResource) {
+        let WithheldCredit { refused, refusal_checks, .. } = &mut self.withheld_credit;
+        let refused_at = services.now().monotonic;
+        refused.entry(stream).or_insert(RefusedStream { cause, refused_at });
+        refusal_checks.set_if_earlier(stream, refused_at + REFUSAL_CHECK_INTERVAL);
     }
 
     fn has_record(

@@ -233,7 +233,7 @@ impl Inbox {
         let timeouts = [
             self.consumers.next_timeout(),
             self.settlements.next_deadline(),
-            self.next_space_check(),
+            self.next_refusal_check(),
             self.expiry.next_timeout(),
             self.dead_letter_expiry.next_timeout(),
             self.result_expiry.next_timeout(),

@@ -5,6 +5,7 @@ use zoweave_node::command::ContactsCommand;
 
 use zoweave_sim::{ConsumerMode, StopKind};
 
+use super::consumers::{create_consumer, poll_inbox};
 use super::*;
 
 /// Sends `count` messages to a queue without a consumer. Returns how many the node then holds in all.
@@ -38,6 +39,21 @@ fn one_sender_and_one_hub_get_only_their_shares_of_all_inboxes() {
     // Even a sender at its limit reaches a waiting consumer.
     let messages = send_numbered(&mut simulation, &alice, &bob, 3);
     assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+}
+
+#[test]
+fn refused_stream_resumes_when_its_queue_gets_a_consumer() {
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(1);
+    assert_eq!(flood_inbox(&mut simulation, &alice, &bob, 32), 32);
+    let consumer = &mut create_consumer("late", 1);
+    (consumer.queue, consumer.wait_ms) = (Some("late".parse().unwrap()), 3000);
+    let request = SendRequest::new(bob.address.clone(), "refused");
+    call_send(&mut simulation, &alice, SendRequest { queue: consumer.queue.clone(), ..request })
+        .unwrap();
+    simulation.run_for(Duration::from_secs(5));
+    assert_eq!(simulation.get_queue_sizes(bob.node).inbox_message_count, 32);
+
+    assert_eq!(poll_inbox(&mut simulation, consumer).len(), 1);
 }
 
 #[test]

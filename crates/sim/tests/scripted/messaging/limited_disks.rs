@@ -72,15 +72,20 @@ fn inbox_drains_after_an_outage_of_the_consumer() {
     );
 }
 
-#[test]
-fn dead_letters_stop_their_sender_before_they_fill_the_disk() {
-    const PAYLOAD_BYTES: usize = 8 << 10;
+fn start_pair_with_limited_inbox_disk() -> (Simulation, Agent, Agent) {
     let (mut simulation, alice, bob) = start_pair();
-    let carol = simulation.create_agent(2, "carol");
-    simulation.set_consumer_mode(1, ConsumerMode::Idle);
     simulation.stop_host(BOB_NODE, StopKind::Graceful);
     simulation.disk_mut(BOB_NODE).use_real_store(0, CAPACITY_BYTES);
     simulation.start_host(BOB_NODE);
+    (simulation, alice, bob)
+}
+
+#[test]
+fn dead_letters_stop_their_sender_before_they_fill_the_disk() {
+    const PAYLOAD_BYTES: usize = 8 << 10;
+    let (mut simulation, alice, bob) = start_pair_with_limited_inbox_disk();
+    let carol = simulation.create_agent(2, "carol");
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
     let initial_bytes = simulation.disk_mut(BOB_NODE).measure_available_bytes();
     let consumer = &mut create_consumer("rejecting", 1);
     consumer.wait_ms = 10_000;
@@ -98,5 +103,17 @@ fn dead_letters_stop_their_sender_before_they_fill_the_disk() {
 
     simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
     let message = simulation.send_message(&carol, &bob, vec![0; PAYLOAD_BYTES]);
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn stream_resumes_after_the_expiry_of_a_message_that_never_fitted() {
+    let (mut simulation, alice, bob) = start_pair_with_limited_inbox_disk();
+    let oversized = SendRequest::new(bob.address.clone(), vec![0; CAPACITY_BYTES as usize]);
+    call_send(&mut simulation, &alice, SendRequest { ttl_ms: Some(100_000), ..oversized }).unwrap();
+    simulation.run_for(Duration::from_mins(4));
+    let message = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_hours(1));
+    simulation.run_for(Duration::from_mins(11));
+    assert_eq!(list_handled_payloads(&simulation, 1), ["expiring"]);
     simulation.assert_delivered(message);
 }
