@@ -11,9 +11,14 @@ use zoweave_protocol::codec;
 pub struct Block {
     encoded: Vec<u8>,
     /// The complete keys, concatenated.
-    keys: Vec<u8>,
-    /// Each entry's range in `keys`, and its value's range in `encoded`.
-    entries: Vec<(Range<usize>, Range<usize>)>,
+    keys: Box<[u8]>,
+    entries: Vec<Entry>,
+}
+
+/// Ranges in `keys` and in `encoded`.
+struct Entry {
+    key: Range<u32>,
+    value: Range<u32>,
 }
 
 impl Block {
@@ -29,9 +34,11 @@ impl Block {
             key = key.end..keys.len();
             let value_start = encoded.len() - remainder.len();
             remainder = remainder.get(value_length..)?;
-            entries.push((key.clone(), value_start..value_start + value_length));
+            let value = narrow_range(&(value_start..value_start + value_length))?;
+            entries.push(Entry { key: narrow_range(&key)?, value });
         }
-        Some(Self { encoded, keys, entries })
+        // A copy frees the whole scratch buffer, whereas shrinking it would fragment the heap.
+        Some(Self { encoded, keys: keys.as_slice().into(), entries })
     }
 
     pub fn entry_count(&self) -> usize {
@@ -40,14 +47,22 @@ impl Block {
 
     /// Returns the key and the value.
     pub fn get_entry(&self, index: usize) -> Option<(&[u8], &[u8])> {
-        let (key, value) = self.entries.get(index)?.clone();
-        Some((&self.keys[key], &self.encoded[value]))
+        let Entry { key, value } = self.entries.get(index)?;
+        Some((get_slice(&self.keys, key), get_slice(&self.encoded, value)))
     }
 
     /// Returns the index of the first entry at or after `key`.
     pub fn find_index(&self, key: &[u8]) -> usize {
-        self.entries.partition_point(|(other, _)| &self.keys[other.clone()] < key)
+        self.entries.partition_point(|entry| get_slice(&self.keys, &entry.key) < key)
     }
+}
+
+fn narrow_range(range: &Range<usize>) -> Option<Range<u32>> {
+    Some(range.start.try_into().ok()?..range.end.try_into().ok()?)
+}
+
+fn get_slice<'a>(bytes: &'a [u8], range: &Range<u32>) -> &'a [u8] {
+    &bytes[range.start as usize..range.end as usize]
 }
 
 #[derive(Default)]

@@ -103,6 +103,10 @@ impl StoreTask {
         matches!(self.kind, TaskKind::Log)
     }
 
+    pub(super) fn is_release(&self) -> bool {
+        matches!(self.kind, TaskKind::Release(_))
+    }
+
     /// Returns false if the disk is full. The executor must then repeat the call later.
     pub fn try_complete(&mut self) -> bool {
         let shared = &*self.shared;

@@ -7,14 +7,18 @@ use std::thread::{Builder, JoinHandle};
 use std::time::{Duration, Instant};
 
 use super::tasks::{Executor, StoreTask};
+use crate::allocator::release_free_pages;
 
 pub const DISK_FULL_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A store whose checkpoints are closer together would fault the released pages in again at once.
+const MIN_PAGE_RELEASE_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Dropping it waits for the submitted tasks.
 pub struct StoreThreads {
     log_tasks: Option<Sender<StoreTask>>,
     threads: Vec<JoinHandle<()>>,
     started_at: Instant,
+    last_release_task_at: Instant,
 }
 
 impl StoreThreads {
@@ -22,8 +26,9 @@ impl StoreThreads {
         let (log_tasks, receiver) = mpsc::channel();
         Ok(Self {
             log_tasks: Some(log_tasks),
-            threads: vec![spawn_thread("store-log", receiver)?],
+            threads: vec![spawn_thread("store-log", || complete_tasks(receiver))?],
             started_at: Instant::now(),
+            last_release_task_at: Instant::now(),
         })
     }
 }
@@ -34,7 +39,15 @@ impl Executor for StoreThreads {
             Some(sender) if task.is_log_task() => sender.send(task).expect("no store task panics"),
             _ => {
                 self.threads.retain(|thread| !thread.is_finished());
-                self.threads.push(spawn_thread("store-task", [task])?);
+                let releases_pages = task.is_release()
+                    && std::mem::replace(&mut self.last_release_task_at, Instant::now()).elapsed()
+                        >= MIN_PAGE_RELEASE_INTERVAL;
+                self.threads.push(spawn_thread("store-task", move || {
+                    complete_tasks([task]);
+                    if releases_pages {
+                        release_free_pages();
+                    }
+                })?);
             }
         }
         Ok(())
@@ -54,15 +67,14 @@ impl Drop for StoreThreads {
     }
 }
 
-fn spawn_thread(
-    name: &str,
-    tasks: impl IntoIterator<Item = StoreTask> + Send + 'static,
-) -> io::Result<JoinHandle<()>> {
-    Builder::new().name(name.to_owned()).spawn(move || {
-        for mut task in tasks {
-            while !task.try_complete() {
-                std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
-            }
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    Builder::new().name(name.to_owned()).spawn(run)
+}
+
+fn complete_tasks(tasks: impl IntoIterator<Item = StoreTask>) {
+    for mut task in tasks {
+        while !task.try_complete() {
+            std::thread::sleep(DISK_FULL_RETRY_INTERVAL);
         }
-    })
+    }
 }

@@ -16,7 +16,7 @@ use super::segment::Pointer;
 use super::tree::Tree;
 use crate::store::{Direction, KeyRange, StoreError};
 
-/// About 5 MiB each for data and index blocks. A miss usually costs a read from the page cache.
+/// About 3 MiB each for data and index blocks. A miss usually costs a read from the page cache.
 const BLOCK_CACHE_CAPACITY: usize = 512;
 /// At most 16 MiB, for 8 million rows. In a larger store a lookup also reads some filters.
 const FILTER_CACHE_CAPACITY: usize = 4096;
