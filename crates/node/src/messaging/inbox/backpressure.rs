@@ -56,6 +56,7 @@ impl Inbox {
             return true;
         }
         let has_consumer = self.consumers.iter_subscribed_queues(agent).any(|other| other == queue);
+        let follows_gap = || self.find_predecessor(services, key, link).is_some();
         if has_consumer
             && link.predecessor.is_none()
             && self.get_first_ready(agent, queue).is_none()
@@ -79,9 +80,7 @@ impl Inbox {
                 .is_err()
         };
         exceeds_share(0, store.available_bytes() / 8)
-            && (!has_consumer
-                || exceeds_share(1, 0)
-                || self.is_predecessor_missing(services, key, link))
+            && (!has_consumer || exceeds_share(1, 0) || follows_gap())
     }
 }
 

@@ -11,7 +11,7 @@ use zoweave_protocol::wire::RelayFrame;
 use zoweave_protocol::wire::relay::{
     Credit, MAX_QUEUEING_DELAY, Refusal, StreamId, TransferAnswer,
 };
-use zoweave_protocol::{AgentId, Instant};
+use zoweave_protocol::{AgentId, Instant, MessageId};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{LinkId, Timers};
 
@@ -42,12 +42,22 @@ pub(super) struct WithheldCredit {
     full_queues: HashMap<QueueKey, FullQueue>,
     /// Their messages in transit are refused too, so that none overtakes the first.
     refused: HashMap<LinkStream, RefusedStream>,
+    /// The refused streams that have credit again, until the hub repeats a message.
+    resuming: HashMap<LinkStream, ResumingStream>,
     refusal_checks: Timers<LinkStream>,
+    unsent_grants: HashSet<LinkStream>,
 }
 
 struct RefusedStream {
     cause: FullResource,
     refused_at: Instant,
+    first_id: MessageId,
+}
+
+struct ResumingStream {
+    first_refused_id: MessageId,
+    /// If the first message has left the mailbox, the hub repeats another one until it is taken.
+    last_refused_id: MessageId,
 }
 
 enum FullResource {
@@ -66,9 +76,24 @@ struct FullQueue {
 
 impl Inbox {
     /// Checks whether a message of `stream` is worth opening.
-    pub fn admit_stream(&mut self, services: &Services, stream: LinkStream) -> Result<(), Refusal> {
+    pub fn admit_stream(
+        &mut self,
+        services: &Services,
+        stream: LinkStream,
+        id: MessageId,
+    ) -> Result<(), Refusal> {
+        let WithheldCredit { resuming, unsent_grants, .. } = &mut self.withheld_credit;
+        if let Some(state) = resuming.get_mut(&stream) {
+            if id != state.first_refused_id && id != state.last_refused_id {
+                state.last_refused_id = id;
+                // The refusal revokes the credit again.
+                unsent_grants.insert(stream);
+                return Err(Refusal::InboxFull);
+            }
+            resuming.swap_remove(&stream);
+        }
         if services.store().is_disk_full() {
-            self.refuse_stream(services, stream, FullResource::Disk);
+            self.refuse_stream(services, stream, id, FullResource::Disk);
         }
         if self.withheld_credit.refused.contains_key(&stream) {
             Err(Refusal::InboxFull)
@@ -86,12 +111,13 @@ impl Inbox {
     ) -> TransferAnswer {
         let queue = (accepted.header.recipient, accepted.content.queue.clone());
         if self.exceeds_limit(services, &accepted) && !self.has_record(services, &accepted) {
+            let id = accepted.header.message_id;
             if self.has_ready_message(&queue) || self.is_fully_claimed(&queue) {
                 self.withhold_credit(queue.clone(), stream);
-                self.refuse_stream(services, stream, FullResource::Queue);
+                self.refuse_stream(services, stream, id, FullResource::Queue);
             } else if self.get_queue_usage(&queue).message_count == 0 {
                 let cause = FullResource::Account(Box::new((&accepted).into()));
-                self.refuse_stream(services, stream, cause);
+                self.refuse_stream(services, stream, id, cause);
             }
         }
         if self.withheld_credit.refused.contains_key(&stream) {
@@ -106,7 +132,8 @@ impl Inbox {
     }
 
     pub fn reset_credit(&mut self, link: LinkId) {
-        let WithheldCredit { full_queues, refused, .. } = &mut self.withheld_credit;
+        let WithheldCredit { full_queues, refused, resuming, .. } = &mut self.withheld_credit;
+        resuming.retain(|stream, _| stream.0 != link);
         refused.retain(|stream, _| stream.0 != link);
         full_queues.values_mut().for_each(|queue| queue.streams.retain(|stream| stream.0 != link));
         full_queues.retain(|_, queue| !queue.streams.is_empty());
@@ -130,8 +157,17 @@ impl Inbox {
         self.withheld_credit.full_queues = full_queues;
 
         self.check_refusals(services, &mut streams);
-        for stream @ (link, id) in streams {
-            self.withheld_credit.refused.swap_remove(&stream);
+        let WithheldCredit { refused, resuming, refusal_checks, unsent_grants, .. } =
+            &mut self.withheld_credit;
+        for stream in streams {
+            if let Some(RefusedStream { first_id: id, .. }) = refused.swap_remove(&stream) {
+                resuming
+                    .insert(stream, ResumingStream { first_refused_id: id, last_refused_id: id });
+                refusal_checks.set(stream, services.now().monotonic + REFUSAL_TIMEOUT);
+            }
+            unsent_grants.insert(stream);
+        }
+        for (link, id) in unsent_grants.drain(..).filter(|stream| !refused.contains_key(stream)) {
             services.context.io.send(link, RelayFrame::GrantCredit(id));
         }
     }
@@ -147,7 +183,10 @@ impl Inbox {
             && services.context.io.budget.try_charge(REFUSAL_CHECKS, Cost::of_rows(2))
             && let Some(stream) = self.withheld_credit.refusal_checks.pop_due(now)
         {
-            let Some(refused) = self.withheld_credit.refused.get(&stream) else { continue };
+            let Some(refused) = self.withheld_credit.refused.get(&stream) else {
+                self.withheld_credit.resuming.swap_remove(&stream);
+                continue;
+            };
             let is_still_refused = match &refused.cause {
                 _ if services.store().is_disk_full() => true,
                 _ if refused.refused_at + REFUSAL_TIMEOUT <= now => false,
@@ -204,10 +243,16 @@ impl Inbox {
     }
 
     /// The cause of the stream's first refusal stays, because the hub repeats that message first.
-    fn refuse_stream(&mut self, services: &Services, stream: LinkStream, cause: FullResource) {
+    fn refuse_stream(
+        &mut self,
+        services: &Services,
+        stream: LinkStream,
+        first_id: MessageId,
+        cause: FullResource,
+    ) {
         let WithheldCredit { refused, refusal_checks, .. } = &mut self.withheld_credit;
         let refused_at = services.now().monotonic;
-        refused.entry(stream).or_insert(RefusedStream { cause, refused_at });
+        refused.entry(stream).or_insert(RefusedStream { cause, refused_at, first_id });
         refusal_checks.set_if_earlier(stream, refused_at + REFUSAL_CHECK_INTERVAL);
     }
 

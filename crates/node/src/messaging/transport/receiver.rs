@@ -394,7 +394,7 @@ fn check_recipient(
         _ if !is_attached_on(services, header.recipient, arrival.link) => {
             Err(Refusal::RecipientNotAttached)
         }
-        EnvelopeKind::Message => inbox.admit_stream(services, arrival.stream()),
+        EnvelopeKind::Message => inbox.admit_stream(services, arrival.stream(), header.message_id),
         EnvelopeKind::Receipt => Ok(()),
     }
 }

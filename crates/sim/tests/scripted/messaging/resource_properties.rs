@@ -118,7 +118,7 @@ fn check_properties(seed: u64) {
         run.simulation.run_for(Duration::from_mins(2));
         assert!(
             run.count_drained_messages() > drained_count,
-            "{drained_count} of {backlog_count} drained"
+            "seed {seed}: {drained_count} of {backlog_count} drained"
         );
     }
     run.measure_delivery(&flooder, &stuck, &lengths);
@@ -129,7 +129,10 @@ fn check_properties(seed: u64) {
             "{host:?} ran out of space"
         );
         let write_count = run.simulation.take_max_step_write_count(host);
-        assert!(write_count < MAX_BACKLOG_COUNT, "a step of {host:?} wrote {write_count} rows");
+        assert!(
+            write_count < MAX_BACKLOG_COUNT,
+            "seed {seed}: a step of {host:?} wrote {write_count} rows"
+        );
     }
 }
 
