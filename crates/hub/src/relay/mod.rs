@@ -18,6 +18,7 @@ mod routes;
 mod scheduler;
 mod transfers;
 mod transmitter;
+mod turns;
 
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::EarlyFrame;

@@ -27,7 +27,7 @@ pub(super) struct QueueId {
 }
 
 /// The queues that share one turn on a link. A hub can invent senders, but gains no turns by that.
-pub(super) type TurnGroup = (Destination, u16, bool);
+pub(super) type TurnGroup = (u16, Destination, bool);
 
 impl QueueId {
     pub fn new(destination: Destination, stream: StreamId, kind: EnvelopeKind) -> Self {
@@ -48,7 +48,7 @@ impl QueueId {
     }
 
     pub fn turn_group(self) -> TurnGroup {
-        (self.destination, self.sender_hub_hash, self.has_receipts())
+        (self.sender_hub_hash, self.destination, self.has_receipts())
     }
 
     pub fn has_receipts(self) -> bool {

@@ -9,11 +9,12 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{Credit, Refusal, TransferAnswer};
 use zoweave_protocol::{HubId, Instant, Timestamp};
-use zoweave_runtime::scheduling::{Backoff, FairQueue};
+use zoweave_runtime::scheduling::Backoff;
 use zoweave_runtime::{LinkId, Timers};
 
 use super::backlog::{EnvelopeSummary, Position};
-use super::queue::{Destination, QueueId, TurnGroup};
+use super::queue::{Destination, QueueId};
+use super::turns::TurnQueue;
 
 /// For a receiver that refused an envelope for now, and may not say when it takes one again.
 const RETRY_DELAYS: RangeInclusive<Duration> = Duration::from_millis(100)..=Duration::from_secs(2);
@@ -28,7 +29,7 @@ pub(super) struct Scheduler {
     /// Queues that may have become able to transmit.
     woken: VecDeque<QueueId>,
     /// For each window, the queues whose next envelope waits for it.
-    ready: HashMap<(LinkId, Lane), FairQueue<TurnGroup, QueueId>>,
+    ready: HashMap<(LinkId, Lane), TurnQueue>,
     /// For each node link, the streams that wait for `GrantCredit`.
     exhausted: HashMap<LinkId, HashSet<QueueId>>,
     retry_timers: Timers<QueueId>,
@@ -178,7 +179,7 @@ impl Scheduler {
         let mut queues = Vec::from_iter(self.exhausted.swap_remove(&link).unwrap_or_default());
         for lane in Lane::TRANSFER_LANES {
             let mut ready = self.ready.swap_remove(&(link, lane)).unwrap_or_default();
-            queues.extend(std::iter::from_fn(|| Some(ready.pop()?.1)));
+            queues.extend(std::iter::from_fn(|| ready.pop()));
         }
         queues.into_iter().for_each(|queue| self.wake_queues(queue..=queue));
     }
@@ -208,7 +209,7 @@ impl Scheduler {
             && cursor.ready_on.is_none_or(|(link, _)| link != window.0)
         {
             cursor.ready_on = Some(window);
-            self.ready.entry(window).or_default().push(queue.turn_group(), queue);
+            self.ready.entry(window).or_default().push(queue);
         }
     }
 
@@ -218,7 +219,7 @@ impl Scheduler {
 
     /// Returns the queue whose turn it is and where it continues. [`Self::end_turn`] must follow.
     pub fn begin_turn(&mut self, window: (LinkId, Lane)) -> Option<(QueueId, Position)> {
-        while let Some((_, queue)) = self.ready.get_mut(&window)?.pop() {
+        while let Some(queue) = self.ready.get_mut(&window)?.pop() {
             if let Some(cursor) = self.cursors.get_mut(&queue)
                 && cursor.ready_on.take_if(|ready_on| *ready_on == window).is_some()
                 && let Some(position) = cursor.next_position

@@ -147,8 +147,16 @@ fn preallocation_of_the_redo_log_does_not_fill_a_small_disk() {
 }
 
 #[test]
+fn grant_does_not_admit_the_transfers_behind_a_refused_one() {
+    check_properties(113);
+}
+
+#[test]
 #[ignore = "takes several minutes"]
 fn resource_properties_hold_for_many_seeds() {
     let is_failing = |seed: &u64| std::panic::catch_unwind(|| check_properties(*seed)).is_err();
-    assert_eq!(Vec::from_iter((4..200).filter(is_failing)), [0_u64; 0]);
+    let failing_seeds = zoweave_protocol::parallel::map(&Vec::from_iter(4..200), |seed| {
+        is_failing(seed).then_some(*seed)
+    });
+    assert_eq!(Vec::from_iter(failing_seeds.into_iter().flatten()), [0_u64; 0]);
 }
