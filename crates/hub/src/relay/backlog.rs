@@ -5,6 +5,7 @@ use zoweave_protocol::wire::relay::{QueueTag, Refusal, StreamId};
 use zoweave_protocol::{
     Digest, Envelope, EnvelopeHeader, EnvelopeKey, HubId, InvitationId, Timestamp, codec,
 };
+use zoweave_runtime::scheduling::Cost;
 use zoweave_runtime::{LinkId, Store, Table};
 
 use super::queue::QueueId;
@@ -15,6 +16,9 @@ use crate::{Context, table_ids};
 
 /// Counts arrivals at this hub. It is local: no peer ever sees or stores it.
 pub(super) type Position = u64;
+
+/// Moving or deleting an envelope reads three rows, usually uncached, and writes six.
+pub(super) const ENVELOPE_COST: Cost = Cost::of_rows(16);
 
 const ENVELOPES: Table<Position, Envelope> = Table::new(table_ids::RELAY_ENVELOPES);
 const QUEUES: Table<(QueueId, Position), EnvelopeSummary> = Table::new(table_ids::RELAY_QUEUES);
@@ -105,7 +109,15 @@ pub(super) fn list_queues(store: &Store) -> impl Iterator<Item = (QueueId, Envel
     rows.map(|((queue, _), summary)| (queue, summary))
 }
 
-pub(super) fn read_queue(
+pub(super) fn read_summary(
+    store: &Store,
+    queue: QueueId,
+    position: Position,
+) -> Option<EnvelopeSummary> {
+    store.get(&QUEUES, &(queue, position))
+}
+
+pub(super) fn scan_queue(
     store: &Store,
     queue: QueueId,
     start: Position,
@@ -124,7 +136,7 @@ pub(super) fn read_envelope(store: &Store, position: Position) -> Option<Envelop
 /// Finds the stored copy of the envelope that `summary` describes.
 pub(super) fn find_copy(store: &Store, summary: &EnvelopeSummary) -> Option<StoredCopy> {
     let (queue, position) = store.get(&COPIES, &summary.compute_copy_id())?;
-    Some(StoredCopy { queue, position, summary: store.get(&QUEUES, &(queue, position))? })
+    Some(StoredCopy { queue, position, summary: read_summary(store, queue, position)? })
 }
 
 /// Lists the first `limit` envelopes that expired before `now`.
@@ -170,7 +182,7 @@ pub(super) fn remove_envelope(
     queue: QueueId,
     position: Position,
 ) -> Option<EnvelopeSummary> {
-    let summary = store.get(&QUEUES, &(queue, position))?;
+    let summary = read_summary(store, queue, position)?;
     quota::release_envelope(store, queue.destination, &summary);
     delete_rows(store, queue, position, &summary);
     Some(summary)

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use zoweave_protocol::EnvelopeHeader;
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
-use zoweave_protocol::wire::Lane;
-use zoweave_protocol::wire::relay::Transfer;
+use zoweave_protocol::wire::relay::{RelayFrame, Transfer, TransferAnswer};
+use zoweave_protocol::wire::{EarlyFrame, Lane};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::backlog::{self, Position};
+use super::backlog::{self, EnvelopeSummary, Position};
 use super::queue::QueueId;
 use super::routes::is_serving;
 use super::{Relay, Routes};
@@ -20,6 +20,7 @@ const MAX_TURN_ENVELOPE_COUNT: usize = 128;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 const TRANSMISSION: Job = Job("relay transmission");
+const DELETION: Job = Job("relay deletion");
 const EXPIRY: Job = Job("relay expiry");
 
 impl Relay {
@@ -47,7 +48,7 @@ impl Relay {
         let (mut turn_count, mut batch_bytes) = (0, 0);
         while batch_bytes < TARGET_BATCH_BYTES
             && self.transmitter.has_backlog_capacity(context.links, link, lane)
-            && context.io.budget.try_charge(TRANSMISSION, Cost::of_rows(2))
+            && context.io.budget.try_charge(TRANSMISSION, Cost::of_rows(8))
             && let Some((queue, start)) = self.scheduler.begin_turn(window)
         {
             turn_count += 1;
@@ -70,6 +71,23 @@ impl Relay {
         if is_serving(context, header.recipient_hub) {
             self.delivery_links.entry(header.recipient).or_insert(link);
             routes.broadcast.push_later_events(context, link, header.sender, header.sender_tip);
+        }
+    }
+
+    pub(super) fn delete_answered(&mut self, context: &mut Context, routes: &Routes) {
+        while !self.answered_envelopes.is_empty()
+            && context.io.budget.try_charge(DELETION, backlog::ENVELOPE_COST)
+            && let Some((queue, position, answer)) = self.answered_envelopes.pop_front()
+        {
+            self.counters.forwarded_count +=
+                u64::from(matches!(answer, TransferAnswer::Accepted(_)));
+            if let Some(EnvelopeSummary { key, .. }) =
+                self.delete_envelope(context, queue, position)
+                && let TransferAnswer::Refused(refusal) = answer
+                && let Some(link) = routes.sessions.get_attached_link(key.sender)
+            {
+                context.io.send_early(link, EarlyFrame::new(RelayFrame::Bounced { key, refusal }));
+            }
         }
     }
 
@@ -107,7 +125,7 @@ impl Relay {
     ) -> usize {
         let was_refused = self.scheduler.was_refused(queue);
         let limit = if was_refused { 1 } else { MAX_TURN_ENVELOPE_COUNT };
-        let rows = backlog::read_queue(&context.io.store, queue, start, limit);
+        let rows = self.scheduler.read_queue(&context.io.store, queue, start, limit);
         let (mut has_more, mut end, mut turn_bytes) = (rows.len() == limit, start, 0);
         let mut lane = turn_lane;
         for (position, summary) in rows {

@@ -20,9 +20,11 @@ mod transfers;
 mod transmitter;
 mod turns;
 
+use std::collections::VecDeque;
+
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::wire::EarlyFrame;
-use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame};
+use zoweave_protocol::wire::relay::{CUT_THROUGH_TIMEOUT, RelayFrame, TransferAnswer};
 use zoweave_protocol::{AgentId, EnvelopeKind, HubId, Instant};
 use zoweave_runtime::flow_control::{AckQueue, Unanswered};
 use zoweave_runtime::{LinkId, Timers};
@@ -64,6 +66,8 @@ pub(crate) struct Relay {
     /// The link on which each mailbox delivers. Only [`Event::AgentAttached`] replaces it, because a
     /// delivery on the new link can precede that event.
     delivery_links: HashMap<AgentId, LinkId>,
+    /// Stored envelopes that the next hop has answered. One frame can answer thousands.
+    answered_envelopes: VecDeque<(QueueId, Position, TransferAnswer)>,
     /// Queues that lost an envelope in this step, and may now be empty.
     shrunk_queues: HashSet<QueueId>,
     /// By group, the stored receipts whose answer it was probably only deferring when its link closed.
@@ -80,7 +84,7 @@ impl Relay {
         let store = &context.io.store;
         let mut scheduler = Scheduler::default();
         for (queue, first) in backlog::list_queues(store) {
-            scheduler.add_queue(queue, &first);
+            scheduler.add_queue(queue, None, &first);
             scheduler.schedule_from(queue, 0);
         }
         Self {
@@ -92,6 +96,7 @@ impl Relay {
             restarts: RestartNotifier::default(),
             next_position: backlog::read_next_position(store),
             delivery_links: HashMap::default(),
+            answered_envelopes: VecDeque::new(),
             shrunk_queues: HashSet::default(),
             probably_forwarded: HashMap::default(),
             dial_deadlines: Timers::new(),
@@ -122,7 +127,7 @@ impl Relay {
                 RelayFrame::Acknowledge(acks),
                 LinkRole::Node | LinkRole::InboundHub(_) | LinkRole::OutboundHub(_),
             ) => {
-                self.handle_acks(context, routes, (link, role), acks);
+                self.handle_acks(context, (link, role), acks);
             }
             (RelayFrame::Probe(probes), LinkRole::Node | LinkRole::InboundHub(_)) => {
                 for probe in probes {
@@ -197,10 +202,11 @@ impl Relay {
 
     pub fn flush(&mut self, context: &mut Context, routes: &mut Routes) {
         self.handle_timed_out_transfers(context);
+        self.delete_answered(context, routes);
         self.delete_expired(context);
         self.transmit_backlog(context, routes);
         for queue in self.shrunk_queues.drain(..) {
-            match backlog::read_queue(&context.io.store, queue, 0, 1).first() {
+            match self.scheduler.read_queue(&context.io.store, queue, 0, 1).first() {
                 Some((_, first)) => self.scheduler.record_first_envelope(queue, first),
                 None => self.scheduler.remove_queue(queue),
             }

@@ -147,7 +147,8 @@ impl Relay {
     }
 
     fn reroute_first_envelope(&mut self, context: &mut Context, queue: QueueId) {
-        let Some((position, summary)) = backlog::read_queue(&context.io.store, queue, 0, 1).pop()
+        let Some((position, summary)) =
+            self.scheduler.read_queue(&context.io.store, queue, 0, 1).pop()
         else {
             return;
         };
@@ -157,8 +158,8 @@ impl Relay {
         let new_queue = QueueId::new(destination, summary.stream(), summary.key.kind);
         backlog::move_envelope(&mut context.io.store, position, &summary, queue, new_queue);
         self.shrunk_queues.insert(queue);
-        self.scheduler.add_queue(new_queue, &summary);
+        self.scheduler.add_queue(new_queue, Some(position), &summary);
         self.scheduler.schedule_from(new_queue, position);
-        context.io.budget.charge(ROUTING, Cost::of_rows(6));
+        context.io.budget.charge(ROUTING, backlog::ENVELOPE_COST);
     }
 }

@@ -10,9 +10,9 @@ use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{Credit, Refusal, TransferAnswer};
 use zoweave_protocol::{HubId, Instant, Timestamp};
 use zoweave_runtime::scheduling::Backoff;
-use zoweave_runtime::{LinkId, Timers};
+use zoweave_runtime::{LinkId, Store, Timers};
 
-use super::backlog::{EnvelopeSummary, Position};
+use super::backlog::{self, EnvelopeSummary, Position};
 use super::queue::{Destination, QueueId};
 use super::turns::TurnQueue;
 
@@ -49,6 +49,8 @@ struct Cursor {
     /// Of the first envelope.
     stored_at: Option<Timestamp>,
     recipient_hub: Option<HubId>,
+    /// Present while the queue has had no envelope at another position.
+    only_position: Option<Position>,
 }
 
 impl Scheduler {
@@ -65,10 +67,35 @@ impl Scheduler {
         }
     }
 
-    pub fn add_queue(&mut self, queue: QueueId, summary: &EnvelopeSummary) {
+    /// `position` is `None` if the queue may have further envelopes.
+    pub fn add_queue(
+        &mut self,
+        queue: QueueId,
+        position: Option<Position>,
+        summary: &EnvelopeSummary,
+    ) {
         let cursor = self.get_or_create_cursor(queue);
-        if cursor.recipient_hub.is_none() {
+        let is_new = cursor.recipient_hub.is_none();
+        cursor.only_position = position.filter(|_| is_new || cursor.only_position == position);
+        if is_new {
             self.record_first_envelope(queue, summary);
+        }
+    }
+
+    /// Most queues have one envelope. Reading it by key takes one block, and a scan one of each run.
+    pub fn read_queue(
+        &self,
+        store: &Store,
+        queue: QueueId,
+        start: Position,
+        limit: usize,
+    ) -> Vec<(Position, EnvelopeSummary)> {
+        match self.cursors.get(&queue).and_then(|cursor| cursor.only_position) {
+            Some(position) if position < start => Vec::new(),
+            Some(position) => {
+                Vec::from_iter(Some(position).zip(backlog::read_summary(store, queue, position)))
+            }
+            None => backlog::scan_queue(store, queue, start, limit),
         }
     }
 

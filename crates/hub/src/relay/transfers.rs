@@ -1,14 +1,14 @@
 //! One transfer, from its arrival to the next hop's answer: forwarded from memory, or stored.
 
+use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{
-    Credit, MIN_PROBE_TIMEOUT, Refusal, RelayFrame, Transfer, TransferAck, TransferAnswer,
+    Credit, MIN_PROBE_TIMEOUT, Refusal, Transfer, TransferAck, TransferAnswer,
 };
-use zoweave_protocol::wire::{EarlyFrame, Lane};
 use zoweave_protocol::{EnvelopeKey, EnvelopeKind};
 use zoweave_runtime::LinkId;
 
 use super::admission::check_envelope;
-use super::backlog::{self, EnvelopeSummary, Position};
+use super::backlog::{self, EnvelopeSummary};
 use super::queue::{Destination, QueueId};
 use super::routes::select_queue;
 use super::transmitter::{Arrival, InFlight, Origin};
@@ -105,7 +105,6 @@ impl Relay {
     pub(super) fn handle_acks(
         &mut self,
         context: &mut Context,
-        routes: &Routes,
         (link, role): (LinkId, LinkRole),
         acks: Vec<TransferAck>,
     ) {
@@ -139,7 +138,7 @@ impl Relay {
                     self.shrunk_queues.insert(queue);
                 }
                 Origin::Backlog(position) => {
-                    self.finish_stored(context, routes, (queue, position), answer)
+                    self.answered_envelopes.push_back((queue, position, answer))
                 }
                 Origin::CutThrough(arrival) => {
                     self.counters.forwarded_count +=
@@ -165,24 +164,6 @@ impl Relay {
                     self.defer_answer(&arrival, answer);
                 }
             }
-        }
-    }
-
-    fn finish_stored(
-        &mut self,
-        context: &mut Context,
-        routes: &Routes,
-        (queue, position): (QueueId, Position),
-        answer: TransferAnswer,
-    ) {
-        self.counters.forwarded_count += u64::from(matches!(answer, TransferAnswer::Accepted(_)));
-        if let Some(EnvelopeSummary { key, .. }) = self.delete_envelope(context, queue, position)
-            && let TransferAnswer::Refused(refusal) = answer
-            && let Some(sender_link) = routes.sessions.get_attached_link(key.sender)
-        {
-            context
-                .io
-                .send_early(sender_link, EarlyFrame::new(RelayFrame::Bounced { key, refusal }));
         }
     }
 
@@ -277,7 +258,7 @@ impl Relay {
         self.scheduler.check_queue_limit(queue)?;
         backlog::insert_envelope(context, (queue, position), &summary, envelope, copy.as_ref())?;
         self.shrunk_queues.extend(copy.map(|copy| copy.queue).filter(|other| *other != queue));
-        self.scheduler.add_queue(queue, &summary);
+        self.scheduler.add_queue(queue, Some(position), &summary);
         if !is_untransmitted {
             self.scheduler.mark_transmitted(queue, position);
         }
