@@ -5,7 +5,8 @@
 //! core, and a caller that only waited would be slower than one without workers.
 
 use std::hash::Hash;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use crate::collections::{Cache, HashMap};
 
@@ -14,6 +15,10 @@ use crate::collections::{Cache, HashMap};
 const MIN_PARALLEL_ITEM_COUNT: usize = 64;
 /// Waking a worker costs about as much as one item.
 const MIN_ITEMS_PER_THREAD: usize = 16;
+/// How long callers work alone after a batch that the workers made slower.
+const WORKER_SUSPENSION: Duration = Duration::from_secs(1);
+
+static SUSPENDED_AT: Mutex<Option<Instant>> = Mutex::new(None);
 
 /// Applies a pure `function` that takes tens of microseconds to each item, and keeps their order.
 pub fn map<'a, T: Sync, R: Send>(
@@ -26,11 +31,21 @@ pub fn map<'a, T: Sync, R: Send>(
     }
     let mut results: Vec<Option<R>> = items.iter().map(|_| None).collect();
     let jobs = Mutex::new(items.iter().zip(&mut results));
-    let run_jobs = || drain_jobs(&jobs).for_each(|(item, result)| *result = Some(function(item)));
-    rayon::in_place_scope(|scope| {
-        (0..worker_count).for_each(|_| scope.spawn(|_| run_jobs()));
-        run_jobs();
+    let run_jobs = || {
+        let mut job_count = 0_u32;
+        for (item, result) in drain_jobs(&jobs) {
+            (*result, job_count) = (Some(function(item)), job_count + 1);
+        }
+        job_count
+    };
+    let started_at = Instant::now();
+    let (own_count, own_time) = rayon::in_place_scope(|scope| {
+        (0..worker_count).for_each(|_| scope.spawn(|_| _ = run_jobs()));
+        (run_jobs(), started_at.elapsed())
     });
+    if started_at.elapsed() * own_count > own_time * items.len() as u32 {
+        *lock_suspension() = Some(Instant::now());
+    }
     results.into_iter().map(|result| result.expect("every job has run")).collect()
 }
 
@@ -75,10 +90,16 @@ pub fn precompute<T: Send + 'static>(items: Vec<T>, function: fn(T)) {
 
 /// Counts the threads besides the caller's that `item_count` items are worth.
 fn count_workers(item_count: usize) -> usize {
-    if item_count < MIN_PARALLEL_ITEM_COUNT {
+    if item_count < MIN_PARALLEL_ITEM_COUNT
+        || lock_suspension().is_some_and(|time| time.elapsed() < WORKER_SUSPENSION)
+    {
         return 0;
     }
     rayon::current_num_threads().min(item_count / MIN_ITEMS_PER_THREAD) - 1
+}
+
+fn lock_suspension() -> MutexGuard<'static, Option<Instant>> {
+    SUSPENDED_AT.lock().expect("no holder of SUSPENDED_AT panics")
 }
 
 fn drain_jobs<I: Iterator>(jobs: &Mutex<I>) -> impl Iterator<Item = I::Item> {
