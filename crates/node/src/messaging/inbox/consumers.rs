@@ -60,6 +60,8 @@ pub(super) struct Consumer {
     pub handler_time: Option<RoundTripEstimator>,
     /// An offer that has a free slot waits for its confirmation, or for an earlier message.
     pub has_pending_offer: bool,
+    /// Large payloads have let the smaller ones pass, so the next one is not omitted again.
+    pub is_large_offer_due: bool,
     /// When the oldest claim that was made ahead returns to its queue, unless a slot is free by then.
     pub release_at: Option<Instant>,
     pub tasks: HashSet<TaskStream>,

@@ -40,7 +40,7 @@ impl OmittedOffers {
 }
 
 impl Inbox {
-    /// Also returns whether it ended or made a claim, after which the consumer must be served again.
+    /// Also returns whether the consumer must be served again at once.
     pub(super) fn take_confirmed_offers(
         &mut self,
         services: &mut Services,
@@ -52,7 +52,7 @@ impl Inbox {
         let (now, mut free_slots) = (services.now().monotonic, FreeSlots::new(consumer));
         let max_slot_wait = IDLE_TIMEOUT + 2 * self.confirmation_timer.smoothed();
         let (mut omitted, mut blocking_keys) = (OmittedOffers::default(), HashSet::default());
-        let mut served_agents = Vec::new();
+        let (mut served_agents, mut omits_large_offer) = (Vec::new(), false);
         consumer.release_at = None;
         let mut offers = std::mem::take(&mut consumer.offers);
         offers.retain(|position, offer| {
@@ -98,6 +98,15 @@ impl Inbox {
                 agents_with_revoked_claims.push(key.agent);
                 return true;
             }
+            // A response arrives whole, so the other pairs' messages get one of their own first.
+            if message.copy.size_bytes as usize >= TARGET_RESPONSE_BYTES
+                && !consumer.is_large_offer_due
+            {
+                omits_large_offer = true;
+                free_slots.take_slot(key.agent);
+                omitted.add_offer(key, ordinal, task);
+                return true;
+            }
             // A consumer that may have seen the message must still be able to acknowledge it.
             let has_task_ended = match offer.unseen_version {
                 Some(_) => is_obsolete(services, key, &message),
@@ -121,7 +130,7 @@ impl Inbox {
             }
             false
         });
-        consumer.offers = offers;
+        (consumer.offers, consumer.is_large_offer_due) = (offers, omits_large_offer);
         consumer.has_pending_offer = !(waiting_agents.is_empty() && blocking_keys.is_empty());
         let is_stalled = consumer.release_at.is_some_and(|time| time <= now);
         if is_stalled {
@@ -145,7 +154,7 @@ impl Inbox {
         }
         served_agents.dedup();
         served_agents.into_iter().for_each(|agent| self.consumers.schedule_claimants(agent));
-        (messages, has_changed_claims)
+        (messages, has_changed_claims || omits_large_offer)
     }
 }
 

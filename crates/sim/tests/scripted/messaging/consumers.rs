@@ -415,3 +415,23 @@ fn pool_gets_a_stream_in_order_although_a_member_with_claims_ahead_stalls() {
     let elapsed = simulation.now().duration_since(start);
     assert!(elapsed < Duration::from_millis(400), "the reassignment took {elapsed:?}");
 }
+
+#[test]
+fn small_message_passes_another_senders_large_one_in_a_response_of_its_own() {
+    use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
+    let (mut simulation, alice, bob) = start_pair();
+    let carol = simulation.create_agent(2, "carol");
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    for (sender, size_bytes) in [(&alice, TARGET_RESPONSE_BYTES), (&alice, 1), (&carol, 2)] {
+        simulation.send_message(sender, &bob, vec![0; size_bytes]);
+        simulation.run_for(SETTLE_TIME);
+    }
+    let consumer = &mut create_consumer("reader", 10);
+    for expected_bytes in [2, TARGET_RESPONSE_BYTES, 1] {
+        let messages = poll_inbox(&mut simulation, consumer);
+        assert_eq!(
+            Vec::from_iter(messages.iter().map(|message| message.payload.bytes.len())),
+            [expected_bytes]
+        );
+    }
+}
