@@ -30,6 +30,7 @@ define_scenario_tests!(
     partitioned_restore,
     site_crash,
     repeated_keys,
+    shared_stream,
     worker_pool,
     rolling_restart
 );
