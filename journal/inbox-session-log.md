@@ -27,3 +27,27 @@ messages per slow consumer after a restore. The count is therefore the ratio of 
 Three details came from pools. All consumers claim for their present demand before any claims ahead. Claims ahead return to the queue when a
 handler takes over a second, or 64 messages would wait behind it while other consumers are idle. And a task's message is never claimed ahead,
 because its claim opens the task and picks its owner.
+
+## Receipts in transit
+
+`cloned-identity` missed its 99.5% on busy machines. A recovery revokes the key of every receipt in transit, and the recovered node knew only that it had claimed those messages.
+
+| Option | Result |
+|---|---|
+| Log each outcome like a claim | Not built. It doubles the log's rows at two hubs, and halves the messages that an entry covers. |
+| Accept such a receipt under the revoked key | Not built. It breaks P2. |
+| Offer an imported claim again to its consumer | Not built. It needs every settlement in the log, and does not help a clone's consumer. |
+| Add deliveries to the settlement's report, and keep them in the primary's memory | Chosen. It adds 22 bytes, and no frame, row or sync. Their loss has the old effect. |
+
+Our first guess at a reproduction was 300 ms between hubs. The old code passed that with one failure, since the rotation is as slow as the receipts.
+Saturation reproduces it, because key traffic passes queued messages. With 8,000 agents on three cores, and a median latency of 2 s:
+
+| `outcome_unknown` among 5,913 messages | `d4bbb304` | `c754634b` |
+|---|---|---|
+| A handler had run | 122 | 0 |
+| Claimed, and never offered | 117 | 162 |
+| Delivered | 95.9% | 97.2% |
+
+**So the scenario still fails there**, and will with nodes 300 ms from their hub. The second row is the rate times the confirmation time, once for the kill and once for
+the takeover. No other process can know whether a confirmation in transit arrived, so at 100 messages a second a round trip of 300 ms uses up the 30 failures that are allowed.
+Under saturation, most of those claims probably had no confirmation yet. A primary that told the next process its last confirmed version could save them. That is not built.

@@ -13,7 +13,7 @@ Five of 250,000 seeds reordered messages. Their traces had four causes.
 
 A message became ready once its direct predecessor was claimed or finished, and nothing recorded what lay behind that one. But a claim can
 return to its queue. Four checks had been added for that, one per failing seed, and the two that followed links looked back one step.
-Reading them showed a fifth case, which needs no fault: a pool member got message 101 after later ones, because another had claimed it ahead.
+Reading them showed a fifth case, which needs no fault: a pool member gets a message after later ones, because another member had claimed it and then lost it.
 
 ## Options
 
@@ -39,7 +39,22 @@ An offer now waits for the earlier claims of other consumers. Without that, no r
 after the later offer. The price is that a member without a poll or a slot blocks its pool on that stream. It loses its unseen claims after
 two confirmation times, since a new claim costs one.
 
+The lab confirmed that case. No scenario had put a pool on one sender's backlog, and `small/shared-stream.toml` now does: on two cores it had 22 and 23 reordered messages, and now none.
+We expected strict order to slow pools down. These are single runs of `d4bbb304` and `c754634b` on 8 cores, with one sender and more load than the consumers take:
+
+| Consumers | `max_in_flight` | Backup | Before: messages a second, violations | Now |
+|---|---|---|---|---|
+| 1 | 1 | 80 ms away | 574, 0 | 625, 0 |
+| 4 | 1 | 80 ms away | Unfinished after 120 s | 884, 0 |
+| 4 | 1 | Loopback | 1,230, 16,631 | 2,230, 0 |
+| 4 | 64 | Loopback | 9,140, 5,124 | 8,230, 0 |
+
+The old code released a member's claims whenever another claimed between its polls, which probably explains the gain.
+
 ## What remains
 
 An update still overtakes the messages that its busy owner cannot take. Take one worker with one slot, whose handler waits for input, and a second
 request ahead of that input. Keeping the order either deadlocks or starts a handler beyond `max_in_flight`, for each waiting request.
+
+An update can also be overtaken while its owner holds the request and does not poll. If that owner acknowledges the request and then dies, the next consumer gets
+the update after later messages. The alternatives block the pool for a handler's duration, or fail a healthy task. No seed has reached this case, and the checker would report it.
