@@ -175,7 +175,7 @@ fn lose_transfers(
     simulation: &mut Simulation,
     node: Host,
     kind: EnvelopeKind,
-    is_lost: fn(usize) -> bool,
+    is_lost: impl Fn(usize) -> bool + 'static,
 ) {
     intercept_transfers(simulation, node, kind, move |index, transfer| {
         if is_lost(index) {

@@ -237,9 +237,11 @@ fn claim_that_is_released_for_its_revoked_key_is_not_overtaken() {
 
 #[test]
 fn repeated_key_of_a_restored_sender_does_not_let_its_successor_overtake() {
-    for (mode, is_copy_lost) in [ConsumerMode::Acknowledge, ConsumerMode::Hold]
+    // Transfer 3 is the repeated message, and transfer 2 its predecessor.
+    let losses: [&[usize]; 4] = [&[], &[2], &[3], &[2, 3]];
+    for (mode, lost_indexes) in [ConsumerMode::Acknowledge, ConsumerMode::Hold]
         .into_iter()
-        .flat_map(|mode| [(mode, false), (mode, true)])
+        .flat_map(|mode| losses.map(|lost_indexes| (mode, lost_indexes)))
     {
         let (mut simulation, alice, bob) = start_pair();
         let backup = simulation.take_backup(ALICE_NODE);
@@ -258,9 +260,9 @@ fn repeated_key_of_a_restored_sender_does_not_let_its_successor_overtake() {
         call_send(&mut simulation, &alice, old).unwrap();
         let last = simulation.send_message(&alice, &bob, "3");
         simulation.run_for(SETTLE_TIME);
-        if is_copy_lost {
-            lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |index| index == 3);
-        }
+        lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |index| {
+            lost_indexes.contains(&index)
+        });
 
         simulation.start_host(BOB_NODE);
         simulation.run_for(4 * SETTLE_TIME);
@@ -270,7 +272,7 @@ fn repeated_key_of_a_restored_sender_does_not_let_its_successor_overtake() {
         assert_eq!(
             list_handled_payloads(&simulation, bob.node),
             ["old", "0", "1", "2", "3"],
-            "{mode:?}, {is_copy_lost}"
+            "{mode:?}, {lost_indexes:?}"
         );
     }
 }
