@@ -125,6 +125,10 @@ that a mail fence never falls found this; no run had added the node restore that
 | The login's number in the attachment | It changes a stored and signed type. |
 | **Probe the link if the attachment is this process's and later than its `attached_epoch`** | Chosen. A node closes its links to a former primary, and a lost `Attached` costs one round trip. |
 
+The same invariant found a node whose mail fence the entry lacked. It had imported nothing, a clone had then reported a new entry, and
+after its attach it stayed idle. A restore lost that fence, so mail that had failed under it could still run. The hub now asks for
+the node's entry before such an attach.
+
 ## The counter's window
 
 The black-box audit restored a node, its primary and its backup to copies that were 130 ms old. No counter had been replicated in between, so two

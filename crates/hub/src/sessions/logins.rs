@@ -216,9 +216,12 @@ impl Sessions {
         let summary = summary.filter(|summary| is_entry_relevant || node.version < summary.version);
         let has_attached_elsewhere = has_moved_away
             && last.is_some_and(|last| last.epoch.move_count >= entry.key_state.move_count);
-        // The round removes the final version, so a crash after it must find an entry.
-        let needs_entry = last.is_none_or(|last| summary.is_none() && last.final_version.is_some())
-            && !mutation::is_removed(Rule::EntryPrecedesAttachRound);
+        // The round removes the final version, so a crash after it must find an entry. The entry
+        // also needs the node's mail fence, since the node reports no message that fails under it.
+        let needs_entry = last.is_none_or(|last| match summary {
+            Some(summary) => summary.mail_fence < node.mail_fence,
+            None => last.final_version.is_some(),
+        }) && !mutation::is_removed(Rule::EntryPrecedesAttachRound);
         let verdict = match (check_freshness(presented, last, summary), node_entry) {
             _ if has_attached_elsewhere => Verdict::StaleState,
             (Freshness::Stale, _) => Verdict::StaleState,

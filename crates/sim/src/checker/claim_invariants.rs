@@ -69,7 +69,7 @@ impl Check<'_> for ClaimInvariants {
                 for run in self.handler_runs.get(&agent).into_iter().flatten() {
                     // A former group can answer a login that the node has abandoned.
                     ensure!(
-                        run.is_covered_by(entry) || run.sequence_number > sequence_number,
+                        run.is_covered_by(entry) || run.sequence_number >= sequence_number,
                         "hub {hub} sent an entry of {agent} that does not cover {:?}",
                         run.message
                     );

@@ -96,6 +96,11 @@ impl LogModel {
         disk.undone_indexes = backup_index..index;
     }
 
+    /// A hub can find its lost counter only at a later start, and then discards its logs.
+    pub fn apply_restore_alert(&mut self, hub: HubId, index: usize) {
+        self.hubs.entry(hub).or_default().invalid_index = index;
+    }
+
     /// Records the counters and views that overlapping restores of `hubs` lose, if they are a majority.
     pub fn apply_overlapping_restores(&mut self, group: &Group, hubs: &[HubId]) {
         let is_majority = |count: usize| 2 * count > group.members().count();

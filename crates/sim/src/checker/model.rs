@@ -189,6 +189,10 @@ impl<'a> Model<'a> {
                 agent.has_recovery_cause |= kind == AlertKind::Unconfirmed;
                 agent.recovery_alert_index = index;
             }
+            Observation::Alert {
+                host: Host::Hub(hub),
+                alert: Alert { kind: AlertKind::HubRestored, .. },
+            } => self.log.apply_restore_alert(self.get_hub_id(hub), index),
             Observation::AgentCreated { ref agent } => {
                 let node = self.get_original(agent.node);
                 let model = self.agents.entry(agent.id).or_default();

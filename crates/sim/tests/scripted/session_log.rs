@@ -411,6 +411,34 @@ fn login_that_predates_an_attach_at_another_primary_hides_no_restore() {
 }
 
 #[test]
+fn mail_fence_that_the_entry_lacks_survives_a_restore_after_the_attach() {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let backup = simulation.take_backup(NODE);
+    deliver_message(&mut simulation, &alice, &bob);
+    simulation.set_frame_filter(|_, _, frame| {
+        // Stands for an earlier import without an entry, after which a clone reported its own.
+        if let Frame::Session(SessionFrame::LoginReplies(replies)) = frame
+            && let Verdict::ImportEntry(Some(entry)) = &mut replies[0].verdict
+        {
+            entry.mail_fence = 1;
+        }
+        match frame {
+            Frame::Session(SessionFrame::Report { .. }) => FrameAction::Drop,
+            _ => FrameAction::Deliver,
+        }
+    });
+    simulation.restore_host(NODE, &backup);
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 1);
+
+    simulation.restore_disk(NODE, &backup);
+    simulation.run_for(SETTLE_TIME);
+    simulation.clear_frame_filter();
+    simulation.start_host(NODE);
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 2);
+    simulation.check_promises().unwrap();
+}
+
+#[test]
 fn former_backups_obsolete_entry_causes_no_second_recovery() {
     for is_disk_empty in [true, false] {
         let (mut simulation, alice, bob) = start_pair(3);
