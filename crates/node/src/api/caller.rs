@@ -12,7 +12,7 @@ use zoweave_runtime::http::parse_bearer_token;
 use super::ApiState;
 use super::extract::check_range;
 use super::response::{HttpError, Json, JsonResult};
-use super::tokens::TokenInfo;
+use super::tokens::{BearerToken, TokenInfo};
 use crate::{Command, Reply};
 
 /// A reply that took longer is released only if the token is still valid, so that a revocation
@@ -21,7 +21,7 @@ const REAUTHENTICATION_AGE: Duration = Duration::from_millis(100);
 
 pub(super) struct Caller {
     state: Arc<ApiState>,
-    token: String,
+    token: Arc<BearerToken>,
     authenticated_at: Instant,
     /// The only agent that the token covers. `None` covers the whole node.
     pub scope: Option<Name>,
@@ -38,18 +38,14 @@ impl FromRequestParts<Arc<ApiState>> for Caller {
             let message = "the header Authorization: Bearer TOKEN is missing; `zoweave node token` prints a token";
             return Err(ApiError::new(ErrorCode::Unauthorized, message).into());
         };
-        let scope = state.authenticate_token(token)?.agent;
-        Ok(Self {
-            state: state.clone(),
-            token: token.to_owned(),
-            authenticated_at: Instant::now(),
-            scope,
-        })
+        let token = Arc::new(state.tokens.parse_token(token));
+        let scope = state.authenticate_token(&token)?.agent;
+        Ok(Self { state: state.clone(), token, authenticated_at: Instant::now(), scope })
     }
 }
 
 impl ApiState {
-    fn authenticate_token(&self, token: &str) -> Result<TokenInfo, ApiError> {
+    fn authenticate_token(&self, token: &BearerToken) -> Result<TokenInfo, ApiError> {
         match self.tokens.verify_token(token) {
             Ok(Some(info)) => Ok(info),
             Ok(None) => Err(ApiError::new(

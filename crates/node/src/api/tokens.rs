@@ -1,14 +1,17 @@
 //! The API's bearer tokens.
 //!
 //! They live beside the node's secrets, outside the data directory, and the access journal records each
-//! revocation. Each request reads one small file, so a change needs no restart and no signal.
+//! revocation. Each call checks one small file, so a change needs no restart and no signal.
 //! `api.token` holds the default token, which covers the whole node. A named token has the form
 //! `NAME:SECRET`, and `tokens/NAME.json` holds only its digest and scope.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::{Digest, Name};
@@ -18,6 +21,8 @@ use crate::access_journal::{AccessChange, AccessEntry, append_entries};
 
 const DEFAULT_TOKEN_FILE: &str = "api.token";
 const NAMED_TOKEN_DIRECTORY: &str = "tokens";
+/// The coarsest of any file system. A younger file can change again and keep its timestamps.
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone)]
 pub struct Tokens {
@@ -39,6 +44,23 @@ struct TokenFile {
     digest: Digest,
 }
 
+/// The token of one request or stream. Its file is read again only after a change.
+pub(super) struct BearerToken {
+    text: String,
+    /// `None` for the default token.
+    name: Option<Name>,
+    path: PathBuf,
+    /// The result of the last verification, and the version of `path` that it applies to.
+    verification: Mutex<Option<(FileVersion, TokenInfo)>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct FileVersion {
+    inode: u64,
+    /// In seconds and nanoseconds.
+    change_time: (i64, i64),
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum TokenError {
     #[error("a token named {0:?} exists; revoke it first or choose another name")]
@@ -54,17 +76,38 @@ impl Tokens {
         Self { secrets_directory: secrets_directory.into() }
     }
 
+    pub(super) fn parse_token(&self, text: &str) -> BearerToken {
+        let name = text.split_once(':').and_then(|(name, _)| name.parse().ok());
+        let path = match &name {
+            Some(name) => self.get_token_path(name),
+            None => self.secrets_directory.join(DEFAULT_TOKEN_FILE),
+        };
+        BearerToken { text: text.to_owned(), name, path, verification: Mutex::default() }
+    }
+
     /// Returns `None` if `token` is not valid. It compares digests, so timing reveals no prefix.
-    pub fn verify_token(&self, token: &str) -> Result<Option<TokenInfo>, TokenError> {
-        let file = match token.split_once(':').map(|(name, _)| name.parse()) {
-            Some(Ok(name)) => read_token_file(&self.get_token_path(&name))?,
-            _ => Some(TokenFile {
+    pub(super) fn verify_token(
+        &self,
+        token: &BearerToken,
+    ) -> Result<Option<TokenInfo>, TokenError> {
+        let version = read_file_version(&token.path);
+        let mut verification = token.verification.lock().expect("no verification panics");
+        if let Some((_, info)) = verification.as_ref().filter(|(old, _)| Some(*old) == version) {
+            return Ok(Some(info.clone()));
+        }
+        let file = match token.name {
+            Some(_) => read_token_file(&token.path)?,
+            None => Some(TokenFile {
                 info: TokenInfo { name: None, agent: None },
                 digest: Digest::hash_bytes(self.read_default_token()?.as_bytes()),
             }),
         };
-        let digest = Digest::hash_bytes(token.as_bytes());
-        Ok(file.filter(|file| !token.is_empty() && file.digest == digest).map(|file| file.info))
+        let digest = Digest::hash_bytes(token.text.as_bytes());
+        let info = file
+            .filter(|file| !token.text.is_empty() && file.digest == digest)
+            .map(|file| file.info);
+        *verification = version.zip(info.clone());
+        Ok(info)
     }
 
     pub fn read_default_token(&self) -> Result<String, TokenError> {
@@ -166,9 +209,51 @@ fn remove_token_file(path: &Path) -> io::Result<()> {
     fs::remove_file(path).and_then(|()| files::sync_parent_directory(path))
 }
 
+/// Returns `None` if the file is unreadable or younger than [`TIMESTAMP_RESOLUTION`].
+fn read_file_version(path: &Path) -> Option<FileVersion> {
+    let metadata = fs::metadata(path).ok()?;
+    let change_time = (metadata.ctime(), metadata.ctime_nsec());
+    (metadata.modified().ok()?.elapsed().ok()? > TIMESTAMP_RESOLUTION)
+        .then_some(FileVersion { inode: metadata.ino(), change_time })
+}
+
 fn read_token_file(path: &Path) -> io::Result<Option<TokenFile>> {
     match fs::read(path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         result => result.map(Some).map_err(files::add_context("read", path)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_change_of_its_file_revokes_a_token_with_a_cached_verification() {
+        type Revocation = fn(&Tokens, &Path);
+        let revocations: [(bool, Revocation); 4] = [
+            (false, |tokens, _| drop(tokens.reset_default_token().unwrap())),
+            (false, |_, path| fs::write(path, generate_secret()).unwrap()),
+            (true, |tokens, _| tokens.revoke_token("ci".parse().unwrap()).unwrap()),
+            (true, |_, path| {
+                let directory = path.parent().unwrap();
+                fs::rename(directory, directory.with_extension("old")).unwrap()
+            }),
+        ];
+        for (index, (is_named, revoke_token)) in revocations.into_iter().enumerate() {
+            let directory = tempfile::tempdir().unwrap();
+            let tokens = Tokens::open(directory.path());
+            let text = match is_named {
+                true => tokens.create_token("ci".parse().unwrap(), None),
+                false => tokens.reset_default_token(),
+            };
+            let token = tokens.parse_token(&text.unwrap());
+            fs::File::open(&token.path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+            assert!(tokens.verify_token(&token).unwrap().is_some());
+            assert!(token.verification.lock().unwrap().is_some());
+
+            revoke_token(&tokens, &token.path);
+            assert_eq!(tokens.verify_token(&token).unwrap(), None, "revocation {index}");
+        }
     }
 }
