@@ -18,6 +18,7 @@ use self::discovery::Discovery;
 use self::moves::PendingMove;
 use self::requests::Requests;
 use self::rotations::RotationCommand;
+use self::status::StatusRequests;
 use crate::command::IdentityCommand;
 use crate::identity::keys::RotationRequest;
 use crate::identity::{Agent, Identity};
@@ -34,6 +35,7 @@ pub(crate) struct AgentCommands {
     /// The commands that wait for the keyring to store their new secret or invitation.
     unrecorded_commands: HashMap<RequestId, RotationCommand>,
     requests: Requests,
+    status_requests: StatusRequests,
 }
 
 /// The components that this one calls.
@@ -57,10 +59,7 @@ impl AgentCommands {
         command: IdentityCommand,
     ) {
         match command {
-            IdentityCommand::GetStatus => {
-                let status = services.describe_node(&self.discovery);
-                services.context.io.reply_early(request, status.into());
-            }
+            IdentityCommand::GetStatus => self.status_requests.push(request),
             IdentityCommand::List(query) => {
                 services.reply(request, services.list_agents(&query));
             }
@@ -170,6 +169,7 @@ impl AgentCommands {
         self.create_agents(services);
         self.requests.flush(services);
         self.discovery.flush(services);
+        self.status_requests.flush(services, &self.discovery);
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
@@ -177,6 +177,7 @@ impl AgentCommands {
             self.creations.next_deadline(),
             self.requests.next_timeout(),
             self.discovery.next_timeout(),
+            self.status_requests.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
     }

@@ -2,22 +2,60 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Duration;
 
 use zoweave_client::types::{
     Address, AgentId, AgentInfo, AgentState, ApiError, ListQuery, Name, NodeStatus, Page,
 };
+use zoweave_protocol::Instant;
+use zoweave_runtime::RequestId;
+use zoweave_runtime::scheduling::{Coalescer, Spacing};
 
 use super::Services;
 use super::discovery::Discovery;
 use crate::identity::Agent;
+
+/// A status visits each agent, in about 0.5 µs. So polling takes at most a tenth of the node's time.
+const STATUS_SPACING: Spacing = Spacing {
+    min: Duration::ZERO,
+    per_item: Duration::from_micros(5),
+    max: Duration::from_secs(1),
+};
+
+/// The requests that share the next status.
+#[derive(Default)]
+pub(super) struct StatusRequests {
+    requests: Vec<RequestId>,
+    scans: Coalescer,
+}
+
+impl StatusRequests {
+    pub fn push(&mut self, request: RequestId) {
+        self.requests.push(request);
+    }
+
+    pub fn flush(&mut self, services: &mut Services, discovery: &Discovery) {
+        let now = services.context.io.now.monotonic;
+        if self.next_timeout().is_some_and(|time| time <= now) {
+            let status = services.describe_node(discovery);
+            self.scans.record_batch(STATUS_SPACING, now, services.identity.keys.iter().len());
+            for request in self.requests.drain(..) {
+                services.context.io.reply_early(request, status.clone().into());
+            }
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        (!self.requests.is_empty()).then(|| self.scans.next_batch_time())
+    }
+}
 
 impl Services<'_, '_> {
     pub(super) fn get_agent(&self, id: AgentId) -> Agent<'_> {
         self.identity.get_agent(id).expect("no agent is ever removed")
     }
 
-    pub(super) fn describe_node(&mut self, discovery: &Discovery) -> NodeStatus {
-        // A progress bar polls this while 100,000 agents rotate, so it visits each only once.
+    fn describe_node(&mut self, discovery: &Discovery) -> NodeStatus {
         let (mut agent_counts, mut rotating_agent_count, mut agent_reason) =
             (BTreeMap::new(), 0, None);
         for agent in self.identity.list_agents() {

@@ -222,3 +222,16 @@ fn rotations_without_a_wait_are_signed_before_the_reply() {
     let sequence_numbers = results.into_iter().map(|info| info.unwrap().tip.sequence_number);
     assert_eq!(Vec::from_iter(sequence_numbers), [1; 3]);
 }
+
+#[test]
+fn status_polls_are_spaced_in_proportion_to_the_agent_count() {
+    const POLL_COUNT: u32 = 100;
+    let mut simulation = Simulation::start(Options::default());
+    create_agents(&mut simulation, 4 * IDLE_AGENT_COUNT);
+    let started_at = simulation.now();
+    for _ in 0..=POLL_COUNT {
+        assert_eq!(count_attached_agents(&mut simulation), 4 * IDLE_AGENT_COUNT);
+    }
+    let spacing = simulation.now().duration_since(started_at) / POLL_COUNT;
+    assert_eq!(spacing.as_micros() as usize / (4 * IDLE_AGENT_COUNT), 5);
+}
