@@ -23,7 +23,8 @@ const MAX_MEMTABLE_BYTES: usize = 16 << 20;
 /// A generation ends at this log size, which bounds the replay at the next start.
 const MAX_GENERATION_BYTES: usize = 32 << 20;
 /// A generation of this size also ends after [`CHECKPOINT_DELAY`], so idle stores stay small.
-const MIN_GENERATION_BYTES: usize = 256 << 10;
+/// However small, a checkpoint takes four syncs and as much CPU time as two lone messages.
+const MIN_GENERATION_BYTES: usize = 1 << 20;
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(5);
 /// Any generation with a write ends at this age, so that a few deletions also free their space.
 const MAX_GENERATION_AGE: Duration = Duration::from_mins(1);
