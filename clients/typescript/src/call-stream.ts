@@ -74,9 +74,14 @@ export class CallStream {
     this.socket.destroy();
   }
 
+  /** The frames of one turn of the event loop share a write, and so wake the node only once. */
   #writeFrame(text: string): void {
     const frame = Buffer.from(`\0\0\0\0${text}`);
     frame.writeUInt32BE(frame.length - 4);
+    if (!this.socket.writableCorked) {
+      this.socket.cork();
+      setImmediate(() => this.socket.uncork());
+    }
     this.socket.write(frame);
   }
 

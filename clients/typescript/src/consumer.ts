@@ -76,6 +76,8 @@ export class Consumer {
         this.#failure.signal.throwIfAborted();
         this.#cursor = response.cursor;
         yield this.#selectNewMessages(response.messages);
+        // The next poll shares a turn with the settlements of quick handlers.
+        await new Promise(setImmediate);
       }
     } catch (error) {
       if (error === signal.reason) return;

@@ -69,6 +69,8 @@ class AsyncServer:
         while True:
             for message in await self._consumer.poll_messages():
                 self._dispatch_message(message)
+            # Quick handlers finish first, so their settlements share a write with the next poll.
+            await asyncio.sleep(0)
 
     def _dispatch_message(self, message: Message) -> None:
         context = message.task
