@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::payload::MAX_CONTENT_TYPE_LENGTH;
+use crate::receipt_token::TokenOffer;
 use crate::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
 use crate::{
     AgentId, Failure, FailureReason, Headers, MessageId, Name, Payload, TaskId, TaskState,
@@ -17,9 +18,10 @@ use crate::{
 /// A receipt expires this long after the message that it answers, so that it can report the expiry.
 pub const RECEIPT_EXPIRY_EXTENSION: Duration = Duration::from_secs(2);
 
-/// One transmission of a message. Copies of a message differ at most in `sender_fence` and
-/// `predecessor`, unless the sender was restored between them.
+/// One transmission of a message. Copies of a message differ at most in `sender_fence`,
+/// `predecessor` and `token_offer`, unless the sender was restored between them.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedContent", into = "EncodedContent")]
 pub struct MessageContent {
     pub sender_fence: u32,
     /// The recipient's sequence number as the sender knew it before the first transmission, or 0 if
@@ -27,10 +29,32 @@ pub struct MessageContent {
     pub recipient_sequence_number: u32,
     /// The sender's latest earlier unfinished message to the same recipient and queue.
     pub predecessor: Option<MessageId>,
+    /// Present only in the first copy.
+    pub token_offer: Option<TokenOffer>,
     /// The recipient's queue. `None` is its unnamed queue.
     pub queue: Option<Name>,
     pub task: Option<TaskPart>,
     pub body: MessageBody,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename = "MessageContent")]
+struct EncodedContent {
+    sender_fence: u32,
+    recipient_sequence_number: u32,
+    copy_fields: CopyFields,
+    queue: Option<Name>,
+    task: Option<TaskPart>,
+    body: MessageBody,
+}
+
+/// Envelopes of version 0.1 have an optional `predecessor` here, which decodes as one of the first
+/// two variants.
+#[derive(Serialize, Deserialize)]
+enum CopyFields {
+    Empty,
+    Predecessor(MessageId),
+    WithToken { predecessor: Option<MessageId>, token_offer: TokenOffer },
 }
 
 /// The part of a message that only applications interpret.
@@ -144,6 +168,39 @@ impl MessageBody {
     }
 }
 
+impl From<MessageContent> for EncodedContent {
+    fn from(content: MessageContent) -> Self {
+        let MessageContent { sender_fence, recipient_sequence_number, queue, task, body, .. } =
+            content;
+        let copy_fields = match (content.predecessor, content.token_offer) {
+            (predecessor, Some(token_offer)) => CopyFields::WithToken { predecessor, token_offer },
+            (predecessor, None) => predecessor.map_or(CopyFields::Empty, CopyFields::Predecessor),
+        };
+        Self { sender_fence, recipient_sequence_number, copy_fields, queue, task, body }
+    }
+}
+
+impl From<EncodedContent> for MessageContent {
+    fn from(encoded: EncodedContent) -> Self {
+        let EncodedContent { sender_fence, recipient_sequence_number, queue, task, body, .. } =
+            encoded;
+        let (predecessor, token_offer) = match encoded.copy_fields {
+            CopyFields::Empty => (None, None),
+            CopyFields::Predecessor(id) => (Some(id), None),
+            CopyFields::WithToken { predecessor, token_offer } => (predecessor, Some(token_offer)),
+        };
+        Self {
+            sender_fence,
+            recipient_sequence_number,
+            predecessor,
+            token_offer,
+            queue,
+            task,
+            body,
+        }
+    }
+}
+
 impl From<MessageBody> for EncodedBody {
     fn from(MessageBody { reply_queue, headers, reply_to, payload }: MessageBody) -> Self {
         let metadata = if headers.is_empty() {
@@ -218,6 +275,7 @@ mod tests {
             sender_fence: 1,
             recipient_sequence_number: 300,
             predecessor: Some(MessageId([0xaa; 16])),
+            token_offer: None,
             queue: Some("q".parse().unwrap()),
             task: Some(TaskPart::Request {
                 deadline: Timestamp(5),

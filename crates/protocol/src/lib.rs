@@ -14,6 +14,7 @@ mod merkle;
 pub mod mutation;
 pub mod notice;
 pub mod parallel;
+pub mod receipt_token;
 pub mod record;
 pub mod record_proof;
 pub mod sealing;

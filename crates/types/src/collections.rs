@@ -58,9 +58,9 @@ impl<K: std::hash::Hash + Eq, V> Cache<K, V> {
         (!self.newer.is_empty() || !self.older.is_empty()).then_some(self.next_eviction_at)
     }
 
-    pub fn remove(&mut self, key: &K) {
-        self.newer.swap_remove(key);
-        self.older.swap_remove(key);
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        let older_value = self.older.swap_remove(key);
+        self.newer.swap_remove(key).or(older_value)
     }
 
     pub fn retain(&mut self, is_kept: impl Fn(&K) -> bool) {

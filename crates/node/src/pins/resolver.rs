@@ -329,8 +329,7 @@ impl Pins {
         if let Err(error) = context.verify_notice(&notice, expected) {
             return LookupResult::InvalidNotice(error);
         }
-        let max_time = context.io.now.wall + context.config.settings.max_clock_skew;
-        self.update_pin(context, state, |pin| pin.record_notice(notice.issued_at(), max_time));
+        self.store_notice(context, state, &notice);
         LookupResult::Noticed(notice)
     }
 

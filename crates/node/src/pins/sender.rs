@@ -118,16 +118,16 @@ impl Pins {
         let pin = self.table.get_pin(&context.io.store, sender)?;
         let notice = pin.known_notice?;
         let is_known = (pin.state.tip, pin.state.home_hub) == (sender_tip, sender_hub)
+            && !pin.state.is_retired()
             && notice.federation_version == context.federation.version()
             && check_notice_age(notice.issued_at, &context.config.settings, context.io.now.wall)
                 .is_ok()
             && Digest::hash_bytes(envelope.credentials.get(..notice.byte_count)?) == notice.digest;
-        is_known.then(|| {
-            VerifiedSender::new(
-                &pin.state,
-                notice.issued_at,
-                envelope.credentials.slice(..notice.byte_count),
-            )
+        is_known.then(|| VerifiedSender {
+            signing_key: pin.state.signing_key,
+            home: sender_hub,
+            notice_issued_at: notice.issued_at,
+            notice: envelope.credentials.slice(..notice.byte_count),
         })
     }
 
@@ -178,22 +178,32 @@ impl Pins {
         if !envelope.credentials.starts_with(&carried_notice) {
             return Err(CredentialsError::NotCanonical.into());
         }
-        let encoded_notice = codec::encode(&notice);
+        let (signing_key, notice_issued_at) = (state.signing_key, notice.issued_at());
+        let notice = self.store_notice(context, state, &notice);
+        self.announce_notice(context, agent, home);
+        Ok(Some(VerifiedSender { signing_key, home, notice_issued_at, notice }))
+    }
+
+    /// Records a verified `notice` for the tip of `state`, and returns its encoding.
+    pub(super) fn store_notice(
+        &mut self,
+        context: &mut Context,
+        state: KeyState,
+        notice: &Notice,
+    ) -> Bytes {
+        let encoded_notice = codec::encode(notice);
         let known_notice = KnownNotice {
             byte_count: encoded_notice.len(),
             digest: Digest::hash_bytes(&encoded_notice),
             issued_at: notice.issued_at(),
             federation_version: context.federation.version(),
         };
-        let verified_sender =
-            VerifiedSender::new(&state, notice.issued_at(), encoded_notice.into());
         let max_time = context.io.now.wall + context.config.settings.max_clock_skew;
         self.update_pin(context, state, |pin| {
             pin.record_notice(known_notice.issued_at, max_time);
             pin.known_notice = Some(known_notice);
         });
-        self.announce_notice(context, agent, home);
-        Ok(Some(verified_sender))
+        encoded_notice.into()
     }
 
     /// Replaces a notice that only its time makes invalid, as after a long stay in a mailbox, with
@@ -248,11 +258,5 @@ impl Pins {
             context.raise_alert(AlertKind::Rollback, Some(agent), detail);
         }
         SenderRejection::Revoked { tip, pinned_tip }
-    }
-}
-
-impl VerifiedSender {
-    fn new(state: &KeyState, notice_issued_at: Timestamp, notice: Bytes) -> Self {
-        Self { signing_key: state.signing_key, home: state.home_hub, notice_issued_at, notice }
     }
 }

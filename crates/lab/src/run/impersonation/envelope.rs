@@ -115,10 +115,8 @@ fn seal_forgery(
     let content = MessageContent {
         sender_fence: KeyState::from_verified_event(log.last()?).fence,
         recipient_sequence_number: recipient.sequence_number(),
-        predecessor: None,
-        queue: None,
-        task: None,
         body: MessageBody { payload, ..MessageBody::default() },
+        ..MessageContent::default()
     };
     let request = SealRequest {
         header,

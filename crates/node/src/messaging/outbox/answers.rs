@@ -2,6 +2,7 @@
 //! answer to a transfer or a probe.
 
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION};
+use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::wire::relay::{Credit, Location, ProbePurpose, Refusal, TransferAnswer};
 use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason};
 
@@ -56,6 +57,24 @@ impl Outbox {
                 }
             }
         }
+    }
+
+    /// Returns false if the answered message has another token, or was sealed to another tip.
+    #[must_use]
+    pub fn redeem_token(
+        &mut self,
+        services: &mut Services,
+        header: &EnvelopeHeader,
+        token: ReceiptToken,
+    ) -> bool {
+        let Some((key, message)) = find_answered_message(services, header) else { return true };
+        let digest = token.compute_digest(header.sender_tip, header.expires_at);
+        let is_valid = message.token_digest == Some(digest);
+        if is_valid && let Some(stream) = self.streams.get_mut(&message.build_stream_key(key.0)) {
+            stream.record_progress(services.now().monotonic, &mut self.receipt_time);
+            self.finish_message(services, key, &message, Ok(()));
+        }
+        is_valid
     }
 
     /// Asks for a new receipt, which the recipient signs with its current key.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::TaskPart;
+use zoweave_protocol::receipt_token::TokenDigest;
 use zoweave_protocol::{AgentId, Failure, HubId, MessageId, Name, TaskId, Timestamp};
 use zoweave_runtime::Table;
 use zoweave_runtime::store::Migration;
@@ -13,15 +14,14 @@ use crate::table_ids;
 
 const OLD_PENDING: Table<OutboxKey, OldPendingMessage> = Table::new(table_ids::OUTBOX_PENDING);
 /// The current row is the old one, followed by the fields from `created_at` on.
-const EXTENDED_PENDING: Table<
-    OutboxKey,
-    (OldPendingMessage, Option<Timestamp>, bool, Timestamp, u32),
-> = Table::new(table_ids::OUTBOX_PENDING);
+const EXTENDED_PENDING: Table<OutboxKey, ExtendedMessage> = Table::new(table_ids::OUTBOX_PENDING);
 const OLD_FINISHED: Table<OutboxKey, OldOutcome> = Table::new(table_ids::OUTBOX_FINISHED);
 /// The current row is the old one, followed by `retained_until`.
 const EXTENDED_FINISHED: Table<OutboxKey, (OldOutcome, Timestamp)> =
     Table::new(table_ids::OUTBOX_FINISHED);
 
+type ExtendedMessage =
+    (OldPendingMessage, Option<Timestamp>, bool, Timestamp, u32, Option<TokenDigest>);
 type OldOutcome = (Result<(), Failure>, AgentId, Timestamp, Timestamp, u32, Option<TaskId>);
 
 pub const EXTEND_PENDING_MESSAGES: Migration = Migration {
@@ -31,7 +31,7 @@ pub const EXTEND_PENDING_MESSAGES: Migration = Migration {
         batch.rewrite_rows(&OLD_PENDING, |store, key, old| {
             // A store's run time starts at its wall time.
             let run_time_expiry = old.expires_at;
-            store.put(&EXTENDED_PENDING, &key, &(old, None, false, run_time_expiry, 0));
+            store.put(&EXTENDED_PENDING, &key, &(old, None, false, run_time_expiry, 0, None));
         })
     },
 };

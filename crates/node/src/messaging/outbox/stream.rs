@@ -364,6 +364,7 @@ mod tests {
             is_expiry_lowered: false,
             run_time_expiry: Timestamp(0),
             sender_fence: 0,
+            token_digest: None,
         }
     }
 

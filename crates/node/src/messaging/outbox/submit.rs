@@ -180,6 +180,7 @@ impl Outbox {
             is_expiry_lowered: false,
             run_time_expiry: services.expiry_time().run_time + ttl,
             sender_fence: services.get_fence(agent),
+            token_digest: None,
         };
         self.next_position += 1;
         self.accounts.add_message(recipient, message.size_bytes);

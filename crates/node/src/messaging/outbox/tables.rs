@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::receipt_token::TokenDigest;
 use zoweave_protocol::{
     AgentId, EnvelopeKey, EnvelopeKind, Failure, HubId, MessageId, Name, TaskId, Timestamp,
 };
@@ -66,6 +67,8 @@ pub(super) struct PendingMessage {
     pub run_time_expiry: Timestamp,
     /// The sender's fence at the creation.
     pub sender_fence: u32,
+    /// Set in the commit of the first transmission, whose copy has the token.
+    pub token_digest: Option<TokenDigest>,
 }
 
 /// The pending messages below `end_position` whose deadline has passed at `time` have expired.

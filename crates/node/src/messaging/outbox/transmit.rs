@@ -3,8 +3,9 @@
 //! The first transmission fixes the recipient's sequence number, in the commit that precedes it.
 //! A recipient that was restored after processing any copy has a fence above that number.
 
-use zoweave_protocol::content::{MessageBody, MessageContent, TaskPart};
+use zoweave_protocol::content::{MessageBody, MessageContent, RECEIPT_EXPIRY_EXTENSION, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::receipt_token::{ReceiptToken, TokenOffer};
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{ProbePurpose, QueueTag};
 use zoweave_protocol::{AgentId, Digest, FailureReason, codec};
@@ -317,7 +318,12 @@ impl Outbox {
         let (own_number, peer_number) = (attached.tip.sequence_number, peer.tip.sequence_number);
         stream.notice_issued_at.get_or_insert(attached.notice.issued_at());
 
+        let mut token_offer = None;
         if message.recipient_sequence_number.is_none() {
+            let token = ReceiptToken(services.context.io.generate_bytes());
+            token_offer = Some(TokenOffer { token, recipient_fence: peer.fence });
+            let receipt_expires_at = message.expires_at + RECEIPT_EXPIRY_EXTENSION;
+            message.token_digest = Some(token.compute_digest(peer.tip, receipt_expires_at));
             message.recipient_sequence_number = Some(match earlier_copies {
                 EarlierCopies::None => peer_number,
                 EarlierCopies::OfStoredMessage => message.min_recipient_sequence_number,
@@ -335,6 +341,7 @@ impl Outbox {
             sender_fence,
             recipient_sequence_number,
             predecessor: stream.get_previous(id, &message),
+            token_offer,
             queue: message.queue,
             task: message.task,
             body: MessageBody::default(),

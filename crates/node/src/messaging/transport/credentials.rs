@@ -7,28 +7,28 @@ use zoweave_runtime::Store;
 
 use crate::identity::{Attached, Identity};
 
-/// About 2 KiB each. A miss costs a read of the agent's last events.
-const AGENT_CACHE_CAPACITY: usize = 4096;
+/// About 1 KiB each. A miss costs a read of the agent's last events.
+const ENCODING_CACHE_CAPACITY: usize = 8192;
 /// About 100 bytes each. A miss makes one envelope a few hundred bytes larger.
 const PEER_CACHE_CAPACITY: usize = 32_768;
 
 pub(super) struct CredentialCache {
-    encodings: Cache<AgentId, Encodings>,
+    /// By agent, and by whether the credentials are for a peer that holds its tip.
+    encodings: Cache<(AgentId, bool), Encoding>,
     /// For an agent and a peer, the agent's sequence number to which the peer last sealed.
     peer_sequence_numbers: Cache<(AgentId, AgentId), u32>,
 }
 
-struct Encodings {
+struct Encoding {
     tip: Tip,
     notice_issued_at: Timestamp,
-    notice_only: Bytes,
-    with_events: Bytes,
+    credentials: Bytes,
 }
 
 impl Default for CredentialCache {
     fn default() -> Self {
         Self {
-            encodings: Cache::new(AGENT_CACHE_CAPACITY),
+            encodings: Cache::new(ENCODING_CACHE_CAPACITY),
             peer_sequence_numbers: Cache::new(PEER_CACHE_CAPACITY),
         }
     }
@@ -55,27 +55,22 @@ impl CredentialCache {
         let Attached { tip, notice, .. } = *attached;
         let (agent, notice_issued_at) = (notice.agent, notice.issued_at());
         let has_tip = self.peer_sequence_numbers.get(&(agent, peer)) == Some(&tip.sequence_number);
-        let select_encoding = |encodings: &Encodings| {
-            if has_tip { encodings.notice_only.clone() } else { encodings.with_events.clone() }
-        };
-        if let Some(encodings) = self.encodings.get(&agent)
-            && (encodings.tip, encodings.notice_issued_at) == (tip, notice_issued_at)
+        if let Some(encoding) = self.encodings.get(&(agent, has_tip))
+            && (encoding.tip, encoding.notice_issued_at) == (tip, notice_issued_at)
         {
-            return select_encoding(encodings);
+            return encoding.credentials.clone();
         }
         // A short log saves a new contact the lookup. Of a long log, the last event is enough for a
         // peer that the latest rotation's broadcast has not yet reached.
         let is_short = (tip.sequence_number as usize) < Credentials::MAX_EVENT_COUNT;
         let first = if is_short { 0 } else { tip.sequence_number };
-        let events = identity.read_log(store, agent, first, Credentials::MAX_EVENT_COUNT);
-        let encodings = Encodings {
-            tip,
-            notice_issued_at,
-            notice_only: Credentials::encode(notice, &[]),
-            with_events: Credentials::encode(notice, &events),
+        let events = match has_tip {
+            true => Vec::new(),
+            false => identity.read_log(store, agent, first, Credentials::MAX_EVENT_COUNT),
         };
-        let credentials = select_encoding(&encodings);
-        self.encodings.insert(agent, encodings);
+        let credentials = Credentials::encode(notice, &events);
+        let encoding = Encoding { tip, notice_issued_at, credentials: credentials.clone() };
+        self.encodings.insert((agent, has_tip), encoding);
         credentials
     }
 }

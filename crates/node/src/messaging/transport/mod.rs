@@ -4,6 +4,7 @@
 //! answers each duplicate with a new receipt, and the hub keeps an envelope until it is answered.
 
 mod credentials;
+mod receipt_tokens;
 mod receipts;
 mod receiver;
 mod sealing;

@@ -8,12 +8,11 @@ use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptCo
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::CUT_THROUGH_TIMEOUT;
-use zoweave_protocol::{
-    AgentId, EnvelopeKey, EnvelopeKind, MessageId, StateVersion, Timestamp, codec,
-};
+use zoweave_protocol::{AgentId, EnvelopeKey, EnvelopeKind, MessageId, StateVersion, Timestamp};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
+use super::receipt_tokens::TokenCache;
 use super::{Plaintext, Transmission, Transmitter};
 use crate::messaging::services::Services;
 
@@ -60,6 +59,7 @@ impl Receipt {
 
 #[derive(Default)]
 pub struct ReceiptQueue {
+    pub(super) tokens: TokenCache,
     scheduled: VecDeque<Receipt>,
     /// The receipts of agents that could not transmit.
     deferred: HashMap<AgentId, Vec<Receipt>>,
@@ -215,7 +215,10 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             awaited_version: None,
             receipt: Some(receipt),
         };
-        let content = codec::encode(&receipt.to_content(services, attached.fence));
-        transmitter.queue_transmission(services, transmission, Plaintext::Encoded(content.into()));
+        let plaintext = match services.receipts.tokens.take_token(&receipt, &attached) {
+            Some(token) => Plaintext::Token(token),
+            None => Plaintext::Receipt(receipt.to_content(services, attached.fence)),
+        };
+        transmitter.queue_transmission(services, transmission, plaintext);
     }
 }

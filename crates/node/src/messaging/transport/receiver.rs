@@ -10,6 +10,7 @@ use bytes::Bytes;
 use zoweave_client::types::EventData;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rejection};
+use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::sealing::{OpenError, OpenRequest, Opener};
 use zoweave_protocol::wire::lane::MIN_BACKGROUND_BYTES;
 use zoweave_protocol::wire::relay::{
@@ -176,7 +177,7 @@ impl Receiver {
         services.pins.prepare_senders(services.context, envelopes);
         let mut checked: Vec<_> = batch
             .into_iter()
-            .filter_map(|arrival| self.check_arrival(services, inbox, outbox, arrival))
+            .filter_map(|arrival| self.check_arrival(services, inbox, outbox, transmitter, arrival))
             .collect();
         let unopened = checked.iter_mut().filter(|checked| checked.arrival.content.is_none());
         let mut results = self
@@ -249,6 +250,7 @@ impl Receiver {
         services: &mut Services,
         inbox: &mut Inbox,
         outbox: &mut Outbox,
+        transmitter: &mut Transmitter,
         arrival: Arrival,
     ) -> Option<CheckedArrival> {
         let envelope = &arrival.transfer.envelope;
@@ -277,6 +279,18 @@ impl Receiver {
                 return None;
             }
             SenderCheck::Reject(error) => (Rejection::SenderNotVerified, error.to_string()),
+            SenderCheck::Accept(_) if let Some(token) = ReceiptToken::from_envelope(envelope) => {
+                if outbox.redeem_token(services, header, token) {
+                    transmitter.record_peer_pin(header);
+                    self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
+                    return None;
+                }
+                let tip = header.sender_tip;
+                (
+                    Rejection::Unreadable,
+                    format!("the receipt token is invalid for sender_tip {tip}"),
+                )
+            }
             SenderCheck::Accept(sender) => {
                 let (store, number) = (services.store(), header.encryption_sequence_number);
                 let key = services.identity.get_decryption_key(store, header.recipient, number);
@@ -413,6 +427,7 @@ fn dispatch_content(
             let content: MessageContent = codec::decode_shared(content)?;
             content.check_limits(header.expires_at, services.now().wall)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
+            services.receipts.tokens.record_offer(&header, content.token_offer);
             let accepted = AcceptedMessage { header, sender, content };
             Ok(inbox.receive_message(services, arrival.stream(), accepted))
         }

@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 
 use rand::SeedableRng;
-use zoweave_protocol::codec::SplitEncoding;
-use zoweave_protocol::content::{MessageBody, MessageContent};
+use zoweave_protocol::codec::{self, SplitEncoding};
+use zoweave_protocol::content::{MessageBody, MessageContent, ReceiptContent};
+use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::sealing::{SealError, SealRequest, Sealer};
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::{Envelope, EnvelopeHeader, EnvelopeKey, Timestamp};
@@ -20,7 +21,9 @@ use crate::messaging::services::Services;
 use crate::pins::Peer;
 
 pub enum Plaintext {
-    Encoded(SplitEncoding),
+    Receipt(ReceiptContent),
+    /// Leaves unsealed.
+    Token(ReceiptToken),
     /// The stored body replaces the content's.
     Message(Box<MessageContent>, DeferredValue<MessageBody>),
 }
@@ -55,14 +58,16 @@ impl Plaintext {
     /// Returns about the encoded size.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::Encoded(encoding) => encoding.size_bytes(),
+            Self::Receipt(content) => size_of_val(content),
+            Self::Token(token) => size_of_val(token),
             Self::Message(_, body) => body.byte_count(),
         }
     }
 
     fn encode(self) -> Result<SplitEncoding, StoreError> {
         Ok(match self {
-            Self::Encoded(encoding) => encoding,
+            Self::Receipt(content) => codec::encode(&content).into(),
+            Self::Token(_) => unreachable!("a token is not sealed"),
             Self::Message(mut content, body) => {
                 content.body = body.load()?;
                 SplitEncoding::new(&content, &content.body.payload.bytes)
@@ -113,7 +118,10 @@ impl SealingQueue {
             let (signing_key, cost) =
                 (attached.signing_key, Cost::of_bytes(plaintext.size_bytes()));
             let mut job = SealingJob { tag, transmission, task: None, result: None };
-            if lane == Lane::Background && cost > io.workers.max_inline_cost {
+            if let Plaintext::Token(token) = plaintext {
+                let sealed = token.0.to_vec().into();
+                job.result = Some(Ok(Envelope { header, credentials, sealed }));
+            } else if lane == Lane::Background && cost > io.workers.max_inline_cost {
                 let mut sealer = self.sealer.fork(now, &mut io.rng, encryption_key);
                 let (signing_key, mut rng) =
                     (signing_key.clone(), rand::rngs::StdRng::from_rng(&mut io.rng));
@@ -137,8 +145,8 @@ impl SealingQueue {
             }
             jobs.push(job);
         }
+        self.credentials.evict_unused_entries(now, &services.context.config.settings);
         if !batch.is_empty() {
-            self.credentials.evict_unused_entries(now, &services.context.config.settings);
             let batched_jobs =
                 jobs.iter_mut().filter(|job| job.task.is_none() && job.result.is_none());
             for (job, result) in batched_jobs.zip(self.sealer.seal_batch(now, &mut io.rng, batch)) {

@@ -11,6 +11,7 @@ mod inbox_limits;
 mod inspection;
 mod limited_disks;
 mod order;
+mod receipt_tokens;
 mod resend;
 mod resource_properties;
 mod restore;

@@ -1,0 +1,41 @@
+//! Receipts for delivered messages that need no public-key operation.
+//!
+//! The first copy of a message has a random token in its encrypted content, and the sender stores
+//! only the token's digest. The recipient reveals the token in place of a sealed `Finished(Ok)`.
+//! So neither a hub nor a holder of the sender's keys and store can forge that receipt, and it
+//! remains valid across the sender's restarts. `journal/receipt-tokens.md` has the argument.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Envelope, EnvelopeKind, Timestamp, Tip, codec};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptToken(pub [u8; 16]);
+
+/// What the sender of a message stores in place of its [`ReceiptToken`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenDigest([u8; 16]);
+
+/// Lets the recipient of a message report its delivery with `token`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenOffer {
+    pub token: ReceiptToken,
+    /// The fence in the sender's pin. A recipient with a higher one must report it in a sealed receipt.
+    pub recipient_fence: u32,
+}
+
+impl ReceiptToken {
+    /// Returns `None` for a message, and for a sealed receipt, which is longer than a token.
+    pub fn from_envelope(envelope: &Envelope) -> Option<Self> {
+        let bytes = envelope.sealed[..].try_into().ok()?;
+        (envelope.header.kind == EnvelopeKind::Receipt).then_some(Self(bytes))
+    }
+
+    /// Binds the token to the header of its receipt. `recipient_tip` is the tip whose key encrypted
+    /// the token, so a rotation revokes both.
+    pub fn compute_digest(self, recipient_tip: Tip, receipt_expires_at: Timestamp) -> TokenDigest {
+        let input = ("zoweave/2/receipt", self, recipient_tip, receipt_expires_at);
+        let digest = blake3::hash(&codec::encode(&input));
+        TokenDigest(*digest.as_bytes().first_chunk().expect("a digest has 32 bytes"))
+    }
+}
