@@ -1,4 +1,7 @@
 //! Deadlines in the store, for state that is too large to keep timers in memory.
+//!
+//! Most deadlines only delete the record of finished work. They wait for a batch, since a scan costs
+//! a wake-up and a sync. Only an urgent deadline, which can fail a message or a task, is handled on time.
 
 use std::ops::Add;
 use std::time::Duration;
@@ -9,12 +12,15 @@ use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::Key;
 use zoweave_runtime::{Io, Store, Table};
 
-/// Deadlines are handled in batches this far apart, so that steady traffic costs few scans.
+/// Urgent deadlines are handled in batches this far apart.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds how long a step of the wall clock goes unnoticed.
 pub(super) const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Keeps a step short when many deadlines pass at once.
 const MAX_BATCH_SIZE: usize = 512;
+/// Other deadlines wait until this many have passed, or for [`MAX_PRUNING_DELAY`].
+const PRUNING_BATCH_SIZE: usize = MAX_BATCH_SIZE / 4;
+const MAX_PRUNING_DELAY: Duration = Duration::from_secs(30);
 
 /// A time on both clocks of [`zoweave_runtime::ExpiryClock`]. A lifetime ends when either reaches it:
 /// only the wall clock counts downtime, and only the run time cannot be set.
@@ -47,7 +53,10 @@ pub(super) struct ExpiryIndex<K: 'static> {
     table: &'static Table<(Timestamp, K), ()>,
     min_key: K,
     earliest_deadline: Option<Timestamp>,
+    /// A lower bound of the urgent deadlines, if there is any.
+    urgent_from: Option<Timestamp>,
     next_scan_at: Instant,
+    next_pruning_at: Instant,
     /// The clocks at the last [`ExpiryIndex::pop_due`], which convert a deadline to a timeout.
     last_check: Now,
 }
@@ -56,8 +65,16 @@ impl<K: Key + Copy> ExpiryIndex<K> {
     pub fn load(store: &Store, table: &'static Table<(Timestamp, K), ()>, min_key: K) -> Self {
         let earliest_deadline =
             store.scan(table, .., 1).first().map(|((deadline, _), ())| *deadline);
-        let (next_scan_at, last_check) = Default::default();
-        Self { table, min_key, earliest_deadline, next_scan_at, last_check }
+        let (urgent_from, next_scan_at, next_pruning_at, last_check) = Default::default();
+        Self {
+            table,
+            min_key,
+            earliest_deadline,
+            urgent_from,
+            next_scan_at,
+            next_pruning_at,
+            last_check,
+        }
     }
 
     pub fn insert(&mut self, store: &mut Store, deadline: Timestamp, key: K) {
@@ -65,20 +82,39 @@ impl<K: Key + Copy> ExpiryIndex<K> {
         self.earliest_deadline = Some(self.earliest_deadline.unwrap_or(deadline).min(deadline));
     }
 
+    pub fn insert_urgent(&mut self, store: &mut Store, deadline: Timestamp, key: K) {
+        self.insert(store, deadline, key);
+        self.urgent_from = Some(self.urgent_from.unwrap_or(deadline).min(deadline));
+    }
+
+    /// Makes all stored deadlines urgent, since their rows do not say which are.
+    pub fn with_urgency(self) -> Self {
+        Self { urgent_from: self.earliest_deadline, ..self }
+    }
+
+    /// The owner has no unfinished work, so none of the present deadlines is urgent.
+    pub fn clear_urgency(&mut self) {
+        self.urgent_from = None;
+    }
+
     fn pop_batch(&mut self, store: &mut Store, now: Now) -> Vec<K> {
         self.last_check = now;
-        let Some(earliest_deadline) = self.earliest_deadline else { return Vec::new() };
-        if earliest_deadline > now.wall || self.next_scan_at > now.monotonic {
+        let Some(earliest_deadline) = self.earliest_deadline.filter(|_| self.is_due()) else {
             return Vec::new();
-        }
+        };
         let start = (earliest_deadline, self.min_key);
         let end = (now.wall + Duration::from_millis(1), self.min_key);
         let rows = store.scan(self.table, start..end, MAX_BATCH_SIZE);
         let next_row = if rows.len() == MAX_BATCH_SIZE {
+            self.next_pruning_at = now.monotonic;
             rows.last().copied()
         } else {
             self.next_scan_at = now.monotonic + MIN_CHECK_INTERVAL;
-            store.scan(self.table, end.., 1).pop()
+            let next_rows = store.scan(self.table, end.., PRUNING_BATCH_SIZE);
+            let delay = (next_rows.get(PRUNING_BATCH_SIZE - 1))
+                .map_or(MAX_PRUNING_DELAY, |((deadline, _), ())| deadline.duration_since(now.wall));
+            self.next_pruning_at = now.monotonic + delay.min(MAX_PRUNING_DELAY);
+            next_rows.first().copied()
         };
         self.earliest_deadline = next_row.map(|((deadline, _), ())| deadline);
         for (row_key, ()) in &rows {
@@ -94,8 +130,7 @@ impl<K: Key + Copy> ExpiryIndex<K> {
     /// Removes and returns a batch of the keys that are due at `time`. Each flush must call it.
     pub fn pop_due<R>(&mut self, io: &mut Io<R>, job: Job, time: Timestamp) -> Vec<K> {
         self.last_check = Now { wall: time, ..io.now };
-        let is_due = self.next_timeout().is_some_and(|time| time <= io.now.monotonic);
-        if !(is_due && io.budget.try_charge(job, Cost::default())) {
+        if !(self.is_due() && io.budget.try_charge(job, Cost::default())) {
             return Vec::new();
         }
         let keys = self.pop_batch(&mut io.store, self.last_check);
@@ -116,9 +151,20 @@ impl<K: Key + Copy> ExpiryIndex<K> {
         self.earliest_deadline.is_none()
     }
 
+    fn is_due(&self) -> bool {
+        self.next_timeout().is_some_and(|time| time <= self.last_check.monotonic)
+    }
+
     pub fn next_timeout(&self) -> Option<Instant> {
-        let delay = self.earliest_deadline?.duration_since(self.last_check.wall);
-        Some(self.next_scan_at.max(self.last_check.monotonic + delay.min(MAX_CHECK_INTERVAL)))
+        let earliest_deadline = self.earliest_deadline?;
+        let convert_deadline = |deadline: Timestamp, max_delay| {
+            let delay = deadline.max(earliest_deadline).duration_since(self.last_check.wall);
+            self.last_check.monotonic + delay.min(max_delay)
+        };
+        let pruning_at =
+            convert_deadline(earliest_deadline, MAX_PRUNING_DELAY).max(self.next_pruning_at);
+        let urgent_at = self.urgent_from.map(|time| convert_deadline(time, MAX_CHECK_INTERVAL));
+        Some(urgent_at.unwrap_or(pruning_at).min(pruning_at).max(self.next_scan_at))
     }
 }
 
@@ -150,5 +196,28 @@ mod tests {
         let mut index = ExpiryIndex::load(store, &DEADLINES, 0);
         assert_eq!(index.pop_batch(store, create_now(9000)), [7]);
         assert_eq!(index.next_timeout(), None);
+    }
+
+    #[test]
+    fn only_urgent_deadlines_cause_a_scan_each() {
+        let list_scans = |spacing_ms: u64, urgent_key: Option<u32>| {
+            let store = &mut Store::in_memory();
+            let mut index = ExpiryIndex::load(store, &DEADLINES, 0);
+            for key in 0..200 {
+                let deadline = Timestamp(u64::from(key) * spacing_ms);
+                match urgent_key == Some(key) {
+                    true => index.insert_urgent(store, deadline, key),
+                    false => index.insert(store, deadline, key),
+                }
+            }
+            let scans = std::iter::from_fn(|| {
+                let milliseconds = index.next_timeout()?.0 / 1000;
+                Some((milliseconds, index.pop_batch(store, create_now(milliseconds)).len()))
+            });
+            Vec::from_iter(scans.filter(|(_, key_count)| *key_count > 0).take(3))
+        };
+        assert_eq!(list_scans(1000, None), [(0, 1), (30_000, 30), (60_000, 30)]);
+        assert_eq!(list_scans(10, None), [(0, 1), (1280, 128), (31_280, 71)]);
+        assert_eq!(list_scans(1000, Some(40)), [(0, 1), (30_000, 30), (40_000, 10)]);
     }
 }

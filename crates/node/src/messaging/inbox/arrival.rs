@@ -98,7 +98,7 @@ impl Inbox {
         }
 
         let (expires_at, io) = (accepted.header.expires_at, &mut services.context.io);
-        self.expiry.insert(&mut io.store, io.clock.convert_to_run_time(expires_at), key);
+        self.expiry.insert_urgent(&mut io.store, io.clock.convert_to_run_time(expires_at), key);
         if let Some(reason) = reason {
             let result = Err(Failure { reason, may_have_been_processed });
             let finished = FinishedMessage {

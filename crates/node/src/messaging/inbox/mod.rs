@@ -121,7 +121,7 @@ impl Inbox {
             next_body_number,
             next_position: 0,
             pruned_until: store.get(&PRUNED_UNTIL, &()).unwrap_or_default(),
-            expiry: ExpiryIndex::load(store, &EXPIRY, min_key),
+            expiry: ExpiryIndex::load(store, &EXPIRY, min_key).with_urgency(),
             dead_letter_expiry: ExpiryIndex::load(store, &DEAD_LETTER_EXPIRY, min_key),
             result_expiry: ExpiryIndex::load(store, &TASK_RESULT_EXPIRY, min_key),
         };

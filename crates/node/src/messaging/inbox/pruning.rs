@@ -18,6 +18,9 @@ const EXPIRED_CLAIM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Inbox {
     pub(super) fn prune_expired(&mut self, services: &mut Services) {
+        if self.accounts.total.message_count == 0 {
+            self.expiry.clear_urgency();
+        }
         let previous = self.pruned_until;
         for key in self.expiry.pop_due_by_run_time(services.context.io) {
             if let Some(next_check_at) = self.prune_message(services, key) {

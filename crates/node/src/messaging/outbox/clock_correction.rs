@@ -54,7 +54,11 @@ impl Outbox {
         {
             let row = services.store().scan(&PENDING, (start, Bound::Unbounded), 1).pop();
             correction.cursor = row.map(|(key, message)| {
-                self.run_time_expiry.insert(services.store_mut(), message.deadline().run_time, key);
+                self.run_time_expiry.insert_urgent(
+                    services.store_mut(),
+                    message.deadline().run_time,
+                    key,
+                );
                 Bound::Excluded(key)
             });
         }
@@ -93,7 +97,7 @@ impl Outbox {
             services.tasks.correct_deadline(store, task_key, *deadline);
         }
         store.put(&PENDING, &key, message);
-        self.expiry.insert(store, message.deadline().wall, key);
+        self.expiry.insert_urgent(store, message.deadline().wall, key);
         Ok(())
     }
 }

@@ -92,8 +92,12 @@ impl Outbox {
         for key in keys {
             self.expire_message(services, transmitter, key);
         }
-        if self.streams.is_empty() && !std::mem::take(&mut self.cutoffs).is_empty() {
-            services.store_mut().delete(&EXPIRY_CUTOFFS, &());
+        if self.streams.is_empty() {
+            self.expiry.clear_urgency();
+            self.run_time_expiry.clear_urgency();
+            if !std::mem::take(&mut self.cutoffs).is_empty() {
+                services.store_mut().delete(&EXPIRY_CUTOFFS, &());
+            }
         }
         self.report_scan_delay(services);
     }

@@ -110,6 +110,8 @@ impl Outbox {
                 next_position = next_position.max(message.position + 1);
             }
         }
+        let load_index =
+            |table| ExpiryIndex::load(store, table, (AgentId::MIN, MessageId::MIN)).with_urgency();
         let mut outbox = Self {
             streams,
             accounts,
@@ -117,12 +119,8 @@ impl Outbox {
             first_own_position: next_position,
             first_private_positions: HashMap::default(),
             next_position,
-            expiry: ExpiryIndex::load(store, &EXPIRY, (AgentId::MIN, MessageId::MIN)),
-            run_time_expiry: ExpiryIndex::load(
-                store,
-                &RUN_TIME_EXPIRY,
-                (AgentId::MIN, MessageId::MIN),
-            ),
+            expiry: load_index(&EXPIRY),
+            run_time_expiry: load_index(&RUN_TIME_EXPIRY),
             cutoffs,
             next_gap_at: None,
             clock_correction,

@@ -187,7 +187,7 @@ impl Outbox {
         self.congestion.add_message(recipient);
         let store = services.store_mut();
         store.put(&BODIES, &message.position, &submission.body);
-        self.expiry.insert(store, message.deadline().wall, (agent, id));
+        self.expiry.insert_urgent(store, message.deadline().wall, (agent, id));
         self.streams.get_or_create(&stream_key).append(store, (agent, id), message);
         self.streams.schedule(&stream_key);
         Ok(Outcome::pending(submission.agent_name, id))

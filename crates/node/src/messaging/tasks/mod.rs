@@ -116,7 +116,7 @@ impl Tasks {
             by_peer: open.iter().map(|(key, task)| task.build_peer_index_key(*key)).collect(),
             by_deadline: open.iter().map(|(key, task)| (task.deadline, *key)).collect(),
             open,
-            expiry: ExpiryIndex::load(store, &EXPIRY, MIN_KEY),
+            expiry: ExpiryIndex::load(store, &EXPIRY, MIN_KEY).with_urgency(),
             last_flush: Now::default(),
             ended: Vec::new(),
             changed_agents: HashSet::default(),
@@ -317,6 +317,9 @@ impl Tasks {
         {
             self.fail_task(context, key, FailureReason::DeadlineExceeded);
         }
+        if self.open.is_empty() {
+            self.expiry.clear_urgency();
+        }
         for key in self.expiry.pop_due_by_run_time(context.io) {
             self.prune_task(context, key);
         }
@@ -360,7 +363,7 @@ impl Tasks {
         let store = &mut context.io.store;
         store.put(&TASKS, &key, &task);
         store.put(&OPEN_TASKS, &key, &());
-        self.expiry.insert(store, task.run_time_deadline.unwrap_or(retained_until), key);
+        self.expiry.insert_urgent(store, task.run_time_deadline.unwrap_or(retained_until), key);
         self.by_deadline.insert((task.deadline, key));
         context.publish(EventData::Task(task.to_info(key.1)));
         self.by_peer.insert(task.build_peer_index_key(key));
