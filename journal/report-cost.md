@@ -47,7 +47,7 @@ stop the keepalives, unless a second thread took over the event loop.
 
 Before the changes, a message caused 9.5 syncs against 5.0, and the whole machine made 44% more context switches. The log thread had 21% of a hub's
 samples, and the kernel another 26% on the machine's thread. No module of ours exceeded 2%. The cost is the number of wake-ups with cold caches, so
-further gains need fewer frames. We have not tried these: reports that double as heartbeats, and a rollback counter that goes to a majority only.
+further gains need fewer frames. [hub-wake-ups.md](hub-wake-ups.md) has the next attempt.
 
 ## Wrong guesses
 
