@@ -47,7 +47,7 @@ pub fn select_compaction(
         let is_complete = run_count == tree.runs.len();
         let output_bytes = block_bytes.saturating_sub(u64::from(is_complete) * deleted_block_bytes);
         sparse_segments.extend(list_sparse_segments(tree, run, space, is_space_scarce));
-        let weight = compute_weight(run);
+        let weight = compute_weight(run, space);
         if let Some(spare_bytes) = space.available_bytes.checked_sub(output_bytes) {
             // The other half is for the commits and checkpoints that run meanwhile.
             let moved = select_sparsest(&mut sparse_segments, spare_bytes / 2);
@@ -66,10 +66,11 @@ pub fn select_compaction(
     selected
 }
 
-fn compute_weight(run: &Run) -> u64 {
+/// The minimum is lower on a small disk, where a few light runs of garbage would take much of it.
+fn compute_weight(run: &Run, space: DiskSpace) -> u64 {
     let live = BLOCK_BYTE_WEIGHT * run.block_bytes + run.external_bytes.values().sum::<u64>();
     let deleted = BLOCK_BYTE_WEIGHT * run.deleted_block_bytes + run.deleted_external_bytes;
-    MIN_RUN_WEIGHT.max(live + DELETION_WEIGHT * deleted)
+    MIN_RUN_WEIGHT.min(space.compute_value_segment_bytes()).max(live + DELETION_WEIGHT * deleted)
 }
 
 /// Lists the segments that hold much garbage, and the small ones, which would become too many.
