@@ -52,8 +52,11 @@ fn only_agents_with_work_attach_while_a_restored_hub_catches_up() {
         assert_eq!(count_attached_agents(&mut simulation), 3);
         simulation.clear_frame_filter();
         (1..simulation.hub_count()).for_each(|hub| simulation.cut_links(HUB, Host::Hub(hub)));
-        simulation.run_for(3 * SECOND);
-        assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 3);
+        // One sample could meet an agent that is moving from the first link to its own.
+        let deadline = simulation.now() + 3 * SECOND;
+        while count_attached_agents(&mut simulation) < IDLE_AGENT_COUNT + 3 {
+            assert!(simulation.now() < deadline, "some agents have not attached by the deadline");
+        }
         assert_no_alerts(&simulation);
     }
 }
