@@ -151,6 +151,13 @@ impl Member {
         has_failed.then_some(Cause::SilentPeer)
     }
 
+    /// As [`Self::poll_peer`], but the silence that caused the view change does not prolong the wait.
+    pub fn poll_source(&mut self, context: &Context, source: HubId, sent_at: Instant) -> bool {
+        self.poll_peer(context, source, Some(sent_at)).is_some()
+            || (!context.links.is_responsive(source)
+                && self.wakeup.poll_deadline(context, sent_at + *SUSPICION_TIMEOUTS.start()))
+    }
+
     /// Sends a heartbeat unless one is unanswered, and returns whether its answer is overdue.
     fn probe_leader(
         &mut self,

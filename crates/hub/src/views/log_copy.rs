@@ -270,8 +270,8 @@ impl Member {
     }
 
     fn record_copy_progress(&mut self, context: &Context) {
-        if let Some(time) = self.proposal.as_mut().and_then(|open| open.progressed_at.as_mut()) {
-            *time = context.io.now.monotonic;
+        if let Some(proposal) = &mut self.proposal {
+            proposal.progressed_at = context.io.now.monotonic;
         }
     }
 }

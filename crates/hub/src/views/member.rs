@@ -203,8 +203,7 @@ impl Member {
         if let ViewReply::State(state) = &reply {
             // A proposer's state overtakes its request, which a member with that promise would refuse.
             let is_promise_pending = state.is_leading
-                && matches!(request.purpose, Purpose::Heartbeat | Purpose::Proposal)
-                && !self.is_leading();
+                && matches!(request.purpose, Purpose::Heartbeat | Purpose::Proposal);
             let promised_number = if is_promise_pending { 0 } else { state.votes.promised_number };
             self.merge_votes(context, Votes { promised_number, ..state.votes });
         }
@@ -222,7 +221,7 @@ impl Member {
                 self.record_heartbeat(context, peer, state.is_leading);
             }
             (Purpose::Counter, ViewReply::Granted) => guard.record_replica(peer),
-            (Purpose::Proposal, reply) => self.handle_proposal_reply(context, peer, reply),
+            (Purpose::Proposal, reply) => self.handle_proposal_reply(peer, reply),
             (Purpose::Copy, reply) => self.handle_copy_reply(context, request, reply),
             (Purpose::Reports, reply) => self.handle_reports_reply(context, reply),
             (Purpose::Resignation, ViewReply::State(_)) => self.end_handover(context),

@@ -18,7 +18,7 @@ use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
-use super::failure_detector::{HEARTBEAT_INTERVAL, SUSPICION_TIMEOUTS};
+use super::failure_detector::{BUSY_FACTOR, HEARTBEAT_INTERVAL, SUSPICION_TIMEOUTS};
 use super::member::Member;
 use super::requests::Purpose;
 use super::roles::Cause;
@@ -45,8 +45,9 @@ pub(super) struct Proposal {
     /// From each member's latest vote on its open link.
     catch_up_counts: HashMap<HubId, u64>,
     last_view: Option<View>,
-    /// The start of the timeout. In step 0, that is the first refusal.
-    pub progressed_at: Option<Instant>,
+    has_refusal: bool,
+    /// The start of the timeout.
+    pub progressed_at: Instant,
 }
 
 enum Phase {
@@ -115,7 +116,8 @@ impl Member {
             responders: HashMap::default(),
             catch_up_counts: HashMap::default(),
             last_view: None,
-            progressed_at: None,
+            has_refusal: false,
+            progressed_at: context.io.now.monotonic,
         });
         self.broadcast_request(context, Purpose::Proposal, ViewRequest::PreVote);
     }
@@ -137,7 +139,7 @@ impl Member {
         }
     }
 
-    pub fn handle_proposal_reply(&mut self, context: &mut Context, peer: HubId, reply: ViewReply) {
+    pub fn handle_proposal_reply(&mut self, peer: HubId, reply: ViewReply) {
         let Some(proposal) = &mut self.proposal else { return };
         match (reply, &mut proposal.phase, &mut proposal.unrepeated_voters) {
             (ViewReply::PreVoted(status), Phase::PreVote, _) => proposal.record_vote(peer, status),
@@ -151,7 +153,7 @@ impl Member {
                 proposal.responders.entry(peer).or_insert(true);
             }
             (ViewReply::Granted, Phase::InstallLog(_), _) => _ = proposal.voters.insert(peer),
-            _ => _ = proposal.progressed_at.get_or_insert(context.io.now.monotonic),
+            _ => proposal.has_refusal = true,
         }
     }
 
@@ -161,7 +163,7 @@ impl Member {
             self.requests.cancel_requests(Purpose::Proposal);
             (proposal.voters, proposal.unread_voters, proposal.unrepeated_voters) =
                 Default::default();
-            proposal.progressed_at = Some(context.io.now.monotonic);
+            (proposal.progressed_at, proposal.has_refusal) = (context.io.now.monotonic, false);
             proposal.phase = match proposal.phase {
                 Phase::PreVote => self.request_promises(context, &mut proposal),
                 Phase::Promise => {
@@ -183,33 +185,43 @@ impl Member {
         let has_timed_out = self.poll_phase_timeout(context, &proposal);
         if let (true, Phase::InstallLog(view)) = (has_timed_out, &proposal.phase) {
             self.roles.failed_backup = Some(view.backup);
+            // It may be the only candidate, and then gets more time.
+            self.detector.record_delay(context, view.backup, proposal.progressed_at);
         }
         self.proposal = Some(proposal);
         if has_timed_out {
-            // The next attempt allows for slower machines.
-            for request in self.requests.list_requests(Purpose::Proposal) {
-                self.detector.record_delay(context, request.peer, request.sent_at);
-            }
             self.abandon_proposal();
         }
     }
 
-    /// Returns whether every member that the phase awaits has refused or failed.
+    /// Returns whether the proposal must start over.
     fn poll_phase_timeout(&mut self, context: &Context, proposal: &Proposal) -> bool {
-        let Some(start) = proposal.progressed_at else { return false };
-        let awaited_members: Vec<_> = match &proposal.phase {
-            Phase::ReadLog(sources) if sources.is_undecided() => return false,
-            Phase::PreVote => Vec::new(),
-            _ => self.requests.list_peers([Purpose::Proposal, Purpose::Copy]),
+        let start = proposal.progressed_at;
+        let mut awaited_members =
+            self.requests.list_peers([Purpose::Proposal, Purpose::Copy]).into_iter();
+        let is_stuck = match &proposal.phase {
+            Phase::PreVote => proposal.has_refusal,
+            Phase::ReadLog(sources) if sources.is_undecided() => false,
+            Phase::ReadLog(_) | Phase::InstallLog(_) => {
+                awaited_members.all(|member| self.poll_peer(context, member, Some(start)).is_some())
+            }
+            // Starting over can overcome a refusal, but finds no faster voter.
+            Phase::Promise | Phase::Accept(_) => {
+                awaited_members.all(|member| {
+                    !context.links.is_responsive(member)
+                        && (proposal.has_refusal
+                            || self.poll_peer(context, member, Some(start)).is_some())
+                }) || proposal
+                    .unrepeated_voters
+                    .iter()
+                    .flatten()
+                    .any(|&voter| self.poll_peer(context, voter, Some(start)).is_some())
+                    || self
+                        .wakeup
+                        .poll_deadline(context, start + *SUSPICION_TIMEOUTS.end() * BUSY_FACTOR)
+            }
         };
-        // Starting over can find another backup, but no faster voter.
-        let is_vote = matches!(proposal.phase, Phase::Promise | Phase::Accept(_));
-        self.wakeup.poll_deadline(context, start + HEARTBEAT_INTERVAL)
-            && awaited_members.into_iter().all(|member| {
-                let is_busy_voter = is_vote && context.links.is_responsive(member);
-                let start = if is_busy_voter { start + *SUSPICION_TIMEOUTS.end() } else { start };
-                self.poll_peer(context, member, Some(start)).is_some()
-            })
+        is_stuck && self.wakeup.poll_deadline(context, start + HEARTBEAT_INTERVAL)
     }
 
     /// Returns whether the phase is complete.
@@ -222,7 +234,7 @@ impl Member {
             }
             Phase::ReadLog(sources) => {
                 if sources.is_undecided() {
-                    proposal.progressed_at = Some(context.io.now.monotonic);
+                    proposal.progressed_at = context.io.now.monotonic;
                 }
                 self.poll_log_sources(context, sources)
             }

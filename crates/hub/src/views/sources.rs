@@ -122,12 +122,12 @@ impl Member {
             let timeout = context.config.settings.recovery_timeout;
             let deadline =
                 *self.roles.log_deadline.get_or_insert(context.io.now.monotonic + timeout);
-            let sent_at = self.requests.get_oldest_time(Purpose::Proposal);
+            let sent_at = self.requests.get_oldest_time(Purpose::Proposal).unwrap_or_default();
             let is_waiting = sources.sources.iter().any(|(source, log)| {
                 // A former member may never answer.
                 log.is_none()
                     && ((sources.is_needed && self.group.contains(*source))
-                        || self.poll_peer(context, *source, sent_at).is_none())
+                        || !self.poll_source(context, *source, sent_at))
             });
             (!is_waiting || self.wakeup.poll_deadline(context, deadline)).then_some(())?;
             if sources.last_number != 0 {

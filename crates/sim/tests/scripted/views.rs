@@ -123,3 +123,15 @@ fn timeout_grows_with_a_starved_hubs_delays_and_shrinks_afterwards() {
         assert!(deliver_message(&mut simulation, &bob, &bob) < SECOND * 5 / 4);
     }
 }
+
+#[test]
+fn remaining_majority_takes_over_from_a_paused_primary_and_backup() {
+    // The four members propose at the same moment, and each needs the votes of all the others.
+    for delay_ms in 0..10 {
+        let (mut simulation, _, bob) = start_pair(6);
+        simulation.run_for(Duration::from_millis(delay_ms * 100));
+        [HOME, find_backup(&mut simulation)].into_iter().for_each(|hub| simulation.pause_host(hub));
+        let latency = deliver_message(&mut simulation, &bob, &bob);
+        assert!(latency < SECOND * 9 / 2, "{latency:?}");
+    }
+}
