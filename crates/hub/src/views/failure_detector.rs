@@ -17,7 +17,7 @@ use super::roles::Cause;
 use crate::Context;
 
 pub(super) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// A peer whose link works has this multiple of its suspicion timeout.
+/// A peer whose link works has this multiple of the time.
 pub(super) const BUSY_FACTOR: u32 = 3;
 pub(super) const SUSPICION_TIMEOUTS: RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(8);
@@ -33,24 +33,79 @@ pub(super) struct FailureDetector {
     has_leader_resigned: bool,
     /// At a primary with nodes, the time of the backup's last frame.
     backup_heard_at: Option<Instant>,
-    /// Each peer's longest recent delay of an answer beyond its round trip, and when that expires.
-    peak_delays: HashMap<HubId, (Duration, Instant)>,
+    peers: HashMap<HubId, PeerDelays>,
+}
+
+#[derive(Default, Clone, Copy)]
+struct PeerDelays {
+    /// Of all answers, which can wait for a disk or behind a backlog.
+    answer: PeakDelay,
+    /// Of heartbeats, and of the answers during whose delay the link stalled.
+    silence: PeakDelay,
+    stalled_at: Option<Instant>,
+}
+
+/// The timeout that follows from the longest recent delay.
+#[derive(Default, Clone, Copy)]
+struct PeakDelay {
+    timeout: Duration,
+    expires_at: Instant,
+}
+
+impl PeakDelay {
+    fn record_delay(&mut self, now: Instant, due_at: Instant) {
+        let delay = now.duration_since(due_at).min(*SUSPICION_TIMEOUTS.end() / DELAY_FACTOR);
+        if delay * DELAY_FACTOR >= self.get_timeout(now) {
+            *self = Self {
+                timeout: delay * DELAY_FACTOR,
+                expires_at: now + delay * DELAY_RETENTION_FACTOR,
+            };
+        }
+    }
+
+    fn get_timeout(self, now: Instant) -> Duration {
+        if now < self.expires_at { self.timeout } else { *SUSPICION_TIMEOUTS.start() }
+    }
 }
 
 impl FailureDetector {
     /// Records that `peer` has left a request unanswered from `sent_at` until now.
     pub fn record_delay(&mut self, context: &Context, peer: HubId, sent_at: Instant) {
-        let now = context.io.now.monotonic;
-        let delay = now.duration_since(sent_at + get_round_trip(context, peer));
-        let delay = delay.min(*SUSPICION_TIMEOUTS.end() / DELAY_FACTOR);
-        if delay * DELAY_FACTOR >= self.compute_timeout(context, peer) {
-            self.peak_delays.insert(peer, (delay, now + delay * DELAY_RETENTION_FACTOR));
+        let (now, due_at) = (context.io.now.monotonic, sent_at + get_round_trip(context, peer));
+        let delays = self.peers.entry(peer).or_default();
+        delays.answer.record_delay(now, due_at);
+        if delays.stalled_at >= Some(sent_at) {
+            delays.silence.record_delay(now, due_at);
         }
     }
 
+    pub fn record_stall(&mut self, context: &Context, peer: HubId) {
+        self.peers.entry(peer).or_default().stalled_at = Some(context.io.now.monotonic);
+    }
+
+    /// Returns how long `peer` may owe an answer, in the present state of its link.
     pub fn compute_timeout(&self, context: &Context, peer: HubId) -> Duration {
-        let peak = self.peak_delays.get(&peer).filter(|(_, end)| *end > context.io.now.monotonic);
-        peak.map_or(*SUSPICION_TIMEOUTS.start(), |(delay, _)| *delay * DELAY_FACTOR)
+        let delays = self.peers.get(&peer).copied().unwrap_or_default();
+        match context.links.is_responsive(peer) {
+            true => delays.answer.get_timeout(context.io.now.monotonic) * BUSY_FACTOR,
+            false => self.get_suspicion_timeout(context, peer),
+        }
+    }
+
+    pub fn get_suspicion_timeout(&self, context: &Context, peer: HubId) -> Duration {
+        self.peers
+            .get(&peer)
+            .copied()
+            .unwrap_or_default()
+            .silence
+            .get_timeout(context.io.now.monotonic)
+    }
+
+    /// A heartbeat also shows the silences that are too short to stall the link.
+    pub fn record_heartbeat_delay(&mut self, context: &Context, peer: HubId, sent_at: Instant) {
+        self.record_delay(context, peer, sent_at);
+        let due_at = sent_at + get_round_trip(context, peer);
+        self.peers[&peer].silence.record_delay(context.io.now.monotonic, due_at);
     }
 }
 
@@ -94,7 +149,7 @@ impl Member {
 
     pub fn reset_heartbeats(&mut self, context: &Context) {
         for heartbeat in self.requests.list_requests(Purpose::Heartbeat) {
-            self.detector.record_delay(context, heartbeat.peer, heartbeat.sent_at);
+            self.detector.record_heartbeat_delay(context, heartbeat.peer, heartbeat.sent_at);
         }
         self.requests.cancel_requests(Purpose::Heartbeat);
         self.detector.leader_heard_at = context.io.now.monotonic;
@@ -110,7 +165,7 @@ impl Member {
             return self.detector.has_leader_resigned.then_some(Cause::NoLeader);
         }
         let extension =
-            self.detector.compute_timeout(context, leader) - *SUSPICION_TIMEOUTS.start();
+            self.detector.get_suspicion_timeout(context, leader) - *SUSPICION_TIMEOUTS.start();
         self.probe_leader(context, leader, extension)
     }
 
@@ -145,10 +200,8 @@ impl Member {
         if context.links.is_refused(peer) {
             return Some(Cause::FailedPeer);
         }
-        let (sent_at, timeout) = (sent_at?, self.detector.compute_timeout(context, peer));
-        let factor = if context.links.is_responsive(peer) { BUSY_FACTOR } else { 1 };
-        let has_failed = self.wakeup.poll_deadline(context, sent_at + timeout * factor);
-        has_failed.then_some(Cause::SilentPeer)
+        let deadline = sent_at? + self.detector.compute_timeout(context, peer);
+        self.wakeup.poll_deadline(context, deadline).then_some(Cause::SilentPeer)
     }
 
     /// As [`Self::poll_peer`], but the silence that caused the view change does not prolong the wait.

@@ -247,7 +247,8 @@ impl Member {
         self.record_copy_progress(context);
         let Some(copy) = &mut self.copy else { return self.start_prefetch(context, reply) };
         // Heartbeats share the link, so queued pages must not delay them until a suspicion.
-        let deadline = request.sent_at + self.detector.compute_timeout(context, request.peer) / 2;
+        let deadline =
+            request.sent_at + self.detector.get_suspicion_timeout(context, request.peer) / 2;
         let is_late = deadline < context.io.now.monotonic;
         match self.log.is_over_quota(context) {
             true => copy.has_failed = true,

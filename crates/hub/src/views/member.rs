@@ -155,6 +155,13 @@ impl Member {
         self.verify_backup(context.io.now.monotonic, peer);
     }
 
+    pub fn handle_stall(&mut self, context: &Context, peer: HubId) {
+        if self.group.contains(peer) {
+            self.detector.record_stall(context, peer);
+            self.wakeup.request_flush();
+        }
+    }
+
     pub fn handle_disconnect(&mut self, context: &mut Context, peer: HubId) {
         // This requests the next dial.
         self.requests.resend_requests(context, &self.group, peer);
@@ -208,7 +215,7 @@ impl Member {
             self.merge_votes(context, Votes { promised_number, ..state.votes });
         }
         // The other requests can wait for more than the peer's processor and disk.
-        if matches!(request.purpose, Purpose::Heartbeat | Purpose::Reports | Purpose::Copy)
+        if matches!(request.purpose, Purpose::Reports | Purpose::Copy)
             || matches!(reply, ViewReply::Voted { .. })
         {
             self.detector.record_delay(context, peer, request.sent_at);
@@ -218,6 +225,7 @@ impl Member {
                 self.record_pull(request, state.is_current);
             }
             (Purpose::Heartbeat, ViewReply::State(state)) => {
+                self.detector.record_heartbeat_delay(context, peer, request.sent_at);
                 self.record_heartbeat(context, peer, state.is_leading);
             }
             (Purpose::Counter, ViewReply::Granted) => guard.record_replica(peer),

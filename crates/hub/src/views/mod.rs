@@ -184,7 +184,9 @@ impl Views {
             Event::PeerDisconnected { hub } => {
                 members.for_each(|member| member.handle_disconnect(context, hub));
             }
-            Event::PeerStalled { .. } => members.for_each(|member| member.wakeup.request_flush()),
+            Event::PeerStalled { hub } => {
+                members.for_each(|member| member.handle_stall(context, hub))
+            }
             Event::WitnessCurrent | Event::WitnessResumed { .. } => {
                 self.members[0].wakeup.request_flush()
             }

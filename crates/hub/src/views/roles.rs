@@ -10,7 +10,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::view::{ViewReply, ViewRequest, VoterStatus};
 use zoweave_protocol::{HubId, Instant, View};
 
-use super::failure_detector::{BUSY_FACTOR, get_round_trip};
+use super::failure_detector::get_round_trip;
 use super::log_copy::CopyMode;
 use super::member::{Decision, Member};
 use super::requests::Purpose;
@@ -179,7 +179,8 @@ impl Member {
                 .is_some_and(|view| !context.links.is_responsive(view.backup));
         self.roles.suspected_since =
             cause.and(self.roles.suspected_since.or(Some(context.io.now.monotonic)));
-        let deadline = self.roles.suspected_since? + self.detector.compute_timeout(context, leader);
+        let deadline =
+            self.roles.suspected_since? + self.detector.get_suspicion_timeout(context, leader);
         cause.filter(|_| is_first || self.wakeup.poll_deadline(context, deadline))
     }
 
@@ -226,7 +227,7 @@ impl Member {
         let (backup, unanswered_since) =
             (primary.view.backup, self.requests.get_oldest_time(Purpose::Reports));
         let stalled_since = primary.timed_sync.map(|(_, time)| time).filter(|&time| {
-            let deadline = time + self.detector.compute_timeout(context, backup) * BUSY_FACTOR;
+            let deadline = time + self.detector.compute_timeout(context, backup);
             self.wakeup.poll_deadline(context, deadline)
                 && unanswered_since.is_none_or(|oldest| oldest > time)
         });

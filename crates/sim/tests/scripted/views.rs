@@ -103,6 +103,20 @@ fn slow_disks_cause_no_view_change_and_prevent_none() {
 }
 
 #[test]
+fn slow_syncs_do_not_delay_the_replacement_of_a_paused_backup() {
+    let (mut simulation, _, bob) = start_pair(6);
+    let sync_latency =
+        std::mem::replace(&mut simulation.timing_mut().sync_latency, SECOND..=SECOND);
+    deliver_message(&mut simulation, &bob, &bob);
+    simulation.timing_mut().sync_latency = sync_latency;
+    simulation.run_for(2 * SECOND);
+    let backup = find_backup(&mut simulation);
+    simulation.pause_host(backup);
+    simulation.run_for(SECOND * 5 / 4);
+    assert_ne!(find_backup(&mut simulation), backup);
+}
+
+#[test]
 fn timeout_grows_with_a_starved_hubs_delays_and_shrinks_afterwards() {
     for is_primary in [true, false] {
         let (mut simulation, _, bob) = start_pair(6);
