@@ -221,7 +221,10 @@ fn invitation_that_forks_its_agents_displaces_no_other_evidence() {
         simulation.run_for(SECOND);
     }
 
-    assert!(!has_evidence(&mut simulation, agents[19].id));
+    // A cosigner publishes an arbitrary piece after its next background pull.
+    let published_count =
+        agents[..20].iter().filter(|agent| has_evidence(&mut simulation, agent.id)).count();
+    assert!(published_count < 10, "{published_count} of the invitation's 20 forks were published");
     assert!(has_evidence(&mut simulation, agents[20].id));
 }
 
