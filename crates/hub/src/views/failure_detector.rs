@@ -134,13 +134,8 @@ impl Member {
     /// Returns whether `backup` has failed. It gets an empty batch when its heartbeats stop, so that the
     /// timeout does not start only with the next claim.
     pub fn poll_backup_failure(&mut self, context: &Context, backup: HubId) -> Option<Cause> {
-        let (sent_at, heard_at) = (
-            self.requests
-                .list_requests(Purpose::Reports)
-                .find(|open| open.peer == backup)
-                .map(|open| open.created_at),
-            self.detector.backup_heard_at,
-        );
+        let (sent_at, heard_at) =
+            (self.requests.get_oldest_time(Purpose::Reports), self.detector.backup_heard_at);
         let silence = 2 * HEARTBEAT_INTERVAL + get_round_trip(context, backup);
         if sent_at.is_none()
             && heard_at.is_some_and(|time| self.wakeup.poll_deadline(context, time + silence))

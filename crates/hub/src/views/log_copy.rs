@@ -22,8 +22,6 @@ use crate::{Context, Reply};
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum CopyMode {
     Replace,
-    /// An agent gets the merge of its entries. Either backup can lack the latest reports.
-    Union,
     /// An agent gets the merge of both entries, and none if a complete log lacks one.
     Merge {
         is_source_copying: bool,
@@ -163,7 +161,7 @@ impl LogCopy {
         buckets: &[u8],
         entries: HashMap<AgentId, SessionSummary>,
     ) {
-        if !matches!(self.mode, CopyMode::Merge { is_source_copying: true } | CopyMode::Union) {
+        if self.mode != (CopyMode::Merge { is_source_copying: true }) {
             let own_agents = buckets.iter().flat_map(|&bucket| log.list_agents(bucket));
             for agent in own_agents.filter(|agent| !entries.contains_key(agent)) {
                 self.differing_agents.insert(agent);

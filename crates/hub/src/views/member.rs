@@ -231,7 +231,7 @@ impl Member {
             (Purpose::Counter, ViewReply::Granted) => guard.record_replica(peer),
             (Purpose::Proposal, reply) => self.handle_proposal_reply(peer, reply),
             (Purpose::Copy, reply) => self.handle_copy_reply(context, request, reply),
-            (Purpose::Reports, reply) => self.handle_reports_reply(context, peer, reply),
+            (Purpose::Reports, reply) => self.handle_reports_reply(context, reply),
             (Purpose::Resignation, ViewReply::State(_)) => self.end_handover(context),
             _ => {}
         }

@@ -184,7 +184,7 @@ impl Member {
         }
         let has_timed_out = self.poll_phase_timeout(context, &proposal);
         if let (true, Phase::InstallLog(view)) = (has_timed_out, &proposal.phase) {
-            self.roles.failed_backup = view.backups().find(|hub| !proposal.voters.contains(hub));
+            self.roles.failed_backup = Some(view.backup);
             // It may be the only candidate, and then gets more time.
             self.detector.record_delay(context, view.backup, proposal.progressed_at);
         }
@@ -238,7 +238,7 @@ impl Member {
                 }
                 self.poll_log_sources(context, sources)
             }
-            Phase::InstallLog(view) => proposal.voters.len() == view.backups().count(),
+            Phase::InstallLog(_) => !proposal.voters.is_empty(),
             Phase::Promise | Phase::Accept(_) if mutation::is_removed(Rule::VotersAnswerAgain) => {
                 has_majority
             }
@@ -276,18 +276,12 @@ impl Member {
     fn install_log(&mut self, context: &mut Context, proposal: &Proposal) -> Phase {
         let (number, group_version) = (self.promised_number(), self.group.version);
         let backup = self.select_backup(context, &proposal.responders, proposal.last_view);
-        let mut others = proposal.responders.clone();
-        others.retain(|hub, can_store| {
-            *hub != backup && *can_store && self.roles.failed_backup != Some(*hub)
-        });
-        let second_backup =
-            (!others.is_empty()).then(|| self.select_backup(context, &others, proposal.last_view));
-        let view = View { number, primary: self.hub, backup, second_backup, group_version };
+        let view = View { number, primary: self.hub, backup, group_version };
         self.log.set_tag(&mut context.io.store, number, false);
         self.readable_number = number;
         let (installed, fingerprints) = (self.voter.votes.installed, self.log.list_fingerprints());
         let request = ViewRequest::InstallLog { view, installed, fingerprints };
-        self.send_request(context, Purpose::Proposal, view.backups(), request);
+        self.send_request(context, Purpose::Proposal, [backup], request);
         Phase::InstallLog(view)
     }
 

@@ -112,11 +112,7 @@ impl Member {
 
     /// A backup that has restarted refuses the next batch, which may be empty.
     pub fn verify_backup(&mut self, now: Instant, reconnected_peer: HubId) {
-        if self
-            .primary
-            .as_ref()
-            .is_some_and(|primary| primary.view.backups().any(|hub| hub == reconnected_peer))
-        {
+        if self.primary.as_ref().is_some_and(|primary| primary.view.backup == reconnected_peer) {
             self.schedule_batch(now);
         }
     }
@@ -149,10 +145,10 @@ impl Member {
         }
     }
 
-    pub fn handle_reports_reply(&mut self, context: &mut Context, peer: HubId, reply: ViewReply) {
+    pub fn handle_reports_reply(&mut self, context: &mut Context, reply: ViewReply) {
         let Some(primary) = &mut self.primary else { return };
         let ViewReply::ReportsStored { frame_count } = reply else {
-            return self.roles.failed_backup = Some(peer);
+            return self.roles.failed_backup = Some(primary.view.backup);
         };
         while primary.answered_frame_count < frame_count
             && let Some(frame) = primary.unanswered_frames.pop_front()
@@ -234,14 +230,14 @@ impl Member {
 
     fn send_reports(&mut self, context: &mut Context, frame: ReportFrame) {
         let Some(primary) = &mut self.primary else { return };
-        let view @ View { number, .. } = primary.view;
+        let View { number, backup, .. } = primary.view;
         let index = primary.answered_frame_count + primary.unanswered_frames.len() as u64;
         let request = ViewRequest::StoreReports { number, index, reports: frame.reports.clone() };
         if let Some((_, commit)) = frame.completes {
             primary.timed_sync.get_or_insert((commit, context.io.now.monotonic));
         }
         primary.unanswered_frames.push_back(frame);
-        self.send_request(context, Purpose::Reports, view.backups(), request);
+        self.send_request(context, Purpose::Reports, [backup], request);
     }
 
     fn write_reports(

@@ -128,9 +128,7 @@ impl Member {
     ) -> HubId {
         let rank_candidate = |&hub: &HubId| {
             let is_dependent = context.federation.can_fail_together(self.hub, hub);
-            let has_log = last_view.is_some_and(|view| {
-                view.backups().chain([view.primary]).any(|holder| holder == hub)
-            });
+            let has_log = last_view.is_some_and(|view| [view.primary, view.backup].contains(&hub));
             let round_trip = get_round_trip(context, hub).max(MIN_COMPARED_ROUND_TRIP);
             let has_failed = self.roles.failed_backup == Some(hub)
                 || !candidates[&hub]
@@ -195,7 +193,7 @@ impl Member {
         }
         // The only possible backup is not replaced. If it restarts, it refuses the next report.
         (self.group.cosigners.len() > 1).then_some(())?;
-        view.backups().find_map(|backup| self.poll_backup_failure(context, backup))
+        self.poll_backup_failure(context, view.backup)
     }
 
     /// Returns whether the home hub is ready to take over from a working primary.

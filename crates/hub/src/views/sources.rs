@@ -16,7 +16,7 @@ pub(super) struct LogSources {
     last_number: u64,
     /// Whether an agent may be unable to attach without its entry.
     pub is_needed: bool,
-    /// The last view's primary, and then its backups.
+    /// The last view's primary, and then its backup.
     sources: Vec<(HubId, Option<LogDescription>)>,
     /// Once they are decided, the copies that have not started, the next one last.
     remaining_copies: Option<Vec<PlannedCopy>>,
@@ -43,22 +43,13 @@ impl LogSources {
         };
         let mut logs: Vec<_> =
             self.sources.iter().filter_map(|(source, log)| Some((*source, log.clone()?))).collect();
-        let can_merge = logs.len() == self.sources.len()
-            && matches!(&logs[..], [(_, primary), backups @ ..] if is_complete(primary)
-                && backups.iter().all(|(_, log)| is_complete(log) || log.tag == self.last_number));
-        let is_trusted = |log: &LogDescription| {
-            is_complete(log) && (log.is_live || mutation::is_removed(Rule::RestartNeedsBothLogs))
-        };
+        let can_merge = matches!(&logs[..], [(_, primary), (_, backup)]
+            if is_complete(primary) && (is_complete(backup) || backup.tag == self.last_number));
         logs.sort_by_key(|(source, _)| *source != hub);
-        // Each confirmed report is at the primary, but at only one of the backups.
-        let (primary, backups): (Vec<_>, Vec<_>) =
-            (logs.iter().filter(|(_, log)| is_trusted(log)).cloned())
-                .partition(|(source, _)| *source == self.sources[0].0);
-        let has_all_backups = backups.len() + 1 == self.sources.len();
-        (!primary.is_empty())
-            .then_some(primary)
-            .or(has_all_backups.then_some(backups))
-            .or(can_merge.then_some(logs))
+        let sufficient = logs.iter().find(|(_, log)| {
+            is_complete(log) && (log.is_live || mutation::is_removed(Rule::RestartNeedsBothLogs))
+        });
+        sufficient.map(|log| vec![log.clone()]).or(can_merge.then_some(logs))
     }
 }
 
@@ -87,9 +78,7 @@ impl Member {
             self.end_primary(context);
         }
         let mut sources = Vec::new();
-        for source in
-            last_view.into_iter().flat_map(|view| [view.primary].into_iter().chain(view.backups()))
-        {
+        for source in last_view.into_iter().flat_map(|view| [view.primary, view.backup]) {
             let description = if source == self.hub {
                 Some(self.log.describe())
             } else if context.federation.get_hub(source).is_none() {
@@ -125,11 +114,7 @@ impl Member {
         let mut copies = Vec::new();
         if let Some(logs) = sources.select_logs(self.hub) {
             for (index, (source, log)) in logs.into_iter().enumerate().rev() {
-                let merge = if sources.sources.len() > 2 {
-                    CopyMode::Union
-                } else {
-                    CopyMode::Merge { is_source_copying: log.is_copying }
-                };
+                let merge = CopyMode::Merge { is_source_copying: log.is_copying };
                 let mode = if index == 0 { CopyMode::Replace } else { merge };
                 copies.extend((source != self.hub).then_some((source, log, mode)));
             }

@@ -14,8 +14,6 @@ pub struct View {
     pub number: u64,
     pub primary: HubId,
     pub backup: HubId,
-    /// The first of both backups to store a report confirms it.
-    pub second_backup: Option<HubId>,
     /// The version of the group whose majority accepted the view.
     pub group_version: u32,
 }
@@ -25,12 +23,6 @@ impl View {
     /// each change of the group raises it, so removing a member that has used all numbers frees more.
     pub const fn compute_max_number(group_version: u32) -> u64 {
         (1 << 50) + ((group_version as u64) << 31)
-    }
-}
-
-impl View {
-    pub fn backups(&self) -> impl Iterator<Item = HubId> + use<> {
-        [self.backup].into_iter().chain(self.second_backup)
     }
 }
 

@@ -54,7 +54,7 @@ fn backup_refuses_entries_beyond_the_groups_quota() {
     simulation.run_for(SETTLE_TIME);
     let [primary, backup] = [DISHONEST_HUB, 1].map(|hub| simulation.hub_id(hub));
     let number = View::compute_max_number(1);
-    let view = View { number, primary, backup, second_backup: None, group_version: 1 };
+    let view = View { number, primary, backup, group_version: 1 };
     let request = ViewRequest::InstallLog { view, installed: None, fingerprints: Vec::new() };
     assert_eq!(call_member(&mut simulation, 1, request), ViewReply::Granted);
 
