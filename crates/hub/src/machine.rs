@@ -103,7 +103,7 @@ impl Components {
             broadcast,
             lookup: Lookup::default(),
             views: Views::start(context),
-            sessions: Sessions::default(),
+            sessions: Sessions::start(context),
             relay: Relay::start(context),
             federation: FederationUpdates::default(),
             directory: Directory::default(),

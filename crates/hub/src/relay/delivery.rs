@@ -19,7 +19,7 @@ use crate::Context;
 const MAX_TURN_ENVELOPE_COUNT: usize = 128;
 const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-const TRANSMISSION: Job = Job("relay transmission");
+pub(super) const TRANSMISSION: Job = Job("relay transmission");
 const DELETION: Job = Job("relay deletion");
 const EXPIRY: Job = Job("relay expiry");
 

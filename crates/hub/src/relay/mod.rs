@@ -81,6 +81,7 @@ pub(crate) struct Relay {
 
 impl Relay {
     pub fn start(context: &mut Context) -> Self {
+        context.io.budget.mark_urgent(delivery::TRANSMISSION);
         let store = &context.io.store;
         let mut scheduler = Scheduler::default();
         for (queue, first) in backlog::list_queues(store) {

@@ -123,6 +123,11 @@ impl Sessions {
         self.nodes.len()
     }
 
+    pub(crate) fn start(context: &mut Context) -> Self {
+        context.io.budget.mark_urgent(LOGIN_VERDICTS);
+        Self::default()
+    }
+
     pub(crate) fn handle_link_opened(&mut self, link: LinkId, binding: Digest) {
         self.admission.bindings.insert(link, binding);
     }

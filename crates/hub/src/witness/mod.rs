@@ -82,6 +82,7 @@ struct GracefulStop {
 
 impl Witness {
     pub(crate) fn start(context: &mut Context) -> Self {
+        context.io.budget.mark_urgent(budget::PROPOSING);
         let mut witness = Self {
             members: vec![Member::start(context, get_own_group(context))],
             former: Vec::new(),

@@ -47,11 +47,18 @@ pub struct StepBudget {
     job_costs: Vec<(Job, Cost)>,
     total_cost: Cost,
     has_deferred_job: bool,
+    urgent_jobs: Vec<Job>,
 }
 
 impl StepBudget {
     pub const STEP_LIMIT: Cost = Cost(8000);
     const MIN_JOB_SHARE: Cost = Cost(Self::STEP_LIMIT.0 / 8);
+
+    /// Lets `job` spend the whole limit in every step, whatever the others have spent. The later
+    /// stages of a pipeline need that to keep up with the first.
+    pub fn mark_urgent(&mut self, job: Job) {
+        self.urgent_jobs.extend((!self.urgent_jobs.contains(&job)).then_some(job));
+    }
 
     /// Charges `cost` and returns true, or defers `job` to the next step. Call it only with work
     /// at hand. The last charge may exceed the limit, so an item of any size makes progress.
@@ -80,7 +87,9 @@ impl StepBudget {
 
     /// A long job that no message waits for stops at its share, since a message passes through a dozen steps.
     pub fn has_spent_share(&self, job: Job) -> bool {
-        self.job_costs.iter().any(|&(charged, cost)| charged == job && cost >= Self::MIN_JOB_SHARE)
+        let share =
+            if self.urgent_jobs.contains(&job) { Self::STEP_LIMIT } else { Self::MIN_JOB_SHARE };
+        self.job_costs.iter().any(|&(charged, cost)| charged == job && cost >= share)
     }
 
     pub fn has_deferred_job(&self) -> bool {
@@ -110,6 +119,8 @@ mod tests {
         let mut budget = StepBudget::default();
         assert_eq!(count_admitted(&mut budget, Job("first")), 200);
         assert_eq!(count_admitted(&mut budget, Job("second")), 25);
+        budget.mark_urgent(Job("third"));
+        assert_eq!(count_admitted(&mut budget, Job("third")), 200);
         assert!(budget.has_deferred_job());
 
         budget.begin_step();

@@ -91,21 +91,26 @@ fn is_idle_grant(frame: &Frame) -> bool {
 
 #[test]
 fn commands_end_the_deferral_of_a_login_and_repeated_receipts_do_not() {
-    let (mut simulation, alice, bob) = start_with_agents();
-    let carol = simulation.create_agent(0, "carol");
-    assert_messages_flow(&mut simulation, &alice, &bob);
-    assert_messages_flow(&mut simulation, &bob, &carol);
-    simulation.run_for(SECOND / 2);
-    simulation.filter_frames(FrameAction::Drop, |_, _, frame| is_idle_grant(frame));
-    simulation.restart_host(HUB, StopKind::Graceful);
-    simulation.run_for(2 * SECOND);
-    assert_eq!(count_attached_agents(&mut simulation), 0);
+    for is_receipt_inbound in [false, true] {
+        let (mut simulation, alice, bob) = start_with_agents();
+        let carol = simulation.create_agent(0, "carol");
+        assert_messages_flow(&mut simulation, &bob, &carol);
+        // Only the last receipt on a link is unacknowledged.
+        let (sender, recipient) = if is_receipt_inbound { (&alice, &bob) } else { (&bob, &alice) };
+        let message = simulation.send_message(sender, recipient, "last");
+        simulation.assert_delivered(message);
+        simulation.run_for(SECOND / 2);
+        simulation.filter_frames(FrameAction::Drop, |_, _, frame| is_idle_grant(frame));
+        simulation.restart_host(HUB, StopKind::Graceful);
+        simulation.run_for(2 * SECOND);
+        assert_eq!(count_attached_agents(&mut simulation), 0);
 
-    simulation.rotate_agent(&alice, RotateRequest::default());
-    let command = DirectoryCommand::SetCard { agent: carol.name, card: None };
+        simulation.rotate_agent(&alice, RotateRequest::default());
+        let command = DirectoryCommand::SetCard { agent: carol.name, card: None };
 
-    assert!(simulation.call_node::<Listing>(0, command).confirmed);
-    assert_eq!(count_attached_agents(&mut simulation), 2);
+        assert!(simulation.call_node::<Listing>(0, command).confirmed);
+        assert_eq!(count_attached_agents(&mut simulation), 2);
+    }
 }
 
 #[test]
