@@ -220,6 +220,15 @@ impl Dialer {
         }
     }
 
+    /// Ends the backoff of the tunnel attempts, because the hub has shown that it is running.
+    pub fn reset_backoff<R>(&mut self, io: &mut Io<R>) {
+        if let (None, previous @ Some(_)) = (self.route, self.next_attempt_at) {
+            self.backoff.reset();
+            self.schedule_attempt(io);
+            self.next_attempt_at = self.next_attempt_at.min(previous);
+        }
+    }
+
     /// Records that the link in use has closed.
     pub fn handle_link_loss(&mut self) {
         if self.route.take().is_some() {

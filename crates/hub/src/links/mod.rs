@@ -339,6 +339,7 @@ impl Context<'_> {
         if self.links.peers[&hub].state == DialState::Backoff {
             self.links.timers.set((hub, Timer::State), self.io.now.monotonic);
         }
+        self.update_dialer(hub, |dialer, io, _| dialer.reset_backoff(io));
         self.emit(Event::PeerIdentified { hub, process_id: hello.process_id, link });
     }
 

@@ -127,6 +127,27 @@ fn tunnel_moves_when_its_transit_hub_fails() {
 }
 
 #[test]
+fn tunnel_reopens_soon_after_its_target_returns() {
+    for seed in 0..3 {
+        let mut fixture = Fixture::start(seed);
+        fixture.break_path(Host::Hub(0), 1);
+        fixture.measure_delivery();
+        fixture.simulation.stop_host(Host::Hub(1), StopKind::Kill);
+        for second in 0..40 {
+            if second == 20 {
+                fixture.simulation.start_host(Host::Hub(1));
+            }
+            let elapsed = fixture.measure_delivery();
+            assert!(
+                second < 20 || elapsed < 3 * SECOND,
+                "seed {seed}, second {second}: {elapsed:?}"
+            );
+            fixture.simulation.run_for(SECOND);
+        }
+    }
+}
+
+#[test]
 fn restarted_node_finds_the_only_member_that_reaches_its_hub() {
     let mut fixture = Fixture::start(2);
     let cosigners: Vec<_> = (1..HUB_COUNT).filter(|&hub| fixture.is_member(0, hub)).collect();
