@@ -112,6 +112,9 @@ Ten of 250,000 seeds failed in this area, and we expected gaps in the checker be
 | 1 | Two hubs are restored to an old federation file, sign a tip, and are restored again. Their new cosigner never saw the tip, and prevents a cold start. | No process can tell this from a restart. We added it to the limit on old files. |
 | 1 | Restores of all hubs erase the bulletin of a recovery, and a sender with the old pin gets `outcome_unknown`. | The mail fence's rule. Republishing every tip after a cold start would avoid it, at the price of a full broadcast per power loss. |
 
+Several gaps in the checker had one cause: it infers from frames when a proposer gave up on a source, and that decision sends
+no frame of its own. It has since also miscounted two descriptions from one source, and missed an `InstallLog` that found no link.
+
 ## Obsolete logins
 
 A login can wait at one hub while its process attaches at another and claims messages. If the first hub then becomes the primary

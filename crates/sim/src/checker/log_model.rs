@@ -56,6 +56,10 @@ struct LogRead {
     /// The hubs that described their log, and were running at `start_index`. Any other may have
     /// refused a dial.
     running_sources: BTreeSet<HubId>,
+    /// Whether the previous proposal lacked a source. It may have emptied the proposer's log while
+    /// no link could carry its `InstallLog`.
+    follows_failed_read: bool,
+    has_sent_installation: bool,
 }
 
 #[derive(Default)]
@@ -81,6 +85,7 @@ struct HiddenRestore {
 impl GroupLog {
     fn lacks_source(&self, proposer: HubId) -> bool {
         let description_count = (self.latest_reads.get(&proposer))
+            .filter(|read| !read.follows_failed_read)
             .map_or(0, |read| read.description_count.min(read.running_sources.len()));
         self.source_views.iter().any(|view| {
             [view.primary, view.backup].iter().filter(|source| **source != proposer).count()
@@ -154,13 +159,21 @@ impl LogModel {
                 *stored = counter.max(*stored);
             }
             LogFact::PromiseRequested { home } => {
+                let group = self.groups.entry(home).or_default();
+                let follows_failed_read = group.latest_reads.get(&hub).is_some_and(|read| {
+                    !read.has_sent_installation
+                        && read.start_index > self.hubs[&hub].start_index
+                        && group.lacks_source(hub)
+                });
                 let read = LogRead {
                     start_index: index,
                     earliest_timeout: time + MIN_SOURCE_TIMEOUT,
                     description_count: 0,
                     running_sources: BTreeSet::new(),
+                    follows_failed_read,
+                    has_sent_installation: false,
                 };
-                self.groups.entry(home).or_default().latest_reads.insert(hub, read);
+                group.latest_reads.insert(hub, read);
             }
             LogFact::DescriptionReceived { home } => {
                 if let Some(read) = self.groups.entry(home).or_default().latest_reads.get_mut(&hub)
@@ -173,6 +186,7 @@ impl LogModel {
                 if is_empty && group.lacks_source(hub) {
                     group.abandoned_index = index;
                 }
+                group.latest_reads.entry(hub).and_modify(|read| read.has_sent_installation = true);
                 group.source_views.push(view);
                 group.proposals.entry(view).or_insert(index);
             }
