@@ -74,12 +74,27 @@ struct HubDisk {
     /// The moments that the latest restore undid.
     undone_indexes: Range<usize>,
     hidden_restores: Vec<HiddenRestore>,
+    /// A restore that the group's counter shows, with the disk's counter, until the hub reports it.
+    undetected_restore: Option<(u64, HiddenRestore)>,
 }
 
 /// A restore that the rollback counter cannot show.
 struct HiddenRestore {
     start_index: usize,
     backup_index: usize,
+}
+
+impl HubDisk {
+    /// Hides `undetected_restore` unless a majority of `group` has a higher counter.
+    fn update_hidden_restores(&mut self, group: Option<&Group>) {
+        let restore = self.undetected_restore.take_if(|(counter, _)| {
+            let is_ahead = |peer: &&HubId| self.stored_counters.get(*peer) > Some(counter);
+            group.is_none_or(|group| {
+                2 * (1 + group.cosigners.iter().filter(is_ahead).count()) <= group.members().count()
+            })
+        });
+        self.hidden_restores.extend(restore.map(|(_, restore)| restore));
+    }
 }
 
 impl GroupLog {
@@ -98,12 +113,13 @@ impl LogModel {
     pub fn apply_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
         let disk = self.hubs.entry(hub).or_default();
         (disk.restored_backup_index, disk.invalid_index) = (Some(backup_index), index);
-        disk.undone_indexes = backup_index..index;
+        (disk.undone_indexes, disk.undetected_restore) = (backup_index..index, None);
     }
 
     /// A hub can find its lost counter only at a later start, and then discards its logs.
     pub fn apply_restore_alert(&mut self, hub: HubId, index: usize) {
-        self.hubs.entry(hub).or_default().invalid_index = index;
+        let disk = self.hubs.entry(hub).or_default();
+        (disk.invalid_index, disk.undetected_restore) = (index, None);
     }
 
     /// Records the counters and views that overlapping restores of `hubs` lose, if they are a majority.
@@ -112,11 +128,9 @@ impl LogModel {
         if !is_majority(hubs.len()) {
             return;
         }
-        self.hubs
-            .entry(group.home)
-            .or_default()
-            .stored_counters
-            .retain(|hub, _| !hubs.contains(hub));
+        let disk = self.hubs.entry(group.home).or_default();
+        disk.stored_counters.retain(|hub, _| !hubs.contains(hub));
+        disk.update_hidden_restores(Some(group));
         let log = self.groups.entry(group.home).or_default();
         for (view, index) in &log.installations {
             let has_lost_view = |hub: &&HubId| self.hubs[*hub].undone_indexes.contains(index);
@@ -138,16 +152,12 @@ impl LogModel {
             LogFact::DiskOpened { counter, is_marked } => {
                 let disk = self.hubs.entry(hub).or_default();
                 disk.start_index = index;
-                let is_behind = own_group.is_some_and(|group| {
-                    let is_ahead = |peer: &&HubId| disk.stored_counters.get(*peer) > Some(&counter);
-                    2 * (1 + group.cosigners.iter().filter(is_ahead).count())
-                        > group.members().count()
-                });
                 if let Some(backup_index) = disk.restored_backup_index.take()
-                    && !is_behind
                     && !is_marked
                 {
-                    disk.hidden_restores.push(HiddenRestore { start_index: index, backup_index });
+                    disk.undetected_restore =
+                        Some((counter, HiddenRestore { start_index: index, backup_index }));
+                    disk.update_hidden_restores(own_group);
                 }
                 if is_marked {
                     disk.invalid_index = index;

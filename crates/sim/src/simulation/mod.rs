@@ -4,7 +4,7 @@ mod commands;
 mod faults;
 mod unauthenticated;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,6 +65,8 @@ pub struct Simulation {
     /// How many more events may run. It turns a livelock into a panic.
     pub(crate) event_budget: u64,
     hub_replies: BTreeMap<RequestId, Option<zoweave_hub::Reply>>,
+    /// The hubs that are current, but could still lose what they have pulled in a crash.
+    unsynced_catch_ups: BTreeSet<usize>,
     node_replies: BTreeMap<RequestId, Option<zoweave_node::Reply>>,
 }
 
@@ -122,6 +124,7 @@ impl Simulation {
             request_count: 0,
             event_budget: u64::MAX,
             hub_replies: BTreeMap::new(),
+            unsynced_catch_ups: BTreeSet::new(),
             node_replies: BTreeMap::new(),
         };
         for hub in node_hubs {
@@ -320,7 +323,14 @@ impl Simulation {
                 };
                 let was_current = is_current(&self.hubs[hub]);
                 let result = action(&mut self.hubs[hub], &mut self.world);
-                if !was_current && is_current(&self.hubs[hub]) {
+                if !is_current(&self.hubs[hub]) {
+                    self.unsynced_catch_ups.remove(&hub);
+                } else if !was_current {
+                    self.unsynced_catch_ups.insert(hub);
+                }
+                if self.hubs[hub].hardware().disk.unsynced_batch_count() == 0
+                    && self.unsynced_catch_ups.remove(&hub)
+                {
                     let home = self.hub_id(hub);
                     self.world.record_observation(Observation::CaughtUp { hub, home });
                 }
