@@ -57,6 +57,23 @@ fn refused_stream_resumes_when_its_queue_gets_a_consumer() {
 }
 
 #[test]
+fn grant_does_not_admit_the_transfers_behind_a_refused_one() {
+    let (mut simulation, alice, bob) = start_pair_with_inbox_capacity(1);
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    let request = SendRequest::new(bob.address.clone(), "x".repeat(2048));
+    assert_eq!(send_burst(&mut simulation, &alice, &request, 150), 150);
+    simulation.run_for(Duration::from_secs(1));
+    simulation.set_bandwidth(BOB_HUB, BOB_NODE, 512 << 10);
+    // A gap in the inbox would make the sender resend.
+    let resent_count =
+        intercept_transfers(&mut simulation, BOB_HUB, EnvelopeKind::Message, |_, _| {});
+
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(Duration::from_secs(10));
+    assert_eq!((resent_count.get(), list_handled_payloads(&simulation, 1).len()), (0, 150));
+}
+
+#[test]
 fn blocked_sender_beyond_the_budget_is_not_pinned_and_learns_the_outcome_later() {
     let (mut simulation, alice, bob) = start_pair();
     let carol = simulation.create_agent(2, "carol");

@@ -147,7 +147,7 @@ fn preallocation_of_the_redo_log_does_not_fill_a_small_disk() {
 }
 
 #[test]
-fn grant_does_not_admit_the_transfers_behind_a_refused_one() {
+fn backlog_drains_into_a_small_inbox_over_a_slow_link() {
     check_properties(113);
 }
 
