@@ -36,10 +36,22 @@ Probes take window space like transfers, which made the resend rate limit and th
 - A receipt can overtake the answer to the probe that caused it. Ignoring answers for finished messages made 100 lost receipts take 22 s instead of under 7 s.
 - Lanes took turns queue by queue, so each small envelope waited for 256 KiB of a flood. They now take turns by bytes.
 - A mailbox queue held a moved agent's mail for both of its groups. A former primary then never forwarded what stood behind the other group's mail.
-- Credit returned when one sum of unfinished and finished messages fell. Finishing a message leaves that sum equal, so a stream stalled for ever. Nothing
-  retries a stream without credit while its link is open, so each reason for a refusal needs its own condition for the grant.
+- Credit returned when one sum of unfinished and finished messages fell. Finishing a message leaves that sum equal, so a stream stalled for ever.
 - Ledger rows for unfinished messages took 5.5% of all samples at 30,000 messages a second, an eighth of the nodes' steps. They are now counted in memory.
   The machine's noise hid whether that raised the rate.
+
+## When a refused stream resumes
+
+A link cannot lose a `GrantCredit` frame without closing, which resets all credit. But the node could fail to send one, or send it too early.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A stream stalled for good when its queue got a consumer after the refusal. | The grant waited for a sampled count to fall, and none did. | The node keeps what the refused message needs, and repeats the admission check every second. |
+| The same when the refused message expired at the hub, with a smaller one behind it | The node cannot see the mailbox. | Any refusal ends after 5 minutes. |
+| A backlog moved one message per 100 s, in 4 of 200 seeds of `resource_properties.rs`. | The queue drained while later transfers were in transit. They were accepted behind a gap, and filled the sender's share. | After a grant the node refuses until the hub repeats a message. A seed still failed, until messages behind a gap were kept out of the consumer's reserve. |
+
+A short retry timer alone would have been simpler, but each retry carries a payload of up to 16 MiB. A flag on the hub's first repeated
+transfer would be more exact than comparing message ids, and would cost every transfer a byte. We built neither.
 
 ## Measurements
 

@@ -34,6 +34,21 @@ collected in one buffer.
 
 The simulator delays that lane, and every seventh payload of its random runs takes it.
 
+## Large payloads in poll responses
+
+In the lab's history, the slowest small messages spent 70 to 90% of their time between their acceptance and their handler. A consumer has one
+open poll, and a response ends only after the payload that fills it. A small message therefore waited for each large one before it, and for the next.
+
+These pairs ran at the same time, each on four cores of a heavily shared machine, with two 16 MiB messages a second.
+
+| Change | p99 of small messages, ms | Until their handler, ms | Kept |
+|---|---|---|---|
+| Other pairs' small messages get a response before each large payload | 419 to 333 | 360 to 236 | Yes |
+| glibc's `mmap_threshold` at 32 MiB and `trim_threshold` at 256 MiB | 328 to 357 | 251 to 336 | No. Consecutive runs had shown 267 to 100, which was the machine's drift. |
+
+A small message still waits for the large response in progress, which alone takes over 50 ms. Reaching the target needs payloads that a consumer
+fetches apart from its polls, and large values that are synced apart from the redo log.
+
 ## What failed
 
 - **Postponing checkpoints** (`d5f0834`). Each 16 MiB payload fills the memtable and is written twice, although it is deleted

@@ -113,3 +113,14 @@ That run's unaffected traffic had a p99 of 532 ms, but not because of the clone.
   31 µs. A batch accepts signatures that keripy rejects, so an owner could make a log that only Zoweave verifies.
 - **Postponing the rehash of buckets during a burst** would save 3% of the CPU time. A hub that is restored just then would
   find all its cosigners' buckets dirty.
+
+## With failover
+
+The full scenarios took 283 ms and 3.5 s with failover, and we suspected the rotation path. Copies with 23 hubs, 20,000 agents and 155 messages a
+second then ran beside 0.1 at the same time, each on four cores. They show no regression, so we attribute the difference to the CPU time that the
+background traffic leaves, and changed nothing in this path.
+
+| One run each, ms | 0.1 | With failover |
+|---|---|---|
+| `revocation_ms` of 300 rotations in 35 s, p50 and p99 | 12, 91 | 15, 62 |
+| 1,500 rotations at once, until all are revoked | 1,230 | 1,170 |
