@@ -109,7 +109,7 @@ impl Services<'_, '_> {
             address: Address::Identifier { id: agent.id(), hub },
             state: agent.state(),
             tip: agent.tip(),
-            witnessed: agent.is_attached(),
+            witnessed: agent.state() == AgentState::Attached,
             cosigner_count: agent.controller.cosigner_count,
             fence: agent.fence(),
             wait_reason: agent.explain_wait(self.links),

@@ -76,6 +76,7 @@ impl<'a> Agent<'a> {
     pub fn state(self) -> AgentState {
         match self.controller.detached_state() {
             _ if self.is_attached() => AgentState::Attached,
+            AgentState::Attaching if self.session.is_changing_link => AgentState::Attached,
             AgentState::Attaching if self.session.is_awaiting_notice() => {
                 AgentState::AwaitingNotice
             }

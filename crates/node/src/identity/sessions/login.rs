@@ -107,7 +107,7 @@ impl Sessions {
             return None;
         }
         if !matches!(verdict, Verdict::NeedEvents { .. } | Verdict::NeedEntry) {
-            session.interrupt_rotation();
+            session.interrupt_epoch();
         }
         session.obstacle = match *verdict {
             Verdict::Refused(refusal) => Some(Obstacle::Refused(refusal)),

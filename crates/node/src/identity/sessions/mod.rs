@@ -192,6 +192,7 @@ impl Sessions {
     /// A rotation is a new attach, so it ends the epoch.
     pub fn handle_rotation(&mut self, context: &mut Context, controller: &Controller) {
         let session = &mut self.sessions[&controller.id()];
+        session.is_changing_link = false;
         if session.is_cleared() {
             (session.is_ended_by_rotation, session.obstacle) = (true, None);
         }

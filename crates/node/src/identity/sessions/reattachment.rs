@@ -38,7 +38,9 @@ impl Sessions {
     /// Has the agents of `slot` continue their epochs on its new link.
     pub fn move_agents(&mut self, context: &mut Context, links: &Links, slot: SlotId) {
         for id in links.list_agents(slot) {
-            if matches!(self[id].state, State::Attached(_) | State::LoggingIn(_)) {
+            let session = &mut self.sessions[&id];
+            session.is_changing_link |= session.attachment().is_some();
+            if matches!(session.state, State::Attached(_) | State::LoggingIn(_)) {
                 self.detach(context, id);
             }
         }
@@ -49,7 +51,7 @@ impl Sessions {
         for id in links.list_agents(slot) {
             let session = &mut self.sessions[&id];
             if !matches!(session.state, State::Deferred) {
-                session.interrupt_rotation();
+                session.interrupt_epoch();
                 session.obstacle = None;
                 self.detach_and_defer(context, &keys[id]);
             }

@@ -14,6 +14,8 @@ pub struct Session {
     pub(super) attached_epoch: Option<Epoch>,
     /// Only the agent's own rotations have followed that epoch, and the link still awaits a verdict.
     pub(super) is_ended_by_rotation: bool,
+    /// That epoch continues with the verdict on the agent's extra link.
+    pub is_changing_link: bool,
     /// Absent while the node has no invitation for the agent's group.
     pub(super) slot: Option<SlotId>,
     pub(super) version: StateVersion,
@@ -111,8 +113,8 @@ impl Session {
         })
     }
 
-    /// A verdict or the loss of the link leaves the agent detached for more than its rotation.
-    pub(super) fn interrupt_rotation(&mut self) {
-        self.is_ended_by_rotation = false;
+    /// A verdict or the loss of the link leaves the agent detached for more than a rotation or a link change.
+    pub(super) fn interrupt_epoch(&mut self) {
+        (self.is_ended_by_rotation, self.is_changing_link) = (false, false);
     }
 }

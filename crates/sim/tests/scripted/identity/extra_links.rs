@@ -53,9 +53,13 @@ fn agents_share_one_link_at_an_acting_primary_and_until_their_own_have_joined() 
     assert_messages_flow(&mut simulation, &alice, &bob);
 
     simulation.clear_frame_filter();
-    simulation.run_for(3 * SECOND);
+    let deadline = simulation.now() + 3 * SECOND;
+    while simulation.now() < deadline {
+        assert_all_attached(&mut simulation);
+        simulation.run_for(SECOND / 1000);
+    }
     assert_eq!(simulation.list_routes(NODE, 0).len(), AGENT_COUNT);
-    assert_all_attached(&mut simulation);
+    assert_messages_flow(&mut simulation, &alice, &bob);
 }
 
 #[test]

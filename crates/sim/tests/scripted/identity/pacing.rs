@@ -52,11 +52,8 @@ fn only_agents_with_work_attach_while_a_restored_hub_catches_up() {
         assert_eq!(count_attached_agents(&mut simulation), 3);
         simulation.clear_frame_filter();
         (1..simulation.hub_count()).for_each(|hub| simulation.cut_links(HUB, Host::Hub(hub)));
-        // One sample could meet an agent that is moving from the first link to its own.
-        let deadline = simulation.now() + 3 * SECOND;
-        while count_attached_agents(&mut simulation) < IDLE_AGENT_COUNT + 3 {
-            assert!(simulation.now() < deadline, "some agents have not attached by the deadline");
-        }
+        simulation.run_for(3 * SECOND);
+        assert_eq!(count_attached_agents(&mut simulation), IDLE_AGENT_COUNT + 3);
         assert_no_alerts(&simulation);
     }
 }
@@ -100,7 +97,10 @@ fn commands_end_the_deferral_of_a_login_and_repeated_receipts_do_not() {
         let message = simulation.send_message(sender, recipient, "last");
         simulation.assert_delivered(message);
         simulation.run_for(SECOND / 2);
-        simulation.filter_frames(FrameAction::Drop, |_, _, frame| is_idle_grant(frame));
+        simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+            assert!(!matches!(frame, Frame::Session(SessionFrame::MailWaiting(_))), "{frame:?}");
+            is_idle_grant(frame)
+        });
         simulation.restart_host(HUB, StopKind::Graceful);
         simulation.run_for(2 * SECOND);
         assert_eq!(count_attached_agents(&mut simulation), 0);
