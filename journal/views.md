@@ -26,6 +26,7 @@ suspension drops all links, so it is enough to abandon the proposal when a voter
 | Only when a node complains | None | After two timeouts, for the primary too |
 
 The last misses the goal of 1.5 s for a paused primary. With the second, the first claim after a backup's pause waits for a second.
+The primary has since come to probe a silent backup too; see [view-change-time.md](view-change-time.md).
 
 ## Failback without a turn as the backup
 
