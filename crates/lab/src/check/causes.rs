@@ -184,8 +184,10 @@ impl Index<'_> {
         let node = self.topology.find_node(agent);
         let settling_time = self.compute_settling_time(self.topology.find_hub(agent));
         let mut rotations = self.planned_emergency_rotations.range((agent, -NEVER)..=(agent, end));
+        let recoveries = self.agents.get(&agent).map_or(&[][..], |records| &records.recoveries);
         rotations.any(|&(_, at)| {
-            start <= at + settling_time && self.has_gap(node, at - settling_time, at)
+            self.has_gap(node, at - settling_time, at)
+                && recoveries.iter().any(|recovery| at.max(start) <= recovery.time)
         })
     }
 

@@ -1,7 +1,7 @@
 //! Redistributes the histories so that each host can check its own agents.
 //!
 //! A host keeps its whole history, and fetches from every other host the records whose subject is
-//! one of its agents, and all fault records. Each message is then checked on its sender's host.
+//! one of its agents, and all faults and recoveries. Each message is then checked on its sender's host.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -111,7 +111,8 @@ impl Shares {
                     | Record::Gap(_)
                     | Record::End(_)
                     | Record::Process(_)
-                    | Record::Partition(_),
+                    | Record::Partition(_)
+                    | Record::Recovery(_),
                     _,
                 ) => &mut shares.for_all_hosts,
                 (_, Some(host)) if host != own_host => &mut shares.by_host[host as usize],

@@ -420,19 +420,21 @@ fn p4_restore_explains_only_failures_of_tasks_and_of_claimed_messages() {
 
 #[test]
 fn p4_crash_of_a_host_explains_a_failure_only_with_a_detached_emergency_rotation() {
-    let count_violations = |rotation_keys: &str| {
+    let count_violations = |rotation_keys: &str, recovered_agent| {
         let history = format_history(&[
             build_submission(1, 0).into(),
             Gap { time: 3 * SECOND, since: Some(2 * SECOND) }.into(),
+            Recovery { agent: recovered_agent, node: recovered_agent, ..build_recovery(9) }.into(),
             build_outcome(10, 0, Some((FailureReason::OutcomeUnknown, true))),
         ]);
         let event = format!("event = [{{ action = 'rotate', {rotation_keys} }}]\\ntopology");
         check_text(&history.replace("topology", &event)).report["violations"]["P4"].take()
     };
-    assert_eq!(count_violations("at = '4s', emergency = true"), 0);
-    assert_eq!(count_violations("at = '4s'"), 1);
-    assert_eq!(count_violations("at = '1s', emergency = true"), 1);
-    assert_eq!(count_violations("at = '9s', emergency = true"), 1);
+    assert_eq!(count_violations("at = '4s', emergency = true", 1), 0);
+    assert_eq!(count_violations("at = '4s', emergency = true", 0), 1);
+    assert_eq!(count_violations("at = '4s'", 1), 1);
+    assert_eq!(count_violations("at = '1s', emergency = true", 1), 1);
+    assert_eq!(count_violations("at = '9s', emergency = true", 1), 1);
 }
 
 #[test]
