@@ -51,7 +51,8 @@ budget, so verdicts, rounds and deliveries got an eighth each. They now get the 
 Only the queue length is clearly due to this change, since the last column varies so much. The full `hub-restore` varies as much. Before all
 changes it recovered in 10.4 s, with a median of 852 ms for unaffected traffic, and afterwards in 1.07 s, with 403 ms. **A further run failed**:
 unaffected traffic took 1.8 s from its first second on, and hub 0 was 20 s behind before the kill. Recovery took 18 s, and three messages expired.
-Its setup was a third slower too, so we suspect the host, but did not prove that.
+Its setup was a third slower too, so we suspect the host, but did not prove that. The same binary then passed with 2.6 s and 399 ms, and its
+worst waits also came during the rotations before the kill.
 
 ## Links
 
