@@ -99,3 +99,9 @@ be rows that stay decoded while a message is in flight, and a binary form of the
 With 670 nodes, the state machines take 18% of all busy time, and public-key arithmetic about 10% more. The rest is the
 price of waking up: socket writes 7%, `epoll_wait` 5%, the threads that make 4.7 syncs per message 11%, and the cold code of
 HTTP, TLS and the scheduler. Only a protocol with fewer hops or syncs would halve it, and each of those serves a promise.
+
+## The peak rate with failover
+
+In one run of `zoweave-bench throughput` at `10f326c1`, on a heavily shared machine, the highest rate was 10,375 a second. NATS with 16 streams
+reached 6,727. That is 1.5 times, against a requirement of 2. A profile at saturation was flat: the allocator had 11% of the busy time, copying 8%,
+and writing reports 2%.

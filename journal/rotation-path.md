@@ -124,3 +124,5 @@ background traffic leaves, and changed nothing in this path.
 |---|---|---|
 | `revocation_ms` of 300 rotations in 35 s, p50 and p99 | 12, 91 | 15, 62 |
 | 1,500 rotations at once, until all are revoked | 1,230 | 1,170 |
+
+On that machine, which its background traffic saturated, the full `mass-rotation.toml` took 9.0 s.
