@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AgentId, MessageId, Name, StateVersion, Timestamp};
+use crate::{AgentId, DecryptionKey, MessageId, Name, StateVersion, Timestamp};
 
 /// Keeps an entry below 1 MiB, so that it always travels and is stored whole.
 pub const MAX_CLAIM_COUNT: usize = 32_768;
@@ -24,6 +24,15 @@ impl LoggedClaim {
         let digest = digest.finalize();
         std::array::from_fn(|index| digest.as_bytes()[index])
     }
+
+    /// Returns the element of [`SessionEntry::deliveries`] for this claim. Its digest is a MAC under the
+    /// recipient's `key`, so a hub cannot compute it from the claim.
+    pub fn authenticate_delivery(self, key: &DecryptionKey) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("zoweave 2 delivery mac");
+        hasher.update(key.expose_seed()).update(&self.digest);
+        let mac = hasher.update(&self.expires_at.0.to_be_bytes()).finalize();
+        Self { digest: std::array::from_fn(|index| mac.as_bytes()[index]), ..self }
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +43,8 @@ pub struct SessionEntry {
     pub horizon: Timestamp,
     /// `claims` is incomplete for the messages whose recipient sequence number is below this.
     pub mail_fence: u32,
-    /// Recent claims that a consumer has acknowledged. Only the primary keeps them, in memory.
+    /// [`LoggedClaim::authenticate_delivery`] of the recent claims that a consumer has acknowledged.
+    /// Only the primary keeps them, in memory.
     pub deliveries: Vec<LoggedClaim>,
 }
 

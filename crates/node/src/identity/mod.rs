@@ -134,7 +134,8 @@ impl Identity {
 
     /// See [`Sessions::report_delivery`].
     pub fn report_delivery(&mut self, context: &mut Context, id: AgentId, claim: LoggedClaim) {
-        self.sessions.report_delivery(context, id, claim);
+        let delivery = claim.authenticate_delivery(self.keys[id].decryption_key());
+        self.sessions.report_delivery(context, id, delivery);
     }
 
     /// See [`Sessions::has_lost_delivery`].

@@ -12,7 +12,8 @@ use zoweave_protocol::sealing::{SealRequest, Sealer};
 use zoweave_protocol::wire::group::{AgentUpdate, GroupBody, GroupReply, GroupView};
 use zoweave_protocol::wire::lookup::Submission;
 use zoweave_protocol::wire::relay::Transfer;
-use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame};
+use zoweave_protocol::wire::session::Verdict;
+use zoweave_protocol::wire::{GroupFrame, LookupFrame, RelayFrame, SessionFrame};
 use zoweave_protocol::{
     AgentId, Credentials, EnvelopeHeader, EnvelopeKind, Frame, HubId, KeyEvent, KeyState,
     MessageId, Notice, OwnerTag, RotationReason, RotationSecret, SigningKey, StateVersion,
@@ -137,6 +138,7 @@ impl Driver {
     }
 
     /// For the rest of the run, one hub changes the records that it reports as a cosigner.
+    /// As a primary, it adds each claim of an entry to its `deliveries`.
     pub(super) fn tamper_with_records(&mut self) {
         let hub = self.rng.random_range(..self.simulation.hub_count());
         let hub_key = self.simulation.hub_key(hub).clone();
@@ -156,6 +158,14 @@ impl Driver {
                     ..forge_record(&mut rng, update)
                 });
                 updates.extend(forgeries.collect::<Vec<_>>());
+            } else if let Frame::Session(SessionFrame::LoginReplies(replies)) = frame
+                && sender == Host::Hub(hub)
+            {
+                for reply in replies {
+                    if let Verdict::ImportEntry(Some(entry)) = &mut reply.verdict {
+                        entry.deliveries.extend(&entry.claims);
+                    }
+                }
             }
             FrameAction::Deliver
         });

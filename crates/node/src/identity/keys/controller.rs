@@ -89,6 +89,10 @@ impl Controller {
         &self.stored.keys.signing_key
     }
 
+    pub fn decryption_key(&self) -> &DecryptionKey {
+        &self.stored.keys.decryption_key
+    }
+
     pub fn registration(&self) -> &Registration {
         &self.stored.registration
     }

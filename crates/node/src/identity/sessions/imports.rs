@@ -134,8 +134,14 @@ impl Sessions {
         entry.merge(self.take_imported_entry(io, id));
         entry.normalize_claims();
         entry.deliveries.sort_unstable();
+        // Only the key that this recovery has replaced counts, since an earlier one may be stolen.
+        let delivery_key = (self.describe_state(controller).is_recovering)
+            .then(|| controller.get_decryption_key(&io.store, fence - 1))
+            .flatten();
         for claim in &entry.claims {
-            let is_delivered = entry.deliveries.binary_search(claim).is_ok();
+            let is_delivered = delivery_key.as_ref().is_some_and(|key| {
+                entry.deliveries.binary_search(&claim.authenticate_delivery(key)).is_ok()
+            });
             io.store.put(&IMPORTED_CLAIMS, &(id, claim.digest), &(claim.expires_at, is_delivered));
         }
         io.budget.charge(IMPORT_JOB, Cost::of_rows(entry.claims.len()));

@@ -51,12 +51,12 @@ impl Sessions {
         version
     }
 
-    /// Adds to the report of an attached agent that a consumer has acknowledged `claim`.
-    pub fn report_delivery(&mut self, context: &mut Context, id: AgentId, claim: LoggedClaim) {
+    /// Adds to the report of an attached agent that a consumer has acknowledged a claim.
+    pub fn report_delivery(&mut self, context: &mut Context, id: AgentId, delivery: LoggedClaim) {
         if !self.unsent_reports.contains_key(&id) {
             self.advance_version(context, id);
         }
-        self.unsent_reports[&id].entry.deliveries.push(claim);
+        self.unsent_reports[&id].entry.deliveries.push(delivery);
     }
 
     pub fn confirm_versions(

@@ -2,6 +2,8 @@
 
 use zoweave_client::types::{AgentState, MoveAgentsRequest, MoveRequest};
 use zoweave_node::command::IdentityCommand;
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::Verdict;
 use zoweave_sim::{Backup, ConsumerMode, StopKind};
 
 use super::*;
@@ -51,17 +53,50 @@ fn fence_stops_a_resend_but_not_the_mail_that_queued_up() {
 
 #[test]
 fn message_whose_receipt_is_in_transit_at_its_recipients_restore_is_delivered() {
+    // After a rotation, the backup lacks the key that authenticates the deliveries.
+    for rotation_count in [0, 2] {
+        let (mut simulation, alice, bob) = start_pair();
+        let backup = simulation.take_backup(BOB_NODE);
+        for _ in 0..rotation_count {
+            simulation.rotate_agent(&bob, Default::default());
+        }
+        hold_transfers(&mut simulation, ALICE_NODE);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+        simulation.run_for(SETTLE_TIME);
+
+        simulation.restore_host(BOB_NODE, &backup);
+        simulation.run_for(2 * SETTLE_TIME);
+        simulation.clear_frame_filter();
+
+        assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+    }
+}
+
+#[test]
+fn primary_cannot_present_a_claim_as_a_delivery() {
     let (mut simulation, alice, bob) = start_pair();
     let backup = simulation.take_backup(BOB_NODE);
-    hold_transfers(&mut simulation, ALICE_NODE);
-    let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    let message = simulation.send_message(&alice, &bob, "unacknowledged");
     simulation.run_for(SETTLE_TIME);
+    let forgery_count = Rc::new(Cell::new(0));
+    let count = forgery_count.clone();
+    simulation.set_frame_filter(move |_, _, frame| {
+        if let Frame::Session(SessionFrame::LoginReplies(replies)) = frame
+            && let Verdict::ImportEntry(Some(entry)) = &mut replies[0].verdict
+        {
+            entry.deliveries = entry.claims.clone();
+            count.set(entry.deliveries.len());
+        }
+        FrameAction::Deliver
+    });
 
-    simulation.restore_host(BOB_NODE, &backup);
-    simulation.run_for(2 * SETTLE_TIME);
-    simulation.clear_frame_filter();
+    simulation.restore_disk(BOB_NODE, &backup);
+    simulation.restart_consumer(1);
+    simulation.start_host(BOB_NODE);
 
-    assert_delivered_in_order(&mut simulation, &messages, SETTLE_TIME);
+    assert_failed(&mut simulation, message, FailureReason::OutcomeUnknown, true);
+    assert_eq!(forgery_count.get(), 1);
 }
 
 #[test]
