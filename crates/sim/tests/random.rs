@@ -13,7 +13,7 @@ fn run_sweep(seeds: Range<u64>, removed_rule: Option<Rule>) -> SweepReport {
 
 #[test]
 fn promises_hold_under_random_faults() {
-    let report = run_sweep(0..1700, None);
+    let report = run_sweep(0..2000, None);
     assert_eq!(report.failures, []);
     let SweepReport {
         restore_count,

@@ -156,6 +156,7 @@ fn each_agent_reattaches_on_its_own_link_after_a_hub_wipe() {
     // The agents move to their own links one after another.
     simulation.run_for(SECOND);
     assert_eq!(join_count.get(), 50);
+    assert_eq!(simulation.get_node_status(0).agent_counts, status.agent_counts);
     assert_no_alerts(&simulation);
 }
 

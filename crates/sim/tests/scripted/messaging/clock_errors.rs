@@ -63,22 +63,23 @@ fn waiting_messages_and_open_tasks_survive_a_brief_step() {
 
 #[test]
 fn key_is_usable_after_its_expiry_although_downtime_has_prolonged_its_record() {
-    let (mut simulation, alice, bob) = start_pair();
-    for payload in ["0", "1"] {
-        let (idempotency_key, ttl_ms) = (Some("key".into()), Some(5000));
-        let request = SendRequest {
-            idempotency_key,
-            ttl_ms,
-            ..SendRequest::new(bob.address.clone(), payload)
-        };
-        call_send(&mut simulation, &alice, request).unwrap();
-        simulation.run_for(4 * SETTLE_TIME);
-        simulation.stop_host(ALICE_NODE, StopKind::Graceful);
-        simulation.stop_host(BOB_NODE, StopKind::Graceful);
-        simulation.run_for(Duration::from_mins(11));
-        simulation.start_stopped_hosts();
+    for stopped_nodes in [&[BOB_NODE][..], &[ALICE_NODE, BOB_NODE]] {
+        let (mut simulation, alice, bob) = start_pair();
+        for payload in ["0", "1"] {
+            let (idempotency_key, ttl_ms) = (Some("key".into()), Some(5000));
+            let request = SendRequest {
+                idempotency_key,
+                ttl_ms,
+                ..SendRequest::new(bob.address.clone(), payload)
+            };
+            call_send(&mut simulation, &alice, request).unwrap();
+            simulation.run_for(4 * SETTLE_TIME);
+            stopped_nodes.iter().for_each(|&node| simulation.stop_host(node, StopKind::Graceful));
+            simulation.run_for(Duration::from_mins(11));
+            simulation.start_stopped_hosts();
+        }
+        assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1"], "{stopped_nodes:?}");
     }
-    assert_eq!(list_handled_payloads(&simulation, 1), ["0", "1"]);
 }
 
 #[test]

@@ -133,23 +133,28 @@ fn stream_at_a_mailbox_quota_sends_no_payload_until_the_mailbox_has_room() {
 #[test]
 fn answers_to_receipts_accompany_later_frames() {
     const MESSAGE_COUNT: usize = 10;
-    let (mut simulation, alice, bob) = start_pair();
-    let frame_count = Rc::new(Cell::new(0));
-    let count = frame_count.clone();
-    simulation.set_frame_filter(move |_, _, frame| {
-        count.set(count.get() + usize::from(matches!(frame, Frame::Relay(_))));
-        FrameAction::Deliver
-    });
-    for _ in 0..MESSAGE_COUNT {
-        simulation.send_message(&alice, &bob, "lone");
-        simulation.run_for(Duration::from_millis(100));
-    }
-    simulation.run_for(SETTLE_TIME);
-    assert_eq!(list_handled_payloads(&simulation, 1).len(), MESSAGE_COUNT);
     // Each hop carries the message, its answer and the receipt. Each later message is accompanied by
-    // the answer to the previous receipt. The first message measures the path, so its receipt
-    // has a link of its own between the hubs.
-    assert_eq!(frame_count.get(), (MESSAGE_COUNT * 3 + MESSAGE_COUNT - 1) * PATH.len() - 1);
+    // the answer to the previous receipt. One message per second measures the path, so its receipt
+    // has a link of its own between the hubs, and one frame answers all such receipts after 10 s.
+    for (send_interval, hub_answer_count) in
+        [(Duration::from_millis(1100), 1), (Duration::from_millis(100), MESSAGE_COUNT - 2)]
+    {
+        let (mut simulation, alice, bob) = start_pair();
+        let frame_count = Rc::new(Cell::new(0));
+        let count = frame_count.clone();
+        simulation.set_frame_filter(move |_, _, frame| {
+            count.set(count.get() + usize::from(matches!(frame, Frame::Relay(_))));
+            FrameAction::Deliver
+        });
+        for _ in 0..MESSAGE_COUNT {
+            simulation.send_message(&alice, &bob, "lone");
+            simulation.run_for(send_interval);
+        }
+        simulation.run_for(SETTLE_TIME);
+        assert_eq!(list_handled_payloads(&simulation, 1).len(), MESSAGE_COUNT);
+        let answer_count = (MESSAGE_COUNT - 1) * 2 + hub_answer_count;
+        assert_eq!(frame_count.get(), MESSAGE_COUNT * 3 * PATH.len() + answer_count);
+    }
 }
 
 #[test]
