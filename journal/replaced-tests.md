@@ -118,3 +118,35 @@ These limits in `docs/guarantees.md` are new, and are not among those that the f
 
 The page omits two limits. A task's request expires at its deadline, where P4's row names only `message_ttl`. And a group that needs a
 cold start [waits for a dead former cosigner](simulator-bugs.md#a-signer-that-has-left-the-group).
+
+## Changes from `03241f55` to `c05a3a60`
+
+These verdicts are model-labelled in the same way.
+
+| Weakened | What it lost | The edit that restored it |
+|---|---|---|
+| `promises_hold_under_random_faults` | Two new profiles raised the total weight from 43 to 51. | 2,000 seeds instead of 1,700 |
+| `answers_to_receipts_accompany_later_frames` | Messages that are over a second apart, whose receipts take another link | Both intervals, each with an exact count |
+| `each_agent_reattaches_on_its_own_link_after_a_hub_wipe` | It checked the agents' state before they moved to their own links. | It checks again afterwards. |
+| `key_is_usable_after_its_expiry_although_downtime_has_prolonged_its_record` | A downtime of the recipient alone | Both cases |
+
+| Wider than the failover design's limits | Verdict |
+|---|---|
+| P1's `is_unknown_to_current_group` | It excuses a shorter tip without a login under the old key. That takes an obsolete federation file and two restores, the second of all signers. Only `docs/guarantees.md` states it. |
+| `has_quorum_restore_since` | Restores of `t` cosigners, which need not be a majority. It exempts only from two new invariants, from one of them for the whole run. The guarantees state it. |
+| `MIN_SOURCE_TIMEOUT`, `follows_failed_read` | A source that answers after 1 s excuses a lost log, where the limit is `log_timeout`. The earlier rule checked no timeout either, but counted every answer. A proposer that ignores a slow source now passes. |
+| `Restored` for a plain message | A new stated limit. It replaces a wider excuse for `Expired`. |
+
+| As strict, or within a stated limit | Reason |
+|---|---|
+| `check_majority` | A restored voter casts no vote before it has caught up, so it may count until then. |
+| The order of a task's messages | Exempt only after an undetected restore of that worker |
+| `unconfirmed` and `restored` alerts, `undetected_restore` | Each needs a real restore. A lost view or counter needs overlapping restores of a majority. |
+| `unknown_recipient` | Only for a retired agent whose hub was removed |
+| `has_late_mail_fence` | It follows from the mail fence, and the exchange is repeated and checked. |
+| The bound on outcomes, the lab's causes | Stricter: a rollback or a host's crash no longer excuses every failure. |
+| `agent_with_work_precedes_the_idle_agents_of_its_node`, `backup_from_between_a_recovery_and_its_import_sets_the_mail_fence`, `deposed_primary_confirms_no_claim`, the two tests of a sender's clone | Only the setup changed. Each counterexample still fails without its rule. |
+| `only_agents_with_work_attach_while_a_restored_hub_catches_up` | Weakened, and restored with a fix of the node |
+| `invitation_that_forks_its_agents_displaces_no_other_evidence` | It bounds all 20 forks instead of the last one. |
+| `test_each_hop_is_named` | The same assertions, with two hubs. It no longer runs during a failover. |
+| `design-target`, `soak` | More faults, nodes, expectations and time. The largest node has 2,500 agents instead of 5,000. |

@@ -169,3 +169,27 @@ We read the hub's side of these for what one dishonest member or node can make a
 | One member could have every other promise the number `u64::MAX`. No view could follow, even after that member's removal. | Numbers have a limit that rises with the group's version. A limit from the clock would have let a wrong clock stop a group. |
 | A member could make itself the primary at another, and create any number of entries in its memory. | `group_bytes` bounds them. |
 | Each entry keeps 512 claims whatever the disk's share, so the quota's two million entries can take 24 GB. | Open, and stated in the docs. |
+
+## Receipt tokens, deliveries and single votes
+
+A model that wrote none of these changes read them for a false `delivered`, and for what a hub learns.
+
+| Subject | Result |
+|---|---|
+| An entry's `deliveries` | **A hole.** A delivery was equal to its claim. A dishonest primary could force a recovery and copy `claims` into `deliveries`, and the node then signed `Finished(Ok)` for an unacknowledged message. `primary_cannot_present_a_claim_as_a_delivery` reproduced it. |
+| Receipt tokens | No hole for a hub, a revoked key, a clone, a retry, a restore or a snapshot. A thief of the sender's memory can decrypt recent tokens, and forge those receipts with a hub's help. That is new, and now stated. |
+| A token's header | `encryption_sequence_number` is unauthenticated. A hub that alters it makes the node omit key events from its credentials, which costs the peer a lookup. Not fixed. |
+| What hubs learn | Both hubs see whether a receipt reports a delivery, and the primary sees each acknowledgement. The docs said that no hub sees an outcome. |
+| Transfers on dialed links | No hole. The dialer has pinned the peer's key, admission and quotas treat both directions alike, and a hub's removal closes both. |
+| Votes without `RepeatVote` | No hole. A restored voter reads from one other member of each majority. That member has voted, or its catch-up count has changed since before the request. |
+
+Options for the deliveries:
+
+| Option | Verdict |
+|---|---|
+| A second digest under the agent's name | Hubs can guess names, and cards publish them. |
+| A signature | It costs each message what the token saved. |
+| A MAC under any retained decryption key | A key that was revoked a week ago would forge deliveries. |
+| **A MAC under the key that the recovery replaces** | Chosen: one BLAKE3 key derivation per acknowledgement, and no new field. A restored node derives that key when it adopts its log. Deliveries from before an earlier rotation end as `outcome_unknown`. |
+
+The simulator missed the hole because no fault altered an imported entry. `tamper_with_records` now does.
