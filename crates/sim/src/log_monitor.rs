@@ -46,6 +46,10 @@ pub enum LogFact {
         view: View,
         is_empty: bool,
     },
+    /// A dishonest member has hidden the counter that it stores.
+    ForgedCounterReceived {
+        home: HubId,
+    },
     ViewInstalled {
         home: HubId,
         view: View,
@@ -111,6 +115,11 @@ impl LogMonitor {
             Frame::View(ViewFrame { home, request_id, ref body, .. }) => match body {
                 ViewBody::Request(ViewRequest::StoreCounter(counter)) => {
                     self.received_counters.insert((hub, home, request_id), counter.value);
+                }
+                ViewBody::Reply(ViewReply::State(state)) => {
+                    let counter = state.votes.rollback_counter?;
+                    return (counter.value == u64::MAX)
+                        .then_some(LogFact::ForgedCounterReceived { home });
                 }
                 ViewBody::Reply(ViewReply::LogDescription(_)) => {
                     return Some(LogFact::DescriptionReceived { home });

@@ -133,8 +133,15 @@ impl Sessions {
         if events.next().is_some_and(|event| event.signing_key() == proof.signing_key) {
             self.detect_clone(context, pending, entry, CloneKey::Revoked)?;
         }
+        let attached_epoch = match pending.login.intent {
+            Intent::Attach { state, .. } => state.attached_epoch,
+            Intent::Inquire | Intent::TakeOver => None,
+        };
+        // A restore of this hub can bring back an unacknowledged attachment of an earlier process.
         let is_superseded = self.get_last_attachment(entry).is_some_and(|last| {
-            last.process_id != pending.process_id && last.sequence_number > tip.sequence_number
+            last.process_id != pending.process_id
+                && last.sequence_number > tip.sequence_number
+                && Some(last.epoch) > attached_epoch
         });
         let events = events.collect();
         Some(Verdict::StaleLog { events, hub_tip: entry.key_state.tip, is_superseded })

@@ -168,6 +168,19 @@ impl LogModel {
                     self.hubs.entry(home).or_default().stored_counters.entry(hub).or_default();
                 *stored = counter.max(*stored);
             }
+            LogFact::ForgedCounterReceived { home } => {
+                let disk = self.hubs.entry(home).or_default();
+                if hub == home
+                    && disk.undetected_restore.is_some()
+                    && let Some((&peer, _)) =
+                        disk.stored_counters.iter().max_by_key(|(_, counter)| **counter)
+                {
+                    let counters = disk.stored_counters.clone();
+                    disk.stored_counters.remove(&peer);
+                    disk.update_hidden_restores(own_group);
+                    disk.stored_counters = counters;
+                }
+            }
             LogFact::PromiseRequested { home } => {
                 let group = self.groups.entry(home).or_default();
                 let follows_failed_read = group.latest_reads.get(&hub).is_some_and(|read| {

@@ -200,3 +200,25 @@ fn displaced_copy_does_not_recover_while_the_other_imports_its_entry() {
     let states = get_stable_states(&mut simulation, [&alice, &clone]);
     assert_eq!(states, [AgentState::Conflict, AgentState::Attached]);
 }
+
+#[test]
+fn attachment_that_a_restore_brings_back_causes_no_conflict() {
+    let (mut simulation, alice, _) = start_with_agents();
+    simulation.run_for(3 * SECOND);
+    let backups = [HUB, NODE].map(|host| (host, simulation.take_backup(host)));
+    simulation
+        .filter_frames(FrameAction::Drop, |sender, receiver, _| sender == HUB && receiver != NODE);
+    simulation.submit_rotation(&alice, RotateRequest::default());
+    simulation.run_for(SECOND / 5);
+    let unacknowledged_state = simulation.take_backup(HUB);
+    backups.iter().for_each(|(host, backup)| simulation.restore_disk(*host, backup));
+    simulation.run_for(SECOND / 5);
+    simulation.clear_frame_filter();
+    simulation.start_stopped_hosts();
+    assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).tip.sequence_number, 0);
+
+    simulation.restore_host(HUB, &unacknowledged_state);
+    simulation.run_for(10 * SECOND);
+
+    assert_eq!(simulation.get_agent_info(&alice).state, AgentState::Attached);
+}
