@@ -8,7 +8,7 @@ use crate::{AgentId, DecryptionKey, MessageId, Name, StateVersion, Timestamp};
 /// Keeps an entry below 1 MiB, so that it always travels and is stored whole.
 pub const MAX_CLAIM_COUNT: usize = 32_768;
 
-/// A message that a node has claimed, or has answered as not processed. Claims sort by expiry.
+/// A message that a node has claimed, or has answered as failed. Claims sort by expiry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LoggedClaim {
     pub expires_at: Timestamp,

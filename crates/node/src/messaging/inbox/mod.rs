@@ -392,8 +392,8 @@ fn store_outcome(
 fn queue_outcome(services: &mut Services, key: InboxKey, finished: FinishedMessage) {
     let receipt = build_receipt(key, finished.expires_at, Disposition::Finished(finished.result));
     let recipient_sequence_number = finished.recipient_sequence_number;
-    let is_unprocessed = finished.result.is_err_and(|failure| !failure.may_have_been_processed);
-    let needs_logged_claim = (is_unprocessed
+    // Otherwise a backup could process a failed message, even after its successors.
+    let needs_logged_claim = (finished.result.is_err()
         && !mutation::is_removed(Rule::UnprocessedOutcomeIsLogged))
         || (finished.is_extended && !mutation::is_removed(Rule::ExtendedRecordIsLogged));
     services.receipts.push(Receipt { recipient_sequence_number, needs_logged_claim, ..receipt });

@@ -70,9 +70,10 @@ impl Outbox {
         let lane =
             transmitter.select_lane(link, message.build_envelope_key(key), message.size_bytes);
         if transmitter.has_capacity((link, lane)) {
-            // Hubs take an envelope until `max_clock_skew` after its expiry.
-            let expires_at =
-                services.now().wall - services.context.config.settings.max_clock_skew / 2;
+            // Hubs take an envelope until `max_clock_skew` after its expiry. A later expiry than the
+            // original's would make the copy a new message.
+            let max_skew = services.context.config.settings.max_clock_skew;
+            let expires_at = message.expires_at.min(services.steady_time() - max_skew / 2);
             let expired = PendingMessage { expires_at, ..message.clone() };
             self.transmit_message(services, transmitter, key, expired, peer, lane);
         }

@@ -210,14 +210,15 @@ fn attachment_that_a_restore_brings_back_causes_no_conflict() {
         .filter_frames(FrameAction::Drop, |sender, receiver, _| sender == HUB && receiver != NODE);
     simulation.submit_rotation(&alice, RotateRequest::default());
     simulation.run_for(SECOND / 5);
-    let unacknowledged_state = simulation.take_backup(HUB);
+    let hubs = (0..simulation.hub_count()).map(Host::Hub);
+    let unacknowledged_states = Vec::from_iter(hubs.map(|hub| (hub, simulation.take_backup(hub))));
     backups.iter().for_each(|(host, backup)| simulation.restore_disk(*host, backup));
     simulation.run_for(SECOND / 5);
     simulation.clear_frame_filter();
     simulation.start_stopped_hosts();
     assert_eq!(simulation.wait_for_state(&alice, AgentState::Attached).tip.sequence_number, 0);
 
-    simulation.restore_host(HUB, &unacknowledged_state);
+    unacknowledged_states.iter().for_each(|(hub, backup)| simulation.restore_host(*hub, backup));
     simulation.run_for(10 * SECOND);
 
     assert_eq!(simulation.get_agent_info(&alice).state, AgentState::Attached);

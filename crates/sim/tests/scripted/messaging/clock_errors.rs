@@ -104,3 +104,17 @@ fn task_that_is_opened_after_a_forward_step_gets_its_whole_timeout_and_no_more()
         assert_eq!(details.info.reason, Some(FailureReason::DeadlineExceeded));
     }
 }
+
+#[test]
+fn message_that_expires_under_a_fast_clock_is_not_sent_again() {
+    let (mut simulation, alice, bob) = start_pair();
+    lose_transfers(&mut simulation, ALICE_NODE, EnvelopeKind::Receipt, |_| true);
+    let message = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_secs(4));
+    for (offset_ms, duration_ms) in [(0, 500), (-DAY_MS, 2500), (DAY_MS, 3000)] {
+        simulation.restart_consumer(1);
+        simulation.set_clock_offset(ALICE_NODE, offset_ms);
+        simulation.run_for(Duration::from_millis(duration_ms));
+    }
+
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
+}

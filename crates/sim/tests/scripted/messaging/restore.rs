@@ -421,3 +421,32 @@ fn run_clone_of_sender(simulation: &mut Simulation) {
     simulation.run_for(SETTLE_TIME);
     simulation.stop_host(clone, StopKind::Graceful);
 }
+
+#[test]
+fn message_that_failed_is_not_processed_after_another_restore() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    let message = simulation.send_message(&alice, &bob, "late");
+    simulation.run_for(SETTLE_TIME);
+    let without_claim = simulation.take_backup(BOB_NODE);
+    simulation.filter_frames(FrameAction::Drop, |sender, _, _| sender == BOB_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(SETTLE_TIME / 5);
+    let with_unreported_claim = simulation.take_backup(BOB_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    simulation.restore_disk(BOB_NODE, &without_claim);
+    simulation.run_for(SETTLE_TIME);
+    simulation.clear_frame_filter();
+    simulation.start_host(BOB_NODE);
+    let reply = simulation.send_message(&bob, &alice, "makes both backups stale");
+    simulation.assert_delivered(reply);
+    simulation.run_for(SETTLE_TIME);
+    simulation.restore_host(BOB_NODE, &with_unreported_claim);
+    assert_failed(&mut simulation, message, FailureReason::OutcomeUnknown, true);
+
+    simulation.restore_host(BOB_NODE, &without_claim);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(Duration::from_secs(10));
+
+    assert_eq!(simulation.history().count_handler_runs(message), 0);
+}
