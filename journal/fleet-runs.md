@@ -252,3 +252,51 @@ if it has never derived that agent's identifier, and the checker then finds no r
 **`hub-restore`** gives each of hub 0's agents its own link, and nodes dial 32 at a time. In the mixed order they moved to the backup at second 47.2.
 Its backlog had not drained when the home hub proposed the failback, at 53.5, and no delayed message finished from 55.5 to 57. With an outage of 5 s,
 failover thus makes these nodes connect twice. Opening the links before the failback should remove the second wait.
+
+## With region hints and broken pairs
+
+The lab now passes region hints, so every group has a near backup. Hub 0 is in region B, 300 ms from C. Each run was made once, with an
+optimized build of `28659616` unless another commit is named. The scaled copies of `design-target.toml` keep the hub with 100,000 agents and
+4,905 agents at each other hub, and scale the traffic and the rotations with the agent count.
+
+### The first rehearsal with 100 hubs collapsed
+
+At `03241f55`, with hub 0 in region A, the median machine was 29% busy, and traffic that avoided hub 0 had a p99 of 1.8 s. Hub 0's group never recovered
+from its restore. Thousands of its messages had expired when we stopped the run before its check.
+
+1. The failback took 18.8 s, in the [log's copy](log-copy.md).
+2. The burst arrived before that backlog had drained. The primary's links had up to 1 MB unread, and its members took that for silence, although no step took a second.
+3. Each new primary got 100,000 logins and all resends, and was suspected in turn. That continued after the load had ended.
+
+The pipelined copy, a failure detector that measures delays, and paced logins of idle agents ended it together; we measured only the first by itself.
+`large-hub.toml` has that hub's load on 12 machines. We ran it only after these fixes.
+
+### The second passed
+
+It found one more fault. Six messages between two hubs without a direct path took up to 24 s after one of them was restored. Its outage of 5 s had driven the
+other's tunnel backoff to 30 s, and its new `Hello` reset only the backoff of direct dials. It now resets both.
+
+On two cores the largest hub's machine is the limit. With 100 hubs it was 81% busy before any fault, although the hub itself had 0.31 cores. It also ran
+three nodes, the lab and the machine's network tunnels. With 40 hubs it was 65% busy. That difference, rather than the hub count itself, probably explains why
+the slowest message of its restore took 16 s against 6.4 s.
+
+### The four runs that had failed
+
+| Run | Now |
+|---|---|
+| Power loss of a region | Passed, with all 104,365 messages and 441 tasks |
+| `fleet/uneven` | Passed. Mail for the two dead hubs arrived too, through their backups. |
+| `node-restore` | **Failed**: 99.45% against 99.9%, without a false alert. All 55 failures of `to-nodes` were sent in the 1.3 s before the kill. |
+| `cloned-identity` | **Failed**: 98.96% against 99.5%. 36 failures were sent in the 0.8 s before the kill, and 27 within half a second at the owner's recovery. |
+
+The last two lose what is claimed when a node 300 ms from its hub is replaced. Their bounds suit loopback, and we left them.
+
+**The power loss had been the lab's failure.** Its consumers drew new ids after a restart and its workers forgot their tasks, so the node rightly gave up their
+claims. The history already was their durable memory. They now keep their ids, repeat their acknowledgements and continue their tasks, and nothing failed.
+With only the ids made random again, the test of a crashed host fails. Our first version gave a clone's consumer the id of the original's, and the checker
+reported a second handler run in 1 of 16 test runs.
+
+### `hub-outage.toml`
+
+The reference is now the maximum of the same run's first 27 s, not a separate run. The view change took 0.7 s in all four runs, and the failback's 0.2 to 0.3 s.
+In the killed run with `spread`, one message that was sent during the failback took 6.4 s, and another 4.5 s. We did not trace them.
