@@ -1,21 +1,54 @@
 //! Measures this host's clock against host 0's, as NTP does: the offset comes from the exchange
 //! with the shortest round trip, and half of that round trip bounds its error.
+//!
+//! The records keep the first offset. Clocks drift by tens of milliseconds an hour, so later
+//! measurements raise its error bound.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use zoweave_protocol::Timestamp;
 
 use super::Hosts;
-use crate::history::{Clock, Time, read_wall_clock};
+use crate::history::{Clock, Recorder, SECOND, Time, read_wall_clock};
 
 const SAMPLE_COUNT: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Host 0 can start late, or be cut off when a replaced host joins.
 const MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(120);
+const DRIFT_INTERVAL: Time = 60 * SECOND;
+
+impl Clock {
+    /// Returns this offset with the error bound that the `later` measurement gives it.
+    fn add_drift(&self, later: &Self) -> Self {
+        let error = (later.offset - self.offset).abs() + later.error;
+        Self { time: later.time, offset: self.offset, error }
+    }
+}
 
 impl Hosts {
+    /// Records the error of the `first` offset until `end`, when the drain takes over the status service.
+    pub async fn record_drift(
+        &self,
+        epoch: Timestamp,
+        first: &Clock,
+        recorder: &Recorder,
+        end: Time,
+    ) {
+        loop {
+            recorder
+                .sleep_until((recorder.now().max(0) / DRIFT_INTERVAL + 1) * DRIFT_INTERVAL)
+                .await;
+            let Some(remaining) = recorder.compute_remaining(end) else { return };
+            if let Ok(Ok(later)) =
+                timeout(remaining, self.measure_clock(epoch, recorder.now())).await
+            {
+                recorder.append(first.add_drift(&later));
+            }
+        }
+    }
+
     /// `time` becomes the record's time.
     pub async fn measure_clock(&self, epoch: Timestamp, time: Time) -> Result<Clock> {
         if self.index == 0 {

@@ -111,7 +111,11 @@ pub async fn run_on_host(
     let setup_records =
         if is_resumed { Vec::new() } else { setup::set_up_federation(&context).await? };
     start_history(&context, hosts.index, epoch, clock.offset);
-    context.recorder.append(clock);
+    context.recorder.append(clock.clone());
+    let (all_hosts, recorder, end) = (hosts.clone(), context.recorder.clone(), context.duration());
+    context.spawn_until_stopped(async move {
+        all_hosts.record_drift(epoch, &clock, &recorder, end).await
+    });
     context.recorder.append_all(setup_records);
     let now = context.recorder.now();
     if is_resumed {

@@ -6,9 +6,11 @@ use std::time::SystemTime;
 
 use serde_json::Value;
 use zoweave_lab::cluster::Keys;
+use zoweave_lab::history::{Clock, HistoryWriter, Record, Recorder, SECOND, read_wall_clock};
 use zoweave_lab::hosts::Hosts;
 use zoweave_lab::plan::{Placement, Topology};
 use zoweave_lab::scenario::Scenario;
+use zoweave_protocol::Timestamp;
 
 use crate::support::{EXECUTABLE, ZOWEAVE_BINARY, wait_until};
 
@@ -80,6 +82,33 @@ fn regions_of_the_hosts_spread_each_group() {
             member_counts[member as usize / 6] += 1;
         }
         assert_eq!(member_counts, [2; 3], "group of hub {home}");
+    }
+}
+
+#[tokio::test]
+async fn drift_from_the_first_offset_raises_the_clock_error() {
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let names = Vec::from([220, 221].map(|subnet| format!("127.{subnet}.{high}.{low}")));
+    let [server, client] = [0, 1].map(|index| Hosts::new(names.clone(), index, 7500).unwrap());
+    server.serve_status(Timestamp(0)).await.unwrap();
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let recorder = Recorder::new(HistoryWriter::create(file.path()).unwrap());
+    recorder.start_clock(read_wall_clock() - 59 * SECOND);
+    // Both hosts have the same clock, so the true offset is 0.
+    let first = Clock { time: 0, offset: SECOND, error: 0 };
+    let read_record = async {
+        loop {
+            recorder.sync().await.unwrap();
+            match serde_json::from_slice(&std::fs::read(file.path()).unwrap()) {
+                Ok(Record::Clock(clock)) => break clock,
+                _ => recorder.sleep_until(recorder.now() + SECOND / 20).await,
+            }
+        }
+    };
+
+    tokio::select! {
+        () = client.record_drift(Timestamp(0), &first, &recorder, 150 * SECOND) => panic!("no record"),
+        clock = read_record => assert!(clock.offset == SECOND && clock.error >= SECOND - 1, "{clock:?}"),
     }
 }
 
