@@ -300,3 +300,33 @@ reported a second handler run in 1 of 16 test runs.
 
 The reference is now the maximum of the same run's first 27 s, not a separate run. The view change took 0.7 s in all four runs, and the failback's 0.2 to 0.3 s.
 In the killed run with `spread`, one message that was sent during the failback took 6.4 s, and another 4.5 s. We did not trace them.
+
+### 320 hubs
+
+That was the largest size for which we had machine time. It passed at `972b63b7`, with 4 cores for the largest hub and its near cosigner, as the
+sizing table suggests. Its figures are therefore not strictly comparable with those of 40 and 100 hubs.
+
+- The hubs' CPU per message rose from 2.7 ms at 40 hubs to 4.9 ms. The median hub went from 0.077 to 0.104 cores when 69 rotations a second began,
+  since every hub handles every rotation. At 1,000 hubs that share triples, so hubs and nodes together would probably miss the limit of 1.5 times.
+- Hub 0's backup was hub 5, 80 ms away, although hub 3 was near. It was chosen while the hubs were starting, and nothing replaced it. Both were among the restored
+  hubs, so the group started without its session log. No node restarted, so nothing failed. Replacing a working backup by a nearer one is still to do.
+
+## The soak with failovers
+
+One run of two hours had `03241f55`. It found [claims that never expired](log-copy.md#claims-that-never-expired), so a second run of one hour had
+that fix. Both ran on four machines, without link-time optimization. No run of two hours has the later code.
+
+| Minutes | 20 to 30 | 50 to 60 | 80 to 90 | 110 to 120 |
+|---|---|---|---|---|
+| Hubs' disk in MiB; with the fix | 126; 92 | 215; 98 | 284 | 287 |
+| Hubs' memory in MiB; with the fix | 233; 220 | 255; 217 | 283 | 289 |
+| Nodes' memory in MiB | 388 | 431 | 445 | 463 |
+| Nodes' disk in MiB | 232 | 271 | 310 | 347 |
+| `latency_ms.p50` | 50 | 61 | 58 | 89 |
+
+The nodes' disks grow steadily. We attribute that to their peers' key events, as in the earlier soak, but did not measure their tables again. We traced neither the slow
+growth of their memory nor the higher latency of the last 20 minutes.
+
+**Both runs first failed their check**, the longer with about 700,000 deliveries before their handlers, 8 violations of P1 and 2 of P2. Every example ordered records of two
+hosts. The lab measured each clock once, and a second measurement after the runs showed drifts of 51 to 168 ms. With those as the error bound, both histories
+passed. That bound leaves real violations within 0.34 s undetected. The lab now measures the drift every minute; correcting the records instead would keep the bound small.
