@@ -55,6 +55,10 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 | [views](views.md) | View changes and failure detection |
 | [acting-primaries](acting-primaries.md) | A cosigner as the primary |
 | [node-failover](node-failover.md) | How a node follows its group's primary |
+| [view-change-time](view-change-time.md) | How long a failover takes |
+| [unnoticed-restore](unnoticed-restore.md) | Links and logins after a view change |
+| [log-copy](log-copy.md) | Copying a large session log |
+| [one-backup](one-backup.md) | One backup, or the first of two |
 
 ## Messages
 
@@ -62,12 +66,18 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 |---|---|
 | [message-path](message-path.md) | The CPU time and latency of one message |
 | [sealing](sealing.md) | Public-key operations per message, or amortized |
+| [receipt-tokens](receipt-tokens.md) | A receipt without public-key operations |
+| [node-cost](node-cost.md) | What a lone message costs its two nodes |
+| [hub-wake-ups](hub-wake-ups.md) | Fewer packets and wake-ups at hubs |
+| [hub-memory](hub-memory.md) | Where a hub's memory went |
+| [backlog-drain](backlog-drain.md) | Draining a backlog of distinct pairs |
 | [forwarding](forwarding.md) | Forwarding before, after or without the hub's sync |
 | [outbox-and-inbox](outbox-and-inbox.md) | What a node keeps in memory, and what a timeout resends |
 | [backpressure](backpressure.md) | Slowing senders to their recipient's rate |
 | [flow-control](flow-control.md) | Credit per stream, and probes without payloads |
 | [sender-expiry](sender-expiry.md) | Many expiries at once, and wrong clocks at the sender |
 | [inbox-order-and-clocks](inbox-order-and-clocks.md) | Reordered messages, and wrong clocks at the recipient |
+| [stream-order](stream-order.md) | One index for a stream's order |
 | [task-ownership](task-ownership.md) | Who gets a task's messages |
 | [large-payloads](large-payloads.md) | Sending 16 MiB without delaying small messages |
 | [other-workloads](other-workloads.md) | Workloads other than steady 1 KiB messages |
@@ -99,6 +109,8 @@ are from the time of writing. [Performance](../docs/performance.md) has the curr
 |---|---|
 | [simulator-design](simulator-design.md) | Making random faults find deep bugs |
 | [simulator-bugs](simulator-bugs.md) | What the simulator found |
+| [simulator-invariants](simulator-invariants.md) | Invariants, resource properties, and tests that failed once |
+| [two-checkers](two-checkers.md) | Why the simulator and the lab keep their own checkers |
 | [lab](lab.md) | Checking the promises on real processes |
 | [fleet-runs](fleet-runs.md) | What runs on separate machines found |
 | [independent-audit](independent-audit.md) | A black-box check, written from the docs |
