@@ -439,3 +439,40 @@ the peaks of the hubs, the nodes and the lab; the goal is 10 GiB.
 
 With its key histories, the setup of `hub-restore` **misses the target of one minute**; six further runs took 62 to 76 s. The
 histories are real rotations, which six hubs verify and all 40 store, and they keep every core busy.
+
+## The first figures with failover
+
+These scenarios ran at `b0e06d03`, and the benchmarks at `d8c03a75`.
+
+| Scenario | Figure | Result | Reference | Required, goal |
+|---|---|---|---|---|
+| `hub-outage`: a hub with 8,000 agents is away for 60 s | `latency_ms.max` to and from that hub | 1.45 s, 1.25 s | unaffected traffic: 0.73 s | 2 s, 0.4 s |
+| `outage-paused` | The same | **4.9 s, 4.6 s** | NATS with three replicas: 5.2 s | 2.5 s, 1.5 s |
+| `broken-paths` | `across`, maximum | 0.63 s; all delivered | | 5 s, 2 s |
+| `site-crash` | Failed messages and tasks | 0 | | 0 |
+| `node-restore` | Failed messages of the backlog | 5 of 983 | | only claimed ones |
+| `hub-restore` | `recovery_ms.p99` | 1.3, **4.7, 1.7** s | 0.1: 1.7, 1.7, 2.7 s | 1.5 s, 0.25 s |
+| | `notice_recovery_ms.max` | 1.7, **3.8, 3.1** s | 0.1: 2.1, 2.1, 3.3 s | 2 s, 0.5 s |
+| | Unaffected traffic, p99 | **252, 722, 397** ms | 0.1: 119, 188, 253 ms | 100 ms, 25 ms |
+| | CPU seconds of all hubs | 214, 203, 213 | 0.1: 143, 154, 158 | |
+| | CPU seconds of all nodes | 343, 378, 366 | 0.1: 309, 335, 357 | |
+| | Peak memory of all hubs | **2.7, 2.6, 2.8** GiB | 0.1: 2.1, 2.1, 2.0 GiB | 1.7 GB, 0.85 GB |
+| `cloned-identity` | `mailbox_recovery_ms.max` | 2.6, 2.9, **3.1**, 2.8 s | 0.1: 2.3, 2.4, 2.5, 3.5 s | 3 s |
+| `emergency-rotations`, at `78d46cc8` | `revocation_ms.p99` | **283 ms** | | 150 ms, 25 ms |
+| `mass-rotation`: 5,000 at once | All witnessed and revoked | **3.5 s** | roofline 0.27 s | 3 s, 1 s |
+
+The scenarios with 40 hubs and 200,000 agents nearly saturate these machines without any fault, and most misses follow from that.
+
+### On a shared disk
+
+Here 0.1 and `b0e06d03` ran alternately on one machine with 32 cores. Three scenarios ran at once, each pinned to 8 cores, so they competed for
+the disk. The first run of 0.1 also lost much CPU time to the host. Why the failover is so much slower here has not been traced.
+
+| Scenario | Figure | 0.1 | Now |
+|---|---|---|---|
+| `hub-outage` | `latency_ms.max` to the hub, s | 84, 67, 66 | **10.0, 8.8, 17.8** |
+| | The same for unaffected traffic | 11.3, 2.1, 2.1 | 6.2, 2.3, 5.6 |
+| `hub-restore` | `recovery_ms.p99` | 1,280, 1,030, 1,120 | 1,250, 1,400, 1,460 |
+| | `notice_recovery_ms.max` | 1,450, 1,260, 1,460 | 1,600, 838, 713 |
+| `cloned-identity` | `hot-spot` delivered; 99.5% is expected | **94.6, 99.2, 99.4** | **97.8, 98.6, 98.8** |
+| `two-hubs` | `handler_latency_ms.p99` | 82, 14, 12 | **320, 25, 242** |

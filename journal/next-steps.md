@@ -4,41 +4,37 @@
 
 ## Failing seeds
 
-At `d4bbb304`, 18 of 200,000 seeds failed. A seed replays only on that commit.
+At `a2d012f9`, 2 of 200,000 seeds failed. A seed replays only while the machines and the simulator are unchanged.
 
-| Seeds | Violation | What we know |
+| Seed | Violation | What the trace shows |
 |---|---|---|
-| 70102759 | Order | **A product fault, not fixed.** Plain messages overtake an earlier one. We suspect that released claims lose their chain at a predecessor that has expired. |
-| 70168719 | Order | Fixed since: a task's request overtook a claim that waited for a slot. |
-| 70160195 | False `restored` | Fixed since, without a test of its own: a backup that was still copying kept an entry from an earlier view. |
-| 70197587 | P1 | Both signers of the newer tip and the node were restored together, and the group then changed. That looks like a stated limit which the checker misses; nobody has confirmed it. |
-| 70435580 | Order | A handler ran again after a node and two hubs were restored together. The check for that excused it, and the order check did not. |
-| 70184467 | Order | A request overtook another task's update while consumers died. Not traced. |
-| 70125255, 70160872, 70107282, 70418205 | Early `expired` | In the first two, a message that was sent under a fast clock failed at the correction. |
-| 70169617, 70138185, 70421825 | False `sender_restored` | In the first, the sender started with its clock 25 days ahead, and no longer knew a delivered message. |
-| 70092490, 70110523, 70143905, 70419189 | False `unconfirmed` | Not traced. Earlier ones were gaps in the checker's model of the log, and one fault of the product. |
-| 70029853 | Progress | Not traced |
+| 308203216 | P3 | The node, the primary and the backup were all restored to within their last counters, which is a stated limit. The checker probably misses it because the backup was then restored again, to a copy of its restored disk. |
+| 305004653 | A mail fence fell. | The node was restored before it learned of the attach with the higher fence, to a state that had imported a complete entry. It had made no claim since, so the invariant is probably too strict. |
 
-After those two fixes, 5 of 50,000 further seeds failed, and none was traced: 80120287 and 80262050 (order), 80117475 and 80269579 (false `unconfirmed`),
-and 80273899 (progress).
+## Other possible wrong answers
+
+| Finding | What we know |
+|---|---|
+| In one of two long runs of the audit, one message failed as `outcome_unknown` without a cause that the audit accepts. | It was a `retry` just after its node's crash, seconds after all hubs had restarted. Such a retry carries the recipient number 0, which a recipient with a mail fence fails. We did not confirm that fence, and the stated limits lack this case. `scripts/test-audit --seed 197 --duration 240 --rate 60 --long-faults` |
+| A run on a starved machine, with a median latency of 47 s, had 52,544 `outcome_unknown`, and a task that was open after its deadline. | Not traced. The lab's leases may have expired. |
+| The docs gained three limits that the design lacked, and the checker exempts them. | An acting primary's fact has only `t` signers. A tip that was signed under an old federation file is lost with its signers. A plain message can fail as `restored` after a clock was days ahead. The first could need `t + 1` signers while that many are up. |
+| A proposer gives up on a log at the first refused dial if all nodes are connected. | A node that crashes before it reports again then recovers, although all disks were intact. The checker allows a proposer to give up after 1 s, which is wider than the limit. |
+| A rotation that a hub learned in a catch-up is never republished. | Restores of all hubs can erase it from the broadcast. |
+| A task's update can arrive late if its owner acknowledges the request and then dies. A worker's deadline from a fast clock stays late. | |
 
 ## Other misses
 
 | Miss | What we know | Next step |
 |---|---|---|
-| Hubs use 1.8 times the CPU of 0.1 per lone message, and nodes 1.1 times. The scenarios with 40 hubs now saturate 8 cores, so unaffected traffic and revocations are slower than in 0.1. | Each claim adds frames and two syncs. The profile is flat ([report-cost.md](report-cost.md)). | Reports that double as heartbeats, counters to a majority only, and receipts under the message's transport key |
-| Beside two other federations on one machine, `hub-outage` takes 9 to 18 s, and a paused hub takes 4.9 s alone. | Not traced. An early build without link-time optimization once took 44 s. | Keep the hubs' logs of such a run, and time each step of the view change. |
-| Across three regions, a paused hub adds 4.2 to 5.7 s, against 4 s. | A view change has five sequential rounds to a distant voter ([fleet-runs.md](fleet-runs.md)). | Overlap each `RepeatVote` with the next step. |
-| `hub-restore` recovers in 9.7 s across regions. | Nodes with a link per agent redial twice, at the failover and at the failback. | Share one link at an acting primary. |
-| `cloned-identity` can miss its 99.5%: once in five runs on 8 cores, and with nodes 300 ms from their hub. | Every claimed message whose receipt is in transit fails, so the loss grows with the latency. | Log outcomes, not only claims. |
-| `fleet/uneven` fails, and passed with 0.1. | With two members dead, a restored backup cannot catch up, and claims stop. | Let it catch up from a running primary and the two others. |
-| `fleet` and `node-restore` runs on several hosts can report a false alert. | The lab drops an alert's agent if that host never derived its identifier. | Record the identifier. |
-| In 1 of 9 long runs of the audit, mail that a restore had lost was resent after 35 s instead of at once. | Two cosigners were down (`--seed 200 --scenario general`). | Check that the sender's hub repeats `WatchHub`. |
-| A saturated hub had four view changes in 30 s, against one. | | Judge a peer by its last frame of any kind. |
-| Hub, node and runtime grew from 38,388 lines to 57,537, and from 489 constants to 634, tests included. The goal was fewer lines and half the constants. | Views, the session log, tunnels, the ledger and task ownership are new, and the shared primitives replaced little. | Merge the checkers of simulator and lab, and the hub's and the node's transmitters. |
-| Random runs do not find about half of the new rules' removals, nor that of `AgentReadNeedsQuorum`, within a few thousand seeds. | Each has a scripted test. | Aim faults at a vote in progress. |
-| No run of the design target has passed, and none was made with failover. Neither was a soak. | | Rehearse with 100 hubs. |
-| One backup was not compared with the first of two. | | |
-| The security review and the walkthrough predate failover. | Only the black-box audit was repeated. | |
-| Small messages wait over 100 ms beside 16 MiB payloads. | Sealing on workers did not help. | |
-| A node that only receives notices a broken path after up to 5.6 s. Pins are never evicted. A stream without credit has no fallback retry. | | |
+| Per lone message, hubs use 1.67 times the CPU of 0.1, and nodes 0.91 to 1.0 times. The targets are 1.5 and 0.85. | Wake-ups and syncs are near the protocol's minimum ([hub-wake-ups.md](hub-wake-ups.md), [node-cost.md](node-cost.md)). | Fewer syncs per message |
+| `cloned-identity` misses its 99.5% on saturated machines. With nodes 300 ms from their hub, so does `node-restore` its 99.9%. | Each claim whose confirmation is in transit fails ([inbox-session-log.md](inbox-session-log.md)). | Tell the next process the last confirmed version. |
+| A failback across regions adds about 1.5 s, and once 4.0 s, against 0.5 s. | Most of it is the copy of the log's last changes. | Repeat the prefetch just before the proposal. Open links and watch lists beforehand. |
+| A backup is never replaced by a nearer one, and failback has no backoff. | `drain-distinct-pairs` had two view changes in one group. | |
+| The highest rate is 1.5 times that of NATS, against 2. | The profile is flat. | |
+| Small messages wait over 100 ms beside 16 MiB payloads. | | Fetch payloads apart from polls. |
+| 5,000 rotations at once take 3.5 s or more, and the full drain was not measured again. Creating 100,000 agents takes 14.6 s, against 8.3 s with 0.1. | Not traced | Measure them on a steady machine. |
+| The design target was run with 320 hubs, not 1,000. The hubs' CPU per message grew by 80% from 40 hubs. | [fleet-runs.md](fleet-runs.md) | |
+| No soak of two hours has run on the final code. A node's disk grows by 4.5 MiB an hour. | Pins are never evicted, since that would forget revocations. | |
+| Hub, node and runtime grew from 38,388 lines to 59,867, and from about 490 constants to 650, tests included. The goal was fewer lines and half the constants. | Views, the session log, tunnels, the ledger and task ownership are new. The checkers stay apart ([two-checkers.md](two-checkers.md)). | Merge the hub's and the node's transmitters. |
+| Random runs miss 13 of 57 rule removals within 10,000 seeds. | Each has a scripted test. | |
+| The walkthrough and the design review predate failover. Tunnels and tickets had no independent security review. | | |

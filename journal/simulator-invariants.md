@@ -30,6 +30,17 @@ search had not counted. The driver was changed with knowledge of the rules, so t
 
 Our own mistake: the first check of epochs assumed that a higher epoch is the later one. After a restore of the whole group and a clock step it is not.
 
+## The last sweeps
+
+| Seeds | Failure | Fix |
+|---|---|---|
+| 1 in 200,000 | A handler ran twice without any restore. The sender withdrew an expired message with a copy whose expiry came from its fast clock, so the recipient took it for a new message. | That copy never expires later than the original. |
+| 2 in 200,000 | A message failed as `outcome_unknown`, and ran after its successors once the recipient was restored again. | Every stored failure is logged before its receipt. |
+| 1 in 36,000 | A restore brought back an attachment that was never acknowledged, and the running node entered `conflict`. | Only a later epoch supersedes a process. |
+| 1 in 36,000 | Two of three hubs and the node were restored, and the third hub forged its counter. | The checker counts that hub as having lost it, since views assume honest voters. |
+
+Our first scripted tests of the three product faults all passed without their fixes. Each needed one more condition from the trace.
+
 ## Disks and flow
 
 Each of the four resource properties had a scripted test with fixed numbers. One test now draws the disks (2 to 12 MiB), the link rates, the latency, the
@@ -39,7 +50,7 @@ payload size and the inbox capacity from a seed. Seven of its first 200 seeds fa
 |---|---|
 | A node with an almost empty inbox never had space again. | The redo log doubled its preallocation. The ledger does not count those zeros, and the write failed for good. It now grows by a quarter. |
 | A backlog drained at one message per 100 s (four seeds). | The inbox was full of later messages. Each refusal made the sender repeat the whole backlog, with a longer backoff. |
-| One step of a hub wrote over 6,000 rows (two seeds). | |
+| One step of a hub wrote over 6,000 rows (two seeds). | The deletion of answered envelopes had no budget. |
 
 The first version of the test also failed because 6,000 deduplication records exceeded the sender's share of a 2 MiB disk. That is the intended
 limit, so the backlog is now at most one message per KiB of the recipient's disk.
