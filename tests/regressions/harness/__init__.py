@@ -1,0 +1,1 @@
+"""Runs a federation of real processes on loopback."""
