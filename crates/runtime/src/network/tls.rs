@@ -20,8 +20,9 @@ use zoweave_protocol::crypto::Verify;
 use zoweave_protocol::{Digest, PublicKey, Signature, SigningKey};
 
 /// The supported wire versions, highest first. The server picks the first that the client offers.
-pub const WIRE_PROTOCOLS: &[&str] = &["zoweave/2"];
-/// A server completes a handshake for this version only to send [`UPGRADE_STEP`].
+pub const WIRE_PROTOCOLS: &[&str] = &["zoweave/3"];
+/// A server completes a handshake for this version only to send [`UPGRADE_STEP`]. Dialers of later
+/// versions print it themselves.
 pub const RETIRED_WIRE_PROTOCOL: &str = "zoweave/1";
 pub const UPGRADE_STEP: &str = "remove dead hubs from the federation, then upgrade every hub and node \
     within message_ttl, as docs/runbooks/upgrade.md describes; mail waits meanwhile";
