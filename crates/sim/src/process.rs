@@ -30,6 +30,16 @@ pub struct Backup {
     pub history_length: usize,
 }
 
+impl Backup {
+    /// Returns the rows that `hub restore` or `node restore` would write. Restoring a backup without
+    /// this mark is a rollback in place.
+    pub fn with_restore_mark(&self) -> Self {
+        let mut backup = self.clone();
+        backup.snapshot.mark_restored();
+        backup
+    }
+}
+
 impl Debug for Backup {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "Backup(taken_at={:?})", self.taken_at.duration_since(Instant(0)))

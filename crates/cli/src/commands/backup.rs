@@ -130,6 +130,7 @@ impl RestoreArguments {
             // The directory may be the mount point of a new volume, which cannot be renamed.
             drop(lock);
             disk::create_store(&data_directory)?;
+            disk::mark_store_restored(&data_directory)?;
         } else {
             let staging = self.stage_store(owner, &data_directory)?;
             if let Some(previous) = &previous {
@@ -158,6 +159,7 @@ impl RestoreArguments {
             .with_context(|| format!("cannot restore {}; nothing was changed", backup.display()))?,
             None => disk::create_store(staging.path())?,
         }
+        disk::mark_store_restored(staging.path())?;
         Ok(staging)
     }
 }

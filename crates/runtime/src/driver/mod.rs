@@ -28,7 +28,7 @@ use crate::machine::{Input, Machine, Output, Runner, Step};
 use crate::network::{LinkListener, MAX_INVITATION_BUFFER_BYTES, Network};
 use crate::random::Generator;
 use crate::store::disk::{self, Writer, WriterStatus};
-use crate::store::{CommitNumber, Migration, Store, StoreError, migrate_store};
+use crate::store::{CommitNumber, Migration, Store, StoreError, mark_copied_store, migrate_store};
 
 /// A process that did not run for this long may be a restored memory snapshot.
 pub const SUSPENSION_THRESHOLD: Duration = Duration::from_secs(30);
@@ -416,6 +416,7 @@ async fn open_store_when_writable(options: &DriverOptions) -> Result<(Store, Wri
 
 async fn open_migrated_store(options: &DriverOptions) -> Result<(Store, Writer), StoreError> {
     let (mut store, mut writer) = disk::open_store(&options.data_directory)?;
+    mark_copied_store(&mut store, &options.data_directory);
     migrate_store(&mut store, &mut writer, options.migrations).await?;
     tracing::debug!(format_version = writer.format_version(), "opened the store");
     Ok((store, writer))

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::{Backend, Batch, CommitNumber, Direction, KeyRange, Row, Store, StoreError, Write};
+use super::{
+    Backend, Batch, CommitNumber, Direction, KeyRange, RestoreMark, Row, Store, StoreError, Write,
+};
 
 /// All rows at one commit. Cloning takes constant time; the next write copies the index.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -17,6 +19,13 @@ impl Snapshot {
     /// Returns a store that starts with these rows. Its writes do not change the snapshot.
     pub fn open_store(&self) -> Store {
         Store::new(self.clone())
+    }
+
+    /// Sets every [`RestoreMark`], as `hub restore` and `node restore` do.
+    pub fn mark_restored(&mut self) {
+        let mut store = Store::in_memory();
+        RestoreMark::set_all(&mut store);
+        store.writes.into_iter().for_each(|write| self.apply(write));
     }
 
     /// Returns the encoded rows. The first byte of a key is its table number.

@@ -11,6 +11,7 @@ mod key;
 mod ledger;
 pub mod memory;
 mod migration;
+mod restore_mark;
 mod table;
 pub(crate) mod table_ids;
 
@@ -31,6 +32,8 @@ use self::ledger::Ledger;
 pub use self::ledger::{Account, AccountKind, AdmissionError, Usage};
 pub use self::memory::{MemoryDisk, Snapshot};
 pub use self::migration::{Migration, MigrationBatch, Progress, migrate_store};
+pub use self::restore_mark::RestoreMark;
+pub(crate) use self::restore_mark::mark_copied_store;
 pub use self::table::Table;
 pub use self::table_ids::TableId;
 

@@ -7,12 +7,13 @@ use std::sync::mpsc::sync_channel;
 use super::compaction::write_memtable;
 use super::directory::DataDirectory;
 use super::encoding::{decode_bytes, encode_length};
+use super::log::LogFile;
 use super::merge::MergedCursor;
 use super::recovery::RecoveredLog;
 use super::run::{NewRun, RunWriter, Value};
 use super::tree::Tree;
 use super::tree_reader::TreeReader;
-use crate::store::{Direction, KeyRange, StoreError};
+use crate::store::{Direction, KeyRange, RestoreMark, Store, StoreError};
 
 /// A running process can delete a segment or reuse a log file while they are being opened. That
 /// looks like damage, so the attempt is repeated. Real damage fails every attempt.
@@ -48,6 +49,15 @@ pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), 
     }
     copy.write_manifest(&target)?;
     target.complete_creation(format_version)
+}
+
+/// Durably sets every [`RestoreMark`] of the store in `path`, and keeps its format version.
+pub fn mark_store_restored(path: &Path) -> Result<(), StoreError> {
+    let (_lock, directory) = (super::lock_store(path)?, open_source(path));
+    let (_, log) = take_snapshot(&directory)?;
+    let mut store = Store::in_memory();
+    RestoreMark::set_all(&mut store);
+    LogFile::resume(&directory, &log.current)?.append(store.writes.iter())
 }
 
 /// Reads everything that [`copy_store`] would, and writes nothing. Returns the format version.
