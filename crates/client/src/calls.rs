@@ -201,6 +201,14 @@ impl Client {
         self.post_batch("/v1/inbox/dead-letters/retry", keys).await
     }
 
+    /// As [`Self::retry_dead_letters`], even if a sender is blocked or duplicitous, or has revoked its key.
+    pub async fn retry_dead_letters_unchecked(
+        &self,
+        keys: &[DeliveryKey],
+    ) -> Result<BatchResults<DeliveryKey>> {
+        self.post_batch("/v1/inbox/dead-letters/retry?skip_sender_check=true", keys).await
+    }
+
     pub async fn delete_dead_letters(
         &self,
         keys: &[DeliveryKey],

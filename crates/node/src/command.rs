@@ -168,6 +168,8 @@ pub enum InboxCommand {
     ListDeadLetters(ListQuery),
     /// [`Reply::DeadLettersChanged`].
     RetryDeadLetters(Vec<DeliveryKey>),
+    /// As `RetryDeadLetters`, even if the sender is revoked, duplicitous or blocked.
+    RetryDeadLettersUnchecked(Vec<DeliveryKey>),
     /// [`Reply::DeadLettersChanged`].
     DeleteDeadLetters(Vec<DeliveryKey>),
 }

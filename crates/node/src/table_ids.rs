@@ -46,4 +46,5 @@ zoweave_runtime::define_table_ids! {
     OUTBOX_UNDETECTED_LOSSES = 107,
     IMPORTS = 108,
     IMPORTED_CLAIMS = 109,
+    UNCHECKED_RETRIES = 170,
 }

@@ -58,7 +58,13 @@ pub enum DeadLettersCommand {
     /// Print dead letters with their payloads, one JSON value per line
     Export(Filter),
     /// Offer dead letters to a consumer again, although a handler may already have run
-    Retry(Selection),
+    Retry {
+        #[command(flatten)]
+        selection: Selection,
+        /// Also retry messages whose sender is blocked or duplicitous, or has revoked its key in an emergency
+        #[arg(long)]
+        skip_sender_check: bool,
+    },
     /// Delete dead letters
     Delete(Selection),
 }
@@ -112,8 +118,11 @@ impl MessageCommand {
                     })
                     .await
             }
-            Self::DeadLetters(DeadLettersCommand::Retry(selection)) => {
-                let change = async |keys: &[_]| client.retry_dead_letters(keys).await;
+            Self::DeadLetters(DeadLettersCommand::Retry { selection, skip_sender_check }) => {
+                let change = async |keys: &[_]| match skip_sender_check {
+                    true => client.retry_dead_letters_unchecked(keys).await,
+                    false => client.retry_dead_letters(keys).await,
+                };
                 selection.change_dead_letters(&client, output, change).await
             }
             Self::DeadLetters(DeadLettersCommand::Delete(selection)) => {

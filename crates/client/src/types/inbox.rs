@@ -241,6 +241,15 @@ pub struct QueueInfo {
     pub consumer_count: usize,
 }
 
+/// The options of a retry of dead letters.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RetryQuery {
+    /// Also retries a message whose sender is blocked or duplicitous, or has revoked its key in an emergency.
+    pub skip_sender_check: bool,
+}
+
 /// A received message that no consumer acknowledged. Its sender's outcome has `reason`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct DeadLetter {

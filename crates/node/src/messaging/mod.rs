@@ -273,6 +273,7 @@ impl Pipeline {
             Event::NoticeRenewed { agent } => self.outbox.renew_notices(services, agent),
             Event::LookupFinished { agent } => {
                 self.receiver.resume_sender(agent);
+                self.inbox.handle_finished_lookup(agent);
                 self.outbox.schedule_recipient(agent);
             }
             Event::PinAdvanced { agent, fence } => {

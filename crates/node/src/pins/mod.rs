@@ -8,6 +8,7 @@
 mod commands;
 mod resolver;
 mod sender;
+mod stored_copies;
 mod table;
 mod watch;
 
@@ -23,7 +24,8 @@ use zoweave_runtime::store::AdmissionError;
 
 use self::resolver::Resolver;
 pub use self::resolver::{Resolution, ResolveError};
-pub use self::sender::{SenderCheck, VerifiedSender};
+pub use self::sender::{SenderCheck, SenderRejection, VerifiedSender};
+pub use self::stored_copies::Freshness;
 pub use self::table::CHARGE_PINS;
 use self::table::PinTable;
 use self::watch::WatchList;

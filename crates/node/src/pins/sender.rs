@@ -1,4 +1,4 @@
-//! The key checks on an arriving envelope and at its claim (promise P2).
+//! The key checks on an arriving envelope (promise P2).
 
 use bytes::Bytes;
 use zoweave_protocol::collections::HashMap;
@@ -6,8 +6,8 @@ use zoweave_protocol::credentials::CredentialsError;
 use zoweave_protocol::key_log::start_verification;
 use zoweave_protocol::notice::{ExpectedNotice, NoticeError, check_notice_age};
 use zoweave_protocol::{
-    AgentId, AlertKind, Credentials, Digest, Envelope, EnvelopeHeader, HubId, KeyState, Notice,
-    PublicKey, Timestamp, Tip, codec,
+    AlertKind, Credentials, Digest, Envelope, EnvelopeHeader, HubId, KeyState, Notice, PublicKey,
+    Timestamp, Tip, codec,
 };
 use zoweave_runtime::store::AdmissionError;
 
@@ -46,6 +46,8 @@ pub enum SenderRejection {
     UnverifiedTip { tip: Tip },
     #[error("cannot store the sender's key events: {0}")]
     Storage(#[from] AdmissionError),
+    #[error("the notice has expired, and the sender's hub {home} has left the federation")]
+    HomeRemoved { home: HubId },
     #[error("the sender is retired")]
     Retired,
     #[error("the sender is duplicitous")]
@@ -90,21 +92,6 @@ impl Pins {
                 SenderCheck::Accept(verified_sender)
             }
             Ok(_) => SenderCheck::Pending,
-        }
-    }
-
-    /// Checks that `tip`, under which a message was accepted, is still the pinned tip of `agent`.
-    pub fn check_tip(
-        &mut self,
-        context: &Context,
-        agent: AgentId,
-        tip: Tip,
-    ) -> Result<(), SenderRejection> {
-        match self.table.get_tip(&context.io.store, agent) {
-            _ if self.is_duplicitous(agent) => Err(SenderRejection::Duplicitous),
-            Some(pinned_tip) if pinned_tip == tip => self.table.check_complete(agent),
-            Some(pinned_tip) => Err(SenderRejection::Revoked { tip, pinned_tip }),
-            None => Err(SenderRejection::UnverifiedTip { tip }),
         }
     }
 
@@ -220,14 +207,21 @@ impl Pins {
             }
             result => return result.map(|()| Some(notice)),
         };
-        if let Some(renewed) = self.resolver.renewed_notices.get(&expected.agent)
-            && context.verify_notice(renewed, expected).is_ok()
-        {
-            return Ok(Some(renewed.clone()));
+        if let Some(renewed) = self.get_renewed_notice(context, expected) {
+            return Ok(Some(renewed));
         }
         let is_revoked = (self.table.get_tip(&context.io.store, expected.agent))
             .is_some_and(|tip| tip.sequence_number > expected.tip.sequence_number);
         if !is_revoked && self.fetch_renewal(context, expected) { Ok(None) } else { Err(error) }
+    }
+
+    pub(super) fn get_renewed_notice(
+        &mut self,
+        context: &mut Context,
+        expected: ExpectedNotice,
+    ) -> Option<Notice> {
+        let notice = self.resolver.renewed_notices.get(&expected.agent)?;
+        context.verify_notice(notice, expected).is_ok().then(|| notice.clone())
     }
 
     /// Handles a valid `notice` whose tip is not `pinned_tip` and not beyond it.

@@ -102,13 +102,19 @@ async fn list_dead_letters(
 }
 
 /// Returns dead letters to their queues. The outcomes that their senders saw do not change.
-#[utoipa::path(post, path = "/v1/inbox/dead-letters/retry", request_body = Batch<DeliveryKey>,
+#[utoipa::path(post, path = "/v1/inbox/dead-letters/retry", params(RetryQuery),
+    request_body = Batch<DeliveryKey>,
     responses((status = OK, body = Batch<ItemResult<DeliveryKey>>)))]
 async fn retry_dead_letters(
     caller: Caller,
+    Query(query): Query<RetryQuery>,
     BatchItems(items): BatchItems<DeliveryKey>,
 ) -> JsonResult<Batch<ItemResult<DeliveryKey>>> {
-    change_dead_letters(caller, items, InboxCommand::RetryDeadLetters).await
+    let build_command = match query.skip_sender_check {
+        true => InboxCommand::RetryDeadLettersUnchecked,
+        false => InboxCommand::RetryDeadLetters,
+    };
+    change_dead_letters(caller, items, build_command).await
 }
 
 /// Deletes dead letters.

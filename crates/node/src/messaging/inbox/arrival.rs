@@ -209,6 +209,8 @@ impl Inbox {
             message.copy = copy;
             self.accounts.charge_message(key, &message.copy);
             services.store_mut().put(&BODIES, &message.body_number, &body);
+            // A withheld claim may pass the check now.
+            self.consumers.schedule_claimants(key.agent);
         }
         self.link_message(services, key, &mut message, link);
         None

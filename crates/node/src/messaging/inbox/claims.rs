@@ -9,14 +9,12 @@ use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::consumers::Offer;
 use super::logged_claims::report_claim;
+use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{InboxKey, InboxMessage, State, UNFINISHED};
-use super::validity::has_revoked_key;
 use super::{Inbox, queue_receipt};
 use crate::messaging::services::Services;
 
 const CLAIM_JOB: Job = Job("claims");
-/// After a connect, the first use of a pin can take a round trip to the hub.
-const PIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Inbox {
     /// Claims up to the consumer's demand.
@@ -165,12 +163,16 @@ impl Inbox {
         if let Some(reason) = self.find_failure_reason(services, key, &message) {
             return self.fail_message(services, key, message, reason);
         }
-        if !services.pins.poll_up_to_date(services.context, key.sender) {
-            let deadline = services.now().monotonic + PIN_POLL_INTERVAL;
-            return self.delay_message(services, key, &mut message, deadline);
-        }
+        let is_valid = match check_sender(services, key, &message) {
+            SenderStatus::Valid { .. } => true,
+            SenderStatus::Pending => return self.postpone_claim(services, key, &mut message),
+            SenderStatus::Blocked | SenderStatus::Rejected(_) => false,
+        };
         let (tip, expires_at) = (message.copy.sender_tip, message.copy.expires_at);
-        if has_revoked_key(services, key, &message) {
+        if !is_valid {
+            if let Some(reason) = message.dead_letter_reason {
+                return self.move_to_dead_letters(services, key, message, reason);
+            }
             let (sender_sequence_number, rejection) =
                 (tip.sequence_number, Rejection::SenderNotVerified);
             queue_receipt(

@@ -52,6 +52,9 @@ pub(super) struct Consumer {
     pub claims: BTreeMap<u64, Claim>,
     /// The claims that later responses will hold, by position.
     pub offers: BTreeMap<u64, Offer>,
+    /// The agent of each offer that is withheld because of its sender, by position. The consumer may
+    /// have seen the message, so the claim remains, or may not, so it occupies no slot.
+    pub withheld_offers: HashMap<u64, AgentId>,
     claim_counts: HashMap<AgentId, usize>,
     /// The position of a claim that is a redelivered message's last attempt. The consumer gets no
     /// further message meanwhile, so that no other message's failure can use up that attempt.
@@ -215,6 +218,7 @@ impl Consumers {
         let Some(consumer) = self.consumers.get_mut(name) else { return };
         let Some(Claim { key, .. }) = consumer.claims.remove(&position) else { return };
         consumer.offers.remove(&position);
+        consumer.withheld_offers.swap_remove(&position);
         consumer.exclusive_claim.take_if(|exclusive| *exclusive == position);
         if consumer.compute_agent_demand(key.agent, Duration::ZERO) == 0
             && consumer.covers(key.agent)
@@ -352,9 +356,11 @@ impl Consumer {
 
     /// Returns how many more messages the consumer will have asked for after `lookahead`.
     pub fn compute_demand(&self, lookahead: Duration) -> usize {
-        let poll = self.poll.filter(|_| self.exclusive_claim.is_none());
+        let is_withheld = |position| self.withheld_offers.contains_key(&position);
+        let poll = self.poll.filter(|_| self.exclusive_claim.is_none_or(is_withheld));
+        let claim_count = self.claims.len() - self.withheld_offers.len();
         poll.map_or(0, |poll| {
-            self.extend_limit(poll.max_in_flight, lookahead).saturating_sub(self.claims.len())
+            self.extend_limit(poll.max_in_flight, lookahead).saturating_sub(claim_count)
         })
     }
 
@@ -384,7 +390,9 @@ impl Consumer {
 
     fn compute_agent_demand(&self, agent: AgentId, lookahead: Duration) -> usize {
         let Some(limit) = self.max_in_flight_per_agent() else { return usize::MAX };
-        self.extend_limit(limit, lookahead).saturating_sub(self.count_claims(agent))
+        let withheld_count = self.withheld_offers.values().filter(|other| **other == agent).count();
+        self.extend_limit(limit, lookahead)
+            .saturating_sub(self.count_claims(agent) - withheld_count)
     }
 
     fn extend_limit(&self, limit: usize, lookahead: Duration) -> usize {

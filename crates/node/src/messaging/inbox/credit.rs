@@ -272,8 +272,9 @@ impl Inbox {
         claimed_count > 0 && claimed_count == self.get_queue_usage(queue).message_count
     }
 
-    fn has_ready_message(&self, (agent, name): &QueueKey) -> bool {
-        self.get_first_ready(*agent, name).is_some()
+    /// A message that awaits only a lookup counts, since it needs nothing from the mailbox.
+    fn has_ready_message(&self, queue @ (agent, name): &QueueKey) -> bool {
+        self.get_first_ready(*agent, name).is_some() || self.pending_checks.contains_queue(queue)
     }
 
     fn get_queue_usage(&self, queue: &QueueKey) -> Usage {

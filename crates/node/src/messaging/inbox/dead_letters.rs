@@ -14,9 +14,10 @@ use zoweave_runtime::Store;
 use super::Inbox;
 use super::accounts::build_finished_account;
 use super::offers::build_received_message;
+use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{
     BODIES, DEAD_LETTER_EXPIRY, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredBody,
-    StoredDeadLetter, read_body,
+    StoredDeadLetter, UNCHECKED_RETRIES, read_body,
 };
 use crate::messaging::services::Services;
 
@@ -55,8 +56,11 @@ impl Inbox {
         &mut self,
         services: &mut Services,
         keys: Vec<DeliveryKey>,
+        skips_sender_check: bool,
     ) -> BatchResults<DeliveryKey> {
-        keys.into_iter().map(|key| self.retry_dead_letter(services, &key).map(|()| key)).collect()
+        keys.into_iter()
+            .map(|key| self.retry_dead_letter(services, &key, skips_sender_check).map(|()| key))
+            .collect()
     }
 
     pub(super) fn prune_dead_letters(&mut self, services: &mut Services) {
@@ -75,6 +79,7 @@ impl Inbox {
         &mut self,
         services: &mut Services,
         delivery_key: &DeliveryKey,
+        skips_sender_check: bool,
     ) -> Result<(), ApiError> {
         let (key, dead_letter) = find_dead_letter(services, delivery_key)?;
         let StoredDeadLetter { reason, mut message, .. } = dead_letter.clone();
@@ -99,12 +104,34 @@ impl Inbox {
         message.ordinal = Some(self.allocate_position());
         message.failed_attempt_count += 1;
         message.dead_letter_reason.get_or_insert(reason);
+        if skips_sender_check {
+            services.store_mut().put(&UNCHECKED_RETRIES, &message.body_number, &());
+        }
+        require_valid_sender(services, key, &message)?;
         remove_dead_letter(services.store_mut(), key, &dead_letter);
         self.retried_messages.insert(key);
         self.accounts.charge_message(key, &message.copy);
         self.set_state(services.store_mut(), key, &mut message, State::Queued);
         Ok(())
     }
+}
+
+/// A pending check is repeated at the claim, and its failure makes the message a dead letter again.
+fn require_valid_sender(
+    services: &mut Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> Result<(), ApiError> {
+    let cause = match check_sender(services, key, message) {
+        SenderStatus::Valid { .. } | SenderStatus::Pending => return Ok(()),
+        SenderStatus::Blocked => "the sender is blocked".to_owned(),
+        SenderStatus::Rejected(rejection) => rejection.to_string(),
+    };
+    let text = format!(
+        "dead letter {} from {} is not retried without skip_sender_check: {cause}",
+        key.id, key.sender
+    );
+    Err(ApiError::new(ErrorCode::InvalidState, text))
 }
 
 pub(super) fn list_dead_letters(

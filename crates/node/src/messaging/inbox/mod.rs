@@ -19,6 +19,7 @@ mod poll;
 mod probes;
 mod pruning;
 mod queues;
+mod sender_checks;
 mod settle;
 mod streams;
 mod tables;
@@ -43,12 +44,13 @@ use self::consumers::{Claim, Consumers};
 use self::credit::WithheldCredit;
 use self::logged_claims::ClaimCollections;
 use self::order::Gaps;
+use self::sender_checks::PendingChecks;
 use self::settle::Settlements;
 use self::streams::Streams;
 pub(super) use self::tables::TaskStream;
 use self::tables::{
     BODIES, DEAD_LETTER_EXPIRY, EXPIRY, FINISHED, FinishedMessage, InboxKey, InboxMessage,
-    PRUNED_UNTIL, State, TASK_RESULT_EXPIRY, UNFINISHED,
+    PRUNED_UNTIL, State, TASK_RESULT_EXPIRY, UNCHECKED_RETRIES, UNFINISHED,
 };
 use self::task_routes::TaskRoutes;
 use self::unused_queues::UnusedQueues;
@@ -68,6 +70,7 @@ pub(super) struct Inbox {
     ready: BTreeMap<(AgentId, Option<Name>, u64), ReadyMessage>,
     /// When each message in [`State::Delayed`] returns to its queue.
     delays: Timers<InboxKey>,
+    pending_checks: PendingChecks,
     task_routes: TaskRoutes,
     unused_queues: UnusedQueues,
     sweeps: Sweeps,
@@ -106,6 +109,7 @@ impl Inbox {
             accounts: Accounts::default(),
             ready: BTreeMap::new(),
             delays: Timers::new(),
+            pending_checks: PendingChecks::default(),
             gaps: Gaps::default(),
             streams: Streams::default(),
             task_routes: TaskRoutes::default(),
@@ -163,7 +167,12 @@ impl Inbox {
             InboxCommand::ListDeadLetters(query) => {
                 dead_letters::list_dead_letters(services, &query).into()
             }
-            InboxCommand::RetryDeadLetters(keys) => self.retry_dead_letters(services, keys).into(),
+            InboxCommand::RetryDeadLetters(keys) => {
+                self.retry_dead_letters(services, keys, false).into()
+            }
+            InboxCommand::RetryDeadLettersUnchecked(keys) => {
+                self.retry_dead_letters(services, keys, true).into()
+            }
             InboxCommand::DeleteDeadLetters(keys) => {
                 dead_letters::delete_dead_letters(services, keys).into()
             }
@@ -220,6 +229,7 @@ impl Inbox {
         self.prune_dead_letters(services);
         self.prune_task_results(services);
         self.continue_sweeps(services);
+        self.resume_pending_checks(services.now().monotonic);
         self.requeue_delayed_messages(services);
         self.fail_requests_of_unused_queues(services);
         self.propagate_ordinals(services);
@@ -238,6 +248,7 @@ impl Inbox {
             self.dead_letter_expiry.next_timeout(),
             self.result_expiry.next_timeout(),
             self.delays.next(),
+            self.pending_checks.next_timeout(),
             self.unused_queues.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
@@ -341,6 +352,7 @@ impl Inbox {
         services.store_mut().delete(&UNFINISHED, &key);
         if message.dead_letter_reason.is_some() {
             self.retried_messages.remove(&key);
+            services.store_mut().delete(&UNCHECKED_RETRIES, &message.body_number);
         } else {
             let finished = FinishedMessage {
                 result,

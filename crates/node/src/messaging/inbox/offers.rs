@@ -5,18 +5,20 @@
 //! that is restored to after it offers the message only to the same consumer, which has a record of
 //! it. Either way no handler runs twice.
 
+use std::time::Duration;
+
 use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
 use zoweave_client::types::{NoticeInfo, ReceivedMessage};
 use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion};
+use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion, codec};
 
 use super::Inbox;
 use super::claim_ahead::FreeSlots;
 use super::consumers::IDLE_TIMEOUT;
+use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, read_body};
 use super::task_effects::is_obsolete;
-use super::validity::has_revoked_key;
 use crate::messaging::services::Services;
 
 /// The offers that a response omits, which the consumer's later ones must not overtake.
@@ -53,6 +55,8 @@ impl Inbox {
         let max_slot_wait = IDLE_TIMEOUT + 2 * self.confirmation_timer.smoothed();
         let (mut omitted, mut blocking_keys) = (OmittedOffers::default(), HashSet::default());
         let (mut served_agents, mut omits_large_offer) = (Vec::new(), false);
+        let (mut has_freed_slot, mut failed_claims) = (false, Vec::new());
+        let mut has_pending_check = false;
         consumer.release_at = None;
         let mut offers = std::mem::take(&mut consumer.offers);
         offers.retain(|position, offer| {
@@ -93,11 +97,39 @@ impl Inbox {
                 omitted.add_offer(key, ordinal, task);
                 return true;
             }
-            if offer.unseen_version.is_some() && has_revoked_key(services, key, &message) {
-                waiting_agents.insert(key.agent);
-                agents_with_revoked_claims.push(key.agent);
-                return true;
-            }
+            let has_task_ended = match offer.unseen_version {
+                Some(_) => is_obsolete(services, key, &message),
+                None => has_failed_task(services, key, &message),
+            };
+            let renewed_notice = match check_sender(services, key, &message) {
+                SenderStatus::Valid { renewed_notice } => renewed_notice,
+                _ if has_task_ended => None,
+                SenderStatus::Pending => {
+                    self.pending_checks.add_message(now, key, &message);
+                    has_pending_check = true;
+                    omitted.add_offer(key, ordinal, task);
+                    return true;
+                }
+                _ if offer.unseen_version.is_some() => {
+                    waiting_agents.insert(key.agent);
+                    agents_with_revoked_claims.push(key.agent);
+                    return true;
+                }
+                // A consumer that has seen the message must still be able to acknowledge it.
+                SenderStatus::Blocked | SenderStatus::Rejected(_) => {
+                    if consumer.withheld_offers.insert(*position, key.agent).is_none() {
+                        consumer.add_candidate(key.agent);
+                        has_freed_slot = true;
+                    }
+                    if message.dead_letter_reason.is_some()
+                        || message.copy.expires_at <= services.steady_time()
+                    {
+                        failed_claims.push(key);
+                    }
+                    return true;
+                }
+            };
+            consumer.withheld_offers.swap_remove(position);
             // A response arrives whole, so the other pairs' messages get one of their own first.
             if message.copy.size_bytes as usize >= TARGET_RESPONSE_BYTES
                 && !consumer.is_large_offer_due
@@ -107,15 +139,15 @@ impl Inbox {
                 omitted.add_offer(key, ordinal, task);
                 return true;
             }
-            // A consumer that may have seen the message must still be able to acknowledge it.
-            let has_task_ended = match offer.unseen_version {
-                Some(_) => is_obsolete(services, key, &message),
-                None => has_failed_task(services, key, &message),
-            };
             if !has_task_ended
                 && let Some(body) = read_body(services.store(), &message)
-                && let Some(received) = build_received_message(services, key, &message, body)
+                && let Some(mut received) = build_received_message(services, key, &message, body)
             {
+                if let Some(notice) = renewed_notice {
+                    received.accepted_at = services.now().wall;
+                    received.notice.issued_at = notice.issued_at();
+                    received.notice.encoded = codec::encode(&notice).into();
+                }
                 byte_count += received.payload.bytes.len() + received.headers.size_bytes();
                 free_slots.take_slot(key.agent);
                 consumer.claims.entry(*position).and_modify(|claim| claim.since = Some(now));
@@ -131,13 +163,19 @@ impl Inbox {
             false
         });
         (consumer.offers, consumer.is_large_offer_due) = (offers, omits_large_offer);
-        consumer.has_pending_offer = !(waiting_agents.is_empty() && blocking_keys.is_empty());
+        consumer.has_pending_offer = has_pending_check
+            || !(waiting_agents.is_empty() && blocking_keys.is_empty())
+            || (consumer.subscription.as_ref())
+                .filter(|_| consumer.compute_demand(Duration::ZERO) > 0)
+                .is_some_and(|subscription| self.pending_checks.has_message_for(subscription));
         let is_stalled = consumer.release_at.is_some_and(|time| time <= now);
         if is_stalled {
             self.release_stalled_claims(services, name);
         }
-        let mut has_changed_claims =
-            is_stalled || !rejected.is_empty() || !agents_with_revoked_claims.is_empty();
+        let mut has_changed_claims = is_stalled
+            || has_freed_slot
+            || !rejected.is_empty()
+            || !agents_with_revoked_claims.is_empty();
         for agent in agents_with_revoked_claims {
             self.release_unseen_claims(services, name, Some(agent));
         }
@@ -147,6 +185,12 @@ impl Inbox {
                 // A crash can undo the failure, so later offers must wait for a confirmation that follows it.
                 self.return_to_stream(services, offer.key, &mut message, State::Queued);
                 self.fail_message(services, offer.key, message, reason);
+            }
+        }
+        for key in failed_claims {
+            if let Some(message) = self.get_unfinished(services.store(), key) {
+                let reason = message.dead_letter_reason.unwrap_or(FailureReason::OutcomeUnknown);
+                self.move_to_dead_letters(services, key, message, reason);
             }
         }
         for key in blocking_keys {

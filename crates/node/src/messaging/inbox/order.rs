@@ -15,9 +15,9 @@ use zoweave_protocol::{AgentId, MessageId};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
+use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{FINISHED, InboxKey, InboxMessage, Link, UNFINISHED};
 use super::task_effects::apply_worker_update;
-use super::validity::has_revoked_key;
 use super::{Inbox, queue_receipt};
 use crate::messaging::services::Services;
 
@@ -177,8 +177,12 @@ impl Inbox {
             if !services.is_active(key.agent) {
                 return self.gaps.add_candidate(key);
             }
-            if has_revoked_key(services, key, message) {
-                return;
+            match check_sender(services, key, message) {
+                SenderStatus::Valid { .. } | SenderStatus::Blocked => {}
+                SenderStatus::Pending => {
+                    return self.pending_checks.add_message(services.now().monotonic, key, message);
+                }
+                SenderStatus::Rejected(_) => return,
             }
             if self.find_failure_reason(services, key, message).is_none() {
                 apply_worker_update(services, key, message);

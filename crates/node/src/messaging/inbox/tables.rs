@@ -29,6 +29,8 @@ pub(super) const DEAD_LETTERS: Table<InboxKey, StoredDeadLetter> =
     Table::new(table_ids::DEAD_LETTERS);
 pub(super) const DEAD_LETTER_EXPIRY: Table<(Timestamp, InboxKey), ()> =
     Table::new(table_ids::DEAD_LETTER_EXPIRY);
+/// The body numbers of the dead letters that were retried with `skip_sender_check`.
+pub(super) const UNCHECKED_RETRIES: Table<u64, ()> = Table::new(table_ids::UNCHECKED_RETRIES);
 /// An agent's messages below this body number are dead letters, which a sweep has yet to move.
 pub(super) const ABANDONED_BELOW: Table<AgentId, u64> =
     Table::new(table_ids::INBOX_ABANDONED_BELOW);

@@ -191,14 +191,3 @@ pub(super) fn is_blocked(services: &Services, key: InboxKey) -> bool {
     (services.identity.get_agent(key.agent))
         .is_some_and(|agent| !contacts::is_allowed(services.context, agent.name(), key.sender))
 }
-
-/// An operator's retry of a dead letter is exempt, since its sender will not seal it again.
-pub(super) fn has_revoked_key(
-    services: &mut Services,
-    key: InboxKey,
-    message: &InboxMessage,
-) -> bool {
-    message.dead_letter_reason.is_none()
-        && services.pins.check_tip(services.context, key.sender, message.copy.sender_tip).is_err()
-        && !mutation::is_removed(Rule::ClaimRechecksKey)
-}

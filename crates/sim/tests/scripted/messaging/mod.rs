@@ -15,6 +15,7 @@ mod receipt_tokens;
 mod resend;
 mod resource_properties;
 mod restore;
+mod sender_checks;
 mod task_consumers;
 mod tasks;
 

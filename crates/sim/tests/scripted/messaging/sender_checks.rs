@@ -1,0 +1,144 @@
+//! Every path from the inbox to a consumer checks the sender again.
+
+use zoweave_client::types::{DeliveryKey, RotateRequest, SettleStatus, Settlement};
+use zoweave_protocol::Settings;
+use zoweave_protocol::settings::SettingOverrides;
+use zoweave_sim::{ConsumerMode, StopKind};
+
+use super::consumers::{create_consumer, poll_inbox, poll_payloads, settle_message};
+use super::*;
+
+const NOTICE_TTL: Duration = Duration::from_secs(60);
+/// Longer than hubs retain a rotation under [`NOTICE_TTL`].
+const LONG_STOP: Duration = Duration::from_mins(13);
+
+/// Returns a simulation in which the message "0" waits in bob's inbox.
+fn start_with_stored_message() -> (Simulation, Agent, Agent) {
+    let overrides = SettingOverrides { notice_ttl: Some(NOTICE_TTL), ..Default::default() };
+    let settings = Settings::new(overrides).unwrap();
+    let (mut simulation, alice, bob) = start_pair_with(Options { settings, ..Options::default() });
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    send_numbered(&mut simulation, &alice, &bob, 1);
+    simulation.run_for(SETTLE_TIME);
+    (simulation, alice, bob)
+}
+
+fn start_with_dead_letter() -> (Simulation, Agent, DeliveryKey) {
+    let (mut simulation, alice, _) = start_with_stored_message();
+    let mut consumer = create_consumer("rejecting", 1);
+    let message = poll_inbox(&mut simulation, &mut consumer).remove(0);
+    settle_message(&mut simulation, &consumer, Settlement::Reject, &message);
+    simulation.run_for(SETTLE_TIME);
+    (simulation, alice, message.key())
+}
+
+fn call_retry(simulation: &mut Simulation, command: InboxCommand) -> Result<(), ErrorCode> {
+    let result = simulation.call_node::<BatchResults<DeliveryKey>>(1, command).remove(0);
+    result.map(drop).map_err(|error| error.code)
+}
+
+fn rotate_during_long_stop(simulation: &mut Simulation, alice: &Agent) {
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    simulation.rotate_agent(alice, RotateRequest::emergency(false));
+    simulation.run_for(LONG_STOP);
+    // A new copy of the message would carry the rotation.
+    lose_transfers(simulation, BOB_NODE, EnvelopeKind::Message, |_| true);
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(2 * SETTLE_TIME);
+}
+
+#[test]
+fn rotation_that_hubs_no_longer_push_revokes_a_stored_message() {
+    let (mut simulation, alice, _) = start_with_stored_message();
+    rotate_during_long_stop(&mut simulation, &alice);
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("consumer", 1)), "");
+}
+
+#[test]
+fn slow_consumer_gets_a_renewed_notice_in_its_first_poll() {
+    let (mut simulation, ..) = start_with_stored_message();
+    simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+    simulation.run_for(2 * NOTICE_TTL);
+    let message = poll_inbox(&mut simulation, &mut create_consumer("consumer", 1)).remove(0);
+    assert!(simulation.wall_time().duration_since(message.notice.issued_at) < NOTICE_TTL);
+}
+
+#[test]
+fn stored_claim_with_a_revoked_key_waits_for_a_new_copy_without_a_slot() {
+    let (mut simulation, alice, bob) = start_with_stored_message();
+    let carol = simulation.create_agent(0, "carol");
+    let mut consumer = create_consumer("consumer", 1);
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer.clone()), "0");
+    simulation.send_message(&carol, &bob, "other");
+    simulation.run_for(SETTLE_TIME);
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_| true);
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.rotate_agent(&alice, RotateRequest::emergency(false));
+    simulation.run_for(2 * SETTLE_TIME);
+
+    let other = poll_inbox(&mut simulation, &mut consumer).remove(0);
+    assert_eq!(other.sender, carol.id);
+    settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &other);
+    simulation.clear_frame_filter();
+    consumer.wait_ms = 20_000;
+    let message = poll_inbox(&mut simulation, &mut consumer).remove(0);
+    assert_eq!((message.sender, message.sender_tip.sequence_number), (alice.id, 1));
+}
+
+#[test]
+fn withheld_claim_can_be_acknowledged() {
+    let (mut simulation, alice, _) = start_with_stored_message();
+    let mut consumer = create_consumer("consumer", 1);
+    let message = poll_inbox(&mut simulation, &mut consumer.clone()).remove(0);
+    lose_transfers(&mut simulation, BOB_NODE, EnvelopeKind::Message, |_| true);
+    simulation.rotate_agent(&alice, RotateRequest::emergency(false));
+    simulation.run_for(SETTLE_TIME);
+
+    assert_eq!(poll_payloads(&mut simulation, &mut consumer), "");
+    let status = settle_message(&mut simulation, &consumer, Settlement::Acknowledge, &message);
+    assert_eq!(status, SettleStatus::Confirmed);
+}
+
+#[test]
+fn only_an_emergency_rotation_refuses_a_retry() {
+    for (request, expected_result, expected_payloads) in [
+        (RotateRequest::default(), Ok(()), "0"),
+        (RotateRequest::emergency(false), Err(ErrorCode::InvalidState), ""),
+    ] {
+        let (mut simulation, alice, key) = start_with_dead_letter();
+        simulation.rotate_agent(&alice, request);
+        simulation.rotate_agent(&alice, RotateRequest::default());
+        simulation.run_for(SETTLE_TIME);
+        let result = call_retry(&mut simulation, InboxCommand::RetryDeadLetters(vec![key]));
+        assert_eq!(result, expected_result);
+        let payloads = poll_payloads(&mut simulation, &mut create_consumer("consumer", 1));
+        assert_eq!(payloads, expected_payloads);
+        assert_eq!(list_dead_letters(&mut simulation, 1).len(), usize::from(result.is_err()));
+    }
+}
+
+#[test]
+fn retried_message_is_a_dead_letter_again_once_its_revocation_is_known() {
+    let (mut simulation, alice, key) = start_with_dead_letter();
+    rotate_during_long_stop(&mut simulation, &alice);
+    assert_eq!(call_retry(&mut simulation, InboxCommand::RetryDeadLetters(vec![key])), Ok(()));
+    assert_eq!(poll_payloads(&mut simulation, &mut create_consumer("consumer", 1)), "");
+    assert_eq!(list_dead_letters(&mut simulation, 1).len(), 1);
+}
+
+#[test]
+fn unchecked_retry_is_offered_after_a_restart() {
+    let (mut simulation, alice, key) = start_with_dead_letter();
+    simulation.rotate_agent(&alice, RotateRequest::emergency(false));
+    simulation.run_for(SETTLE_TIME);
+    let command = InboxCommand::RetryDeadLettersUnchecked(vec![key.clone()]);
+    assert_eq!(call_retry(&mut simulation, command), Ok(()));
+    simulation.restart_host(BOB_NODE, StopKind::Kill);
+    simulation.run_for(2 * SETTLE_TIME);
+    let mut consumer = create_consumer("consumer", 1);
+    let message = poll_inbox(&mut simulation, &mut consumer).remove(0);
+
+    settle_message(&mut simulation, &consumer, Settlement::Reject, &message);
+    let result = call_retry(&mut simulation, InboxCommand::RetryDeadLetters(vec![key]));
+    assert_eq!(result, Err(ErrorCode::InvalidState));
+}
