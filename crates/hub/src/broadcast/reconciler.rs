@@ -14,6 +14,7 @@ use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::broadcast::RangeFingerprint;
 use zoweave_protocol::wire::{BroadcastFrame, LinkError, split_into_batches};
 use zoweave_protocol::{HubId, Instant, Timestamp};
+use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 use zoweave_runtime::{LinkId, Timers};
 
@@ -39,6 +40,8 @@ const COMPARE_RATE: Rate = Rate { tokens_per_second: 5, burst_tokens: 50 };
 const REQUIRED_NEIGHBOR_COUNT: usize = 2;
 /// How long a hub that could attach agents waits for slow neighbors.
 const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// Set until a restored hub is synchronized.
+const RESTORE_MARK: RestoreMark = RestoreMark::new("broadcast");
 
 #[derive(Default)]
 pub(super) struct Reconciler {
@@ -51,6 +54,8 @@ pub(super) struct Reconciler {
     is_dirty: bool,
     is_synchronized: bool,
     synchronization_deadline: Option<Instant>,
+    /// By then, the notices of all keys whose revocation a restore has erased have expired.
+    restore_deadline: Option<Instant>,
     /// The hubs that have this hub as their neighbor.
     subscribers: HashMap<HubId, (LinkId, TokenBucket)>,
     offers: OfferQueues,
@@ -208,6 +213,15 @@ impl Reconciler {
             }
         }
         if !self.is_synchronized && self.has_merged_enough(overlay, now) {
+            if self.may_lack_lost_revocations(context) {
+                if self.synchronization_deadline.is_some_and(|deadline| deadline <= now) {
+                    self.synchronization_deadline = Some(now + SYNCHRONIZATION_TIMEOUT);
+                }
+                return;
+            }
+            if RESTORE_MARK.is_set(&context.io.store) {
+                RESTORE_MARK.clear(&mut context.io.store);
+            }
             self.is_synchronized = true;
             self.synchronization_deadline = None;
             context.emit(Event::BroadcastSynchronized);
@@ -234,6 +248,18 @@ impl Reconciler {
             self.neighbors.entry(hub).or_default().needs_comparison = true;
         }
         self.is_dirty = true;
+    }
+
+    /// The few hubs that a restored hub reaches in a partition may have missed what it has lost.
+    fn may_lack_lost_revocations(&mut self, context: &Context) -> bool {
+        let now = context.io.now.monotonic;
+        let deadline =
+            *self.restore_deadline.get_or_insert(now + context.config.settings.notice_ttl);
+        let merged_count = self.neighbors.values().filter(|neighbor| neighbor.is_merged()).count();
+        3 * merged_count < 2 * self.neighbors.len()
+            && 2 * (merged_count + 1) <= context.federation.hubs().len()
+            && now < deadline
+            && RESTORE_MARK.is_set(&context.io.store)
     }
 
     fn has_merged_enough(&self, overlay: &Overlay, now: Instant) -> bool {

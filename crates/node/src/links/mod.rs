@@ -475,9 +475,11 @@ impl Links {
     }
 
     /// Each change makes the node send its watch list again. So an open lookup link is replaced only
-    /// if its hub has none of the node's agents, and another connected hub has some.
+    /// if its hub has none of the node's agents, and another connected hub has some. A removed hub may
+    /// still run, but the broadcast no longer reaches it.
     fn select_lookup_link(&mut self, context: &mut Context) {
         let link = (self.groups.iter())
+            .filter(|(_, group)| context.federation.get_hub(group.primary).is_some())
             .filter_map(|(&home, group)| Some((self.get_first_link(home)?, group)))
             .max_by_key(|&(link, group)| (group.has_agents(), self.lookup_link == Some(link)))
             .map(|(link, _)| link);

@@ -12,6 +12,7 @@ mod forged_records;
 mod group_limits;
 mod invitation_limits;
 mod lookup;
+mod missed_revocations;
 mod revocation;
 pub mod support;
 mod untrusted_input;

@@ -1,0 +1,81 @@
+//! A hub that may lack revocations is not trusted to push them.
+
+use zoweave_client::types::{AgentInfo, BatchResults, MoveAgentsRequest, MoveRequest};
+use zoweave_node::command::IdentityCommand;
+use zoweave_protocol::federation::FederationChange;
+use zoweave_sim::{Host, Simulation, StopKind};
+
+use super::broadcast::get_status;
+use super::support::*;
+use crate::federation_changes::publish_change;
+
+/// Restores Bob's hub to before a rotation, in a partition with three cosigners that have missed it.
+fn restore_in_minority(has_restore_mark: bool) -> Simulation {
+    let (mut simulation, alice, _) = start_federation();
+    let group = simulation.federation().get_group(simulation.hub_id(BOB_HUB)).unwrap().clone();
+    let (mut minority, majority): (Vec<_>, Vec<_>) = (0..HUB_COUNT)
+        .filter(|hub| *hub != BOB_HUB)
+        .map(Host::Hub)
+        .partition(|host| matches!(host, Host::Hub(hub) if group.cosigners[..3].contains(&simulation.hub_id(*hub))));
+    let backup = simulation.take_backup(Host::Hub(BOB_HUB));
+    minority.iter().for_each(|host| simulation.isolate_host(*host));
+    rotate_for_emergency(&mut simulation, &alice);
+    simulation.run_for(10 * SECOND);
+    assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 1);
+
+    // Alice's node would show the rotation to any cosigner that it reaches.
+    simulation.stop_host(Host::Node(alice.node), StopKind::Graceful);
+    minority.push(Host::Hub(BOB_HUB));
+    minority.iter().for_each(|host| simulation.stop_host(*host, StopKind::Kill));
+    simulation.heal_partitions();
+    simulation.run_for(SECOND);
+    simulation.partition_hosts(&minority, &majority);
+    let backup = if has_restore_mark { backup.with_restore_mark() } else { backup };
+    simulation.restore_disk(Host::Hub(BOB_HUB), &backup);
+    minority.iter().for_each(|host| simulation.start_host(*host));
+    simulation.run_for(20 * SECOND);
+    assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 0);
+    simulation
+}
+
+#[test]
+fn restored_hub_in_a_minority_delivers_nothing_even_after_a_restart() {
+    let mut simulation = restore_in_minority(true);
+    assert!(!get_status(&mut simulation, BOB_HUB).is_synchronized);
+    simulation.restart_host(Host::Hub(BOB_HUB), StopKind::Kill);
+    simulation.run_for(20 * SECOND);
+    assert!(!get_status(&mut simulation, BOB_HUB).is_synchronized);
+
+    simulation.heal_partitions();
+    simulation.run_for(60 * SECOND);
+    let status = get_status(&mut simulation, BOB_HUB);
+    assert!(status.is_synchronized && status.stored_bulletin_count > 0);
+}
+
+#[test]
+#[should_panic(expected = "bug 1.12: ")]
+fn hub_that_is_rolled_back_in_place_in_a_minority_delivers_nothing() {
+    let status = get_status(&mut restore_in_minority(false), BOB_HUB);
+    assert!(!status.is_synchronized, "bug 1.12: the hub delivers without a rotation that it held");
+}
+
+#[test]
+fn agent_at_a_removed_hub_does_not_keep_the_watch_list_there() {
+    let (mut simulation, alice, bob) = start_federation();
+    simulation.create_agent(bob.node, "remaining");
+    exchange_message(&mut simulation, &alice, &bob);
+    let invitation = simulation.create_invitation(OTHER_HUB).to_string();
+    let request = MoveRequest { invitation, without_old_hub: false };
+    let request = MoveAgentsRequest { agents: vec![bob.name.clone()], all: false, request };
+    let command = IdentityCommand::Move { request, wait: 20 * SECOND };
+    simulation.call_node::<BatchResults<AgentInfo>>(bob.node, command).remove(0).unwrap();
+    let base = simulation.federation().file().clone();
+    let removal = FederationChange::RemoveHubs(vec![format!("hub{BOB_HUB}")]);
+    let departure = publish_change(&mut simulation, OTHER_HUB, &base, removal.clone());
+    simulation.run_for(10 * SECOND);
+    publish_change(&mut simulation, OTHER_HUB, &departure, removal);
+    simulation.run_for(10 * SECOND);
+
+    rotate_for_emergency(&mut simulation, &alice);
+    assert!(simulation.run_until(SECOND, |simulation| has_pin(simulation, bob.node, &alice, 1)));
+}
