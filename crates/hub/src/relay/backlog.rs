@@ -6,6 +6,7 @@ use zoweave_protocol::{
     Digest, Envelope, EnvelopeHeader, EnvelopeKey, HubId, InvitationId, Timestamp, codec,
 };
 use zoweave_runtime::scheduling::Cost;
+use zoweave_runtime::store::StoreError;
 use zoweave_runtime::{LinkId, Store, Table};
 
 use super::queue::QueueId;
@@ -127,10 +128,15 @@ pub(super) fn scan_queue(
     rows.into_iter().map(|((_, position), summary)| (position, summary)).collect()
 }
 
-/// Returns `None` for a damaged envelope. Its sender's next probe causes a resend.
-pub(super) fn read_envelope(store: &Store, position: Position) -> Option<Envelope> {
-    let result = store.get_deferred(&ENVELOPES, &position)?.load();
-    result.inspect_err(|error| tracing::error!(%error, "cannot read a stored envelope")).ok()
+/// Returns `None` for a damaged envelope, and an error if a later read may succeed.
+pub(super) fn read_envelope(
+    store: &Store,
+    position: Position,
+) -> Result<Option<Envelope>, StoreError> {
+    match store.get_deferred(&ENVELOPES, &position).map(|value| value.load()).transpose() {
+        Err(StoreError::Corrupt { .. }) => Ok(None),
+        result => result,
+    }
 }
 
 /// Finds the stored copy of the envelope that `summary` describes.
@@ -191,14 +197,14 @@ pub(super) fn remove_envelope(
 pub(super) fn move_envelope(
     store: &mut Store,
     position: Position,
-    summary: &EnvelopeSummary,
-    old_queue: QueueId,
-    new_queue: QueueId,
+    (old_queue, old_summary): (QueueId, &EnvelopeSummary),
+    (new_queue, new_summary): (QueueId, &EnvelopeSummary),
 ) {
-    quota::release_envelope(store, old_queue.destination, summary);
-    quota::charge_envelope(store, new_queue.destination, summary);
+    quota::release_envelope(store, old_queue.destination, old_summary);
+    quota::charge_envelope(store, new_queue.destination, new_summary);
     store.delete(&QUEUES, &(old_queue, position));
-    write_index_rows(store, (new_queue, position), summary);
+    store.delete(&COPIES, &old_summary.compute_copy_id());
+    write_index_rows(store, (new_queue, position), new_summary);
 }
 
 pub(super) fn write_index_rows(

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use zoweave_protocol::EnvelopeHeader;
 use zoweave_protocol::limits::TARGET_BATCH_BYTES;
-use zoweave_protocol::wire::relay::{RelayFrame, Transfer, TransferAnswer};
+use zoweave_protocol::wire::relay::{Redirect, Refusal, RelayFrame, Transfer, TransferAnswer};
 use zoweave_protocol::wire::{EarlyFrame, Lane};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::backlog::{self, EnvelopeSummary, Position};
-use super::queue::QueueId;
+use super::queue::{Destination, QueueId};
 use super::routes::is_serving;
 use super::{Relay, Routes};
 use crate::Context;
@@ -81,14 +81,47 @@ impl Relay {
         {
             self.counters.forwarded_count +=
                 u64::from(matches!(answer, TransferAnswer::Accepted(_)));
-            if let Some(EnvelopeSummary { key, .. }) =
-                self.delete_envelope(context, queue, position)
-                && let TransferAnswer::Refused(refusal) = answer
-                && let Some(link) = routes.sessions.get_attached_link(key.sender)
-            {
-                context.io.send_early(link, EarlyFrame::new(RelayFrame::Bounced { key, refusal }));
+            match answer {
+                TransferAnswer::Refused(refusal) => {
+                    self.handle_stored_refusal(context, routes, (queue, position), refusal)
+                }
+                _ => _ = self.delete_envelope(context, queue, position),
             }
         }
+    }
+
+    /// This hub has acknowledged the envelope, and its sender may be offline. So it is kept until it expires.
+    fn handle_stored_refusal(
+        &mut self,
+        context: &mut Context,
+        routes: &Routes,
+        (queue, position): (QueueId, Position),
+        refusal: Refusal,
+    ) {
+        let Some(summary) = backlog::read_summary(&context.io.store, queue, position) else {
+            return;
+        };
+        let key = summary.key;
+        if let Some(link) = routes.sessions.get_attached_link(key.sender) {
+            context.io.send_early(link, EarlyFrame::new(RelayFrame::Bounced { key, refusal }));
+        }
+        let is_final = match refusal {
+            Refusal::InvalidExpiry { .. } => summary.expires_at <= context.io.clock.steady_time(),
+            _ => refusal == Refusal::TooLarge,
+        };
+        if is_final {
+            self.delete_envelope(context, queue, position);
+            return;
+        }
+        let retry_queue = match queue.destination {
+            Destination::Peer(_) => QueueId::for_refused_envelopes(summary.stream(), key.kind),
+            Destination::Mailbox(_) => queue,
+        };
+        if retry_queue != queue {
+            self.move_envelope(context, position, (queue, &summary), (retry_queue, &summary));
+        }
+        self.scheduler.schedule_from(retry_queue, position);
+        self.scheduler.delay_queue(context.io.now.monotonic, retry_queue);
     }
 
     /// Envelopes are kept for `max_clock_skew` beyond their expiry, in case this clock is ahead.
@@ -135,14 +168,23 @@ impl Relay {
                 has_more = true;
                 break;
             }
-            let Some(envelope) = backlog::read_envelope(&context.io.store, position) else {
+            let Ok(envelope) = backlog::read_envelope(&context.io.store, position) else {
+                self.scheduler.delay_queue(context.io.now.monotonic, queue);
+                has_more = true;
+                break;
+            };
+            let Some(envelope) = envelope else {
                 self.delete_envelope(context, queue, position);
                 continue;
             };
             (end, turn_bytes) = (position + 1, turn_bytes + size_bytes);
             context.io.budget.charge(TRANSMISSION, Cost::of_rows(2) + Cost::of_bytes(size_bytes));
             self.prepare_delivery(context, routes, link, &envelope.header);
-            let transfer = Transfer { queue_tag: summary.queue_tag, ..Transfer::new(0, envelope) };
+            let EnvelopeSummary { sender_hub, recipient_hub, queue_tag, .. } = summary;
+            let is_redirected = (sender_hub, recipient_hub)
+                != (envelope.header.sender_hub, envelope.header.recipient_hub);
+            let redirect = is_redirected.then_some(Redirect { sender_hub, recipient_hub });
+            let transfer = Transfer { queue_tag, redirect, ..Transfer::new(0, envelope) };
             self.transmitter.send_stored(
                 context.io.now.monotonic,
                 link,

@@ -180,6 +180,11 @@ impl Relay {
                     self.probably_forwarded.swap_remove(&home);
                 }
             }
+            Event::LogExtended { agent, ref events, .. }
+                if events.iter().any(|event| event.previous_hub().is_some()) =>
+            {
+                self.scheduler.wake_queues(Destination::Mailbox(agent).queue_range())
+            }
             Event::PrimaryChanged { home } => self.handle_primary_change(context, home),
             Event::PeerConnected { hub } => self.wake_peer_queues(context, hub),
             Event::PeerDisconnected { hub } => {

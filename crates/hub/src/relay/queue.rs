@@ -31,11 +31,8 @@ pub(super) type TurnGroup = (u16, Destination, bool);
 
 impl QueueId {
     pub fn new(destination: Destination, stream: StreamId, kind: EnvelopeKind) -> Self {
-        // Identifiers and keys are uniformly distributed, so their first bytes serve as a hash.
         let [sender_hash, sender_hub_hash, recipient_hub_hash] =
-            [stream.sender.0, stream.sender_hub.0, stream.recipient_hub.0].map(|id| {
-                u64::from_le_bytes(*id.first_chunk().expect("an identifier has 32 bytes"))
-            });
+            [stream.sender.0, stream.sender_hub.0, stream.recipient_hub.0].map(hash_identifier);
         let stream_hash = match (kind, destination) {
             (EnvelopeKind::Receipt, _) => 0,
             (_, Destination::Mailbox(_)) => sender_hash ^ u64::from(stream.queue_tag),
@@ -47,6 +44,14 @@ impl QueueId {
         Self { destination, sender_hub_hash: sender_hub_hash as u16, bucket }
     }
 
+    /// Returns the queue for the envelopes of `stream` that the next hub has refused. No other stream
+    /// waits behind them there.
+    pub fn for_refused_envelopes(stream: StreamId, kind: EnvelopeKind) -> Self {
+        let queue = Self::new(Destination::Mailbox(stream.recipient), stream, kind);
+        let bucket = queue.bucket ^ hash_identifier(stream.recipient.0) << 2;
+        Self { destination: Destination::Peer(stream.recipient_hub), bucket, ..queue }
+    }
+
     pub fn turn_group(self) -> TurnGroup {
         (self.sender_hub_hash, self.destination, self.has_receipts())
     }
@@ -54,6 +59,11 @@ impl QueueId {
     pub fn has_receipts(self) -> bool {
         self.bucket % 2 == 1
     }
+}
+
+/// Identifiers and keys are uniformly distributed, so their first bytes serve as a hash.
+fn hash_identifier(id: [u8; 32]) -> u64 {
+    u64::from_le_bytes(*id.first_chunk().expect("an identifier has 32 bytes"))
 }
 
 impl Destination {

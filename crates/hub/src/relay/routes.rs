@@ -8,8 +8,9 @@ use zoweave_protocol::{AgentId, EnvelopeHeader, HubId};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::scheduling::{Cost, Job};
 
+use super::Relay;
+use super::backlog::{self, EnvelopeSummary, Position};
 use super::queue::{Destination, QueueId};
-use super::{Relay, backlog};
 use crate::broadcast::Broadcast;
 use crate::sessions::Sessions;
 use crate::witness::Witness;
@@ -69,6 +70,21 @@ impl Routes<'_> {
         }
     }
 
+    /// Returns the home hub of the agent whose mailbox holds `queue`, if that agent has left `home`.
+    pub(super) fn find_new_home(
+        &self,
+        context: &Context,
+        home: HubId,
+        queue: QueueId,
+    ) -> Option<HubId> {
+        let Destination::Mailbox(agent) = queue.destination else { return None };
+        let new_home = self.witness.get_hosted_agent(context, home, agent)?.key_state.home_hub;
+        let has_moved = new_home != home
+            && self.witness.is_current_for_group(home)
+            && context.federation.get_hub(new_home).is_some();
+        has_moved.then_some(new_home)
+    }
+
     pub(super) fn is_recovering(&self, home: HubId) -> bool {
         !self.witness.is_current_for_group(home) || !self.broadcast.is_synchronized()
     }
@@ -116,8 +132,11 @@ impl Relay {
             && context.io.budget.try_charge(ROUTING, Cost::of_rows(1))
         {
             let Some((queue, home)) = self.scheduler.pop_woken() else { continue };
-            if is_serving(context, home) != matches!(queue.destination, Destination::Mailbox(_)) {
-                self.reroute_first_envelope(context, queue);
+            let new_home = routes.find_new_home(context, home, queue);
+            if new_home.is_some()
+                || is_serving(context, home) != matches!(queue.destination, Destination::Mailbox(_))
+            {
+                self.reroute_first_envelope(context, queue, new_home);
                 continue;
             }
             match (routes.connect_to_destination(context, queue.destination), queue.destination) {
@@ -146,19 +165,40 @@ impl Relay {
         }
     }
 
-    fn reroute_first_envelope(&mut self, context: &mut Context, queue: QueueId) {
-        let Some((position, summary)) =
+    /// `new_home` is present if the recipient has moved. This hub then takes the place of the sender's.
+    fn reroute_first_envelope(
+        &mut self,
+        context: &mut Context,
+        queue: QueueId,
+        new_home: Option<HubId>,
+    ) {
+        let Some((position, old_summary)) =
             self.scheduler.read_queue(&context.io.store, queue, 0, 1).pop()
         else {
             return;
         };
+        let summary = new_home.map_or(old_summary, |recipient_hub| EnvelopeSummary {
+            sender_hub: context.hub_id,
+            recipient_hub,
+            ..old_summary
+        });
         let destination = select_destination(context, summary.recipient_hub, summary.key.recipient);
-        self.scheduler.record_first_envelope(queue, &summary);
+        self.scheduler.record_first_envelope(queue, &old_summary);
         self.scheduler.wake_queues(queue..=queue);
         let new_queue = QueueId::new(destination, summary.stream(), summary.key.kind);
-        backlog::move_envelope(&mut context.io.store, position, &summary, queue, new_queue);
-        self.shrunk_queues.insert(queue);
-        self.scheduler.add_queue(new_queue, Some(position), &summary);
+        self.move_envelope(context, position, (queue, &old_summary), (new_queue, &summary));
+    }
+
+    pub(super) fn move_envelope(
+        &mut self,
+        context: &mut Context,
+        position: Position,
+        source: (QueueId, &EnvelopeSummary),
+        target @ (new_queue, summary): (QueueId, &EnvelopeSummary),
+    ) {
+        backlog::move_envelope(&mut context.io.store, position, source, target);
+        self.shrunk_queues.insert(source.0);
+        self.scheduler.add_queue(new_queue, Some(position), summary);
         self.scheduler.schedule_from(new_queue, position);
         context.io.budget.charge(ROUTING, backlog::ENVELOPE_COST);
     }

@@ -188,14 +188,25 @@ impl Scheduler {
             matches!(answer, TransferAnswer::Refused(refusal) if refusal.is_retried_by_hub());
         if is_kept {
             self.get_or_create_cursor(queue);
-        }
-        let Some(cursor) = self.cursors.get_mut(&queue) else { return true };
-        if is_kept && !self.retry_timers.contains(&queue) {
-            self.retry_timers.set(queue, now + cursor.refusals.record_failure(RETRY_DELAYS));
-        } else if !is_kept && std::mem::take(&mut cursor.refusals).failure_count() > 0 {
+            self.delay_queue(now, queue);
+        } else if let Some(cursor) = self.cursors.get_mut(&queue)
+            && cursor.refusals.failure_count() > 0
+        {
+            if matches!(answer, TransferAnswer::Accepted(_)) {
+                cursor.refusals = Backoff::default();
+            }
             cursor.wake(queue, &mut self.woken);
         }
         !is_kept
+    }
+
+    /// Stops the queue for a delay that doubles until the receiver takes an envelope.
+    pub fn delay_queue(&mut self, now: Instant, queue: QueueId) {
+        if let Some(cursor) = self.cursors.get_mut(&queue)
+            && !self.retry_timers.contains(&queue)
+        {
+            self.retry_timers.set(queue, now + cursor.refusals.record_failure(RETRY_DELAYS));
+        }
     }
 
     pub fn was_refused(&self, queue: QueueId) -> bool {

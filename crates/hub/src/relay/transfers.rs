@@ -35,7 +35,8 @@ impl Relay {
         (link, role): (LinkId, LinkRole),
         transfer: Transfer,
     ) {
-        let (header, size_bytes) = (transfer.envelope.header, transfer.envelope.size_bytes());
+        let (header, size_bytes) =
+            (transfer.build_routing_header(), transfer.envelope.size_bytes());
         let now = context.io.now.monotonic;
         self.counters.received_count += 1;
         self.counters.received_bytes += size_bytes as u64;
@@ -84,7 +85,13 @@ impl Relay {
                 self.store_arrival(context, queue, &arrival, Progress::Received(Credit::Scarce))
             }
             None => {
-                self.store_arrival(context, queue, &arrival, Progress::Received(Credit::Available))
+                self.store_arrival(context, queue, &arrival, Progress::Received(Credit::Available));
+                // Hubs that disagree about the latest move must not exchange the envelope at full speed.
+                if arrival.transfer.redirect.is_some()
+                    && routes.find_new_home(context, header.recipient_hub, queue).is_some()
+                {
+                    self.scheduler.delay_queue(now, queue);
+                }
             }
         }
     }
@@ -236,7 +243,7 @@ impl Relay {
         let mut summary = EnvelopeSummary::new(
             context,
             (arrival.link, arrival.role),
-            &envelope.header,
+            &arrival.transfer.build_routing_header(),
             envelope.size_bytes(),
             queue_tag,
         );

@@ -169,7 +169,7 @@ impl Messaging {
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         let Pipeline { outbox, inbox, task_commands, transmitter, receiver } = &self.pipeline;
         let timeouts = [
-            receiver.has_remaining_work().then(Instant::default),
+            receiver.next_timeout(),
             receiver.answers.next_deadline(),
             receiver.opener.next_eviction_time(),
             transmitter.sealing.sealer.next_erasure_time(),

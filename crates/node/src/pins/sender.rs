@@ -21,6 +21,9 @@ pub enum SenderCheck {
     Accept(VerifiedSender),
     /// Check again after [`Event::LookupFinished`](crate::Event::LookupFinished) for the sender.
     Pending,
+    /// The same envelope may pass later: a lookup has failed, or this node's clock, disk or federation
+    /// file is the cause.
+    Postpone(SenderRejection),
     Reject(SenderRejection),
 }
 
@@ -87,11 +90,39 @@ impl Pins {
             result.and_then(|verified| self.table.check_complete(sender).map(|()| verified));
         match result {
             _ if self.is_duplicitous(sender) => SenderCheck::Reject(SenderRejection::Duplicitous),
+            Err(rejection) if self.may_pass_later(context, &envelope.header, &rejection) => {
+                SenderCheck::Postpone(rejection)
+            }
             Err(rejection) => SenderCheck::Reject(rejection),
             Ok(Some(verified_sender)) if self.poll_up_to_date(context, sender) => {
                 SenderCheck::Accept(verified_sender)
             }
             Ok(_) => SenderCheck::Pending,
+        }
+    }
+
+    fn may_pass_later(
+        &mut self,
+        context: &Context,
+        header: &EnvelopeHeader,
+        rejection: &SenderRejection,
+    ) -> bool {
+        use NoticeError::{Expired, IssuedInFuture, UnknownFederationVersion};
+        let EnvelopeHeader { sender, sender_hub, sender_tip: tip, .. } = *header;
+        let is_revoked = (self.table.get_tip(&context.io.store, sender))
+            .is_some_and(|pinned| pinned != tip && pinned.sequence_number >= tip.sequence_number);
+        match rejection {
+            _ if is_revoked => false,
+            SenderRejection::Notice(Expired { .. } | IssuedInFuture { .. })
+            | SenderRejection::UnverifiedTip { .. } => {
+                context.federation.get_hub(sender_hub).is_some()
+            }
+            SenderRejection::Notice(UnknownFederationVersion { .. }) => true,
+            // With the pinned tip, the refused event is one that revokes it.
+            SenderRejection::Storage(_) => {
+                self.table.get_tip(&context.io.store, sender) != Some(tip)
+            }
+            _ => false,
         }
     }
 

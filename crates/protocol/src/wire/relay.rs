@@ -99,13 +99,33 @@ pub struct Transfer {
     pub queue_tag: QueueTag,
     /// How long the receiver may hold [`TransferAnswer::ACCEPTED`], so that it can accompany another frame.
     pub ack_delay_ms: u16,
+    /// Present once a former home hub of the recipient has forwarded the envelope.
+    pub redirect: Option<Redirect>,
     pub envelope: Envelope,
+}
+
+/// Replaces a signed header's hubs for routing, admission and quotas.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redirect {
+    /// The hub that forwards the envelope.
+    pub sender_hub: HubId,
+    pub recipient_hub: HubId,
 }
 
 impl Transfer {
     /// Returns a transfer for the unnamed queue that asks for a prompt answer.
     pub fn new(tag: u64, envelope: Envelope) -> Self {
-        Self { tag, queue_tag: 0, ack_delay_ms: 0, envelope }
+        Self { tag, queue_tag: 0, ack_delay_ms: 0, redirect: None, envelope }
+    }
+
+    /// Returns the envelope's header, with the hubs of `redirect` if that is present.
+    pub fn build_routing_header(&self) -> EnvelopeHeader {
+        let header = self.envelope.header;
+        self.redirect.map_or(header, |Redirect { sender_hub, recipient_hub }| EnvelopeHeader {
+            sender_hub,
+            recipient_hub,
+            ..header
+        })
     }
 
     pub fn ack_delay(&self) -> Duration {
@@ -242,6 +262,9 @@ pub enum Refusal {
     /// A hub that gets this answer keeps the envelope, and asks the group for its primary.
     #[error("another member serves the group of recipient_hub")]
     NotPrimary,
+    /// From a node. The hub keeps the envelope and tries again after a delay.
+    #[error("the recipient's node cannot verify the sender now")]
+    SenderUnverified,
 }
 
 impl Refusal {
@@ -249,7 +272,11 @@ impl Refusal {
     pub fn is_retried_by_hub(self) -> bool {
         matches!(
             self,
-            Self::InboxFull | Self::RecipientNotAttached | Self::DiskFull | Self::NotPrimary
+            Self::InboxFull
+                | Self::RecipientNotAttached
+                | Self::DiskFull
+                | Self::NotPrimary
+                | Self::SenderUnverified
         )
     }
 }

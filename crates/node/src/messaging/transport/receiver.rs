@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use zoweave_client::types::EventData;
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{Cache, HashMap};
 use zoweave_protocol::content::{Disposition, MessageContent, ReceiptContent, Rejection};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::sealing::{OpenError, OpenRequest, Opener};
@@ -17,7 +17,8 @@ use zoweave_protocol::wire::relay::{
     Location, Probe, Refusal, StreamId, Transfer, TransferAnswer, WINDOW_BYTES,
 };
 use zoweave_protocol::{
-    AgentId, DecryptionKey, Envelope, EnvelopeHeader, EnvelopeKind, Instant, Tip, codec,
+    AgentId, DecryptionKey, Digest, Envelope, EnvelopeHeader, EnvelopeKey, EnvelopeKind, Instant,
+    Tip, codec,
 };
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::AckQueue;
@@ -41,6 +42,10 @@ const MAX_MESSAGES_PER_STEP: usize = 256;
 const BLOCKED_ROW_RATE: Rate = Rate { tokens_per_second: 1, burst_tokens: 4096 };
 /// A flood of bad envelopes must not flood the log. Each rejection is an event too.
 const REJECTION_LOG_SPACING: Spacing = Spacing::fixed(Duration::from_secs(10));
+/// Half of a hub's window for stored envelopes, so that other mail still flows.
+const MAX_POSTPONED_RECEIPT_BYTES: usize = 2 << 20;
+const RECEIPT_RECHECK_INTERVAL: Duration = Duration::from_secs(2);
+const POSTPONED_COPY_CAPACITY: usize = 16_384;
 const ARRIVALS: Job = Job("arrivals");
 
 /// A copy of a message that passed every key, notice and signature check.
@@ -67,7 +72,7 @@ impl Arrival {
     }
 
     fn stream(&self) -> (LinkId, StreamId) {
-        (self.link, StreamId::new(&self.transfer.envelope.header, self.transfer.queue_tag))
+        (self.link, StreamId::new(&self.transfer.build_routing_header(), self.transfer.queue_tag))
     }
 }
 
@@ -94,12 +99,31 @@ struct Opening {
     arrivals: VecDeque<Arrival>,
 }
 
+/// The envelopes whose sender cannot be verified now.
+struct Postponed {
+    /// Unanswered, so the hub keeps them too. A refusal would stop the receipts of the sender's whole hub.
+    receipts: VecDeque<Arrival>,
+    /// Of the receipts that were added since the last check.
+    receipt_bytes: usize,
+    recheck_at: Option<Instant>,
+    /// The digest of the credentials whose rejection was reported, since the same copy arrives repeatedly.
+    reported_copies: Cache<EnvelopeKey, Digest>,
+}
+
+impl Default for Postponed {
+    fn default() -> Self {
+        let reported_copies = Cache::new(POSTPONED_COPY_CAPACITY);
+        Self { receipts: VecDeque::new(), receipt_bytes: 0, recheck_at: None, reported_copies }
+    }
+}
+
 #[derive(Default)]
 pub struct Receiver {
     pub opener: Opener,
     arrivals: VecDeque<Arrival>,
     /// By sender, the arrivals that wait for a lookup of its log.
     deferred: HashMap<AgentId, VecDeque<Arrival>>,
+    postponed: Postponed,
     /// By link, sender and recipient.
     openings: HashMap<(LinkId, AgentId, AgentId), Opening>,
     /// The last flush stopped at [`MAX_MESSAGES_PER_STEP`].
@@ -146,7 +170,9 @@ impl Receiver {
         for (_, opening) in self.openings.extract_if(.., |key, _| key.0 == link) {
             self.arrivals.extend(opening.arrivals);
         }
-        for arrivals in self.deferred.values_mut().chain([&mut self.arrivals]) {
+        for arrivals in
+            self.deferred.values_mut().chain([&mut self.arrivals, &mut self.postponed.receipts])
+        {
             let discarded = arrivals.iter().filter(|arrival| arrival.link == link);
             self.unanswered_bytes -= discarded.map(|arrival| arrival.size_bytes).sum::<usize>();
             arrivals.retain(|arrival| arrival.link != link);
@@ -154,8 +180,8 @@ impl Receiver {
         self.deferred.retain(|_, arrivals| !arrivals.is_empty());
     }
 
-    pub fn has_remaining_work(&self) -> bool {
-        self.has_remaining_work
+    pub fn next_timeout(&self) -> Option<Instant> {
+        self.has_remaining_work.then(Instant::default).or(self.postponed.recheck_at)
     }
 
     pub fn flush(
@@ -168,6 +194,10 @@ impl Receiver {
         self.opener.evict_unused_keys(services.now().monotonic);
         self.has_remaining_work = false;
         self.resume_opened_arrivals();
+        if self.postponed.recheck_at.take_if(|time| *time <= services.now().monotonic).is_some() {
+            self.arrivals.append(&mut self.postponed.receipts);
+            self.postponed.receipt_bytes = 0;
+        }
         if self.arrivals.is_empty() || !services.pins.is_synchronized() {
             return;
         }
@@ -278,6 +308,10 @@ impl Receiver {
                 self.deferred.entry(header.sender).or_default().push_back(arrival);
                 return None;
             }
+            SenderCheck::Postpone(error) => {
+                self.postpone_arrival(services, outbox, arrival, error.to_string());
+                return None;
+            }
             SenderCheck::Reject(error) => (Rejection::SenderNotVerified, error.to_string()),
             SenderCheck::Accept(_) if let Some(token) = ReceiptToken::from_envelope(envelope) => {
                 if outbox.redeem_token(services, header, token) {
@@ -306,6 +340,33 @@ impl Receiver {
         self.reject_envelope(services, outbox, header, rejection, reason);
         self.answer_arrival(&arrival, TransferAnswer::ACCEPTED);
         None
+    }
+
+    /// Leaves the envelope at the hub, since its sender may be offline, and also asks for a new copy.
+    fn postpone_arrival(
+        &mut self,
+        services: &mut Services,
+        outbox: &mut Outbox,
+        arrival: Arrival,
+        reason: String,
+    ) {
+        let Envelope { header, credentials, .. } = &arrival.transfer.envelope;
+        let digest = Digest::hash_bytes(credentials);
+        if self.postponed.reported_copies.get(&header.key()) != Some(&digest) {
+            self.postponed.reported_copies.insert(header.key(), digest);
+            self.reject_envelope(services, outbox, header, Rejection::SenderNotVerified, reason);
+        }
+        if header.kind == EnvelopeKind::Message
+            || self.postponed.receipt_bytes + arrival.size_bytes > MAX_POSTPONED_RECEIPT_BYTES
+        {
+            return self
+                .answer_arrival(&arrival, TransferAnswer::Refused(Refusal::SenderUnverified));
+        }
+        self.postponed.receipt_bytes += arrival.size_bytes;
+        self.postponed.receipts.push_back(arrival);
+        self.postponed
+            .recheck_at
+            .get_or_insert(services.now().monotonic + RECEIPT_RECHECK_INTERVAL);
     }
 
     /// Returns the arrival unless a worker now opens it.

@@ -238,7 +238,7 @@ impl Transmitter {
             EnvelopeKind::Receipt => RECEIPT_ACK_DELAY_MS,
         };
         self.total_bytes[lane] -= window.unanswered_bytes(lane);
-        window.push_transfer(Transfer { tag, queue_tag, ack_delay_ms, envelope });
+        window.push_transfer(Transfer { tag, queue_tag, ack_delay_ms, redirect: None, envelope });
         self.total_bytes[lane] += window.unanswered_bytes(lane);
         self.active_links.insert(link);
     }

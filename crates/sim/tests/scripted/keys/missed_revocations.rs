@@ -1,9 +1,12 @@
 //! A hub that may lack revocations is not trusted to push them.
 
-use zoweave_client::types::{AgentInfo, BatchResults, MoveAgentsRequest, MoveRequest};
+use zoweave_client::types::{
+    AgentInfo, BatchResults, MoveAgentsRequest, MoveRequest, RotateRequest,
+};
 use zoweave_node::command::IdentityCommand;
+use zoweave_protocol::Frame;
 use zoweave_protocol::federation::FederationChange;
-use zoweave_sim::{Host, Simulation, StopKind};
+use zoweave_sim::{FrameAction, Host, Simulation, StopKind};
 
 use super::broadcast::get_status;
 use super::support::*;
@@ -18,21 +21,22 @@ fn restore_in_minority(has_restore_mark: bool) -> Simulation {
         .map(Host::Hub)
         .partition(|host| matches!(host, Host::Hub(hub) if group.cosigners[..3].contains(&simulation.hub_id(*hub))));
     let backup = simulation.take_backup(Host::Hub(BOB_HUB));
-    minority.iter().for_each(|host| simulation.isolate_host(*host));
-    rotate_for_emergency(&mut simulation, &alice);
+    // One of them may cosign for Alice too, and would publish the rotation itself.
+    let cosigners = minority.clone();
+    simulation.filter_frames(FrameAction::Drop, move |sender, receiver, frame| {
+        cosigners.contains(&receiver)
+            && (sender != Host::Hub(BOB_HUB) || matches!(frame, Frame::Broadcast(_)))
+    });
+    simulation.submit_rotation(&alice, RotateRequest::emergency(false));
     simulation.run_for(10 * SECOND);
-    assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 1);
+    assert_ne!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 0);
+    simulation.stop_host(Host::Node(alice.node), StopKind::Kill);
 
-    // Alice's node would show the rotation to any cosigner that it reaches.
-    simulation.stop_host(Host::Node(alice.node), StopKind::Graceful);
     minority.push(Host::Hub(BOB_HUB));
-    minority.iter().for_each(|host| simulation.stop_host(*host, StopKind::Kill));
-    simulation.heal_partitions();
-    simulation.run_for(SECOND);
     simulation.partition_hosts(&minority, &majority);
     let backup = if has_restore_mark { backup.with_restore_mark() } else { backup };
-    simulation.restore_disk(Host::Hub(BOB_HUB), &backup);
-    minority.iter().for_each(|host| simulation.start_host(*host));
+    simulation.restore_host(Host::Hub(BOB_HUB), &backup);
+    simulation.clear_frame_filter();
     simulation.run_for(20 * SECOND);
     assert_eq!(get_status(&mut simulation, BOB_HUB).stored_bulletin_count, 0);
     simulation

@@ -10,6 +10,7 @@ mod flow_control;
 mod inbox_limits;
 mod inspection;
 mod limited_disks;
+mod offline_senders;
 mod order;
 mod receipt_tokens;
 mod resend;
