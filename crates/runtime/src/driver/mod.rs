@@ -416,8 +416,9 @@ async fn open_store_when_writable(options: &DriverOptions) -> Result<(Store, Wri
 
 async fn open_migrated_store(options: &DriverOptions) -> Result<(Store, Writer), StoreError> {
     let (mut store, mut writer) = disk::open_store(&options.data_directory)?;
-    mark_copied_store(&mut store, &options.data_directory);
     migrate_store(&mut store, &mut writer, options.migrations).await?;
+    // Its writes commit with the first step of the machine.
+    mark_copied_store(&mut store, &options.data_directory);
     tracing::debug!(format_version = writer.format_version(), "opened the store");
     Ok((store, writer))
 }
