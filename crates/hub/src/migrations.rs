@@ -11,4 +11,5 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::relay::migrations::MOVE_ENVELOPES_TO_STREAMS,
     crate::relay::migrations::DELETE_RELAY_USAGE,
     crate::directory::CARD_MIGRATION,
+    crate::witness::REGISTRATION_MIGRATION,
 ];

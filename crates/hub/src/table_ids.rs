@@ -30,4 +30,5 @@ zoweave_runtime::define_table_ids! {
     SESSION_LOG_TAGS = 72,
     SESSION_LOG_HEADS = 73,
     SESSION_LOG_CLAIMS = 74,
+    GROUP_REGISTRATIONS = 130,
 }

@@ -1,5 +1,6 @@
 //! The node's state machine: routes inputs and events to its components.
 
+use zoweave_protocol::wire::lookup::RegistrationPage;
 use zoweave_protocol::wire::{LookupFrame, SessionFrame};
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
@@ -111,6 +112,7 @@ impl Components {
                 self.federation.handle_link_closed(link);
                 self.links.handle_link_closed(context, link, reason, is_refused);
                 self.identity.handle_link_closed(context, link);
+                self.agents.discovery.handle_link_closed(context, link);
             }
             Input::Frame { link, frame } => self.handle_frame(context, link, frame),
             Input::Command { request, command } => self.handle_command(context, request, command),
@@ -130,6 +132,10 @@ impl Components {
         }
         match frame {
             Frame::Federation(frame) => self.federation.handle_frame(context, link, frame),
+            Frame::Lookup(LookupFrame::Registrations { home, owner_tag, page }) => {
+                let (agents, services) = &mut self.borrow_agents(context);
+                agents.discovery.handle_registrations(services, link, (home, owner_tag), page);
+            }
             // Only frames of a serving hub reach the other components.
             _ if self.links.get_hub(link).is_none() => {
                 if self.links.is_standby_link(link) {
@@ -146,9 +152,11 @@ impl Components {
             Frame::Error(error) => self.links.handle_error(link, error),
             Frame::Session(SessionFrame::Joined) => self.links.handle_joined(context, link),
             Frame::Session(SessionFrame::View(view)) => self.links.handle_view(context, link, view),
-            Frame::Session(SessionFrame::Registrations { owner_tag, agents: page, next }) => {
+            Frame::Session(SessionFrame::Registrations { owner_tag, agents, next }) => {
+                let home = self.links.get_hub(link).expect("an earlier arm has checked that").home;
+                let page = Some(RegistrationPage { agents, next });
                 let (agents, services) = &mut self.borrow_agents(context);
-                agents.discovery.handle_registrations(services, link, owner_tag, page, next);
+                agents.discovery.handle_registrations(services, link, (home, owner_tag), page);
             }
             Frame::Session(frame) => self.identity.handle_frame(context, &self.links, link, frame),
             Frame::Broadcast(frame) => self.pins.handle_broadcast_frame(context, link, frame),

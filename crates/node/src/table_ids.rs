@@ -7,6 +7,7 @@ zoweave_runtime::define_table_ids! {
     OLD_DECRYPTION_KEYS = 33,
     KEY_EXPIRIES = 34,
     SEARCHED_HUB_COUNT = 35,
+    LISTING_HUBS = 130,
     TICKETS = 36,
     GROUP_VIEWS = 39,
     PINS = 50,

@@ -142,7 +142,7 @@ impl InvariantMonitor {
                             sequence_number,
                             entry: entry.clone()?,
                         }),
-                        Verdict::AwaitingNotice => {
+                        Verdict::AwaitingNotice { .. } => {
                             Some(HubFact::TipWitnessed { agent, sequence_number })
                         }
                         _ => None,

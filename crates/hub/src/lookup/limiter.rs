@@ -129,7 +129,7 @@ impl Limiter {
         self.links.swap_remove(&link);
     }
 
-    fn charge_tokens(&mut self, context: &Context, link: LinkId, token_count: u64) {
+    pub fn charge_tokens(&mut self, context: &Context, link: LinkId, token_count: u64) {
         for (bucket, rate) in self.list_buckets(context, link) {
             bucket.take_tokens(rate, context.io.now.monotonic, token_count);
         }

@@ -27,7 +27,7 @@ pub(crate) use self::limiter::UNAUTHENTICATED_RATE;
 use self::queries::HeldQueries;
 use crate::broadcast::Broadcast;
 use crate::links::LinkRole;
-use crate::witness::Witness;
+use crate::witness::{Witness, read_registrations};
 use crate::{Context, Event};
 
 #[derive(Default)]
@@ -72,6 +72,7 @@ impl Lookup {
                 _,
                 LookupFrame::Answer(_)
                 | LookupFrame::SubmissionResults(_)
+                | LookupFrame::Registrations { .. }
                 | LookupFrame::View { .. },
             ) => {
                 context.reject_frame(link, "Lookup");
@@ -87,6 +88,24 @@ impl Lookup {
             }
             (_, LookupFrame::Query(queries)) => {
                 self.handle_queries(context, witness, broadcast, link, queries);
+            }
+            (_, LookupFrame::ListRegistrations { home, owner_tag, after, known_agents }) => {
+                // A removed group has no member to catch up from.
+                let is_complete =
+                    witness.is_current_in(home) || context.federation.get_hub(home).is_none();
+                let page =
+                    (is_complete && self.limiter.admit_request(context, link, 1)).then(|| {
+                        let (page, read_count) = read_registrations(
+                            &context.io.store,
+                            (home, owner_tag),
+                            after,
+                            known_agents,
+                        );
+                        self.limiter.charge_tokens(context, link, read_count as u64);
+                        page
+                    });
+                let answer = LookupFrame::Registrations { home, owner_tag, page };
+                context.io.send_early(link, EarlyFrame::new(answer));
             }
             (_, LookupFrame::SubmitEvents(submissions)) => {
                 self.handle_submissions(context, witness, link, submissions);

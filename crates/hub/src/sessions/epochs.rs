@@ -40,6 +40,9 @@ pub(super) struct Session {
 pub(super) enum SessionState {
     /// The round that writes the record is in progress.
     Attaching,
+    /// An acting primary has recorded the epoch, but has no notice for its key. The process excludes
+    /// others as an attached one does, but neither sends nor receives.
+    AwaitingNotice,
     Attached,
     /// The link closed or the key is revoked, and the detach is not yet proposed.
     Suspended,
@@ -74,11 +77,13 @@ impl Sessions {
         {
             return false;
         }
+        let mut lacks_notice = false;
         if session.is_recorded {
-            let Some(notice) = witness.get_notice(context, pending.home, agent) else {
-                return false;
-            };
-            self.witnessed_attaches.push((epoch, notice));
+            match witness.get_notice(context, pending.home, agent) {
+                Some(notice) => self.witnessed_attaches.push((epoch, notice)),
+                None if pending.home != context.hub_id => lacks_notice = true,
+                None => return false,
+            }
         } else if session.state != SessionState::Attaching {
             return false;
         }
@@ -90,7 +95,20 @@ impl Sessions {
                 Session { link, state, login_number, last_version, ..session },
             );
         }
+        if lacks_notice {
+            self.report_missing_notice(agent);
+        }
         true
+    }
+
+    /// Answers the login of a recorded epoch for which this acting primary has no notice.
+    fn report_missing_notice(&mut self, agent: AgentId) {
+        let session = &mut self.sessions[&agent];
+        session.state = SessionState::AwaitingNotice;
+        let Session { link, login_number: number, attachment, predecessor, .. } = *session;
+        let verdict = Verdict::AwaitingNotice { epoch: attachment.epoch, predecessor };
+        self.outgoing.replies.push(link, LoginReply { number, agent, verdict });
+        self.wake_logins(agent);
     }
 
     /// Starts a new epoch. The reply waits until `t` cosigners store its record.
@@ -154,21 +172,26 @@ impl Sessions {
 
     pub(super) fn handle_witnessed_epoch(
         &mut self,
+        context: &Context,
         agent: AgentId,
         attachment: Option<Attachment>,
         notice: Option<&Notice>,
     ) {
         let Some(session) = self.sessions.get_mut(&agent) else { return };
-        let Some(notice) = notice.filter(|notice| notice.tip == session.tip) else { return };
+        let notice = notice.filter(|notice| notice.tip == session.tip);
+        if notice.is_none() && session.home == context.hub_id {
+            return;
+        }
         let is_recorded = attachment
             .is_some_and(|written| written.epoch >= session.attachment.epoch)
             || mutation::is_removed(Rule::RoundWritesRecordAtAttach);
         session.is_recorded |= is_recorded;
-        match session.state {
-            SessionState::Attaching if is_recorded => {
+        match (session.state, notice) {
+            (SessionState::Attaching, None) if is_recorded => self.report_missing_notice(agent),
+            (SessionState::Attaching, Some(notice)) if is_recorded => {
                 self.witnessed_attaches.push((session.attachment.epoch, notice.clone()));
             }
-            SessionState::Attached => {
+            (SessionState::Attached, Some(notice)) => {
                 self.outgoing.notices.push(session.link, notice.clone());
             }
             _ => {}
@@ -282,7 +305,9 @@ impl Sessions {
                     .replies
                     .push(link, LoginReply { number, agent, verdict: Verdict::Retry });
             }
-            SessionState::Attached => self.outgoing.detached.push(link, (agent, attachment.epoch)),
+            SessionState::Attached | SessionState::AwaitingNotice => {
+                self.outgoing.detached.push(link, (agent, attachment.epoch))
+            }
             SessionState::Suspended => {}
         }
     }

@@ -251,10 +251,6 @@ impl Sessions {
                 let events = witness.read_log(context, agent, first_receipt, MAX_EVENT_COUNT);
                 Verdict::Released { events }
             }
-            _ if home != context.hub_id && witness.get_notice(context, home, agent).is_none() => {
-                require_witnessed_tip(context, witness, pending)?;
-                Verdict::AwaitingNotice
-            }
             (Freshness::Current, None) if needs_entry => Verdict::NeedEntry,
             (Freshness::Current, node_entry) => {
                 let new_entry = (node_entry.filter(|_| needs_entry))

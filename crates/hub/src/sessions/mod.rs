@@ -236,7 +236,7 @@ impl Sessions {
                 }
             }
             Event::AgentWitnessed { agent, tip, attachment, notice, .. } => {
-                self.handle_witnessed_epoch(*agent, *attachment, notice.as_ref());
+                self.handle_witnessed_epoch(context, *agent, *attachment, notice.as_ref());
                 self.handle_witnessed_tip(*agent, *tip);
                 if attachment.is_some_and(|attachment| attachment.final_version.is_some()) {
                     self.handle_witnessed_detach(context, *agent);

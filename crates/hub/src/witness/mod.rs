@@ -44,7 +44,10 @@ use self::frames::InboundFrame;
 use self::member::Member;
 use self::proposer::{Proposer, Role};
 pub use self::queries::{AgentStatus, GroupStatus, WitnessStatus};
-pub use self::replica::{AgentEntry, ENTRY_MIGRATION, GROUP_MIGRATION, read_retained_log};
+pub use self::replica::{
+    AgentEntry, ENTRY_MIGRATION, GROUP_MIGRATION, REGISTRATION_MIGRATION, read_registrations,
+    read_retained_log,
+};
 pub use self::submissions::LogSubmission;
 use crate::{Context, Event};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::{Evidence, KeyEvent};
 use zoweave_protocol::wire::federation::RoundReport;
-use zoweave_protocol::{AgentId, HubId, InvitationId, Notice, OwnerTag, Tip};
+use zoweave_protocol::{AgentId, HubId, InvitationId, Notice, Tip};
 
 use super::member::Member;
 use super::proposer::{Proposer, Role};
@@ -177,10 +177,6 @@ impl Witness {
         })
     }
 
-    pub fn get_hosted_inception(&self, context: &Context, agent: AgentId) -> Option<KeyEvent> {
-        self.members[0].replica.get_event(&context.io.store, agent, 0)
-    }
-
     /// Lists the entries of the group of `home` in ascending order, for the agents above `after`.
     pub fn list_hosted_agents(
         &self,
@@ -277,18 +273,6 @@ impl Witness {
         limit: usize,
     ) -> Vec<Evidence> {
         evidence::list_evidence(&context.io.store, after, limit)
-    }
-
-    /// Lists the own group's agents above `after` whose registration has `owner_tag`, in ascending
-    /// order.
-    pub fn list_registered_agents(
-        &self,
-        context: &Context,
-        owner_tag: OwnerTag,
-        after: Option<AgentId>,
-        limit: usize,
-    ) -> Vec<AgentId> {
-        self.members[0].replica.list_registered_agents(&context.io.store, owner_tag, after, limit)
     }
 
     fn find_agent(&self, context: &Context, agent: AgentId) -> Option<(&Replica, AgentEntry)> {

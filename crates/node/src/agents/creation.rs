@@ -36,7 +36,7 @@ impl AgentCommands {
         if creation.names.iter().all(|name| services.identity.find_agent(name).is_some()) {
             return self.finish_creation(services, request, creation, None);
         }
-        self.discovery.discover_agents(services);
+        self.discovery.discover_agents(services, Some(request));
         let deadline = services.context.io.now.monotonic + wait.max(MIN_DISCOVERY_WAIT);
         self.creations.insert(request, Vec::new(), deadline, creation);
     }
@@ -50,7 +50,8 @@ impl AgentCommands {
             services.reply(request, ApiError::new(ErrorCode::Unavailable, message));
         }
         while let Some(request) = self.creations.iter().map(|(request, _)| request).min()
-            && self.discovery.is_complete(services)
+            && self.discovery.is_complete()
+ && self.has_joined_hub
             // The newest secret or the default hub is about to change.
  && self.unrecorded_commands.is_empty()
             && let Some(creation) = self.creations.get_mut(request)
@@ -98,6 +99,14 @@ impl Creation {
         }
         let secret = &identity.keys.select_newest_secret(request)?;
         let hub = identity.keys.secrets.default_hub();
+        if context.federation.get_hub(hub).is_none() {
+            let message = "the hub at which the node creates agents has left the federation; select another with `zoweave agent move --all`";
+            return Err(ApiError::new(ErrorCode::InvalidState, message));
+        }
+        if identity.keys.unnamed_agent_count > 0 {
+            let message = "the hubs list agents whose names this rotation secret cannot decrypt, so it is outdated";
+            return Err(ApiError::new(ErrorCode::NeedsSecret, message));
+        }
         let names: Vec<_> = (self.names[self.created_count..].iter())
             .take_while(|_| context.io.budget.try_charge(CREATION, Cost::of_signatures(1)))
             .inspect(|_| self.created_count += 1)

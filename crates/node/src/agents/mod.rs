@@ -6,6 +6,7 @@ mod discovery;
 mod moves;
 mod requests;
 mod rotations;
+mod selections;
 mod status;
 
 use zoweave_client::types::{KeyLogExport, RotateAgentsRequest};
@@ -18,6 +19,7 @@ use self::discovery::Discovery;
 use self::moves::PendingMove;
 use self::requests::Requests;
 use self::rotations::RotationCommand;
+use self::selections::Selection;
 use self::status::StatusRequests;
 use crate::command::IdentityCommand;
 use crate::identity::keys::RotationRequest;
@@ -30,10 +32,13 @@ use crate::{Context, Event, Reply, read_log};
 #[derive(Default)]
 pub(crate) struct AgentCommands {
     pub discovery: Discovery,
+    /// Whether a hub has admitted this process. Until then it creates no agent.
+    has_joined_hub: bool,
     creations: Creations,
     pending_moves: Vec<PendingMove>,
     /// The commands that wait for the keyring to store their new secret or invitation.
     unrecorded_commands: HashMap<RequestId, RotationCommand>,
+    selections: HashMap<RequestId, Selection>,
     requests: Requests,
     status_requests: StatusRequests,
 }
@@ -48,7 +53,7 @@ pub(crate) struct Services<'a, 'b> {
 impl AgentCommands {
     pub fn start(services: &mut Services) -> Self {
         let mut commands = Self::default();
-        commands.discovery.discover_agents(services);
+        commands.discovery.discover_agents(services, None);
         commands
     }
 
@@ -75,8 +80,11 @@ impl AgentCommands {
                 services.reply(request, export);
             }
             IdentityCommand::WithSecrets { secrets, command } => {
+                if !secrets.is_empty() {
+                    services.identity.resume_rotations();
+                }
                 services.identity.keys.secrets.supply_secrets(request, secrets);
-                self.discovery.discover_agents(services);
+                self.discovery.discover_agents(services, Some(request));
                 self.handle_command(services, request, *command);
             }
             IdentityCommand::Create { names, wait } => {
@@ -96,7 +104,7 @@ impl AgentCommands {
                 let is_emergency = options.emergency;
                 let rotation =
                     RotationRequest { is_emergency, change: None, may_bypass_hub: is_emergency };
-                let command = RotationCommand { agents, all, rotation, wait };
+                let command = RotationCommand { agents, all, rotation: Some(rotation), wait };
                 if options.replace_secret != Some(true) {
                     self.start_rotations(services, request, command);
                 } else if let Err(error) = self.replace_secret(services, request, command) {
@@ -109,19 +117,20 @@ impl AgentCommands {
                 self.start_rotations(
                     services,
                     request,
-                    RotationCommand { agents, all: false, rotation, wait },
+                    RotationCommand { agents, all: false, rotation: Some(rotation), wait },
                 );
             }
             IdentityCommand::Recover { agents, wait } => {
-                let conditions = agents.iter().map(|name| services.start_recovery(name)).collect();
-                self.requests.wait_for_agents(services, request, conditions, wait);
+                let command = RotationCommand { agents, all: false, rotation: None, wait };
+                self.start_rotations(services, request, command);
             }
         }
     }
 
     /// The work that `request` started continues.
     pub fn cancel_command(&mut self, services: &mut Services, request: RequestId) {
-        services.identity.keys.secrets.discard_supplied_secrets(request);
+        services.identity.keys.release_supplied_secrets(request);
+        self.selections.swap_remove(&request);
         self.pending_moves.retain(|pending| pending.request != request);
         self.creations.remove(request);
         self.requests.cancel(request);
@@ -130,6 +139,7 @@ impl AgentCommands {
     pub fn handle_event(&mut self, services: &mut Services, event: &Event) {
         match *event {
             Event::LinkUp { .. } => {
+                self.has_joined_hub = true;
                 self.start_pending_moves(services);
                 self.discovery.request_registrations(services);
             }
@@ -138,6 +148,9 @@ impl AgentCommands {
                     || self.discovery.is_waiting_for(home)
                 {
                     services.links.connect_to_group(home);
+                }
+                if self.discovery.is_waiting_for(home) {
+                    self.discovery.request_registrations(services);
                 }
                 if !was_joined {
                     self.fail_pending_moves(services, home);
@@ -150,15 +163,17 @@ impl AgentCommands {
                 self.requests.check_conditions(services, agent, None)
             }
             Event::KeyringWritten { owner: WriteOwner::Request(request), ref result } => {
-                let command =
-                    self.unrecorded_commands.swap_remove(&request).expect("it started the write");
-                self.discovery.discover_agents(services);
+                let Some(command) = self.unrecorded_commands.swap_remove(&request) else {
+                    return self.handle_revocation_written(services, request, result);
+                };
+                self.discovery.discover_agents(services, None);
                 match result {
                     Ok(()) => self.start_rotations(services, request, command),
                     Err(error) => services.reply(request, error.clone()),
                 }
             }
             Event::RotationFailed { agent, ref error } => {
+                self.fail_selected_agent(services, agent, error);
                 self.requests.check_conditions(services, agent, Some(error))
             }
             _ => {}
@@ -166,9 +181,10 @@ impl AgentCommands {
     }
 
     pub fn flush(&mut self, services: &mut Services) {
-        self.create_agents(services);
-        self.requests.flush(services);
         self.discovery.flush(services);
+        self.create_agents(services);
+        self.advance_selections(services);
+        self.requests.flush(services);
         self.status_requests.flush(services, &self.discovery);
     }
 
@@ -176,6 +192,7 @@ impl AgentCommands {
         let timeouts = [
             self.creations.next_deadline(),
             self.requests.next_timeout(),
+            self.selections.values().filter_map(Selection::get_timeout).min(),
             self.discovery.next_timeout(),
             self.status_requests.next_timeout(),
         ];
@@ -186,7 +203,7 @@ impl AgentCommands {
 impl Services<'_, '_> {
     /// Also erases the secrets that `request` supplied.
     fn reply(&mut self, request: RequestId, reply: impl Into<Reply>) {
-        self.identity.keys.secrets.discard_supplied_secrets(request);
+        self.identity.keys.release_supplied_secrets(request);
         self.context.io.reply(request, reply.into());
     }
 }

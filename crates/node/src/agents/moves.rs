@@ -10,6 +10,7 @@ use zoweave_runtime::RequestId;
 use super::rotations::RotationCommand;
 use super::{AgentCommands, Services};
 use crate::identity::keys::RotationRequest;
+use crate::keyring::writer::WriteOwner;
 use crate::keyring::{Change, JournalEntry};
 
 /// A request that waits for the first link to its new hub.
@@ -59,9 +60,9 @@ impl AgentCommands {
             }
             let mut entries = vec![JournalEntry::Invitation(invitation)];
             entries.extend(moves.all.then_some(JournalEntry::DefaultHub(hub)));
-            services.identity.keys.secrets.record_entries(request, entries);
+            services.identity.keys.secrets.record_entries(WriteOwner::Request(request), entries);
             let (change, may_bypass_hub) = (Some(Change::Move(hub)), moves.request.without_old_hub);
-            let rotation = RotationRequest { is_emergency: false, change, may_bypass_hub };
+            let rotation = Some(RotationRequest { is_emergency: false, change, may_bypass_hub });
             let command = RotationCommand { agents: moves.agents, all: moves.all, rotation, wait };
             self.unrecorded_commands.insert(request, command);
         }

@@ -13,8 +13,7 @@ use super::Services;
 use crate::identity::Agent;
 use crate::keyring::Change;
 
-/// A rotation waits at least this long for its hub's grant, however short its own wait is. A secret
-/// that came with the request is discarded after the reply.
+/// A rotation waits at least this long for its hub's grant, however short its own wait is.
 const MIN_GRANT_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy)]
@@ -22,6 +21,8 @@ pub(super) enum Condition {
     /// The agent is attached, or in a state that only an operator can end.
     Created,
     Attached,
+    /// The agent is attached, and the journal requires no further event of it.
+    Recovered,
     /// The group stores an event after `prior_sequence_number`, and the event of `change`.
     Rotated {
         prior_sequence_number: u32,
@@ -167,6 +168,9 @@ impl Condition {
         let is_met = match self {
             Self::Created => is_final || is_blocked,
             Self::Attached => is_final,
+            Self::Recovered => {
+                is_final && !controller.lacks_secret && !controller.has_required_rotation()
+            }
             Self::Rotated { is_emergency, .. } => {
                 let is_stored_without_hub = controller.has_permit()
                     && has_departed
@@ -186,6 +190,13 @@ impl Condition {
     }
 
     fn describe_unmet(self, services: &Services, agent: Agent) -> Result<AgentInfo, ApiError> {
+        if matches!(self, Self::Recovered) && agent.controller.lacks_secret {
+            let message = format!(
+                "no available rotation secret can finish the rotation of agent {:?}",
+                agent.name()
+            );
+            return Err(ApiError::new(ErrorCode::NeedsSecret, message));
+        }
         if self.is_signed(agent) {
             return Ok(services.describe_agent(agent));
         }
@@ -199,7 +210,7 @@ impl Condition {
     }
 
     /// Returns whether the node has signed every event that the condition needs.
-    fn is_signed(self, agent: Agent) -> bool {
+    pub(super) fn is_signed(self, agent: Agent) -> bool {
         let Self::Rotated { prior_sequence_number, change, .. } = self else { return true };
         agent.tip().sequence_number > prior_sequence_number
             && change.is_none_or(|change| agent.controller.has_made_change(change))

@@ -10,30 +10,19 @@ use zoweave_runtime::RequestId;
 
 use super::requests::{Condition, build_state_error};
 use super::{AgentCommands, Services};
-use crate::identity::keys::{Phase, RotationRequest};
+use crate::identity::keys::RotationRequest;
 use crate::keyring::Change;
 
-/// One rotation, move or retirement of several agents.
+/// One rotation, move, retirement or recovery of several agents.
 pub(super) struct RotationCommand {
     pub agents: Vec<Name>,
     pub all: bool,
-    pub rotation: RotationRequest,
+    /// Absent in a recovery.
+    pub rotation: Option<RotationRequest>,
     pub wait: Duration,
 }
 
 impl AgentCommands {
-    pub(super) fn start_rotations(
-        &mut self,
-        services: &mut Services,
-        request: RequestId,
-        command: RotationCommand,
-    ) {
-        let RotationCommand { agents, all, rotation, wait } = command;
-        let names = services.select_names(agents, all);
-        let conditions = names.iter().map(|name| services.start_rotation(name, rotation)).collect();
-        self.requests.wait_for_agents(services, request, conditions, wait);
-    }
-
     /// A caller that supplies the secrets supplies the new one last, having stored it first.
     pub(super) fn replace_secret(
         &mut self,
@@ -48,26 +37,38 @@ impl AgentCommands {
                 "replace_secret needs all: the node's agents share one secret",
             ));
         }
-        let keys = &mut services.identity.keys;
+        let (keys, rotation) =
+            (&mut services.identity.keys, command.rotation.get_or_insert_default());
+        keys.check_supplied_secrets(request)?;
         match keys.secrets.get_supplied_secrets(request) {
-            [_, .., newest] => {
-                command.rotation.change = Some(Change::ReplaceSecret(newest.derive_owner_tag()));
+            [earlier @ .., newest] if !earlier.is_empty() => {
+                let tag = newest.derive_owner_tag();
+                if keys.secrets.revocations.is_secret_revoked(tag)
+                    || earlier.iter().any(|secret| secret.derive_owner_tag() == tag)
+                {
+                    return Err(ApiError::invalid_request(
+                        "replace_secret needs a new secret, but the last supplied one is an earlier one",
+                    ));
+                }
+                rotation.change = Some(Change::ReplaceSecret(tag));
                 self.start_rotations(services, request, command);
             }
-            [_] => {
+            [_, ..] => {
                 return Err(ApiError::invalid_request(
                     "replace_secret needs the new secret after the old one",
                 ));
             }
             [] => {
-                keys.select_newest_secret(request)?;
+                if keys.secrets.select_secrets(None).unwrap_or_default().is_empty() {
+                    return Err(keys.secrets.build_missing_error());
+                }
                 if let Some(problem) = keys.diagnose_secrets(None)
                     && names.iter().all(|name| keys.find_secret(keys.ids_by_name()[name]).is_none())
                 {
                     return Err(ApiError::new(ErrorCode::NeedsSecret, problem));
                 }
                 let secret = RotationSecret::from_bytes(services.context.io.generate_bytes());
-                command.rotation.change = Some(Change::ReplaceSecret(secret.derive_owner_tag()));
+                rotation.change = Some(Change::ReplaceSecret(secret.derive_owner_tag()));
                 keys.secrets.append_secret(request, secret);
                 self.unrecorded_commands.insert(request, command);
             }
@@ -78,23 +79,32 @@ impl AgentCommands {
 
 impl Services<'_, '_> {
     /// With `all`, returns the names of the agents that can still sign.
-    fn select_names(&self, names: Vec<Name>, all: bool) -> Vec<Name> {
+    pub(super) fn select_names(&self, names: Vec<Name>, all: bool) -> Vec<Name> {
         if !all {
             return names;
         }
         let keys = &self.identity.keys;
         (keys.ids_by_name().iter())
-            .filter(|(_, id)| !matches!(keys[**id].phase(), Phase::Retired | Phase::Duplicitous))
+            .filter(|(_, id)| {
+                !keys[**id].is_permanently_inactive() && !keys.secrets.has_recorded_retirement(**id)
+            })
             .map(|(name, _)| name.clone())
             .collect()
     }
 
-    fn start_rotation(
+    pub(super) fn start_rotation(
         &mut self,
         name: &Name,
         mut rotation: RotationRequest,
     ) -> Result<(AgentId, Condition), ApiError> {
         let id = self.identity.require_agent(name)?.id();
+        if self.identity.keys[id].can_attach()
+            && self.identity.keys.secrets.has_recorded_retirement(id)
+            && rotation.change != Some(Change::Retire)
+        {
+            let message = format!("agent {name:?} is retired according to the node's journal");
+            return Err(ApiError::new(ErrorCode::InvalidState, message));
+        }
         if rotation.may_bypass_hub && matches!(rotation.change, Some(Change::Move(_))) {
             self.identity.limit_departure_wait(id, self.context.io.now.monotonic);
         }
@@ -109,9 +119,9 @@ impl Services<'_, '_> {
             return Ok((id, Condition::Attached));
         }
         let is_other_kind = |(pending, new)| discriminant(&pending) != discriminant(&new);
-        if !replaces_secret
-            && controller.pending_change().zip(rotation.change).is_some_and(is_other_kind)
-        {
+        let requested_change =
+            controller.get_requested_rotation().and_then(|request| request.change);
+        if !replaces_secret && requested_change.zip(rotation.change).is_some_and(is_other_kind) {
             let message =
                 format!("agent {name:?} has an unfinished move, retirement or change of secret");
             return Err(ApiError::new(ErrorCode::InvalidState, message));
@@ -126,9 +136,12 @@ impl Services<'_, '_> {
                 return Err(build_state_error(agent));
             }
             AgentState::Recovering => {}
-            _ => {
+            state => {
                 let keys = &mut self.identity.keys;
                 keys.find_secret(id).ok_or_else(|| keys.secrets.build_missing_error())?;
+                if state == AgentState::NeedsSecret && rotation.is_emergency {
+                    self.identity.take_over_agent(self.context, id);
+                }
             }
         }
         self.identity.request_rotation(id, rotation, self.context.io.now.monotonic);
@@ -139,10 +152,12 @@ impl Services<'_, '_> {
     pub(super) fn start_recovery(&mut self, name: &Name) -> Result<(AgentId, Condition), ApiError> {
         let agent = self.identity.require_agent(name)?;
         let id = agent.id();
-        if !agent.is_attached() && self.identity.keys.secrets.is_empty() {
+        if (!agent.is_attached() || agent.controller.lacks_secret)
+            && self.identity.keys.secrets.is_empty()
+        {
             return Err(self.identity.keys.secrets.build_missing_error());
         }
         self.identity.take_over_agent(self.context, id);
-        Ok((id, Condition::Attached))
+        Ok((id, Condition::Recovered))
     }
 }

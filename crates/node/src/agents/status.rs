@@ -60,7 +60,8 @@ impl Services<'_, '_> {
             (BTreeMap::new(), 0, None);
         for agent in self.identity.list_agents() {
             *agent_counts.entry(agent.state()).or_default() += 1;
-            rotating_agent_count += usize::from(agent.controller.is_rotating());
+            rotating_agent_count +=
+                usize::from(agent.controller.is_rotating() || agent.controller.lacks_secret);
             agent_reason = agent_reason.or_else(|| agent.explain_wait(self.links));
         }
         let is_waiting = [AgentState::Attaching, AgentState::Recovering]
@@ -68,9 +69,8 @@ impl Services<'_, '_> {
             .any(|state| agent_counts.contains_key(state));
         let default_hub = self.identity.keys.secrets.default_hub();
         let acting_primary = self.links.get_acting_primary(default_hub);
-        let ready = self.links.get_lookup_link().is_some()
-            && !is_waiting
-            && (discovery.is_complete(self) || acting_primary.is_some());
+        let ready =
+            self.links.get_lookup_link().is_some() && !is_waiting && discovery.is_complete();
         NodeStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             process_id: self.context.process_id,
@@ -84,7 +84,8 @@ impl Services<'_, '_> {
             ready,
             is_disk_full: self.context.io.store.is_disk_full(),
             has_rotation_secret: !self.identity.keys.secrets.is_empty(),
-            rotation_secret_error: self.identity.keys.diagnose_secrets(None),
+            rotation_secret_error: (self.identity.keys.diagnose_secrets(None))
+                .or_else(|| self.identity.keys.diagnose_missing_secret()),
             federation_version: self.context.federation.version().into(),
             agent_counts,
             rotating_agent_count,
@@ -124,11 +125,7 @@ impl Services<'_, '_> {
             None if self.links.get_first_link(default_hub).is_none() => {
                 Some("the home hub has not accepted the link yet".to_owned())
             }
-None if self.links.get_acting_primary(default_hub).is_some() => Some("only the home hub creates agents, and it is away".to_owned()),
-            None if !discovery.is_complete(self) => Some(
-                "the home hub has not listed this node's agents; it does so once enough of its cosigners have answered it".to_owned(),
-            ),
-            None => None,
+            None => discovery.explain_wait(self.context),
         }
     }
 }

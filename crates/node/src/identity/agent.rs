@@ -93,6 +93,8 @@ impl<'a> Agent<'a> {
             Some("the old hub has not released the agent; if it is gone for good, move with --without-old-hub".to_owned())
         } else if controller.departure().is_some() {
             Some("the group that the agent leaves has not yet stored its event".to_owned())
+        } else if controller.lacks_secret && self.is_attached() {
+            Some("an unfinished rotation needs the rotation secret; supply it with `zoweave agent recover`".to_owned())
         } else if self.session.is_awaiting_notice()
             || controller.needs_home_hub() && links.get_acting_primary(home).is_some()
         {

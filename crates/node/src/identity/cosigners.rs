@@ -78,7 +78,7 @@ impl Cosigners {
             (controller.id(), controller.witness_group(), controller.latest_key_state().tip);
         let Some(group) = self.load_group(context, home) else { return };
         let is_removed = context.federation.get_hub(home).is_none();
-        if is_removed && !controller.has_pending_move() {
+        if is_removed && !controller.has_pending_departure() {
             return;
         }
         let group_version = if is_removed { context.federation.version() } else { group.version };
@@ -306,6 +306,9 @@ impl Identity {
                 && cosigner_count >= count_remaining_cosigners(context, &group));
         if has_quorum {
             self.cosigners.replications.swap_remove(&id);
+        }
+        if context.federation.get_hub(home).is_none() && self.keys.may_have_moved(context, id) {
+            return;
         }
         let controller = &mut self.keys[id];
         if (controller.witness_group(), controller.latest_key_state().tip) != (home, tip) {

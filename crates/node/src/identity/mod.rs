@@ -20,7 +20,7 @@ mod verdicts;
 
 use std::time::Duration;
 
-use zoweave_client::types::ApiError;
+use zoweave_client::types::{ApiError, ErrorCode};
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::wire::session::Confirmation;
 use zoweave_protocol::{AgentId, DecryptionKey, Instant, KeyEvent, StateVersion};
@@ -50,6 +50,10 @@ pub struct Identity {
 enum Timer {
     BypassHub(AgentId),
     DepartureVerdict(AgentId),
+    /// Checks again for a secret.
+    Replan(AgentId),
+    /// Ends the delay after a rotation has failed.
+    RetryRotation(AgentId),
     DeleteOldKeys,
 }
 
@@ -61,7 +65,15 @@ impl Identity {
     /// As [`Self::find_agent`], for a name in an API request.
     pub fn require_agent(&self, name: &str) -> Result<Agent<'_>, ApiError> {
         let agent = self.find_agent(name).and_then(|id| self.get_agent(id));
-        agent.ok_or_else(|| ApiError::unknown_agent(name))
+        agent.ok_or_else(|| {
+            let reason = match (self.keys.has_all_agents, self.keys.is_discovering) {
+                (true, _) => return ApiError::unknown_agent(name),
+                (_, true) => "its hubs have not listed its agents yet",
+                (_, false) => "it cannot regain agents without its rotation secret",
+            };
+            let message = format!("this node's data has no agent named {name:?}, and {reason}");
+            ApiError::new(ErrorCode::Unavailable, message)
+        })
     }
 
     pub fn get_agent(&self, id: AgentId) -> Option<Agent<'_>> {
@@ -187,8 +199,19 @@ impl Identity {
         }
     }
 
+    pub(crate) fn schedule_unattached_agents(&mut self) {
+        self.sessions.schedule_unattached_agents();
+    }
+
     pub(crate) fn schedule_agent(&mut self, id: AgentId) {
         self.sessions.schedule(id);
+    }
+
+    /// Plans the rotations again that the journal requires, since a secret has been supplied.
+    pub(crate) fn resume_rotations(&mut self) {
+        for controller in self.keys.iter().filter(|controller| controller.lacks_secret) {
+            self.sessions.schedule(controller.id());
+        }
     }
 
     /// Merges `request` into the agent's pending rotation. One event serves all requests so far.
@@ -204,6 +227,8 @@ impl Identity {
 
     /// Lets an agent in `conflict` or `needs_secret` recover, whichever process is attached.
     pub(crate) fn take_over_agent(&mut self, context: &mut Context, id: AgentId) {
+        self.timers.cancel(&Timer::RetryRotation(id));
+        self.sessions.schedule(id);
         if self.keys[id].take_over(context) {
             self.sessions.detach(context, id);
         }
@@ -266,7 +291,9 @@ impl Identity {
 
     fn handle_timer(&mut self, context: &mut Context, timer: Timer) {
         match timer {
-            Timer::BypassHub(id) => self.sessions.schedule(id),
+            Timer::BypassHub(id) | Timer::Replan(id) | Timer::RetryRotation(id) => {
+                self.sessions.schedule(id)
+            }
             Timer::DepartureVerdict(id) => {
                 let cause = RecoveryCause::DetachedRotation;
                 self.keys[id].record_departure_verdict(context, Some(cause));

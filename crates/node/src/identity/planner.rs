@@ -60,9 +60,10 @@ impl Identity {
         self.sessions.send_logins(context, &self.keys, logins);
     }
 
-    pub(super) fn cancel_rotation(&mut self, context: &mut Context, id: AgentId, error: ApiError) {
+    pub(crate) fn cancel_rotation(&mut self, context: &mut Context, id: AgentId, error: ApiError) {
         tracing::error!(agent = %id, %error, "cannot sign a rotation");
         self.keys[id].cancel_rotation(context, error);
+        self.timers.set(Timer::RetryRotation(id), context.io.now.monotonic + LOGIN_RETRY_DELAY);
         if self.keys[id].recovery().is_some() {
             self.sessions.delay_login(context, id, LOGIN_RETRY_DELAY);
         } else {
@@ -81,9 +82,10 @@ impl Identity {
         links: &mut Links,
         id: AgentId,
     ) -> Option<Action> {
-        let home = self.keys.select_login_group(context.federation, id);
+        let home = self.keys.select_login_group(context, links, id);
         self.sessions.assign_slot(context, links, id, home);
-        self.permit_move_without_group(context, id);
+        self.apply_journal(context, id);
+        self.decide_permit_of_removed_group(context, id);
         let controller = &self.keys[id];
         if !controller.has_pending_rotation() {
             self.sessions.discard_rotation_grant(id);
@@ -112,14 +114,57 @@ impl Identity {
         }
     }
 
-    /// If no member of the old group is left to ask, the operator's command is the only basis.
-    fn permit_move_without_group(&mut self, context: &Context, id: AgentId) {
-        let (group, controller) = (self.keys[id].witness_group(), &mut self.keys[id]);
-        if controller.has_pending_move()
-            && controller.bypass_time().is_some()
-            && self.cosigners.load_group(context, group).is_none()
+    /// Makes the rotation pending that the journal requires, or reports that it needs a secret.
+    fn apply_journal(&mut self, context: &mut Context, id: AgentId) {
+        if self.timers.contains(&Timer::RetryRotation(id)) {
+            return;
+        }
+        let (request, now) = (self.keys.find_required_rotation(id), context.io.now.monotonic);
+        self.keys[id].set_required_rotation(request, now);
+        let lacks_secret = request.is_some()
+            && matches!(self.keys[id].phase(), Phase::Active)
+            && self.keys[id].get_requested_rotation().is_none()
+            && self.keys.draft_rotation(id).is_none();
+        let controller = &mut self.keys[id];
+        controller.lacks_secret = lacks_secret;
+        if !lacks_secret {
+            return;
+        }
+        // Until the hub has cleared the agent, a later event may have replaced the revoked key.
+        if controller.has_urgent_rotation() && self.sessions[id].is_cleared() {
+            controller.begin_mandatory_recovery(RecoveryCause::DetachedRotation);
+            controller.discard_permit();
+            self.sessions.detach(context, id);
+        } else {
+            controller.set_required_rotation(None, now);
+            self.timers.set(Timer::Replan(id), now + LOGIN_RETRY_DELAY);
+        }
+    }
+
+    /// A removed group cannot prove that the agent's log is complete, so all other knowledge counts.
+    fn decide_permit_of_removed_group(&mut self, context: &Context, id: AgentId) {
+        let (controller, group) = (&self.keys[id], self.keys[id].witness_group());
+        let is_removed = |hub| context.federation.get_hub(hub).is_none();
+        if !is_removed(group) || !controller.can_attach() || controller.departure().is_some() {
+            return;
+        }
+        let permit = SigningPermit::new(group, controller.latest_key_state().tip);
+        let is_forced_move = controller.has_pending_move()
+            && controller.get_requested_rotation().is_some_and(|request| request.may_bypass_hub);
+        if self.keys.may_have_moved(context, id) {
+            return;
+        }
+        if self.keys.secrets.has_recorded_retirement(id)
+            && self.keys.secrets.find_lost_move(controller).is_none_or(is_removed)
         {
-            controller.grant_permit(SigningPermit::new(group, controller.latest_key_state().tip));
+            // The journal determines every event up to the retirement. Without the secret, only the
+            // former cosigners can supply them.
+            self.keys[id].begin_recovery(RecoveryCause::Stale);
+            self.keys[id].grant_permit(permit);
+            self.cosigners.submit_tip(context, &self.keys[id]);
+        } else if is_forced_move && self.cosigners.load_group(context, group).is_none() {
+            // No member is left to ask, so the operator's command is the only basis.
+            self.keys[id].grant_permit(permit);
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use zoweave_protocol::wire::SessionFrame;
 use zoweave_protocol::wire::session::{CloneKey, LoginReply, Predecessor, Verdict};
-use zoweave_protocol::{AgentId, NoticeError, key_log};
+use zoweave_protocol::{AgentId, KeyEvent, NoticeError, RotationReason, key_log};
 use zoweave_runtime::LinkId;
 
 use super::Identity;
@@ -15,6 +15,8 @@ use crate::{Context, Event};
 
 /// Follows a notice for a federation version that the node is still fetching.
 const FEDERATION_FETCH_DELAY: Duration = Duration::from_millis(100);
+/// Lets a process that has just recovered the agent sign the second event of a change, or attach.
+const DISPLACEMENT_DELAY: Duration = Duration::from_secs(2);
 
 impl Identity {
     pub(crate) fn handle_frame(
@@ -35,7 +37,7 @@ impl Identity {
             SessionFrame::Notices(notices) => sessions.handle_notices(context, link, notices),
             SessionFrame::Detached(epochs) => {
                 for (id, epoch) in epochs {
-                    if sessions.get_epoch(id, link) == Some(epoch) {
+                    if sessions.has_epoch(id, link, epoch) {
                         sessions.detach_and_defer(context, &self.keys[id]);
                     }
                 }
@@ -45,7 +47,7 @@ impl Identity {
             }
             SessionFrame::ClonesDetected(clones) => {
                 for (id, epoch, key) in clones {
-                    if sessions.get_epoch(id, link) == Some(epoch)
+                    if sessions.has_epoch(id, link, epoch)
                         || (key == CloneKey::Revoked && self.keys.get(id).is_some())
                     {
                         self.keys[id].handle_clone(context, key);
@@ -103,6 +105,7 @@ impl Identity {
                     Ok(attachment) => {
                         controller.handle_attach(context, &attachment.notice);
                         self.sessions.attach(context, controller, attachment, logged_version);
+                        let predecessor = self.sessions.take_predecessor(id, predecessor);
                         if predecessor != Predecessor::Same {
                             let may_have_lost_sends = predecessor == Predecessor::Uncompared;
                             context
@@ -132,7 +135,7 @@ impl Identity {
                 self.sessions.import_entry(context, controller, entry.map(|entry| *entry));
             }
             // The next view ends the delay.
-            Verdict::AwaitingNotice if controller.recovery().is_none() => {
+            Verdict::AwaitingNotice { .. } if controller.recovery().is_none() => {
                 controller.grant_permit(SigningPermit::new(controller.witness_group(), login.tip));
                 return match self.sessions[id].get_last_notice(login.tip) {
                     _ if login.is_notice_retry => Some(LOGIN_TIMEOUT),
@@ -162,8 +165,21 @@ impl Identity {
             }
             Verdict::StaleLog { events, hub_tip, is_superseded } => {
                 has_progress &= self.keys.merge_later_events(context, id, &events, hub_tip);
-                if is_superseded {
+                // A recovery through the cosigners needs no attach, and may be the first of two events.
+                let fence = self.keys[id].fence();
+                let statements = events.iter().filter_map(KeyEvent::unverified_statement);
+                let recoveries =
+                    Vec::from_iter(statements.filter(|statement| statement.fence > fence));
+                let is_revoked = recoveries
+                    .iter()
+                    .any(|statement| statement.reason == RotationReason::Emergency);
+                if is_superseded || is_revoked {
                     self.handle_superseded(context, id);
+                } else if !recoveries.is_empty()
+                    && self.sessions[id].was_attached()
+                    && !self.keys[id].is_taking_over()
+                {
+                    return Some(DISPLACEMENT_DELAY);
                 }
             }
             Verdict::InUse => {
@@ -176,7 +192,7 @@ impl Identity {
             Verdict::Refused(_)
             | Verdict::Attached { .. }
             | Verdict::Released { .. }
-            | Verdict::AwaitingNotice
+            | Verdict::AwaitingNotice { .. }
             | Verdict::Available => has_progress = false,
         }
         (!has_progress).then_some(LOGIN_RETRY_DELAY)

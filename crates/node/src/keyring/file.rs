@@ -1,4 +1,4 @@
-//! The keyring as two text files in the node's secrets directory.
+//! The keyring as three text files in the node's secrets directory.
 
 use std::fs::{File, OpenOptions};
 use std::io::{ErrorKind, Write};
@@ -15,6 +15,8 @@ use super::{JournalEntry, KeyringError, KeyringStorage};
 pub const SECRET_FILE_NAME: &str = "rotation.secret";
 /// One [`JournalEntry`] per line, in JSON.
 pub const JOURNAL_FILE_NAME: &str = "rotation.journal";
+/// The journal's revocations, in the same format. Unlike the other entries, they prevent no fork.
+const REVOCATION_FILE_NAME: &str = "revocation.journal";
 
 #[derive(Debug)]
 pub struct FileKeyring {
@@ -58,6 +60,38 @@ impl FileKeyring {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Zeroizing::default()),
             Err(error) => Err(KeyringError::Io { path, error }),
         }
+    }
+
+    fn read_entries(&self, file_name: &str) -> Result<Vec<JournalEntry>, KeyringError> {
+        let text = self.read_file(file_name)?;
+        let lines = (1..).zip(strip_partial_entry(text.trim_start_matches('\u{feff}')).lines());
+        lines
+            .filter(|(_, line)| !line.trim().is_empty())
+            .map(|(line_number, line)| {
+                serde_json::from_str(line).map_err(|_| KeyringError::MalformedJournal {
+                    path: self.directory.join(file_name),
+                    line_number,
+                })
+            })
+            .collect()
+    }
+
+    fn append_entries(
+        &self,
+        file_name: &str,
+        entries: Vec<&JournalEntry>,
+    ) -> Result<(), KeyringError> {
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let existing = self.read_file(file_name)?;
+        let kept = strip_partial_entry(&existing);
+        let mut text = select_separator(kept).to_owned();
+        for entry in entries {
+            text += &serde_json::to_string(entry).expect("a journal entry is serializable");
+            text.push('\n');
+        }
+        self.write_tail(file_name, kept.len(), &text)
     }
 
     /// Keeps the first `offset` bytes of the file, appends `text` and syncs. An error removes `text`.
@@ -109,28 +143,14 @@ impl KeyringStorage for FileKeyring {
     }
 
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError> {
-        let text = self.read_file(JOURNAL_FILE_NAME)?;
-        let lines = (1..).zip(strip_partial_entry(text.trim_start_matches('\u{feff}')).lines());
-        lines
-            .filter(|(_, line)| !line.trim().is_empty())
-            .map(|(line_number, line)| {
-                serde_json::from_str(line).map_err(|_| KeyringError::MalformedJournal {
-                    path: self.directory.join(JOURNAL_FILE_NAME),
-                    line_number,
-                })
-            })
-            .collect()
+        Ok([self.read_entries(JOURNAL_FILE_NAME)?, self.read_entries(REVOCATION_FILE_NAME)?]
+            .concat())
     }
 
     fn append_journal(&self, entries: &[JournalEntry]) -> Result<(), KeyringError> {
-        let existing = self.read_file(JOURNAL_FILE_NAME)?;
-        let kept = strip_partial_entry(&existing);
-        let mut text = select_separator(kept).to_owned();
-        for entry in entries {
-            text += &serde_json::to_string(entry).expect("a journal entry is serializable");
-            text.push('\n');
-        }
-        self.write_tail(JOURNAL_FILE_NAME, kept.len(), &text)
+        let (revocations, others) = entries.iter().partition(|entry| entry.is_revocation());
+        self.append_entries(REVOCATION_FILE_NAME, revocations)?;
+        self.append_entries(JOURNAL_FILE_NAME, others)
     }
 }
 
@@ -161,6 +181,18 @@ mod tests {
     fn malformed_secret_error_names_the_line_and_omits_its_content() {
         let error = parse_secrets("\nabcdef").unwrap_err().to_string();
         assert_eq!(error, "line 2 of the rotation secret is not 64 hexadecimal digits");
+    }
+
+    #[test]
+    fn revocations_are_loaded_in_order_after_the_other_entries() {
+        let directory = tempfile::tempdir().unwrap();
+        let keyring = FileKeyring::new(directory.path());
+        let [first, second] = [true, false].map(JournalEntry::RevokedUndiscoveredKeys);
+        let other = JournalEntry::DefaultHub(HubId::MIN);
+
+        keyring.append_journal(&[first.clone(), other.clone(), second.clone()]).unwrap();
+
+        assert_eq!(keyring.load_journal().unwrap(), [other, first, second]);
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What a node keeps outside its data directory, where a restore does not roll it back: its
-//! rotation secrets, and a journal of the inputs of events that the secrets alone cannot repeat.
+//! rotation secrets, and a journal of its revocations and of the inputs of events that the secrets
+//! alone cannot repeat.
 
 mod file;
 pub(crate) mod writer;
@@ -21,6 +22,7 @@ pub trait KeyringStorage: std::fmt::Debug + Send + Sync {
 
     fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError>;
 
+    /// The revocations keep their order, and so do the other entries.
     fn load_journal(&self) -> Result<Vec<JournalEntry>, KeyringError>;
 
     fn append_journal(&self, entries: &[JournalEntry]) -> Result<(), KeyringError>;
@@ -35,6 +37,24 @@ pub enum JournalEntry {
     Invitation(Invitation),
     /// New agents are created at this hub, instead of the configured invitation's.
     DefaultHub(HubId),
+    /// The agent's keys up to `sequence_number` are revoked. Without one, the node does not know
+    /// where the log ends, and every key is revoked until the agent's next such entry.
+    RevokedKeys { agent: AgentId, sequence_number: Option<u32> },
+    /// While this is true, every key is revoked of each agent without a later `RevokedKeys`.
+    RevokedUndiscoveredKeys(bool),
+    /// These secrets are revoked for good. Agents leave them for the latest entry's `successor`.
+    RevokedSecrets { owner_tags: Vec<OwnerTag>, successor: OwnerTag, is_emergency: bool },
+}
+
+impl JournalEntry {
+    fn is_revocation(&self) -> bool {
+        matches!(
+            self,
+            Self::RevokedKeys { .. }
+                | Self::RevokedUndiscoveredKeys(_)
+                | Self::RevokedSecrets { .. }
+        )
+    }
 }
 
 /// What an event changes besides the keys.

@@ -13,6 +13,8 @@ use super::{JournalEntry, KeyringError, KeyringStorage};
 pub enum WriteOwner {
     Agent(AgentId),
     Request(RequestId),
+    /// Nothing waits for the write.
+    Background,
 }
 
 #[derive(Default)]
@@ -57,7 +59,7 @@ impl KeyringWriter {
 }
 
 impl WriteBatch {
-    /// The journal comes last, so that after an error none of `entries` is recorded.
+    /// The journal comes last, so that after an error no event of `entries` is recorded.
     fn write_to(&self, storage: &dyn KeyringStorage) -> Result<(), KeyringError> {
         self.secrets.iter().try_for_each(|secret| storage.append_secret(secret))?;
         if self.entries.is_empty() { Ok(()) } else { storage.append_journal(&self.entries) }

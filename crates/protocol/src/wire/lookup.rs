@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::key_log::MergeOutcome;
 use crate::wire::group::GroupView;
-use crate::{AgentId, Evidence, HubId, KeyEvent, Notice, Tip};
+use crate::wire::session::{AgentSetDigest, RegisteredAgent};
+use crate::{AgentId, Evidence, HubId, KeyEvent, Notice, OwnerTag, Tip};
 
 /// The most queries in one frame. Such a frame fits the size limit of an unauthenticated link.
 pub const MAX_QUERY_COUNT: usize = 256;
@@ -35,6 +36,27 @@ pub enum LookupFrame {
         home: HubId,
         view: GroupView,
     },
+    /// Asks a cosigner of `home` for the agents that a rotation secret registered in that group.
+    ListRegistrations {
+        home: HubId,
+        owner_tag: OwnerTag,
+        after: Option<AgentId>,
+        known_agents: AgentSetDigest,
+    },
+    Registrations {
+        home: HubId,
+        owner_tag: OwnerTag,
+        /// Absent if the hub has not caught up in the group, or the link is over its rate limit.
+        page: Option<RegistrationPage>,
+    },
+}
+
+/// Registered agents, in identifier order.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct RegistrationPage {
+    pub agents: Vec<RegisteredAgent>,
+    /// The `after` of the next request, unless this is the last page.
+    pub next: Option<AgentId>,
 }
 
 /// Asks for an agent's log and notice.

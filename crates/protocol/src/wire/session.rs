@@ -237,8 +237,12 @@ pub enum Verdict {
     ImportEntry(Option<Box<SessionEntry>>),
     /// The node repeats the login with its entry.
     NeedEntry,
-    /// The group stores the tip, but only the absent home hub can sign a notice for it.
-    AwaitingNotice,
+    /// The group stores the tip and this process's epoch, but only the absent home hub can sign a
+    /// notice.
+    AwaitingNotice {
+        epoch: Epoch,
+        predecessor: Predecessor,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -201,9 +201,11 @@ fn peer_brings_back_a_rotation_that_the_group_and_the_node_have_lost() {
         let (mut simulation, alice, bob) = start_pair();
         simulation.run_for(SECOND);
         let backup = simulation.take_backup(Host::Node(0));
+        let keyring = std::sync::Arc::new(simulation.keyring(0).clone());
         simulation.rotate_agent(&alice, RotateRequest::emergency(false));
         simulation.run_for(SECOND);
         simulation.restore_disk(Host::Node(0), &backup);
+        simulation.node_config_mut(0).keyring = keyring;
         (0..6).for_each(|hub| simulation.restore_disk(Host::Hub(hub), &Backup::default()));
         simulation.start_stopped_hosts();
         simulation.run_for(SECOND);

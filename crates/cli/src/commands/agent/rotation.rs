@@ -159,19 +159,20 @@ impl RetireArguments {
 impl RecoverArguments {
     pub async fn run(self, client: Client, output: Output) -> Result<()> {
         let signer = self.signing.load_signer(client)?;
-        let names = if self.selection.all {
+        let (names, omissions) = if self.selection.all {
             list_blocked_agents(&signer).await?
         } else {
-            self.selection.names
+            (self.selection.names, Vec::new())
         };
         if names.is_empty() {
+            check_results(&omissions)?;
             eprintln!("No agent is in conflict or needs the secret.");
             return Ok(());
         }
         let recover = async |client: &Client, names: &[Name]| {
             client.recover_agents(names, signer.timeout).await
         };
-        let results = signer.run_batches(&names, recover).await?;
+        let results = [signer.run_batches(&names, recover).await?, omissions].concat();
         print_results(output, &results, format_tip)?;
         check_results(&results)
     }
@@ -193,20 +194,22 @@ async fn load_current_config(directory: &NodeDirectory, client: &Client) -> Resu
 }
 
 /// Includes the agents that a node with an old or empty disk learns of only through the secret.
-async fn list_blocked_agents(signer: &Signer) -> Result<Vec<Name>> {
+/// Also returns the node's error if it may lack further agents.
+async fn list_blocked_agents(signer: &Signer) -> Result<(Vec<Name>, BatchResults<AgentInfo>)> {
     let client = signer.create_client()?;
-    client.recover_agents(&[], signer.timeout).await?;
+    let omissions = client.recover_agents(&[], signer.timeout).await?;
     let deadline = tokio::time::Instant::now() + DISCOVERY_TIMEOUT;
     while !client.get_status().await?.ready && tokio::time::Instant::now() < deadline {
         tokio::time::sleep(DISCOVERY_POLL_INTERVAL).await;
     }
-    let is_blocked = |agent: &AgentInfo| {
-        matches!(
-            agent.state,
-            AgentState::Conflict | AgentState::NeedsSecret | AgentState::Recovering
-        )
+    let is_blocked = |agent: &AgentInfo| match agent.state {
+        AgentState::Conflict | AgentState::NeedsSecret | AgentState::Recovering => true,
+        // An unfinished rotation waits for the secret.
+        AgentState::Attached => agent.wait_reason.is_some(),
+        _ => false,
     };
-    Ok(client.list_agents().await?.into_iter().filter(is_blocked).map(|agent| agent.name).collect())
+    let blocked = client.list_agents().await?.into_iter().filter(is_blocked);
+    Ok((blocked.map(|agent| agent.name).collect(), omissions))
 }
 
 fn format_tip(agent: &AgentInfo) -> String {

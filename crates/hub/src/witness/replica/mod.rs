@@ -11,6 +11,7 @@ mod merge;
 mod migrations;
 mod notices;
 mod records;
+mod registrations;
 mod updates;
 
 use std::borrow::Cow;
@@ -25,7 +26,7 @@ use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::record_proof::{RecordProof, RecordVerifier};
 use zoweave_protocol::wire::group::{GroupCounters, GroupView, SignedCounters};
 use zoweave_protocol::{
-    AgentId, AgentRecord, Attachment, Group, HubId, OwnerTag, SigningKey, Timestamp, Tip, parallel,
+    AgentId, AgentRecord, Attachment, Group, HubId, SigningKey, Timestamp, Tip, parallel,
 };
 use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Store, Table};
@@ -35,6 +36,7 @@ use self::cache::EntryCache;
 pub(super) use self::merge::IncomingLog;
 pub use self::migrations::{ENTRY_MIGRATION, GROUP_MIGRATION};
 pub(super) use self::notices::NoticeKey;
+pub use self::registrations::{REGISTRATION_MIGRATION, read_registrations};
 pub(super) use self::updates::UpdateBatch;
 use super::LogSource;
 use crate::relay::Quotas;
@@ -46,8 +48,6 @@ type GroupNumber = u16;
 const GROUPS: Table<HubId, GroupRow> = Table::new(table_ids::GROUPS);
 const ENTRIES: Table<(GroupNumber, AgentId), AgentEntry> = Table::new(table_ids::AGENT_ENTRIES);
 const EVENTS: Table<(GroupNumber, AgentId, u32), KeyEvent> = Table::new(table_ids::KEY_EVENTS);
-/// The agents of the hub's own group, by the owner tag of their registration.
-const REGISTRATIONS: Table<(OwnerTag, AgentId), ()> = Table::new(table_ids::REGISTRATIONS);
 /// The agents that a group of this hub holds although their inception names another home hub.
 const MOVED_AGENTS: Table<AgentId, ()> = Table::new(table_ids::MOVED_AGENTS);
 
@@ -244,20 +244,6 @@ impl Replica {
         };
         let rows = store.scan(&ENTRIES, (start, Bound::Included((number, last))), limit);
         rows.into_iter().map(|(_, entry)| entry)
-    }
-
-    pub fn list_registered_agents(
-        &self,
-        store: &Store,
-        owner_tag: OwnerTag,
-        after: Option<AgentId>,
-        limit: usize,
-    ) -> Vec<AgentId> {
-        let start = after.map_or(Bound::Included(AgentId::MIN), Bound::Excluded);
-        let range =
-            (start.map(|agent| (owner_tag, agent)), Bound::Included((owner_tag, AgentId::MAX)));
-        let rows = store.scan(&REGISTRATIONS, range, limit);
-        rows.into_iter().map(|((_, agent), ())| agent).collect()
     }
 
     /// Returns at most `limit` events from sequence number `from` on.

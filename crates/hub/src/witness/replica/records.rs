@@ -9,7 +9,7 @@ use zoweave_protocol::wire::group::{AgentUpdate, GroupCounters};
 use zoweave_protocol::{AgentId, AgentRecord, Attachment, Federation, InvitationId, Signature};
 use zoweave_runtime::Store;
 
-use super::{AgentEntry, REGISTRATIONS, Replica};
+use super::{AgentEntry, Replica};
 use crate::Context;
 
 impl Replica {
@@ -132,7 +132,9 @@ impl Replica {
                 || (update.record.rank(), update.login_marker)
                     > (entry.record.rank(), entry.login_marker))
         {
+            let old_tag = entry.get_owner_tag();
             entry.record.clone_from(&update.record);
+            self.index_registration(store, entry, old_tag);
             entry.login_marker = update.login_marker;
             entry.record_proof = Some(proof);
         }
@@ -149,16 +151,9 @@ impl Replica {
         if entry.is_duplicitous {
             return;
         }
-        let agent = entry.key_state.agent;
-        let get_index_key =
-            |record: &AgentRecord| Some((record.registration.as_ref()?.owner_tag, agent));
-        let old_key = get_index_key(&entry.record);
+        let old_tag = entry.get_owner_tag();
         entry.record.merge(record);
-        let new_key = get_index_key(&entry.record);
-        if new_key != old_key {
-            old_key.inspect(|key| store.delete(&REGISTRATIONS, key));
-            new_key.inspect(|key| store.put(&REGISTRATIONS, key, &()));
-        }
+        self.index_registration(store, entry, old_tag);
         if login_marker > entry.login_marker {
             entry.login_marker = login_marker;
             // A marker proves that a cold start with its number took place.

@@ -123,9 +123,14 @@ fn wiped_home_hub_recovers_long_logs_and_registrations() {
             network.restore_hubs(&[0], &[Snapshot::default()]);
         }
         network.run_until_settled();
-        let counts = network.run_step(0, |witness, context| {
-            [OwnerTag::MAX, OwnerTag::MIN]
-                .map(|tag| witness.list_registered_agents(context, tag, None, 9).len())
+        let counts = network.run_step(0, |_, context| {
+            [OwnerTag::MAX, OwnerTag::MIN].map(|tag| {
+                let key = (context.hub_id, tag);
+                crate::witness::read_registrations(&context.io.store, key, None, Default::default())
+                    .0
+                    .agents
+                    .len()
+            })
         });
         assert_eq!(counts, [0, 1]);
     }

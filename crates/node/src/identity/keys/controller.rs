@@ -27,6 +27,8 @@ pub struct Controller {
     /// How many cosigners are known to store the tip.
     pub cosigner_count: usize,
     fence_at_start: u32,
+    /// Whether the journal requires a rotation that no available secret can sign.
+    pub lacks_secret: bool,
 }
 
 /// Only an `Active` agent is ever attached.
@@ -50,9 +52,18 @@ impl Controller {
             }
             StoredPhase::Active => Phase::Active,
         };
-        let (permit, rotation, forced_rotations, cosigner_count) = Default::default();
+        let (permit, rotation, forced_rotations, cosigner_count, lacks_secret) = Default::default();
         let fence_at_start = stored.fence;
-        Self { stored, phase, permit, rotation, forced_rotations, cosigner_count, fence_at_start }
+        Self {
+            stored,
+            phase,
+            permit,
+            rotation,
+            forced_rotations,
+            cosigner_count,
+            fence_at_start,
+            lacks_secret,
+        }
     }
 
     pub fn id(&self) -> AgentId {
@@ -113,6 +124,11 @@ impl Controller {
     /// Whether the agent neither logs in nor signs.
     pub fn is_blocked(&self) -> bool {
         matches!(self.phase, Phase::Conflict | Phase::Duplicitous)
+    }
+
+    /// Whether the agent is retired or frozen.
+    pub fn is_permanently_inactive(&self) -> bool {
+        matches!(self.phase, Phase::Retired | Phase::Duplicitous)
     }
 
     /// Whether the agent is neither blocked nor retired.

@@ -4,8 +4,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::wire::session::MAX_EVENT_COUNT;
 use zoweave_protocol::{HubId, KeyEvent};
 
-use super::tables::{self, StoredPhase};
-use super::{Controller, Phase, RecoveryCause};
+use super::{Controller, Phase, RecoveryCause, tables};
 use crate::{Context, Event};
 
 /// The tip moves or retires the agent, and the group of `hub` has yet to store it.
@@ -56,7 +55,7 @@ impl Controller {
             && matches!(self.phase, Phase::Active | Phase::Recovering(_))
             && !self.must_recover()
         {
-            self.begin_recovery(cause).stored_phase = StoredPhase::MustRecover(cause);
+            self.begin_mandatory_recovery(cause);
         }
         self.save(&mut context.io.store);
     }

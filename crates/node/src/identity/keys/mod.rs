@@ -1,10 +1,12 @@
 //! The logs and private keys of the node's own agents. Only this module signs key events, and each
-//! signature consumes a [`SigningPermit`].
+//! stored event consumes a [`SigningPermit`].
 
 mod controller;
 mod departure;
 mod permit;
+mod presigning;
 mod recovery;
+mod revocations;
 mod rotation;
 mod secrets;
 mod tables;
@@ -14,7 +16,7 @@ use std::ops::{Index, IndexMut};
 
 pub use zoweave_client::types::RecoveryCause;
 use zoweave_protocol::collections::HashMap;
-use zoweave_protocol::{AgentId, Federation, HubId, KeyEvent, KeyState, Name, RotationSecret};
+use zoweave_protocol::{AgentId, HubId, KeyEvent, KeyState, Name, RotationSecret};
 
 pub use self::controller::{Controller, Phase};
 pub use self::permit::SigningPermit;
@@ -24,6 +26,7 @@ use self::secrets::Secrets;
 pub(super) use self::tables::AGENTS;
 use self::tables::{StoredAgent, StoredPhase};
 pub use self::tables::{StoredKeys, delete_expired_keys, read_log, read_stored_keys};
+use crate::links::Links;
 use crate::{Context, Event};
 
 pub struct Keys {
@@ -32,6 +35,10 @@ pub struct Keys {
     pub secrets: Secrets,
     /// Whether the hubs have listed no agent that the store lacks.
     pub has_all_agents: bool,
+    /// Whether a group has yet to list the node's agents.
+    pub is_discovering: bool,
+    /// How many listed agents the store lacks because no available secret decrypts their names.
+    pub unnamed_agent_count: usize,
 }
 
 pub struct NewAgent<'a> {
@@ -62,16 +69,11 @@ impl Keys {
             ids_by_name: BTreeMap::new(),
             secrets: Secrets::load(context.config),
             has_all_agents: false,
+            is_discovering: true,
+            unnamed_agent_count: 0,
         };
-        for (id, (stored, phase)) in rows {
-            let mut controller = Controller::new(stored, phase);
-            // The previous process recorded this change, and stopped before it stored the event.
-            let change = keys.secrets.get_recorded_change(id, controller.tip().sequence_number + 1);
-            if change.is_some() {
-                let request = RotationRequest { change, ..RotationRequest::default() };
-                controller.request_rotation(request, context.io.now.monotonic);
-            }
-            keys.insert_controller(controller);
+        for (_, (stored, phase)) in rows {
+            keys.insert_controller(Controller::new(stored, phase));
         }
         keys
     }
@@ -106,25 +108,61 @@ impl Keys {
         Some(self.insert_controller(controller))
     }
 
+    /// Notes that the group of `hub` has the agent's log up to event `sequence_number`.
+    pub fn record_listing(
+        &self,
+        context: &mut Context,
+        id: AgentId,
+        (sequence_number, hub): (u32, HubId),
+    ) {
+        let (state, store) = (self[id].latest_key_state(), &mut context.io.store);
+        if hub != state.home_hub
+            && sequence_number > state.tip.sequence_number
+            && store.get(&tables::LISTING_HUBS, &id) < Some((sequence_number, hub))
+        {
+            store.put(&tables::LISTING_HUBS, &id, &(sequence_number, hub));
+        }
+    }
+
+    /// Returns the hub of the federation whose group has listed an event that the agent's log lacks.
+    fn find_listing_hub(&self, context: &Context, id: AgentId) -> Option<HubId> {
+        let (sequence_number, hub) = context.io.store.get(&tables::LISTING_HUBS, &id)?;
+        context.federation.get_hub(hub)?;
+        (sequence_number > self[id].latest_key_state().tip.sequence_number).then_some(hub)
+    }
+
+    /// Whether another group than that of the agent's latest known event may hold later events.
+    pub(super) fn may_have_moved(&self, context: &Context, id: AgentId) -> bool {
+        self.is_discovering || self.find_listing_hub(context, id).is_some()
+    }
+
     /// Returns the home hub of the group at which the agent logs in.
     ///
-    /// A backup can name a hub that the agent has left and that was then removed. The hub that the
-    /// agent moved to has the rest of the log. Without a journal, that is the hub that listed it.
-    pub(super) fn select_login_group(&self, federation: &Federation, id: AgentId) -> HubId {
+    /// The log can name a hub that the agent has left, and that the node can no longer join. The hub
+    /// that the agent moved to has the rest of the log. Without a journal, that is the hub that listed it.
+    pub(super) fn select_login_group(
+        &self,
+        context: &Context,
+        links: &Links,
+        id: AgentId,
+    ) -> HubId {
         let (controller, home) = (&self[id], self[id].witness_group());
-        if controller.departure().is_some() || federation.get_hub(home).is_some() {
+        if controller.departure().is_some() || can_join_group(context, links, home) {
             return home;
         }
-        let lacks_events =
-            controller.recovery().is_some_and(|recovery| !recovery.has_complete_log());
-        let default_hub = lacks_events.then(|| self.secrets.default_hub());
-        self.secrets.find_lost_move(controller).or(default_hub).unwrap_or(home)
+        let listing_hub = self.find_listing_hub(context, id);
+        listing_hub.or(self.secrets.find_lost_move(controller)).unwrap_or(home)
     }
 
     fn insert_controller(&mut self, controller: Controller) -> &Controller {
         self.ids_by_name.insert(controller.name().clone(), controller.id());
         self.controllers.entry(controller.id()).insert_entry(controller).into_mut()
     }
+}
+
+/// Whether `home` is in the federation, and the node has an invitation from it.
+pub fn can_join_group(context: &Context, links: &Links, home: HubId) -> bool {
+    context.federation.get_hub(home).is_some() && links.has_invitation(home)
 }
 
 impl Index<AgentId> for Keys {

@@ -6,7 +6,8 @@ use super::Controller;
 
 /// States that `t` cosigners of `group` store `tip`, and that the group has reported no later event
 /// to this process. Three answers establish that: `Attached`, a verdict on a recovery's inquiry, and
-/// the results of `r` current cosigners. A removed group stores nothing, and permits only a move.
+/// the results of `r` current cosigners. A removed group stores nothing, and permits only a move
+/// and the repetition of a retirement.
 ///
 /// It is neither stored nor cloned, so it permits one event of one process.
 #[derive(Debug, PartialEq, Eq)]
@@ -26,6 +27,10 @@ impl Controller {
     /// A permit lapses when the latest tip or the group changes.
     pub fn has_permit(&self) -> bool {
         self.permit == Some(SigningPermit::new(self.witness_group(), self.latest_key_state().tip))
+    }
+
+    pub fn discard_permit(&mut self) {
+        self.permit = None;
     }
 
     pub fn grant_permit(&mut self, permit: SigningPermit) {

@@ -105,6 +105,11 @@ impl Controller {
         self.recovery_mut().expect("a blocked or retired agent gets no verdict")
     }
 
+    /// Begins a recovery that no verdict can replace.
+    pub fn begin_mandatory_recovery(&mut self, cause: RecoveryCause) {
+        self.begin_recovery(cause).stored_phase = StoredPhase::MustRecover(cause);
+    }
+
     /// The hub has found the agent's state stale or unconfirmed.
     pub fn require_recovery(&mut self, context: &mut Context, cause: RecoveryCause) {
         if self.departure().is_some() {
@@ -232,6 +237,8 @@ impl Keys {
         let Some(key_state) = merge.state.filter(|_| !merge.appended.is_empty()) else {
             return false;
         };
+        // The planner derives it again for the new tip.
+        controller.set_required_rotation(None, context.io.now.monotonic);
         let recovery = controller.begin_recovery(RecoveryCause::Stale);
         (recovery.key_state, recovery.group_tip) = (key_state, Some(group_tip));
         recovery.later_events.extend(merge.appended);

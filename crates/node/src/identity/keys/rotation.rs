@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use zoweave_client::types::{ApiError, ErrorCode, EventData};
-use zoweave_protocol::key_log::RotationKind;
+use zoweave_protocol::key_log::{AgentKeys, RotationKind};
 use zoweave_protocol::{
     AgentId, Instant, KeyEvent, KeyState, Name, Registration, RotationReason, RotationSecret,
     SigningKey, Statement, parallel,
@@ -17,6 +17,7 @@ use zoweave_protocol::{
 use zoweave_runtime::Store;
 
 use super::departure::Departure;
+use super::presigning::PresignedRotation;
 use super::{Controller, Keys, Phase, RecoveryCause, SigningPermit, tables};
 use crate::keyring::Change;
 use crate::{Context, Event};
@@ -34,43 +35,107 @@ pub struct RotationRequest {
     pub may_bypass_hub: bool,
 }
 
-/// A requested rotation whose last event is not yet signed.
+/// A rotation whose last event is not yet signed. A change takes an ordinary event and then a second.
 #[derive(Default)]
 pub(super) struct PendingRotation {
-    is_emergency: bool,
-    /// A change takes an ordinary event and then a second one.
-    change: Option<Change>,
-    /// The sequence number of the ordinary event that this process signed for `change`.
+    /// What this process was asked for.
+    requested: Option<RotationRequest>,
+    /// What the journal requires after the latest known event.
+    required: Option<RotationRequest>,
+    /// The sequence number of the ordinary event that this process signed for the change.
     prepared_sequence_number: Option<u32>,
     bypass_time: Option<Instant>,
+    /// See [`super::presigning`].
+    pub(super) presigned: Vec<PresignedRotation>,
 }
 
-/// An agent's next event, unsigned.
+/// An agent's next event.
 pub struct RotationDraft {
     name: Name,
-    secret: RotationSecret,
-    /// The secret of the event's keys. It differs from `secret` if the event replaces that.
-    next_secret: RotationSecret,
     prior: KeyState,
     change: Option<Change>,
     statement: Statement,
+    source: EventSource,
+}
+
+enum EventSource {
+    Secrets {
+        secret: RotationSecret,
+        /// The secret of the event's keys. It differs from `secret` if the event replaces that.
+        next_secret: RotationSecret,
+    },
+    Presigned(Box<PresignedRotation>),
+}
+
+/// An event with all else that its commit needs from the secret.
+#[derive(Clone)]
+pub(super) struct SignedRotation {
+    pub event: KeyEvent,
+    keys: AgentKeys,
+    registration: Registration,
+}
+
+impl SignedRotation {
+    pub(super) fn sign(
+        name: &Name,
+        (secret, next_secret): (&RotationSecret, &RotationSecret),
+        prior: &KeyState,
+        change: Option<Change>,
+        statement: Statement,
+    ) -> Result<Self, ApiError> {
+        let kind = match change {
+            None => RotationKind::Ordinary,
+            Some(Change::ReplaceSecret(_)) => RotationKind::ReplaceSecret(next_secret),
+            Some(Change::Move(hub)) => RotationKind::Move(hub),
+            Some(Change::Retire) => RotationKind::Retire,
+        };
+        let event = (secret.build_rotation(name, prior, kind, statement))
+            .map_err(|error| ApiError::new(ErrorCode::InvalidState, error.to_string()))?;
+        let keys = next_secret.derive_keys(name, event.sequence_number());
+        Ok(Self { keys, registration: build_registration(next_secret, name, &event), event })
+    }
 }
 
 impl RotationDraft {
     pub fn derive_prior_signing_key(&self) -> SigningKey {
-        self.secret.derive_keys(&self.name, self.prior.tip.sequence_number).signing_key
+        match &self.source {
+            EventSource::Secrets { secret, .. } => {
+                secret.derive_keys(&self.name, self.prior.tip.sequence_number).signing_key
+            }
+            EventSource::Presigned(presigned) => presigned.prior_signing_key.clone(),
+        }
     }
 
-    fn sign_event(&self, permit: &SigningPermit) -> Result<KeyEvent, ApiError> {
-        assert_eq!(permit.tip, self.prior.tip, "a permit applies to the successor of its tip");
-        let kind = match self.change {
-            None => RotationKind::Ordinary,
-            Some(Change::ReplaceSecret(_)) => RotationKind::ReplaceSecret(&self.next_secret),
-            Some(Change::Move(hub)) => RotationKind::Move(hub),
-            Some(Change::Retire) => RotationKind::Retire,
-        };
-        (self.secret.build_rotation(&self.name, &self.prior, kind, self.statement))
-            .map_err(|error| ApiError::new(ErrorCode::InvalidState, error.to_string()))
+    fn sign_event(&self, permit: &SigningPermit) -> Result<SignedRotation, ApiError> {
+        let Self { name, prior, change, statement, source } = self;
+        assert_eq!(permit.tip, prior.tip, "a permit applies to the successor of its tip");
+        match source {
+            EventSource::Secrets { secret, next_secret } => {
+                SignedRotation::sign(name, (secret, next_secret), prior, *change, *statement)
+            }
+            EventSource::Presigned(presigned) => {
+                let signed = presigned.signed.clone();
+                let event = signed.event.with_statement(*statement, &signed.keys.signing_key);
+                Ok(SignedRotation { event, ..signed })
+            }
+        }
+    }
+}
+
+impl RotationRequest {
+    /// The change of `self` takes precedence.
+    fn merge(self, other: Self) -> Self {
+        Self {
+            is_emergency: self.is_emergency || other.is_emergency,
+            change: self.change.or(other.change),
+            may_bypass_hub: self.may_bypass_hub || other.may_bypass_hub,
+        }
+    }
+}
+
+impl PendingRotation {
+    fn merge_requests(&self) -> RotationRequest {
+        self.requested.unwrap_or_default().merge(self.required.unwrap_or_default())
     }
 }
 
@@ -84,15 +149,33 @@ impl Controller {
     }
 
     pub fn pending_change(&self) -> Option<Change> {
-        self.rotation.as_ref()?.change
+        self.rotation.as_ref()?.merge_requests().change
+    }
+
+    /// The part of the pending rotation that does not come from the journal.
+    pub fn get_requested_rotation(&self) -> Option<RotationRequest> {
+        self.rotation.as_ref()?.requested
+    }
+
+    pub fn has_required_rotation(&self) -> bool {
+        self.rotation.as_ref().is_some_and(|rotation| rotation.required.is_some())
+    }
+
+    /// Whether this process has signed the latest event in preparation of the pending change.
+    pub(super) fn is_change_prepared(&self) -> bool {
+        let prepared =
+            self.rotation.as_ref().and_then(|rotation| rotation.prepared_sequence_number);
+        prepared == Some(self.latest_key_state().tip.sequence_number)
     }
 
     /// Whether the pending rotation can wait, and would leave the agent without a notice while an
     /// acting primary serves it.
     pub fn needs_home_hub(&self) -> bool {
-        self.has_pending_rotation()
-            && !self.has_urgent_rotation()
-            && !matches!(self.pending_change(), Some(Change::Move(_) | Change::Retire))
+        self.has_pending_rotation() && !self.has_urgent_rotation() && !self.has_pending_departure()
+    }
+
+    pub fn has_pending_departure(&self) -> bool {
+        matches!(self.pending_change(), Some(Change::Move(_) | Change::Retire))
     }
 
     pub fn has_pending_move(&self) -> bool {
@@ -128,10 +211,27 @@ impl Controller {
 
     pub(in crate::identity) fn request_rotation(&mut self, request: RotationRequest, now: Instant) {
         let rotation = self.rotation.get_or_insert_default();
-        rotation.is_emergency |= request.is_emergency;
-        rotation.change = request.change.or(rotation.change);
-        if request.may_bypass_hub {
-            rotation.bypass_time.get_or_insert(now + HUB_BYPASS_DELAY);
+        rotation.requested = Some(request.merge(rotation.requested.unwrap_or_default()));
+        self.update_rotation(now);
+    }
+
+    pub(in crate::identity) fn set_required_rotation(
+        &mut self,
+        request: Option<RotationRequest>,
+        now: Instant,
+    ) {
+        if request.is_some() || self.rotation.is_some() {
+            self.rotation.get_or_insert_default().required = request;
+            self.update_rotation(now);
+        }
+    }
+
+    /// Follows each change of the pending rotation's requests.
+    fn update_rotation(&mut self, now: Instant) {
+        self.rotation.take_if(|rotation| rotation.requested.or(rotation.required).is_none());
+        if let Some(rotation) = &mut self.rotation {
+            let bypass_time = rotation.bypass_time.unwrap_or(now + HUB_BYPASS_DELAY);
+            rotation.bypass_time = rotation.merge_requests().may_bypass_hub.then_some(bypass_time);
         }
     }
 
@@ -145,38 +245,38 @@ impl Controller {
     }
 
     fn has_emergency_rotation(&self) -> bool {
-        self.rotation.as_ref().is_some_and(|rotation| rotation.is_emergency)
+        self.rotation.as_ref().is_some_and(|rotation| rotation.merge_requests().is_emergency)
     }
 
     /// Keeps the pending rotation only if its change is still to be made.
     fn continue_rotation(&mut self, signed_change: Option<Change>, now: Instant) {
-        let has_change = self.pending_change().is_some_and(|change| !self.has_made_change(change));
-        let sequence_number = self.tip().sequence_number;
-        self.rotation.take_if(|_| !has_change);
-        if let Some(rotation) = &mut self.rotation {
-            rotation.prepared_sequence_number = signed_change.is_none().then_some(sequence_number);
-            rotation.bypass_time = rotation.bypass_time.and(Some(now + HUB_BYPASS_DELAY));
+        let Some(mut rotation) = self.rotation.take() else { return };
+        for request in [&mut rotation.requested, &mut rotation.required] {
+            request.take_if(|request| {
+                request.change.is_none_or(|change| self.has_made_change(change))
+            });
         }
+        rotation.prepared_sequence_number =
+            signed_change.is_none().then_some(self.tip().sequence_number);
+        rotation.bypass_time = None;
+        self.rotation = Some(rotation);
+        self.update_rotation(now);
     }
 }
 
 impl Keys {
-    /// Returns `None` if a secret that the event needs is unavailable.
+    /// Returns `None` if a secret that the pending rotation needs is unavailable.
     pub fn draft_rotation(&mut self, id: AgentId) -> Option<RotationDraft> {
-        let secret = self.find_secret(id)?;
-        let controller = &self.controllers[&id];
-        let prior = controller.latest_key_state().clone();
+        let prior = self[id].latest_key_state().clone();
         let sequence_number = prior.tip.sequence_number + 1;
-        let prepared_change = (controller.rotation.as_deref())
-            .filter(|rotation| rotation.prepared_sequence_number == Some(prior.tip.sequence_number))
-            .and_then(|rotation| rotation.change)
-            // Every event before a recorded move is either ordinary or recorded too.
-            .filter(|_| self.secrets.find_lost_move(controller).is_none());
-        let change = self.secrets.get_recorded_change(id, sequence_number).or(prepared_change);
-        let next_secret = match change {
-            Some(Change::ReplaceSecret(tag)) => self.secrets.find_by_tag(tag)?,
-            _ => secret.clone(),
-        };
+        let change = self.select_change(id, sequence_number, self[id].is_change_prepared());
+        let source = self.find_event_secrets(id, change).or_else(|| {
+            let mut events = self[id].rotation.as_ref()?.presigned.iter();
+            let event =
+                events.find(|event| (event.prior_tip, event.change) == (prior.tip, change))?;
+            Some(EventSource::Presigned(Box::new(event.clone())))
+        })?;
+        let controller = &self[id];
         let cause = controller.recovery().map(|recovery| recovery.cause);
         let reason = match cause {
             _ if controller.has_emergency_rotation() => RotationReason::Emergency,
@@ -188,7 +288,40 @@ impl Keys {
         };
         let fence = if cause.is_some() { sequence_number } else { controller.fence() };
         let (name, statement) = (controller.name().clone(), Statement { fence, reason });
-        Some(RotationDraft { name, secret, next_secret, prior, change, statement })
+        Some(RotationDraft { name, prior, change, statement, source })
+    }
+
+    /// Returns the change of event `sequence_number`. `is_prepared` says whether its predecessor is
+    /// the ordinary event of the pending change.
+    pub(super) fn select_change(
+        &self,
+        id: AgentId,
+        sequence_number: u32,
+        is_prepared: bool,
+    ) -> Option<Change> {
+        // Every event before a recorded one is either ordinary or recorded too.
+        let may_change = is_prepared && !self.secrets.has_later_change(id, sequence_number);
+        let pending_change = self[id].pending_change().filter(|_| may_change);
+        self.secrets.get_recorded_change(id, sequence_number).or(pending_change)
+    }
+
+    /// Returns the secret of the keys of an event that `secret` signs and that makes `change`.
+    pub(super) fn find_next_secret(
+        &mut self,
+        secret: &RotationSecret,
+        change: Option<Change>,
+    ) -> Option<RotationSecret> {
+        match change {
+            Some(Change::ReplaceSecret(tag)) => self.secrets.find_by_tag(tag),
+            _ => Some(secret.clone()),
+        }
+    }
+
+    fn find_event_secrets(&mut self, id: AgentId, change: Option<Change>) -> Option<EventSource> {
+        let secret = self.find_secret(id)?;
+        // Otherwise each attempt would add the ordinary event of a change that cannot follow.
+        self.find_next_secret(&secret, self[id].pending_change())?;
+        Some(EventSource::Secrets { next_secret: self.find_next_secret(&secret, change)?, secret })
     }
 
     /// Returns the secret that can sign the event after the agent's latest one.
@@ -222,21 +355,28 @@ impl Keys {
         let store_event = |((draft, permit), event): ((RotationDraft, _), Result<_, ApiError>)| {
             let id = draft.prior.agent;
             self[id].permit = event.is_err().then_some(permit);
-            (id, event.map(|event| self.commit_rotation(context, &draft, &event)))
+            (id, event.map(|signed| self.commit_rotation(context, &draft, signed)))
         };
         drafts.into_iter().zip(events).map(store_event).collect()
     }
 
-    fn commit_rotation(&mut self, context: &mut Context, draft: &RotationDraft, event: &KeyEvent) {
-        let RotationDraft { name, next_secret, prior, change, statement, .. } = draft;
+    fn commit_rotation(
+        &mut self,
+        context: &mut Context,
+        draft: &RotationDraft,
+        signed: SignedRotation,
+    ) {
+        let SignedRotation { event, keys, registration } = signed;
+        let RotationDraft { name, prior, change, statement, .. } = draft;
         let (id, tip) = (event.agent(), event.tip());
         let needs_verdict = self[id].recovery().is_none();
         self.commit_recovery(context, id);
+        self.limit_key_revocation(id, prior.tip.sequence_number);
 
         let controller = &mut self[id];
-        controller.append_event(context, event, next_secret.derive_keys(name, tip.sequence_number));
+        controller.append_event(context, &event, keys);
         // The later sequence number also outranks whatever the holder of a revoked key registered.
-        controller.stored.registration = build_registration(next_secret, name, event);
+        controller.stored.registration = registration;
         controller.stored.is_acknowledged = false;
         controller.stored.departure = matches!(change, Some(Change::Move(_) | Change::Retire))
             .then_some(Departure { hub: prior.home_hub, needs_verdict, receipt_count: 0 });

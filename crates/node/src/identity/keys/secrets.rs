@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use zoweave_client::types::{ApiError, ErrorCode};
-use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::{AgentId, HubId, Invitation, OwnerTag, RotationSecret};
 use zoweave_runtime::RequestId;
 
+use super::revocations::Revocations;
 use super::{Controller, Keys, Phase};
 use crate::keyring::writer::{KeyringWriter, WriteOwner};
 use crate::keyring::{Change, JournalEntry, KeyringError, KeyringStorage};
@@ -27,6 +28,11 @@ pub struct Secrets {
     recorded_changes: HashMap<(AgentId, u32), Change>,
     /// The sequence number and the new hub of each agent's latest recorded move.
     last_moves: HashMap<AgentId, (u32, HubId)>,
+    /// The sequence number of each agent's latest recorded change.
+    last_changes: HashMap<AgentId, u32>,
+    /// The secrets that the journal names.
+    recorded_tags: HashSet<OwnerTag>,
+    pub revocations: Revocations,
     invitations: Vec<Invitation>,
     default_hubs: Vec<HubId>,
     /// Set if the journal is unreadable. Any event could then fork a log, so no secret is used.
@@ -50,11 +56,16 @@ impl Secrets {
             supplied: HashMap::default(),
             recorded_changes: HashMap::default(),
             last_moves: HashMap::default(),
+            last_changes: HashMap::default(),
+            recorded_tags: HashSet::default(),
+            revocations: Revocations::default(),
             invitations: Vec::new(),
             default_hubs: vec![config.invitation.hub],
             journal_error: journal.as_ref().err().map(KeyringError::to_string),
         };
-        secrets.index_entries(&journal.unwrap_or_default());
+        let journal = journal.unwrap_or_default();
+        journal.iter().for_each(|entry| secrets.revocations.index_entry(entry));
+        secrets.index_entries(&journal);
         secrets
     }
 
@@ -74,8 +85,10 @@ impl Secrets {
     }
 
     /// Makes `entries` durable outside the data directory. [`Event::KeyringWritten`] follows.
-    pub fn record_entries(&mut self, request: RequestId, entries: Vec<JournalEntry>) {
-        self.writer.join_batch(WriteOwner::Request(request)).entries.extend(entries);
+    /// A revocation applies to this process at once, even if the write fails.
+    pub fn record_entries(&mut self, owner: WriteOwner, entries: Vec<JournalEntry>) {
+        entries.iter().for_each(|entry| self.revocations.index_entry(entry));
+        self.writer.join_batch(owner).entries.extend(entries);
     }
 
     /// Returns true, once, if this process has synced the entry, and otherwise writes it. An entry
@@ -129,6 +142,16 @@ impl Secrets {
         (sequence_number > controller.latest_key_state().tip.sequence_number).then_some(hub)
     }
 
+    /// Whether the journal has a change of the agent after event `sequence_number`.
+    pub fn has_later_change(&self, agent: AgentId, sequence_number: u32) -> bool {
+        self.last_changes.get(&agent) > Some(&sequence_number)
+    }
+
+    pub fn has_recorded_retirement(&self, agent: AgentId) -> bool {
+        (self.last_changes.get(&agent))
+            .is_some_and(|&last| self.get_recorded_change(agent, last) == Some(Change::Retire))
+    }
+
     /// Adds `secret` after the stored ones. [`Event::KeyringWritten`] follows.
     pub fn append_secret(&mut self, request: RequestId, secret: RotationSecret) {
         self.writer.join_batch(WriteOwner::Request(request)).secrets.push(secret);
@@ -159,7 +182,7 @@ impl Secrets {
         self.supplied.get(&request).map_or(&[], Vec::as_slice)
     }
 
-    pub fn discard_supplied_secrets(&mut self, request: RequestId) {
+    pub(super) fn discard_supplied_secrets(&mut self, request: RequestId) {
         self.supplied.shift_remove(&request);
     }
 
@@ -203,6 +226,11 @@ impl Secrets {
             match *entry {
                 JournalEntry::Event { agent, sequence_number, change } => {
                     self.recorded_changes.insert((agent, sequence_number), change);
+                    let last_change = self.last_changes.entry(agent).or_default();
+                    *last_change = sequence_number.max(*last_change);
+                    if let Change::ReplaceSecret(tag) = change {
+                        self.recorded_tags.insert(tag);
+                    }
                     if let Change::Move(hub) = change {
                         let last_move =
                             self.last_moves.entry(agent).or_insert((sequence_number, hub));
@@ -213,12 +241,35 @@ impl Secrets {
                     self.invitations.push(invitation.clone())
                 }
                 JournalEntry::DefaultHub(hub) => self.default_hubs.push(hub),
+                JournalEntry::RevokedSecrets { ref owner_tags, successor, .. } => {
+                    self.recorded_tags.extend(owner_tags.iter().copied().chain([successor]))
+                }
+                JournalEntry::RevokedKeys { .. } | JournalEntry::RevokedUndiscoveredKeys(_) => {}
             }
         }
     }
 }
 
 impl Keys {
+    /// Lists the tags of the secrets that the agents and the journal name, with repetitions.
+    pub fn list_owner_tags(&self) -> impl Iterator<Item = OwnerTag> {
+        let registered = self.iter().map(|controller| controller.registration().owner_tag);
+        registered.chain(self.secrets.recorded_tags.iter().copied())
+    }
+
+    /// Fails if the secrets that `request` supplied are all unknown to a node that has agents.
+    pub fn check_supplied_secrets(&mut self, request: RequestId) -> Result<(), ApiError> {
+        let supplied = self.secrets.get_supplied_secrets(request);
+        let tags: Vec<_> = supplied.iter().map(RotationSecret::derive_owner_tag).collect();
+        let is_own = tags.is_empty()
+            || self.iter().all(Controller::is_permanently_inactive)
+            || self.list_owner_tags().any(|tag| tags.contains(&tag))
+            || (self.secrets.select_secrets(None).unwrap_or_default().iter())
+                .any(|secret| tags.contains(&secret.derive_owner_tag()));
+        let message = "the supplied rotation secret cannot rotate any agent of this node, so it is damaged, outdated or another node's";
+        if is_own { Ok(()) } else { Err(ApiError::new(ErrorCode::NeedsSecret, message)) }
+    }
+
     /// Says why the secrets that `request` supplied, or else the stored ones, are damaged, outdated
     /// or another node's. A node without any has no such problem.
     pub fn diagnose_secrets(&mut self, request: Option<RequestId>) -> Option<String> {
@@ -240,6 +291,12 @@ impl Keys {
     /// Returns the secret from which `request` may derive new agents.
     pub fn select_newest_secret(&mut self, request: RequestId) -> Result<RotationSecret, ApiError> {
         let newest = self.secrets.select_secrets(Some(request)).ok().and_then(<[_]>::last).cloned();
-        newest.ok_or_else(|| self.secrets.build_missing_error())
+        let newest = newest.ok_or_else(|| self.secrets.build_missing_error())?;
+        self.check_supplied_secrets(request)?;
+        if self.secrets.revocations.is_secret_revoked(newest.derive_owner_tag()) {
+            let message = "the rotation secret is outdated, since it was replaced; use the file with its successor";
+            return Err(ApiError::new(ErrorCode::NeedsSecret, message));
+        }
+        Ok(newest)
     }
 }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::AgentKeys;
 use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
-use zoweave_protocol::{AgentId, DecryptionKey, KeyEvent, KeyState, Name, Registration, Timestamp};
+use zoweave_protocol::{
+    AgentId, DecryptionKey, HubId, KeyEvent, KeyState, Name, Registration, Timestamp,
+};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Io, Store, Table};
 
@@ -13,6 +15,9 @@ use crate::{Reply, table_ids};
 
 pub(in crate::identity) const AGENTS: Table<AgentId, (StoredAgent, StoredPhase)> =
     Table::new(table_ids::AGENTS);
+/// For an agent that has moved: the sequence number of its latest listed registration, and the hub
+/// whose group listed it.
+pub(super) const LISTING_HUBS: Table<AgentId, (u32, HubId)> = Table::new(table_ids::LISTING_HUBS);
 const LOGS: Table<(AgentId, u32), KeyEvent> = Table::new(table_ids::OWN_LOGS);
 const OLD_DECRYPTION_KEYS: Table<(AgentId, u32), DecryptionKey> =
     Table::new(table_ids::OLD_DECRYPTION_KEYS);

@@ -111,7 +111,10 @@ impl Sessions {
         }
         session.obstacle = match *verdict {
             Verdict::Refused(refusal) => Some(Obstacle::Refused(refusal)),
-            Verdict::AwaitingNotice => Some(Obstacle::MissingNotice),
+            Verdict::AwaitingNotice { epoch, predecessor } => {
+                session.unreported_predecessor = Some(session.merge_predecessor(predecessor));
+                Some(Obstacle::MissingNotice { link, epoch })
+            }
             _ => None,
         };
         if let Some(refusal) = session.last_refusal().filter(|_| self.refusal_log.is_due(now)) {

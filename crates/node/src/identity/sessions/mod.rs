@@ -17,7 +17,7 @@ use zoweave_protocol::collections::{HashMap, HashSet};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::wire::session::Confirmation;
+use zoweave_protocol::wire::session::{Confirmation, Predecessor};
 use zoweave_protocol::{AgentId, Epoch, HubId, Instant, StateVersion};
 use zoweave_runtime::scheduling::Coalescer;
 use zoweave_runtime::{LinkId, Timers};
@@ -122,6 +122,21 @@ impl Sessions {
     pub fn get_epoch(&self, id: AgentId, link: LinkId) -> Option<Epoch> {
         let attachment = self.sessions.get(&id)?.attachment()?;
         (attachment.link == link).then_some(attachment.epoch)
+    }
+
+    /// Whether `epoch` is the agent's current one on `link`, with or without a notice.
+    pub fn has_epoch(&self, id: AgentId, link: LinkId, epoch: Epoch) -> bool {
+        match self.sessions.get(&id).and_then(|session| session.obstacle) {
+            Some(Obstacle::MissingNotice { link: own_link, epoch: own_epoch }) => {
+                (own_link, own_epoch) == (link, epoch)
+            }
+            _ => self.get_epoch(id, link) == Some(epoch),
+        }
+    }
+
+    /// Returns what preceded this process, given that the verdict of its attach names `latest`.
+    pub fn take_predecessor(&mut self, id: AgentId, latest: Predecessor) -> Predecessor {
+        self.sessions[&id].merge_predecessor(latest)
     }
 
     /// Gives the agent a slot at the group of `home`.

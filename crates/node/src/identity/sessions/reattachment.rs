@@ -52,7 +52,6 @@ impl Sessions {
             let session = &mut self.sessions[&id];
             if !matches!(session.state, State::Deferred) {
                 session.interrupt_epoch();
-                session.obstacle = None;
                 self.detach_and_defer(context, &keys[id]);
             }
         }
@@ -62,6 +61,7 @@ impl Sessions {
     pub fn detach_and_defer(&mut self, context: &mut Context, controller: &Controller) {
         let id = controller.id();
         let is_idle = self[id].attachment().is_some() && !controller.has_urgent_rotation();
+        self.sessions[&id].obstacle = None;
         self.detach(context, id);
         if is_idle {
             self.sessions[&id].state = State::Deferred;

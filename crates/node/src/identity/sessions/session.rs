@@ -1,6 +1,6 @@
 //! The state of one agent's session.
 
-use zoweave_protocol::wire::session::LoginRefusal;
+use zoweave_protocol::wire::session::{LoginRefusal, Predecessor};
 use zoweave_protocol::{Epoch, Instant, Notice, StateVersion, Tip};
 use zoweave_runtime::LinkId;
 
@@ -12,6 +12,8 @@ pub struct Session {
     pub(super) state: State,
     /// The latest epoch of this process.
     pub(super) attached_epoch: Option<Epoch>,
+    /// Set from an epoch without a notice until the next attach: what preceded such epochs.
+    pub(super) unreported_predecessor: Option<Predecessor>,
     /// Only the agent's own rotations have followed that epoch, and the link still awaits a verdict.
     pub(super) is_ended_by_rotation: bool,
     /// That epoch continues with the verdict on the agent's extra link.
@@ -49,7 +51,10 @@ pub(super) enum State {
 pub(super) enum Obstacle {
     Refused(LoginRefusal),
     /// The group stores the tip, but only the absent home hub can sign its notice.
-    MissingNotice,
+    MissingNotice {
+        link: LinkId,
+        epoch: Epoch,
+    },
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -84,7 +89,7 @@ impl Session {
     }
 
     pub fn is_awaiting_notice(&self) -> bool {
-        matches!(self.obstacle, Some(Obstacle::MissingNotice))
+        matches!(self.obstacle, Some(Obstacle::MissingNotice { .. }))
     }
 
     pub fn get_last_notice(&self, tip: Tip) -> Option<&Notice> {
@@ -96,9 +101,9 @@ impl Session {
         self.attachment().is_some() || self.is_awaiting_notice()
     }
 
-    /// Whether this process has attached the agent.
+    /// Whether this process has had an epoch of the agent, with or without a notice.
     pub fn was_attached(&self) -> bool {
-        self.attached_epoch.is_some()
+        self.attached_epoch.is_some() || self.unreported_predecessor.is_some()
     }
 
     pub fn is_detached_by_rotation(&self) -> bool {
@@ -111,6 +116,14 @@ impl Session {
             links.get_joined_link(slot).is_none()
                 && links.get_last_error(links.get_slot_hub(slot).home).is_some()
         })
+    }
+
+    /// Takes the unreported predecessor, and returns it unless `latest` implies a greater loss.
+    pub(super) fn merge_predecessor(&mut self, latest: Predecessor) -> Predecessor {
+        match (self.unreported_predecessor.take(), latest) {
+            (None | Some(Predecessor::Same), _) | (_, Predecessor::Uncompared) => latest,
+            (Some(unreported), _) => unreported,
+        }
     }
 
     /// A verdict or the loss of the link leaves the agent detached for more than a rotation or a link change.

@@ -4,14 +4,17 @@ use zoweave_protocol::wire::session::Verdict;
 
 use super::*;
 
-fn clone_node(simulation: &mut Simulation, has_secret: bool) -> usize {
+pub(super) fn clone_node(simulation: &mut Simulation, has_secret: bool) -> usize {
     let backup = simulation.take_backup(NODE);
     simulation.clone_node(0, &backup, has_secret)
 }
 
 /// Checks that the states and tips of two copies do not change for a minute, and returns the states.
 #[track_caller]
-fn get_stable_states(simulation: &mut Simulation, copies: [&Agent; 2]) -> [AgentState; 2] {
+pub(super) fn get_stable_states(
+    simulation: &mut Simulation,
+    copies: [&Agent; 2],
+) -> [AgentState; 2] {
     simulation.run_for(8 * SECOND);
     let before = copies.map(|agent| simulation.get_agent_info(agent));
     simulation.run_for(60 * SECOND);

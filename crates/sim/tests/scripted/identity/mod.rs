@@ -2,13 +2,17 @@
 
 mod admission;
 mod clones;
+mod discovery;
 mod extra_links;
 mod failover;
+mod failover_clones;
 mod keyring;
 mod moves;
 mod pacing;
+mod removed_hubs;
 mod restarts;
 mod restores;
+mod revocations;
 mod rotations;
 
 use std::collections::BTreeSet;
@@ -17,7 +21,7 @@ use std::time::Duration;
 use zoweave_client::types::*;
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::wire::SessionFrame;
-use zoweave_protocol::{AlertKind, Frame};
+use zoweave_protocol::{AlertKind, Frame, RotationSecret};
 use zoweave_sim::{Agent, Backup, FrameAction, Host, Options, Simulation, StopKind};
 
 /// The home hub and the node of `alice`.
@@ -55,6 +59,15 @@ fn call_for_agent(
 fn build_rotation(agent: &Agent, request: RotateRequest) -> IdentityCommand {
     let request = RotateAgentsRequest { agents: vec![agent.name.clone()], all: false, request };
     IdentityCommand::Rotate { request, wait: WAIT }
+}
+
+fn build_rotation_of_all(request: RotateRequest, wait: Duration) -> IdentityCommand {
+    let request = RotateAgentsRequest { agents: Vec::new(), all: true, request };
+    IdentityCommand::Rotate { request, wait }
+}
+
+fn supply_secrets(secrets: &[RotationSecret], command: IdentityCommand) -> IdentityCommand {
+    IdentityCommand::WithSecrets { secrets: secrets.to_vec(), command: command.into() }
 }
 
 fn build_recovery(agent: &Agent) -> IdentityCommand {

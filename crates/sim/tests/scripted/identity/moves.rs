@@ -12,7 +12,7 @@ use zoweave_sim::{MessageRequest, Observation};
 use super::*;
 use crate::federation_changes::publish_change;
 
-fn build_move(
+pub(super) fn build_move(
     simulation: &mut Simulation,
     agents: &[&Agent],
     hub: usize,
@@ -38,7 +38,7 @@ pub(super) fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize)
     info
 }
 
-fn remove_first_hub(simulation: &mut Simulation) {
+pub(super) fn remove_first_hub(simulation: &mut Simulation) {
     let base = simulation.federation().file().clone();
     let removal = FederationChange::RemoveHubs(vec!["hub0".into()]);
     let departure = publish_change(simulation, 3, &base, removal.clone());

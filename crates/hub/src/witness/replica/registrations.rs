@@ -1,0 +1,86 @@
+//! Indexes every group's agents by the owner tag of their registration.
+
+use std::ops::Bound;
+
+use zoweave_protocol::wire::lookup::RegistrationPage;
+use zoweave_protocol::wire::session::{AgentSetDigest, MAX_BATCH_LENGTH, RegisteredAgent};
+use zoweave_protocol::{AgentId, HubId, OwnerTag};
+use zoweave_runtime::store::Migration;
+use zoweave_runtime::{Store, Table};
+
+use super::{AgentEntry, ENTRIES, EVENTS, GROUPS, GroupNumber, Replica};
+use crate::table_ids;
+
+const REGISTRATIONS: Table<(GroupNumber, OwnerTag, AgentId), ()> =
+    Table::new(table_ids::GROUP_REGISTRATIONS);
+/// Covers only the hub's own group.
+const FORMAT_TWO_REGISTRATIONS: Table<(OwnerTag, AgentId), ()> =
+    Table::new(table_ids::REGISTRATIONS);
+
+/// The index row, the entry, the inception, and their encoding.
+const READS_PER_LISTED_AGENT: usize = 4;
+
+/// It reads the current type of the entries, and so follows their migrations.
+pub const REGISTRATION_MIGRATION: Migration = Migration {
+    format_version: 3,
+    name: "index_registrations_by_group",
+    run_batch: |batch| {
+        batch.rewrite_rows(&ENTRIES, |store, (group, agent), entry| {
+            if let Some(owner_tag) = entry.get_owner_tag() {
+                store.delete(&FORMAT_TWO_REGISTRATIONS, &(owner_tag, agent));
+                store.put(&REGISTRATIONS, &(group, owner_tag, agent), &());
+            }
+        })
+    },
+};
+
+/// Returns the agents above `after` that `owner_tag` has in the group of `home`, and the number of
+/// reads. The first page is empty if `known_agents` covers exactly all of them.
+pub fn read_registrations(
+    store: &Store,
+    (home, owner_tag): (HubId, OwnerTag),
+    after: Option<AgentId>,
+    known_agents: AgentSetDigest,
+) -> (RegistrationPage, usize) {
+    let Some(group) = store.get(&GROUPS, &home).map(|row| row.number) else {
+        return (RegistrationPage::default(), 1);
+    };
+    let start = after.map_or(Bound::Included(AgentId::MIN), Bound::Excluded);
+    let build_key = |agent| (group, owner_tag, agent);
+    let range = (start.map(build_key), Bound::Included(build_key(AgentId::MAX)));
+    let rows = store.scan(&REGISTRATIONS, range, after.map_or(usize::MAX, |_| MAX_BATCH_LENGTH));
+    let ids = rows.iter().map(|&((_, _, agent), ())| agent);
+    if after.is_none() && known_agents == ids.clone().collect() {
+        return (RegistrationPage::default(), 1 + rows.len());
+    }
+    let describe_agent = |agent| {
+        let registration = store.get(&ENTRIES, &(group, agent))?.record.registration?;
+        Some(RegisteredAgent { inception: store.get(&EVENTS, &(group, agent, 0))?, registration })
+    };
+    let next = ids.clone().nth(MAX_BATCH_LENGTH - 1);
+    let agents: Vec<_> = ids.take(MAX_BATCH_LENGTH).filter_map(describe_agent).collect();
+    let read_count = 1 + after.map_or(rows.len(), |_| 0) + READS_PER_LISTED_AGENT * agents.len();
+    (RegistrationPage { agents, next }, read_count)
+}
+
+impl Replica {
+    /// `entry` had `old_tag` before its record changed.
+    pub(super) fn index_registration(
+        &self,
+        store: &mut Store,
+        entry: &AgentEntry,
+        old_tag: Option<OwnerTag>,
+    ) {
+        let build_key = |tag| (self.row.number, tag, entry.key_state.agent);
+        if entry.get_owner_tag() != old_tag {
+            old_tag.inspect(|&tag| store.delete(&REGISTRATIONS, &build_key(tag)));
+            entry.get_owner_tag().inspect(|&tag| store.put(&REGISTRATIONS, &build_key(tag), &()));
+        }
+    }
+}
+
+impl AgentEntry {
+    pub(super) fn get_owner_tag(&self) -> Option<OwnerTag> {
+        Some(self.record.registration.as_ref()?.owner_tag)
+    }
+}
