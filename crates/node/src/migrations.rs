@@ -16,4 +16,11 @@ pub const MIGRATIONS: &[Migration] = &[
     inbox_migrations::CONVERT_FINISHED,
     inbox_migrations::CONVERT_DEAD_LETTERS,
     task_migrations::CONVERT_TASKS,
+    outbox_migrations::ADD_PENDING_IDENTITIES,
+    outbox_migrations::ADD_OUTCOME_IDENTITIES,
+    inbox_migrations::ADD_UNFINISHED_IDENTITIES,
+    inbox_migrations::ADD_FINISHED_IDENTITIES,
+    inbox_migrations::KEY_DEAD_LETTERS_BY_SEND,
+    inbox_migrations::KEY_RESULTS_BY_TASK,
+    inbox_migrations::COPY_PRUNED_UNTIL,
 ];

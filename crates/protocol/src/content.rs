@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::{self, DecodeError};
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::payload::MAX_CONTENT_TYPE_LENGTH;
 use crate::receipt_token::TokenOffer;
+use crate::send_identity::SendIdentity;
 use crate::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
 use crate::{
-    AgentId, Failure, FailureReason, Headers, MessageId, Name, Payload, TaskId, TaskState,
+    AgentId, Failure, FailureReason, Headers, MessageId, Name, Payload, SendId, TaskId, TaskState,
     Timestamp,
 };
 
@@ -24,13 +26,14 @@ pub const RECEIPT_EXPIRY_EXTENSION: Duration = Duration::from_secs(2);
 #[serde(from = "EncodedContent", into = "EncodedContent")]
 pub struct MessageContent {
     pub sender_fence: u32,
-    /// The recipient's sequence number as the sender knew it before the first transmission, or 0 if
-    /// an earlier process may have transmitted the message without recording the number.
+    /// A lower bound of the recipient's sequence number in any copy that any process has transmitted.
     pub recipient_sequence_number: u32,
     /// The sender's latest earlier unfinished message to the same recipient and queue.
     pub predecessor: Option<MessageId>,
     /// Present only in the first copy.
     pub token_offer: Option<TokenOffer>,
+    /// Absent if version 0.1 or 0.2 accepted the send.
+    pub send: Option<SendIdentity>,
     /// The recipient's queue. `None` is its unnamed queue.
     pub queue: Option<Name>,
     pub task: Option<TaskPart>,
@@ -54,7 +57,15 @@ struct EncodedContent {
 enum CopyFields {
     Empty,
     Predecessor(MessageId),
-    WithToken { predecessor: Option<MessageId>, token_offer: TokenOffer },
+    WithToken {
+        predecessor: Option<MessageId>,
+        token_offer: TokenOffer,
+    },
+    WithIdentity {
+        predecessor: Option<MessageId>,
+        token_offer: Option<TokenOffer>,
+        send: SendIdentity,
+    },
 }
 
 /// The part of a message that only applications interpret.
@@ -64,6 +75,8 @@ pub struct MessageBody {
     pub reply_queue: Option<Name>,
     pub headers: Headers,
     pub reply_to: Option<MessageId>,
+    /// The expiry of the message `reply_to`, which distinguishes it from a later one with that id.
+    pub reply_to_expires_at: Option<Timestamp>,
     pub payload: Payload,
 }
 
@@ -81,6 +94,7 @@ enum Metadata {
     Empty,
     ReplyQueue(Name),
     WithHeaders { reply_queue: Option<Name>, headers: Headers },
+    OfReply { reply_queue: Option<Name>, headers: Headers, reply_to_expires_at: Timestamp },
 }
 
 /// A message's effect on a task.
@@ -99,6 +113,8 @@ pub struct ReceiptContent {
     /// The fence of the receipt's sender, which is the message's recipient.
     pub sender_fence: u32,
     pub disposition: Disposition,
+    /// The send whose outcome this is. Receipts of versions 0.1 and 0.2 end before this field.
+    pub send_id: Option<SendId>,
 }
 
 /// What the recipient did with a copy of a message. Only `Finished` is the message's outcome.
@@ -161,6 +177,16 @@ impl MessageContent {
     }
 }
 
+impl ReceiptContent {
+    /// Also accepts the receipts of versions 0.1 and 0.2, which can wait at a hub during an upgrade.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        codec::decode(bytes).or_else(|_| {
+            let (sender_fence, disposition) = codec::decode(bytes)?;
+            Ok(Self { sender_fence, disposition, send_id: None })
+        })
+    }
+}
+
 impl MessageBody {
     /// Returns the size that limits count: the payload and the headers.
     pub fn size_bytes(&self) -> u32 {
@@ -172,9 +198,13 @@ impl From<MessageContent> for EncodedContent {
     fn from(content: MessageContent) -> Self {
         let MessageContent { sender_fence, recipient_sequence_number, queue, task, body, .. } =
             content;
-        let copy_fields = match (content.predecessor, content.token_offer) {
-            (predecessor, Some(token_offer)) => CopyFields::WithToken { predecessor, token_offer },
-            (predecessor, None) => predecessor.map_or(CopyFields::Empty, CopyFields::Predecessor),
+        let predecessor = content.predecessor;
+        let copy_fields = match (content.send, content.token_offer) {
+            (Some(send), token_offer) => {
+                CopyFields::WithIdentity { predecessor, token_offer, send }
+            }
+            (None, Some(token_offer)) => CopyFields::WithToken { predecessor, token_offer },
+            (None, None) => predecessor.map_or(CopyFields::Empty, CopyFields::Predecessor),
         };
         Self { sender_fence, recipient_sequence_number, copy_fields, queue, task, body }
     }
@@ -184,16 +214,22 @@ impl From<EncodedContent> for MessageContent {
     fn from(encoded: EncodedContent) -> Self {
         let EncodedContent { sender_fence, recipient_sequence_number, queue, task, body, .. } =
             encoded;
-        let (predecessor, token_offer) = match encoded.copy_fields {
-            CopyFields::Empty => (None, None),
-            CopyFields::Predecessor(id) => (Some(id), None),
-            CopyFields::WithToken { predecessor, token_offer } => (predecessor, Some(token_offer)),
+        let (predecessor, token_offer, send) = match encoded.copy_fields {
+            CopyFields::Empty => (None, None, None),
+            CopyFields::Predecessor(id) => (Some(id), None, None),
+            CopyFields::WithToken { predecessor, token_offer } => {
+                (predecessor, Some(token_offer), None)
+            }
+            CopyFields::WithIdentity { predecessor, token_offer, send } => {
+                (predecessor, token_offer, Some(send))
+            }
         };
         Self {
             sender_fence,
             recipient_sequence_number,
             predecessor,
             token_offer,
+            send,
             queue,
             task,
             body,
@@ -202,8 +238,11 @@ impl From<EncodedContent> for MessageContent {
 }
 
 impl From<MessageBody> for EncodedBody {
-    fn from(MessageBody { reply_queue, headers, reply_to, payload }: MessageBody) -> Self {
-        let metadata = if headers.is_empty() {
+    fn from(body: MessageBody) -> Self {
+        let MessageBody { reply_queue, headers, reply_to, reply_to_expires_at, payload } = body;
+        let metadata = if let Some(reply_to_expires_at) = reply_to_expires_at {
+            Metadata::OfReply { reply_queue, headers, reply_to_expires_at }
+        } else if headers.is_empty() {
             reply_queue.map_or(Metadata::Empty, Metadata::ReplyQueue)
         } else {
             Metadata::WithHeaders { reply_queue, headers }
@@ -214,12 +253,15 @@ impl From<MessageBody> for EncodedBody {
 
 impl From<EncodedBody> for MessageBody {
     fn from(EncodedBody { metadata, reply_to, payload }: EncodedBody) -> Self {
-        let (reply_queue, headers) = match metadata {
+        let (reply_queue, headers, reply_to_expires_at) = match metadata {
             Metadata::Empty => Default::default(),
-            Metadata::ReplyQueue(name) => (Some(name), Headers::default()),
-            Metadata::WithHeaders { reply_queue, headers } => (reply_queue, headers),
+            Metadata::ReplyQueue(name) => (Some(name), Headers::default(), None),
+            Metadata::WithHeaders { reply_queue, headers } => (reply_queue, headers, None),
+            Metadata::OfReply { reply_queue, headers, reply_to_expires_at } => {
+                (reply_queue, headers, Some(reply_to_expires_at))
+            }
         };
-        Self { reply_queue, headers, reply_to, payload }
+        Self { reply_queue, headers, reply_to, reply_to_expires_at, payload }
     }
 }
 
@@ -259,7 +301,6 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{FailureReason, codec};
 
     /// [`codec::SplitEncoding`] relies on it.
     #[test]
@@ -276,6 +317,7 @@ mod tests {
             recipient_sequence_number: 300,
             predecessor: Some(MessageId([0xaa; 16])),
             token_offer: None,
+            send: None,
             queue: Some("q".parse().unwrap()),
             task: Some(TaskPart::Request {
                 deadline: Timestamp(5),
@@ -295,7 +337,7 @@ mod tests {
         for reply_queue in [None, "replies".parse().ok()] {
             let (reply_to, payload) = (Some(MessageId([1; 16])), Payload::from("hi"));
             let stored = codec::encode(&(&reply_queue, reply_to, &payload));
-            let body = MessageBody { reply_queue, reply_to, payload, headers: Headers::default() };
+            let body = MessageBody { reply_queue, reply_to, payload, ..MessageBody::default() };
             assert_eq!(codec::decode(&stored), Ok(body));
         }
     }
@@ -311,8 +353,9 @@ mod tests {
             (Disposition::Claimed, "0202"),
             (Disposition::Rejected { sender_sequence_number: 9, rejection }, "02040901"),
         ] {
-            let receipt = ReceiptContent { sender_fence: 2, disposition };
-            assert_eq!(hex::encode(codec::encode(&receipt)), expected);
+            let receipt = ReceiptContent { sender_fence: 2, disposition, send_id: None };
+            assert_eq!(hex::encode(codec::encode(&receipt)), format!("{expected}00"));
+            assert_eq!(ReceiptContent::decode(&hex::decode(expected).unwrap()), Ok(receipt));
         }
     }
 

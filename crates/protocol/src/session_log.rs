@@ -3,12 +3,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AgentId, DecryptionKey, MessageId, Name, StateVersion, Timestamp};
+use crate::{AgentId, DecryptionKey, MessageId, Name, StateVersion, Timestamp, codec};
 
 /// Keeps an entry below 1 MiB, so that it always travels and is stored whole.
 pub const MAX_CLAIM_COUNT: usize = 32_768;
 
-/// A message that a node has claimed, or has answered as failed. Claims sort by expiry.
+/// A message that a node has claimed or failed, or a task that it has opened. Claims sort by expiry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LoggedClaim {
     pub expires_at: Timestamp,
@@ -23,6 +23,13 @@ impl LoggedClaim {
         let digest = hasher.update(&sender.0).update(&id.0).update(recipient_name.as_bytes());
         let digest = digest.finalize();
         std::array::from_fn(|index| digest.as_bytes()[index])
+    }
+
+    /// Returns the digest of `fact` about a message that the agent `sender_name` has sent.
+    pub fn compute_outbox_digest(sender_name: &Name, fact: &impl Serialize) -> [u8; 16] {
+        let digest =
+            blake3::derive_key("zoweave 3 outbox digest", &codec::encode(&(sender_name, fact)));
+        std::array::from_fn(|index| digest[index])
     }
 
     /// Returns the element of [`SessionEntry::deliveries`] for this claim. Its digest is a MAC under the

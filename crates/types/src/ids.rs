@@ -22,6 +22,10 @@ define_byte_array! {
     MessageId, 16, Hex, "message id"
 }
 define_byte_array! {
+    /// Distinguishes the messages that share an id because their idempotency key was used again.
+    SendId, 8, Hex, "send id"
+}
+define_byte_array! {
     /// Identifies a task between one requester and one worker.
     TaskId, 16, Hex, "task id"
 }

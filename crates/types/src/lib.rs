@@ -20,8 +20,8 @@ pub use alert::{Alert, AlertKind};
 pub use byte_array::ParseError;
 pub use headers::Headers;
 pub use ids::{
-    AgentId, Digest, EncryptionKey, Epoch, HubId, MessageId, ProcessId, PublicKey, StateVersion,
-    TaskId, Tip,
+    AgentId, Digest, EncryptionKey, Epoch, HubId, MessageId, ProcessId, PublicKey, SendId,
+    StateVersion, TaskId, Tip,
 };
 pub use name::Name;
 pub use outcome::{Failure, FailureReason, TaskState};

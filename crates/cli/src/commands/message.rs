@@ -7,8 +7,8 @@ use serde_json::json;
 use zoweave_client::Client;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{
-    BatchResults, DeadLetter, DeliveryKey, Failure, FailureReason, ListQuery, MessageId,
-    MessageInfo, MessageKey, Name, Outcome, OutcomesRequest, WaitCondition,
+    AgentId, BatchResults, DeadLetter, DeliveryKey, Failure, FailureReason, ListQuery, MessageId,
+    MessageInfo, MessageKey, Name, Outcome, OutcomesRequest, SendId, WaitCondition,
 };
 
 use super::backlog::print_backlog;
@@ -76,6 +76,12 @@ pub struct Filter {
     /// Only messages to this agent
     #[arg(long)]
     agent: Option<Name>,
+    /// Only messages from the agent with this identifier
+    #[arg(long)]
+    sender: Option<AgentId>,
+    /// Only the message with this send id, if a sender has used a message id twice
+    #[arg(long)]
+    send_id: Option<SendId>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -235,10 +241,10 @@ fn print_message_info(output: Output, info: &MessageInfo) -> Result<()> {
 
 async fn list_dead_letters(client: &Client, output: Output, filter: Filter) -> Result<()> {
     let (mut values, mut rows) = (Vec::new(), Vec::new());
-    let add_letter = |DeadLetter { reason, failed_at, message }| {
-        let DeliveryKey { agent, sender, id } = message.key();
+    let add_letter = |DeadLetter { reason, failed_at, message, .. }| {
+        let (DeliveryKey { agent, sender, id, .. }, send_id) = (message.key(), message.send_id);
         if output.json {
-            values.push(json!({ "id": id, "agent": agent, "sender": sender, "reason": reason, "failed_at": failed_at }));
+            values.push(json!({ "id": id, "agent": agent, "sender": sender, "reason": reason, "failed_at": failed_at, "send_id": send_id }));
             return Ok(());
         }
         rows.push([
@@ -247,11 +253,12 @@ async fn list_dead_letters(client: &Client, output: Output, filter: Filter) -> R
             sender.to_string(),
             reason.to_string(),
             failed_at.to_string(),
+            send_id.to_string(),
         ]);
         Ok(())
     };
     filter.visit_dead_letters(client, Payloads::Omitted, add_letter).await?;
-    output.print(&values, format_rows(["ID", "TO", "FROM", "REASON", "FAILED AT"], rows))
+    output.print(&values, format_rows(["ID", "TO", "FROM", "REASON", "FAILED AT", "SEND ID"], rows))
 }
 
 impl Filter {
@@ -276,7 +283,10 @@ impl Filter {
             // Sends that request, so that the node reads the next page while this one is printed.
             tokio::task::yield_now().await;
             for letter in page.items {
-                if selected_ids.is_empty() || selected_ids.contains(&letter.message.id) {
+                if (selected_ids.is_empty() || selected_ids.contains(&letter.message.id))
+                    && self.sender.is_none_or(|sender| sender == letter.message.sender)
+                    && self.send_id.is_none_or(|send_id| send_id == letter.message.send_id)
+                {
                     missing_ids.remove(&letter.message.id);
                     visit(letter)?;
                 }
@@ -295,8 +305,13 @@ impl Selection {
         output: Output,
         change: impl AsyncFn(&[DeliveryKey]) -> zoweave_client::Result<BatchResults<DeliveryKey>>,
     ) -> Result<()> {
-        let mut keys = Vec::new();
+        let (mut keys, mut ids) = (Vec::new(), BTreeSet::new());
         let add_key = |letter: DeadLetter| {
+            let id = letter.message.id;
+            ensure!(
+                self.all || ids.insert(id),
+                "several dead letters have the id {id}; select one with --agent, --sender or --send-id"
+            );
             keys.push(letter.message.key());
             Ok(())
         };

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Address, AgentId, FailureReason, Headers, MessageId, Name, NoticeInfo, Payload, SendRequest,
-    TaskContext, TaskState, Timestamp, Tip, is_default,
+    Address, AgentId, FailureReason, Headers, MessageId, Name, NoticeInfo, Payload, SendId,
+    SendRequest, TaskContext, TaskState, Timestamp, Tip, is_default,
 };
 
 /// The queue of the A2A gateway's calls.
@@ -132,6 +132,8 @@ pub struct ReceivedMessage {
     pub agent: Name,
     pub sender: AgentId,
     pub id: MessageId,
+    /// Distinguishes the messages that share `id` because an idempotency key was used again.
+    pub send_id: SendId,
     pub payload: Payload,
     #[serde(default, skip_serializing_if = "Headers::is_empty")]
     pub headers: Headers,
@@ -148,6 +150,9 @@ pub struct ReceivedMessage {
     pub reply_queue: Option<Name>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reply_to: Option<MessageId>,
+    /// Replaces `reply_to` if the answered message has expired and its id now names a later one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_reply_to: Option<MessageId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task: Option<TaskContext>,
     /// A handler may have run for this message: a consumer with `redeliver` died with it, or an
@@ -160,7 +165,12 @@ pub struct ReceivedMessage {
 
 impl ReceivedMessage {
     pub fn key(&self) -> DeliveryKey {
-        DeliveryKey { agent: self.agent.clone(), sender: self.sender, id: self.id }
+        DeliveryKey {
+            agent: self.agent.clone(),
+            sender: self.sender,
+            id: self.id,
+            send_id: Some(self.send_id),
+        }
     }
 
     /// Returns the task state that the message sets, if any.
@@ -177,6 +187,7 @@ impl ReceivedMessage {
         SendRequest {
             queue: self.reply_queue.clone(),
             reply_to: Some(self.id),
+            reply_to_expires_at: Some(self.expires_at),
             ..SendRequest::new(self.sender_address(), payload)
         }
     }
@@ -188,6 +199,9 @@ pub struct DeliveryKey {
     pub agent: Name,
     pub sender: AgentId,
     pub id: MessageId,
+    /// If present, the key matches only the message with this `send_id`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub send_id: Option<SendId>,
 }
 
 /// How a consumer ends a claim.
@@ -255,5 +269,8 @@ pub struct RetryQuery {
 pub struct DeadLetter {
     pub reason: FailureReason,
     pub failed_at: Timestamp,
+    /// The node could not read the payload from its disk, so `message` has an empty one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub payload_damaged: bool,
     pub message: ReceivedMessage,
 }

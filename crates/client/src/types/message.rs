@@ -36,6 +36,10 @@ pub struct SendRequest {
     /// The id of the recipient's message that this one answers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reply_to: Option<MessageId>,
+    /// That message's `expires_at`, which distinguishes it from a later one with the same id. By
+    /// default, that of the latest such message that a consumer has claimed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reply_to_expires_at: Option<Timestamp>,
 }
 
 impl SendRequest {
@@ -50,6 +54,7 @@ impl SendRequest {
             queue: None,
             reply_queue: None,
             reply_to: None,
+            reply_to_expires_at: None,
         }
     }
 }

@@ -34,7 +34,7 @@ pub use submission::*;
 pub use task::*;
 pub use zoweave_types::{
     AgentId, Alert, AlertKind, Digest, Failure, FailureReason, Headers, HubId, MessageId, Name,
-    Payload, PayloadFormat, ProcessId, TaskId, TaskState, Timestamp, Tip,
+    Payload, PayloadFormat, ProcessId, SendId, TaskId, TaskState, Timestamp, Tip,
 };
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

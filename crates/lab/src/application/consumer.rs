@@ -143,10 +143,10 @@ impl Application {
                 continue;
             };
             request.cursor = Some(response.cursor);
-            response.messages.retain(|message| started.insert(message.key()));
+            response.messages.retain(|message| started.insert(build_key(message)));
             if !response.messages.is_empty() {
                 self.start_handlers(&response.messages, pool_index);
-                let messages = response.messages.iter().map(ReceivedMessage::key).collect();
+                let messages = response.messages.iter().map(build_key).collect();
                 let acknowledgement = SettleRequest { consumer: name.clone(), messages };
                 handlers.spawn(self.clone().finish_handlers(acknowledgement, processing_time));
             }
@@ -248,4 +248,9 @@ impl Application {
             self.wait_before_retry().await;
         }
     }
+}
+
+/// The history of a resumed run has no send ids, and a run never uses a message id twice.
+fn build_key(message: &ReceivedMessage) -> DeliveryKey {
+    DeliveryKey { send_id: None, ..message.key() }
 }

@@ -155,6 +155,7 @@ impl EarlierHistory {
                         agent: format_agent_name(handler.recipient),
                         sender: keys.get_agent_id(handler.sender),
                         id: number.to_message_id(),
+                        send_id: None,
                     };
                     tracker.processed_messages.push((handler.consumer, key));
                     if let Some(id) =

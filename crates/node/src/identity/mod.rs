@@ -21,9 +21,10 @@ mod verdicts;
 use std::time::Duration;
 
 use zoweave_client::types::{ApiError, ErrorCode};
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::wire::session::Confirmation;
-use zoweave_protocol::{AgentId, DecryptionKey, Instant, KeyEvent, StateVersion};
+use zoweave_protocol::{AgentId, DecryptionKey, Instant, KeyEvent, StateVersion, Timestamp};
 use zoweave_runtime::{LinkId, Store, Timers};
 
 pub use self::agent::{Agent, Attached};
@@ -155,6 +156,20 @@ impl Identity {
         self.sessions.has_lost_delivery(&context.io.store, id, claim)
     }
 
+    pub fn has_imported_claim(&self, context: &Context, id: AgentId, digest: [u8; 16]) -> bool {
+        self.sessions.has_imported_claim(&context.io.store, id, digest)
+    }
+
+    /// See [`Sessions::may_lack_import`].
+    pub fn may_lack_import(&self, id: AgentId, fence: u32, expires_at: Timestamp) -> bool {
+        self.sessions.may_lack_import(id, fence, expires_at)
+    }
+
+    /// Whether the agent has recovered, and has yet to import its entry.
+    pub fn awaits_import(&self, id: AgentId) -> bool {
+        self.sessions.describe_state(&self.keys[id]).is_recovering
+    }
+
     /// Answers [`Event::ClaimsRequired`].
     pub fn supply_claims(&mut self, context: &mut Context, id: AgentId, entry: SessionEntry) {
         self.sessions.supply_claims(context, id, entry);
@@ -166,9 +181,10 @@ impl Identity {
         context: &Context,
         id: AgentId,
         number: u32,
+        send: Option<SendIdentity>,
         build_claim: impl FnOnce() -> LoggedClaim,
     ) -> bool {
-        self.sessions.may_have_lost_claim(context.io, id, number, build_claim)
+        self.sessions.may_have_lost_claim(context.io, id, number, send, build_claim)
     }
 
     pub(crate) fn start(context: &mut Context, links: &mut Links) -> Self {

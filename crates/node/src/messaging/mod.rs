@@ -138,8 +138,8 @@ impl Messaging {
         }
     }
 
-    pub(crate) fn handle_hello(&mut self, context: &Context, hello: Hello) {
-        self.pipeline.outbox.record_hub_time(context.io.now, hello.sent_at);
+    pub(crate) fn handle_hello(&mut self, context: &mut Context, hello: Hello) {
+        self.pipeline.outbox.record_hub_time(context, hello.sent_at);
     }
 
     pub(crate) fn measure_queues(&self) -> QueueSizes {
@@ -239,6 +239,7 @@ impl Pipeline {
             Event::AgentAttached { agent } => {
                 services.receipts.resume_agent(agent);
                 self.transmitter.discard_unconfirmed(agent);
+                self.outbox.report_failures_again(services, agent);
                 self.outbox.resend_from_agent(agent);
                 self.inbox.handle_attach(services, agent);
             }

@@ -4,7 +4,7 @@
 
 use zoweave_protocol::{
     AgentId, Digest, EnvelopeKey, EnvelopeKind, Epoch, HubId, MessageId, Name, OwnerTag, ProcessId,
-    PublicKey, StateVersion, TaskId, Timestamp,
+    PublicKey, SendId, StateVersion, TaskId, Timestamp,
 };
 
 pub trait Key: Sized {
@@ -118,6 +118,7 @@ implement_struct_keys! {
     MessageId { 0 }
     ProcessId { 0 }
     PublicKey { 0 }
+    SendId { 0 }
     TaskId { 0 }
     Timestamp { 0 }
     EnvelopeKey { sender, recipient, message_id, kind }

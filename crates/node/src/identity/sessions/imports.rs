@@ -6,6 +6,7 @@
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
 use zoweave_protocol::wire::session::NodeState;
@@ -72,6 +73,7 @@ impl Sessions {
         io: &Io<Reply>,
         id: AgentId,
         number: u32,
+        send: Option<SendIdentity>,
         build_claim: impl FnOnce() -> LoggedClaim,
     ) -> bool {
         let Some(import) = self.imports.get(&id) else { return false };
@@ -79,18 +81,41 @@ impl Sessions {
         let is_below_mail_fence = number < import.mail_fence
             && Some(io.clock.run_time()) < import.mail_fence_deadline
             && !mutation::is_removed(Rule::MailFenceRejectsMessages);
-        // The number 0 can mark a retry, which expires later than the message that it repeats.
-        let earliest_expiry = if number == 0 { io.clock.steady_time() } else { claim.expires_at };
+        // A retry expires later than the message that it repeats.
+        let earliest_expiry = match send {
+            Some(send) if send.may_repeat_lost_send => send.accepted_at,
+            // Versions 0.1 and 0.2 marked a retry only with this number.
+            None if number == 0 => io.clock.steady_time(),
+            _ => claim.expires_at,
+        };
+        let is_of_earlier_message = |expires_at| {
+            expires_at < claim.expires_at
+                && send.is_some_and(|send| {
+                    !send.may_repeat_lost_send && expires_at <= send.accepted_at
+                })
+        };
         is_below_mail_fence
             || (number < import.fence && earliest_expiry.min(claim.expires_at) <= import.horizon)
             || (import.claims_deadline.is_some()
-                && io.store.contains(&IMPORTED_CLAIMS, &(id, claim.digest)))
+                && (io.store.get(&IMPORTED_CLAIMS, &(id, claim.digest)))
+                    .is_some_and(|(expires_at, _)| !is_of_earlier_message(expires_at)))
     }
 
     /// Whether an earlier state of the agent is known to have delivered the message of `claim`.
     pub fn has_lost_delivery(&self, store: &Store, id: AgentId, claim: LoggedClaim) -> bool {
         self.imports.contains_key(&id)
             && store.get(&IMPORTED_CLAIMS, &(id, claim.digest)) == Some((claim.expires_at, true))
+    }
+
+    pub fn has_imported_claim(&self, store: &Store, id: AgentId, digest: [u8; 16]) -> bool {
+        self.imports.contains_key(&id) && store.contains(&IMPORTED_CLAIMS, &(id, digest))
+    }
+
+    /// Whether the imports may lack a claim with `expires_at` that a state with `fence` reported.
+    pub fn may_lack_import(&self, id: AgentId, fence: u32, expires_at: Timestamp) -> bool {
+        self.imports.get(&id).is_some_and(|import| {
+            fence < import.mail_fence || (fence < import.fence && expires_at <= import.horizon)
+        })
     }
 
     /// Prevents a second alert from [`Self::import_entry`], also after a crash.
@@ -167,7 +192,7 @@ impl Sessions {
         }
     }
 
-    pub(super) fn describe_state(&self, controller: &Controller) -> NodeState {
+    pub fn describe_state(&self, controller: &Controller) -> NodeState {
         let (id, fence) = (controller.id(), controller.fence());
         let import = self.imports.get(&id).copied().unwrap_or_default();
         let (mail_fence, is_recovering) = (import.mail_fence, import.fence < fence);

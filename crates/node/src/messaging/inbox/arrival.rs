@@ -8,40 +8,81 @@ use zoweave_protocol::{EnvelopeHeader, Failure, FailureReason, Timestamp};
 
 use super::backpressure::exceeds_finished_share;
 use super::logged_claims::may_have_lost_claim;
-use super::pruning::delete_record;
+use super::pruning::{delete_record, may_have_pruned_first_send};
+use super::send_comparison::{RecordedSend, SendRelation};
 use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, Link, State,
     StoredBody, read_body,
 };
 use super::task_effects::apply_cancellation;
 use super::validity::is_blocked;
-use super::{Inbox, queue_outcome, queue_receipt, store_outcome};
+use super::{Inbox, build_receipt, queue_outcome, store_outcome};
 use crate::messaging::services::Services;
-use crate::messaging::transport::AcceptedMessage;
+use crate::messaging::transport::{AcceptedMessage, Receipt};
 
 impl Inbox {
     pub fn record_message(&mut self, services: &mut Services, accepted: AcceptedMessage) {
         let header = accepted.header;
         let key =
             InboxKey { agent: header.recipient, sender: header.sender, id: header.message_id };
-        let disposition = if let Some(message) = self.get_unfinished(services.store(), key) {
-            self.record_later_copy(services, key, message, accepted)
-        } else {
-            match services.store().get(&FINISHED, &key) {
-                Some(finished) if !is_id_reused(services, &finished, header.expires_at) => {
-                    self.record_duplicate(services, key, finished, &accepted);
-                    None
-                }
-                _ if header.expires_at <= self.pruned_until => {
-                    Some(build_uncertain_disposition(FailureReason::Expired))
-                }
-                expired_record => self.record_first_copy(services, key, expired_record, accepted),
-            }
-        };
+        let send = accepted.content.send;
+        let disposition = self.record_copy(services, key, accepted);
         self.gaps.notify_successors(key);
         if let Some(disposition) = disposition {
-            queue_receipt(services, key, header.expires_at, disposition);
+            let receipt = build_receipt(key, header.expires_at, disposition);
+            services.receipts.push(Receipt { send, ..receipt });
         }
+    }
+
+    /// Returns the answer to a copy that changes no row.
+    fn record_copy(
+        &mut self,
+        services: &mut Services,
+        key: InboxKey,
+        accepted: AcceptedMessage,
+    ) -> Option<Disposition> {
+        use SendRelation::{Conflicting, Earlier, Repeated, Same};
+        let message = self.get_unfinished(services.store(), key);
+        // Only a retried dead letter is unfinished beside a record, which may be a later message's.
+        let finished = services.store().get(&FINISHED, &key);
+        let relation = (finished
+            .map(|finished| compare_with_finished(services, &finished, &accepted)))
+        .or_else(|| Some(compare_with_unfinished(services, message.as_ref()?, &accepted)));
+        let is_request = accepted.content.task.is_some_and(|part| !part.is_update());
+        let reason = match (relation, finished, message) {
+            (Some(Earlier), ..) => FailureReason::Expired,
+            (Some(Conflicting), ..) => FailureReason::SenderRestored,
+            // The restore that erased the first request has ended its task.
+            (Some(Repeated), ..) if is_request => FailureReason::Restored,
+            (Some(Same | Repeated), Some(finished), _) => {
+                self.record_duplicate(services, key, finished, &accepted);
+                return None;
+            }
+            (Some(Same | Repeated), None, Some(message)) => {
+                return self.record_later_copy(services, key, message, accepted);
+            }
+            _ if accepted.header.expires_at <= self.pruned_until => FailureReason::Expired,
+            (None, ..)
+                if may_have_pruned_first_send(services.store(), key, accepted.content.send) =>
+            {
+                FailureReason::SenderRestored
+            }
+            // A consumer can settle by the id alone, so the new message waits at its sender.
+            (_, _, Some(earlier))
+                if earlier.is_claimed() || earlier.dead_letter_reason.is_some() =>
+            {
+                return Some(build_limit_rejection(&accepted));
+            }
+            (_, _, Some(earlier)) => {
+                self.fail_message(services, key, earlier, FailureReason::Expired);
+                let finished = services.store().get(&FINISHED, &key);
+                return self.record_first_copy(services, key, finished, accepted);
+            }
+            (_, finished, None) => {
+                return self.record_first_copy(services, key, finished, accepted);
+            }
+        };
+        Some(build_uncertain_disposition(reason))
     }
 
     fn record_duplicate(
@@ -51,7 +92,10 @@ impl Inbox {
         mut finished: FinishedMessage,
         accepted: &AcceptedMessage,
     ) {
+        let recorded_send = finished.send;
+        finished.send.merge_send(accepted.content.send);
         if finished.link.predecessor.is_some()
+            || finished.send != recorded_send
             || may_have_moved(&accepted.header, finished.link, finished.expires_at)
         {
             let link = build_link(&accepted.header, &accepted.content);
@@ -79,6 +123,7 @@ impl Inbox {
             services,
             key,
             recipient_sequence_number,
+            accepted.content.send,
             accepted.header.expires_at,
         );
         let reason = if may_have_been_processed {
@@ -87,22 +132,33 @@ impl Inbox {
             find_arrival_failure(services, key, &accepted)
         };
         let exceeds_limit = match reason {
+            Some(FailureReason::OutcomeUnknown) => exceeds_finished_share(
+                services,
+                &accepted,
+                accepted.content.body.size_bytes().into(),
+            ),
             Some(_) => exceeds_finished_share(services, &accepted, 0),
             None => self.exceeds_limit(services, &accepted),
         };
         if exceeds_limit {
             return Some(build_limit_rejection(&accepted));
         }
+        let mut send = RecordedSend::new(accepted.content.send, accepted.header.expires_at);
         if let Some(finished) = expired_record {
+            send.replaced_until = finished.expires_at.max(finished.send.replaced_until);
             delete_record(services.store_mut(), key, &finished);
         }
 
         let (expires_at, io) = (accepted.header.expires_at, &mut services.context.io);
         self.expiry.insert_urgent(&mut io.store, io.clock.convert_to_run_time(expires_at), key);
-        if let Some(reason) = reason {
+        if may_have_been_processed {
+            let message = self.create_message(services, key, send, accepted);
+            self.fail_message(services, key, message, FailureReason::OutcomeUnknown);
+        } else if let Some(reason) = reason {
             let result = Err(Failure { reason, may_have_been_processed });
             let finished = FinishedMessage {
                 result,
+                send,
                 expires_at,
                 retained_until: io.clock.compute_retention_deadline(expires_at),
                 recipient_sequence_number,
@@ -112,22 +168,29 @@ impl Inbox {
             };
             store_outcome(services, key, accepted.content.task, finished);
         } else {
-            self.insert_message(services, key, accepted);
+            let mut message = self.create_message(services, key, send, accepted);
+            let link = message.link;
+            services.context.counters.received_count += 1;
+            apply_cancellation(services, key, &mut message);
+            self.link_message(services, key, &mut message, link);
         }
         None
     }
 
-    fn insert_message(
+    /// Stores the body and charges the accounts. The caller links or fails the returned message.
+    fn create_message(
         &mut self,
         services: &mut Services,
         key: InboxKey,
+        send: RecordedSend,
         accepted: AcceptedMessage,
-    ) {
+    ) -> InboxMessage {
         let link = build_link(&accepted.header, &accepted.content);
         let recipient_sequence_number = accepted.content.recipient_sequence_number;
         let (copy, body) = split_accepted_message(services, accepted);
-        let mut message = InboxMessage {
+        let message = InboxMessage {
             body_number: self.next_body_number,
+            send,
             copy,
             state: State::Queued,
             position: None,
@@ -141,10 +204,8 @@ impl Inbox {
         };
         self.next_body_number += 1;
         services.store_mut().put(&BODIES, &message.body_number, &body);
-        services.context.counters.received_count += 1;
         self.accounts.charge_message(key, &message.copy);
-        apply_cancellation(services, key, &mut message);
-        self.link_message(services, key, &mut message, link);
+        message
     }
 
     fn record_later_copy(
@@ -161,6 +222,7 @@ impl Inbox {
         if link.sender_sequence_number < message.link.sender_sequence_number {
             return None;
         }
+        message.send.merge_send(accepted.content.send);
         let has_had_effect = message.is_claimed() || message.task_context.is_some();
         let reason = if self.sweeps.is_abandoned(key, &message) {
             Some(FailureReason::OutcomeUnknown)
@@ -221,12 +283,40 @@ pub(super) fn build_link(header: &EnvelopeHeader, content: &MessageContent) -> L
     Link {
         predecessor: content.predecessor,
         sender_sequence_number: header.sender_tip.sequence_number,
+        accepted_at: content.send.map(|send| send.accepted_at).unwrap_or_default(),
     }
 }
 
-/// A record can outlast its expiry, after which its sender may use the idempotency key again.
-fn is_id_reused(services: &Services, finished: &FinishedMessage, expires_at: Timestamp) -> bool {
-    (finished.expires_at..expires_at).contains(&services.steady_time())
+/// A message that has expired unprocessed excludes no other send.
+fn compare_with_finished(
+    services: &Services,
+    finished: &FinishedMessage,
+    AcceptedMessage { header, content, .. }: &AcceptedMessage,
+) -> SendRelation {
+    let now = services.steady_time();
+    let unprocessed = Failure { reason: FailureReason::Expired, may_have_been_processed: false };
+    let is_replaceable = finished.result == Err(unprocessed) && finished.expires_at <= now;
+    match finished.send.compare_copy(finished.expires_at, content.send, header.expires_at, now) {
+        SendRelation::Repeated | SendRelation::Conflicting if is_replaceable => SendRelation::Later,
+        relation => relation,
+    }
+}
+
+/// Content that has had no effect yields to that under a later key, since its own may be stolen.
+fn compare_with_unfinished(
+    services: &Services,
+    message: &InboxMessage,
+    AcceptedMessage { header, content, .. }: &AcceptedMessage,
+) -> SendRelation {
+    let now = services.steady_time();
+    let is_replaceable = message.position.is_none()
+        && message.task_context.is_none()
+        && message.dead_letter_reason.is_none()
+        && message.link.sender_sequence_number < header.sender_tip.sequence_number;
+    match message.send.compare_copy(message.copy.expires_at, content.send, header.expires_at, now) {
+        SendRelation::Conflicting if is_replaceable => SendRelation::Later,
+        relation => relation,
+    }
 }
 
 /// Returns whether a copy of a recorded message may follow other messages than the earlier copies.

@@ -8,7 +8,7 @@ use zoweave_client::types::limits::TARGET_RESPONSE_BYTES;
 use zoweave_client::types::{
     ApiError, BatchResults, DeadLetter, DeliveryKey, ErrorCode, ListQuery, Page,
 };
-use zoweave_protocol::{AgentId, Failure, FailureReason};
+use zoweave_protocol::{AgentId, Failure, FailureReason, SendId};
 use zoweave_runtime::Store;
 
 use super::Inbox;
@@ -16,8 +16,8 @@ use super::accounts::build_finished_account;
 use super::offers::build_received_message;
 use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{
-    BODIES, DEAD_LETTER_EXPIRY, DEAD_LETTERS, InboxKey, InboxMessage, State, StoredBody,
-    StoredDeadLetter, UNCHECKED_RETRIES, read_body,
+    BODIES, DEAD_LETTER_EXPIRY, DEAD_LETTERS, DeadLetterKey, InboxKey, InboxMessage, State,
+    StoredBody, StoredDeadLetter, UNCHECKED_RETRIES, read_body,
 };
 use crate::messaging::services::Services;
 
@@ -38,11 +38,12 @@ impl Inbox {
         let failed_at = services.now().wall;
         let retained_until = services.context.io.clock.run_time() + RETENTION;
         let store = services.store_mut();
-        // A sender may use an id again after its first message has expired.
+        let account = build_finished_account(message.copy.sender_hub, key.sender);
+        let key = (key, message.send.id);
+        // Only a faulty sender uses a send id twice.
         if let Some(earlier) = store.get(&DEAD_LETTERS, &key) {
             delete_dead_letter(store, key, &earlier);
         }
-        let account = build_finished_account(message.copy.sender_hub, key.sender);
         store.charge_account(&account, message.copy.size_bytes.into());
         store.put(
             &DEAD_LETTERS,
@@ -81,13 +82,18 @@ impl Inbox {
         delivery_key: &DeliveryKey,
         skips_sender_check: bool,
     ) -> Result<(), ApiError> {
-        let (key, dead_letter) = find_dead_letter(services, delivery_key)?;
+        let ((key, send_id), dead_letter) = find_dead_letter(services, delivery_key)?;
         let StoredDeadLetter { reason, mut message, .. } = dead_letter.clone();
         if let Some(part) = message.copy.task {
             let task = part.compute_task_id(key.sender, key.id);
             let message =
                 format!("message {} belongs to task {task}, so it cannot be retried", key.id);
             return Err(ApiError::new(ErrorCode::TaskEnded, message));
+        }
+        if let Some(state) = services.get_terminal_reason(key.agent) {
+            let message =
+                format!("agent {} cannot receive in the state {state}", delivery_key.agent);
+            return Err(ApiError::new(ErrorCode::InvalidState, message));
         }
         if self.get_unfinished(services.store(), key).is_some() {
             let message = format!("a later message with the id {} is still in the inbox", key.id);
@@ -108,7 +114,7 @@ impl Inbox {
             services.store_mut().put(&UNCHECKED_RETRIES, &message.body_number, &());
         }
         require_valid_sender(services, key, &message)?;
-        remove_dead_letter(services.store_mut(), key, &dead_letter);
+        remove_dead_letter(services.store_mut(), (key, send_id), &dead_letter);
         self.retried_messages.insert(key);
         self.accounts.charge_message(key, &message.copy);
         self.set_state(services.store_mut(), key, &mut message, State::Queued);
@@ -139,8 +145,8 @@ pub(super) fn list_dead_letters(
     query: &ListQuery,
 ) -> Result<Page<DeadLetter>, ApiError> {
     let agent = query.agent.as_ref().map(|name| services.find_agent(name)).transpose()?;
-    let first = InboxKey::first_of(agent.unwrap_or(AgentId::MIN));
-    let last = InboxKey::last_of(agent.unwrap_or(AgentId::MAX));
+    let first = (InboxKey::first_of(agent.unwrap_or(AgentId::MIN)), SendId::MIN);
+    let last = (InboxKey::last_of(agent.unwrap_or(AgentId::MAX)), SendId::MAX);
     let start = match query.after.as_deref().map(parse_page_key) {
         None => Bound::Included(first),
         Some(key) => {
@@ -149,20 +155,21 @@ pub(super) fn list_dead_letters(
     };
     let rows = services.store().scan(&DEAD_LETTERS, (start, Bound::Included(last)), query.limit);
     let (mut items, mut byte_count) = (Vec::new(), 0);
-    for (key, StoredDeadLetter { reason, failed_at, message, .. }) in rows {
+    for ((key, send_id), StoredDeadLetter { reason, failed_at, message, .. }) in rows {
         let body = if query.omit_payloads {
             Some(StoredBody::default())
         } else {
             read_body(services.store(), &message)
         };
-        let message = body.and_then(|body| build_received_message(services, key, &message, body));
+        let payload_damaged = body.is_none();
+        let message = build_received_message(services, key, &message, body.unwrap_or_default());
         let Some(message) = message else { continue };
         byte_count += message.payload.bytes.len();
-        items.push(DeadLetter { reason, failed_at, message });
+        items.push(DeadLetter { reason, failed_at, payload_damaged, message });
         if items.len() == query.limit || byte_count >= TARGET_RESPONSE_BYTES {
             return Ok(Page {
                 items,
-                next: Some(format!("{}.{}.{}", key.agent, key.sender, key.id)),
+                next: Some(format!("{}.{}.{}.{send_id}", key.agent, key.sender, key.id)),
             });
         }
     }
@@ -181,40 +188,44 @@ pub(super) fn delete_dead_letters(
     keys.into_iter().map(delete_one).collect()
 }
 
-fn parse_page_key(text: &str) -> Option<InboxKey> {
-    let (agent, remainder) = text.split_once('.')?;
-    let (sender, id) = remainder.split_once('.')?;
-    Some(InboxKey {
-        agent: agent.parse().ok()?,
-        sender: sender.parse().ok()?,
-        id: id.parse().ok()?,
-    })
+fn parse_page_key(text: &str) -> Option<DeadLetterKey> {
+    let [agent, sender, id, send_id] = Vec::from_iter(text.split('.')).try_into().ok()?;
+    let key =
+        InboxKey { agent: agent.parse().ok()?, sender: sender.parse().ok()?, id: id.parse().ok()? };
+    Some((key, send_id.parse().ok()?))
 }
 
 fn find_dead_letter(
     services: &Services,
-    DeliveryKey { agent, sender, id }: &DeliveryKey,
-) -> Result<(InboxKey, StoredDeadLetter), ApiError> {
+    DeliveryKey { agent, sender, id, send_id }: &DeliveryKey,
+) -> Result<(DeadLetterKey, StoredDeadLetter), ApiError> {
     let key = InboxKey { agent: services.find_agent(agent)?, sender: *sender, id: *id };
-    let dead_letter = services.store().get(&DEAD_LETTERS, &key).ok_or_else(|| {
+    let range = (key, send_id.unwrap_or(SendId::MIN))..=(key, send_id.unwrap_or(SendId::MAX));
+    let mut rows = services.store().scan(&DEAD_LETTERS, range, 2);
+    if rows.len() > 1 {
+        let message = format!(
+            "agent {agent} has several dead letters {id} from {sender}; select one with send_id"
+        );
+        return Err(ApiError::invalid_request(message));
+    }
+    rows.pop().ok_or_else(|| {
         ApiError::new(
             ErrorCode::NotFound,
             format!("agent {agent} has no dead letter {id} from {sender}"),
         )
-    })?;
-    Ok((key, dead_letter))
+    })
 }
 
-fn delete_dead_letter(store: &mut Store, key: InboxKey, dead_letter: &StoredDeadLetter) {
+fn delete_dead_letter(store: &mut Store, key: DeadLetterKey, dead_letter: &StoredDeadLetter) {
     remove_dead_letter(store, key, dead_letter);
     store.delete(&BODIES, &dead_letter.message.body_number);
 }
 
 /// Keeps the body.
-fn remove_dead_letter(store: &mut Store, key: InboxKey, dead_letter: &StoredDeadLetter) {
+fn remove_dead_letter(store: &mut Store, key: DeadLetterKey, dead_letter: &StoredDeadLetter) {
     let copy = &dead_letter.message.copy;
     store.release_account(
-        &build_finished_account(copy.sender_hub, key.sender),
+        &build_finished_account(copy.sender_hub, key.0.sender),
         copy.size_bytes.into(),
     );
     store.delete(&DEAD_LETTERS, &key);

@@ -3,11 +3,13 @@
 use std::ops::Bound;
 
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::{AgentId, StateVersion, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::tables::{FINISHED, InboxKey, UNFINISHED};
+use crate::messaging::outbox::{FactKey, read_logged_facts};
 use crate::messaging::services::Services;
 
 const COLLECTION: Job = Job("claim collection");
@@ -22,12 +24,16 @@ struct Collection {
     /// Rows move from the unfinished to the finished ones, so a scan in that order misses none.
     has_unfinished_rows: bool,
     start: Bound<InboxKey>,
+    last_outbox_key: Option<FactKey>,
 }
 
 impl ClaimCollections {
     pub fn start_collection(&mut self, agent: AgentId) {
         let (entry, start) = (SessionEntry::default(), Bound::Included(InboxKey::first_of(agent)));
-        self.0.insert(agent, Collection { entry, has_unfinished_rows: true, start });
+        self.0.insert(
+            agent,
+            Collection { entry, has_unfinished_rows: true, start, last_outbox_key: None },
+        );
     }
 
     /// `pruned_until` is the latest expiry of any deleted record.
@@ -48,6 +54,16 @@ impl ClaimCollections {
 impl Collection {
     /// Returns whether another page follows.
     fn read_page(&mut self, services: &mut Services, agent: AgentId) -> bool {
+        if self.entry.claims.len() > 2 * MAX_CLAIM_COUNT {
+            self.entry.normalize_claims();
+        }
+        let facts = read_logged_facts(services.store(), agent, self.last_outbox_key, PAGE_LENGTH);
+        if let Some(&(key, _)) = facts.last() {
+            self.last_outbox_key = Some(key);
+            services.context.io.budget.charge(COLLECTION, Cost::of_rows(facts.len()));
+            self.entry.claims.extend(facts.into_iter().map(|(_, claim)| claim));
+            return true;
+        }
         let range = (self.start, Bound::Included(InboxKey::last_of(agent)));
         let rows: Vec<_> = if self.has_unfinished_rows {
             (services.store().scan(&UNFINISHED, range, PAGE_LENGTH).into_iter())
@@ -62,9 +78,6 @@ impl Collection {
         services.context.io.budget.charge(COLLECTION, Cost::of_rows(rows.len()));
         for &(key, expires_at, _) in rows.iter().filter(|(_, _, was_claimed)| *was_claimed) {
             self.entry.claims.push(services.build_claim(agent, key.sender, key.id, expires_at));
-        }
-        if self.entry.claims.len() > 2 * MAX_CLAIM_COUNT {
-            self.entry.normalize_claims();
         }
         let last_key = rows.get(PAGE_LENGTH - 1).map(|&(key, ..)| key);
         self.start = last_key.map_or(Bound::Included(InboxKey::first_of(agent)), Bound::Excluded);
@@ -87,6 +100,7 @@ pub(super) fn may_have_lost_claim(
     services: &Services,
     key: InboxKey,
     recipient_sequence_number: u32,
+    send: Option<SendIdentity>,
     expires_at: Timestamp,
 ) -> bool {
     let build_claim = || services.build_claim(key.agent, key.sender, key.id, expires_at);
@@ -94,6 +108,7 @@ pub(super) fn may_have_lost_claim(
         services.context,
         key.agent,
         recipient_sequence_number,
+        send,
         build_claim,
     )
 }

@@ -19,6 +19,7 @@ mod poll;
 mod probes;
 mod pruning;
 mod queues;
+mod send_comparison;
 mod sender_checks;
 mod settle;
 mod streams;
@@ -34,7 +35,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, Failure, Instant, MessageId, Name, StateVersion, Timestamp};
+use zoweave_protocol::{
+    AgentId, Failure, Instant, MessageId, Name, SendId, StateVersion, TaskId, Timestamp,
+};
 use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::accounts::{Accounts, build_finished_account};
@@ -44,13 +47,15 @@ use self::consumers::{Claim, Consumers};
 use self::credit::WithheldCredit;
 use self::logged_claims::ClaimCollections;
 use self::order::Gaps;
+pub(super) use self::send_comparison::find_answered_expiry;
 use self::sender_checks::PendingChecks;
 use self::settle::Settlements;
 use self::streams::Streams;
 pub(super) use self::tables::TaskStream;
 use self::tables::{
-    BODIES, DEAD_LETTER_EXPIRY, EXPIRY, FINISHED, FinishedMessage, InboxKey, InboxMessage,
-    PRUNED_UNTIL, State, TASK_RESULT_EXPIRY, UNCHECKED_RETRIES, UNFINISHED,
+    BODIES, DEAD_LETTER_EXPIRY, DeadLetterKey, EXPIRY, FINISHED, FinishedMessage, InboxKey,
+    InboxMessage, PRUNED_UNTIL, ResultKey, State, TASK_RESULT_EXPIRY, UNCHECKED_RETRIES,
+    UNFINISHED,
 };
 use self::task_routes::TaskRoutes;
 use self::unused_queues::UnusedQueues;
@@ -88,8 +93,8 @@ pub(super) struct Inbox {
     next_position: u64,
     pruned_until: Timestamp,
     expiry: ExpiryIndex<InboxKey>,
-    dead_letter_expiry: ExpiryIndex<InboxKey>,
-    result_expiry: ExpiryIndex<InboxKey>,
+    dead_letter_expiry: ExpiryIndex<DeadLetterKey>,
+    result_expiry: ExpiryIndex<ResultKey>,
 }
 
 struct ReadyMessage {
@@ -126,8 +131,12 @@ impl Inbox {
             next_position: 0,
             pruned_until: store.get(&PRUNED_UNTIL, &()).unwrap_or_default(),
             expiry: ExpiryIndex::load(store, &EXPIRY, min_key).with_urgency(),
-            dead_letter_expiry: ExpiryIndex::load(store, &DEAD_LETTER_EXPIRY, min_key),
-            result_expiry: ExpiryIndex::load(store, &TASK_RESULT_EXPIRY, min_key),
+            dead_letter_expiry: ExpiryIndex::load(
+                store,
+                &DEAD_LETTER_EXPIRY,
+                (min_key, SendId::MIN),
+            ),
+            result_expiry: ExpiryIndex::load(store, &TASK_RESULT_EXPIRY, (min_key, TaskId::MIN)),
         };
         inbox.load_task_owners(store);
         let mut scan = PagedScan::new(..);
@@ -356,6 +365,7 @@ impl Inbox {
         } else {
             let finished = FinishedMessage {
                 result,
+                send: message.send,
                 expires_at: message.copy.expires_at,
                 retained_until: services
                     .context
@@ -408,7 +418,13 @@ fn queue_outcome(services: &mut Services, key: InboxKey, finished: FinishedMessa
     let needs_logged_claim = (finished.result.is_err()
         && !mutation::is_removed(Rule::UnprocessedOutcomeIsLogged))
         || (finished.is_extended && !mutation::is_removed(Rule::ExtendedRecordIsLogged));
-    services.receipts.push(Receipt { recipient_sequence_number, needs_logged_claim, ..receipt });
+    let send = finished.send.latest;
+    services.receipts.push(Receipt {
+        send,
+        recipient_sequence_number,
+        needs_logged_claim,
+        ..receipt
+    });
 }
 
 fn queue_receipt(
@@ -431,6 +447,7 @@ fn build_receipt(
         peer,
         message_id,
         message_expires_at,
+        send: None,
         recipient_sequence_number: 0,
         needs_logged_claim: false,
         disposition,

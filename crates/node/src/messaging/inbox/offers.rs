@@ -19,6 +19,7 @@ use super::consumers::IDLE_TIMEOUT;
 use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{InboxKey, InboxMessage, State, StoredBody, TaskStream, UNFINISHED, read_body};
 use super::task_effects::is_obsolete;
+use crate::messaging::outbox::is_id_reused_after;
 use crate::messaging::services::Services;
 
 /// The offers that a response omits, which the consumer's later ones must not overtake.
@@ -223,10 +224,15 @@ pub(super) fn build_received_message(
     StoredBody { notice, body }: StoredBody,
 ) -> Option<ReceivedMessage> {
     let copy = &message.copy;
+    let is_late_reply =
+        (body.reply_to.zip(body.reply_to_expires_at)).is_some_and(|(id, expires_at)| {
+            is_id_reused_after(services.store(), (key.agent, id), expires_at)
+        });
     Some(ReceivedMessage {
         agent: services.get_agent_name(key.agent)?,
         sender: key.sender,
         id: key.id,
+        send_id: message.send.id,
         payload: body.payload,
         headers: body.headers,
         sender_hub: services.context.federation.format_hub_name(copy.sender_hub),
@@ -240,7 +246,8 @@ pub(super) fn build_received_message(
         accepted_at: copy.accepted_at,
         expires_at: copy.expires_at,
         reply_queue: body.reply_queue,
-        reply_to: body.reply_to,
+        reply_to: body.reply_to.filter(|_| !is_late_reply),
+        late_reply_to: body.reply_to.filter(|_| is_late_reply),
         task: message.task_context,
         redelivered: message.failed_attempt_count > 0,
         attempt: message.failed_attempt_count.saturating_add(1),

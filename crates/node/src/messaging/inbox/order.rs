@@ -141,21 +141,22 @@ impl Inbox {
         &self,
         services: &Services,
         key: InboxKey,
-        Link { mut predecessor, sender_sequence_number }: Link,
+        Link { mut predecessor, sender_sequence_number, mut accepted_at }: Link,
     ) -> Option<Predecessor> {
         for _ in 0..MAX_SKIPPED_PREDECESSOR_COUNT {
             let id = predecessor.filter(|id| *id != key.id)?;
             if let Some(message) = self.get_unfinished(services.store(), key.with_id(id))
                 && message.dead_letter_reason.is_none()
             {
-                let is_missing = message.link.sender_sequence_number < sender_sequence_number;
+                let is_missing = message.link.sender_sequence_number < sender_sequence_number
+                    || message.copy.expires_at <= accepted_at;
                 return (is_missing || message.follows_gap())
                     .then_some(Predecessor { id, is_missing });
             } else if let Some(finished) = services.store().get(&FINISHED, &key.with_id(id))
                 && finished.link.sender_sequence_number >= sender_sequence_number
-                && finished.expires_at > services.steady_time()
+                && finished.expires_at > services.steady_time().max(accepted_at)
             {
-                predecessor = finished.link.predecessor;
+                Link { predecessor, accepted_at, .. } = finished.link;
             } else {
                 break;
             }

@@ -5,16 +5,21 @@
 
 use std::time::Duration;
 
-use zoweave_protocol::Timestamp;
+use zoweave_protocol::send_identity::SendIdentity;
+use zoweave_protocol::{AgentId, Timestamp};
 use zoweave_runtime::Store;
 
 use super::Inbox;
 use super::accounts::build_finished_account;
-use super::tables::{FINISHED, FinishedMessage, InboxKey, PRUNED_UNTIL};
+use super::tables::{
+    FINISHED, FinishedMessage, InboxKey, PRUNED_UNTIL, PRUNED_UNTIL_BY_BUCKET, PrunedBucket,
+};
 use crate::messaging::services::Services;
 
 /// A claim outlives its message's expiry. Its row is checked again at this interval.
 const EXPIRED_CLAIM_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Holds all the records that store formats 1 and 2 have pruned.
+pub(super) const MIGRATED_BUCKET: u32 = u32::MAX;
 
 impl Inbox {
     pub(super) fn prune_expired(&mut self, services: &mut Services) {
@@ -47,14 +52,57 @@ impl Inbox {
             self.fail_message(services, key, message, reason);
         }
         let finished = services.store().get(&FINISHED, &key)?;
-        let deadline = finished.retained_until.max(clock.convert_to_run_time(finished.expires_at));
+        let expires_at = finished.expires_at.max(finished.send.replaced_until);
+        // Until then, a sender whose clock is behind can still accept a timely retry.
+        let last_retry_at = expires_at + services.context.config.settings.max_clock_skew;
+        let deadline = finished.retained_until.max(clock.convert_to_run_time(last_retry_at));
         if deadline > clock.run_time() {
             return Some(deadline);
         }
         delete_record(services.store_mut(), key, &finished);
-        self.pruned_until = self.pruned_until.max(finished.expires_at);
+        self.pruned_until = self.pruned_until.max(expires_at);
+        let origin = finished.send.latest.map(|send| (key.sender, send.sender_fence));
+        add_to_bucket(services.store_mut(), compute_bucket(key), origin, expires_at);
         None
     }
+}
+
+/// Whether `send` may repeat a message that was live at its acceptance, and whose record is deleted.
+pub(super) fn may_have_pruned_first_send(
+    store: &Store,
+    key: InboxKey,
+    send: Option<SendIdentity>,
+) -> bool {
+    send.filter(|send| send.may_repeat_lost_send).is_some_and(|send| {
+        let buckets = [compute_bucket(key), MIGRATED_BUCKET]
+            .map(|index| store.get(&PRUNED_UNTIL_BY_BUCKET, &index));
+        buckets.into_iter().flatten().any(|bucket| {
+            // The sender has lost no send since its fence was set.
+            let may_be_lost = bucket.last_origin != Some((key.sender, send.sender_fence));
+            bucket.other_origins_until > send.accepted_at
+                || (may_be_lost && bucket.last_origin_until > send.accepted_at)
+        })
+    })
+}
+
+pub(super) fn add_to_bucket(
+    store: &mut Store,
+    index: u32,
+    origin: Option<(AgentId, u32)>,
+    expires_at: Timestamp,
+) {
+    let mut bucket: PrunedBucket = store.get(&PRUNED_UNTIL_BY_BUCKET, &index).unwrap_or_default();
+    if std::mem::replace(&mut bucket.last_origin, origin) != origin {
+        bucket.other_origins_until =
+            bucket.other_origins_until.max(std::mem::take(&mut bucket.last_origin_until));
+    }
+    bucket.last_origin_until = bucket.last_origin_until.max(expires_at);
+    store.put(&PRUNED_UNTIL_BY_BUCKET, &index, &bucket);
+}
+
+/// Pairs of agents share 65,536 buckets, whose rows therefore need no deletion.
+fn compute_bucket(InboxKey { agent, sender, .. }: InboxKey) -> u32 {
+    u16::from_be_bytes([agent.0[0] ^ sender.0[2], agent.0[1] ^ sender.0[3]]).into()
 }
 
 pub(super) fn delete_record(store: &mut Store, key: InboxKey, finished: &FinishedMessage) {

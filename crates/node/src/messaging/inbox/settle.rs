@@ -10,7 +10,7 @@ use zoweave_client::types::limits::MAX_REDELIVER_DELAY_MS;
 use zoweave_client::types::{SettleRequest, SettleStatus, Settlement};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::{AgentId, FailureReason, Name, StateVersion};
+use zoweave_protocol::{AgentId, FailureReason, Name, SendId, StateVersion};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::{Backoff, Waiters};
 
@@ -35,7 +35,7 @@ pub(super) struct SettlementCall {
 #[derive(Default)]
 struct CallPart {
     /// Each message's index in the call, its key, and the status to report after the confirmation.
-    items: Vec<(usize, InboxKey, SettleStatus)>,
+    items: Vec<(usize, (InboxKey, Option<SendId>), SettleStatus)>,
     /// Absent until the agent is attached and the part is applied.
     version: Option<StateVersion>,
 }
@@ -74,7 +74,7 @@ impl Inbox {
                 agent.filter(|agent| services.get_terminal_reason(*agent).is_none())
             {
                 statuses[index] = SettleStatus::Unconfirmed;
-                let key = InboxKey { agent, sender: key.sender, id: key.id };
+                let key = (InboxKey { agent, sender: key.sender, id: key.id }, key.send_id);
                 unconfirmed_parts.entry(agent).or_default().items.push((
                     index,
                     key,
@@ -190,12 +190,13 @@ impl Inbox {
     fn settle_message(
         &mut self,
         services: &mut Services,
-        key: InboxKey,
+        (key, send_id): (InboxKey, Option<SendId>),
         name: &Name,
         settlement: Settlement,
     ) -> SettleStatus {
-        let Some(mut message) = self.get_unfinished(services.store(), key) else {
-            return repeat_settlement(services, key, settlement);
+        let message = self.get_unfinished(services.store(), key);
+        let Some(mut message) = message.filter(|message| message.send.matches_id(send_id)) else {
+            return repeat_settlement(services, key, send_id, settlement);
         };
         if !matches!(&message.state, State::Claimed { consumer, .. } if consumer == name) {
             return SettleStatus::NotClaimed;
@@ -232,9 +233,11 @@ impl Inbox {
 fn repeat_settlement(
     services: &mut Services,
     key: InboxKey,
+    send_id: Option<SendId>,
     settlement: Settlement,
 ) -> SettleStatus {
-    let Some(finished) = services.store().get(&FINISHED, &key) else {
+    let finished = services.store().get(&FINISHED, &key);
+    let Some(finished) = finished.filter(|finished| finished.send.matches_id(send_id)) else {
         return SettleStatus::NotClaimed;
     };
     queue_outcome(services, key, finished);

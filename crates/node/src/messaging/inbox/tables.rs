@@ -3,15 +3,17 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zoweave_client::types::{
-    DEFAULT_LEASE_MS, DEFAULT_MAX_ATTEMPTS, DEFAULT_REDELIVER_DELAY_MS, TaskContext,
+    DEFAULT_LEASE_MS, DEFAULT_MAX_ATTEMPTS, DEFAULT_REDELIVER_DELAY_MS, TaskContext, TaskRole,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::{
-    AgentId, Failure, FailureReason, HubId, MessageId, Name, TaskId, TaskState, Timestamp, Tip,
+    AgentId, Failure, FailureReason, HubId, MessageId, Name, SendId, TaskId, TaskState, Timestamp,
+    Tip,
 };
 use zoweave_runtime::store::Key;
 use zoweave_runtime::{Store, Table};
 
+use super::send_comparison::RecordedSend;
 use crate::messaging::tasks::TaskKey;
 use crate::table_ids;
 
@@ -25,10 +27,13 @@ pub(super) const FINISHED: Table<InboxKey, FinishedMessage> = Table::new(table_i
 pub(super) const EXPIRY: Table<(Timestamp, InboxKey), ()> = Table::new(table_ids::INBOX_EXPIRY);
 /// The latest `expires_at` of any pruned deduplication record.
 pub(super) const PRUNED_UNTIL: Table<(), Timestamp> = Table::new(table_ids::INBOX_PRUNED_UNTIL);
-pub(super) const DEAD_LETTERS: Table<InboxKey, StoredDeadLetter> =
-    Table::new(table_ids::DEAD_LETTERS);
-pub(super) const DEAD_LETTER_EXPIRY: Table<(Timestamp, InboxKey), ()> =
-    Table::new(table_ids::DEAD_LETTER_EXPIRY);
+/// The same for each hash bucket of pairs of agents.
+pub(super) const PRUNED_UNTIL_BY_BUCKET: Table<u32, PrunedBucket> =
+    Table::new(table_ids::INBOX_PRUNED_UNTIL_BY_BUCKET);
+pub(super) const DEAD_LETTERS: Table<DeadLetterKey, StoredDeadLetter> =
+    Table::new(table_ids::DEAD_LETTERS_BY_SEND);
+pub(super) const DEAD_LETTER_EXPIRY: Table<(Timestamp, DeadLetterKey), ()> =
+    Table::new(table_ids::DEAD_LETTER_EXPIRY_BY_SEND);
 /// The body numbers of the dead letters that were retried with `skip_sender_check`.
 pub(super) const UNCHECKED_RETRIES: Table<u64, ()> = Table::new(table_ids::UNCHECKED_RETRIES);
 /// An agent's messages below this body number are dead letters, which a sweep has yet to move.
@@ -37,10 +42,15 @@ pub(super) const ABANDONED_BELOW: Table<AgentId, u64> =
 /// `None` reserves a task's updates for the next consumer that claims its request.
 pub(super) const TASK_OWNERS: Table<TaskStream, Option<TaskOwner>> =
     Table::new(table_ids::TASK_OWNERS);
-/// The finished messages that were a task's result or question.
-pub(super) const TASK_RESULTS: Table<InboxKey, InboxMessage> = Table::new(table_ids::TASK_RESULTS);
-pub(super) const TASK_RESULT_EXPIRY: Table<(Timestamp, InboxKey), ()> =
-    Table::new(table_ids::TASK_RESULT_EXPIRY);
+/// The finished messages that were a task's result or question, each with the run time of its deletion.
+pub(super) const TASK_RESULTS: Table<ResultKey, (Timestamp, InboxMessage)> =
+    Table::new(table_ids::RESULTS_BY_TASK);
+pub(super) const TASK_RESULT_EXPIRY: Table<(Timestamp, ResultKey), ()> =
+    Table::new(table_ids::RESULT_EXPIRY_BY_TASK);
+
+/// Dead letters and results outlast their message's expiry, after which its id can be used again.
+pub(super) type DeadLetterKey = (InboxKey, SendId);
+pub(super) type ResultKey = (InboxKey, TaskId);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct InboxKey {
@@ -74,11 +84,14 @@ pub(super) struct Link {
     pub predecessor: Option<MessageId>,
     /// Of the sender's tip in the copy that named the predecessor.
     pub sender_sequence_number: u32,
+    /// When the sender accepted that copy's send, or 0. The predecessor had not expired by then.
+    pub accepted_at: Timestamp,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct InboxMessage {
     pub body_number: u64,
+    pub send: RecordedSend,
     pub copy: AcceptedCopy,
     pub state: State,
     /// Orders a consumer's claims. It is assigned at the first claim.
@@ -147,6 +160,7 @@ pub(super) struct StoredBody {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct FinishedMessage {
     pub result: Result<(), Failure>,
+    pub send: RecordedSend,
     pub expires_at: Timestamp,
     /// In run time.
     pub retained_until: Timestamp,
@@ -166,6 +180,15 @@ pub(super) struct StoredDeadLetter {
     /// In run time.
     pub retained_until: Timestamp,
     pub message: InboxMessage,
+}
+
+/// The latest expiries of a bucket's pruned records.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct PrunedBucket {
+    /// The sender and its fence in the last pruned record.
+    pub last_origin: Option<(AgentId, u32)>,
+    pub last_origin_until: Timestamp,
+    pub other_origins_until: Timestamp,
 }
 
 impl InboxKey {
@@ -267,7 +290,13 @@ impl InboxMessage {
 
     /// Returns the failure of a message that no consumer holds, as far as this state of the node knows.
     pub fn build_failure(&self, reason: FailureReason) -> Failure {
-        Failure { reason, may_have_been_processed: self.failed_attempt_count > 0 }
+        // A requester can read an update's effect from its task, without any consumer.
+        let has_changed_task = (self.task_context)
+            .is_some_and(|task| task.role == TaskRole::Requester && task.state.is_some());
+        Failure {
+            reason,
+            may_have_been_processed: self.failed_attempt_count > 0 || has_changed_task,
+        }
     }
 }
 

@@ -44,8 +44,13 @@ impl Inbox {
                     run_time_deadline: None,
                 };
                 let stream = key.to_task_stream(part);
-                let context =
-                    services.tasks.accept_request(services.context, stream.key(), task)?;
+                let requested_at = message.send.latest.map(|send| send.accepted_at);
+                let context = services.tasks.accept_request(
+                    services.context,
+                    stream.key(),
+                    task,
+                    requested_at,
+                )?;
                 message.task_context = Some(context);
                 if self.task_routes.has_cancellation(stream) {
                     services.tasks.cancel_task(services.context, stream.key());

@@ -10,7 +10,8 @@ use super::Inbox;
 use super::accounts::build_results_account;
 use super::offers::build_received_message;
 use super::tables::{
-    BODIES, DEAD_LETTERS, InboxKey, InboxMessage, TASK_RESULTS, TaskStream, read_body,
+    BODIES, DEAD_LETTERS, InboxKey, InboxMessage, ResultKey, TASK_RESULT_EXPIRY, TASK_RESULTS,
+    TaskStream, read_body,
 };
 use crate::messaging::services::Services;
 use crate::messaging::tasks::{self, Task, TaskKey};
@@ -18,7 +19,8 @@ use crate::messaging::tasks::{self, Task, TaskKey};
 impl Inbox {
     pub fn describe_task(&self, services: &Services, key: TaskKey, task: &Task) -> TaskDetails {
         let stream = TaskStream::new(key, task.peer);
-        let message = task.last_message.and_then(|id| self.read_task_message(services, stream, id));
+        let message =
+            task.last_message.and_then(|id| self.read_task_message(services, stream, task, id));
         let (result, question) =
             if task.state.is_terminal() { (message, None) } else { (None, message) };
         let unread_count = self.task_routes.count_unclaimed(stream);
@@ -40,9 +42,10 @@ impl Inbox {
         };
         let io = &mut services.context.io;
         let deadline = io.clock.compute_retention_deadline(task.deadline + tasks::RETENTION);
+        let key = (key, task.id);
         delete_result(&mut io.store, key);
         io.store.charge_account(&build_results_account(), message.copy.size_bytes.into());
-        io.store.put(&TASK_RESULTS, &key, &message);
+        io.store.put(&TASK_RESULTS, &key, &(deadline, message));
         self.result_expiry.insert(&mut io.store, deadline, key);
     }
 
@@ -64,20 +67,31 @@ impl Inbox {
         &self,
         services: &Services,
         stream: TaskStream,
+        task: &Task,
         id: MessageId,
     ) -> Option<ReceivedMessage> {
         let (store, key) = (services.store(), stream.to_message_key(id));
-        let message = (self.get_unfinished(store, key))
-            .or_else(|| store.get(&TASK_RESULTS, &key))
-            .or_else(|| Some(store.get(&DEAD_LETTERS, &key)?.message))?;
+        let (_, task_id) = stream.key();
+        // Both the message's id and the task's can have been used before.
+        let belongs_to_task = |message: &InboxMessage| {
+            (message.task_context)
+                .is_some_and(|context| context.id == task_id && context.deadline >= task.deadline)
+        };
+        let message = (self.get_unfinished(store, key).filter(belongs_to_task))
+            .or_else(|| Some(store.get(&TASK_RESULTS, &(key, task_id))?.1).filter(belongs_to_task))
+            .or_else(|| {
+                let rows = store.scan_prefix(&DEAD_LETTERS, &key, usize::MAX).into_iter();
+                rows.map(|(_, dead_letter)| dead_letter.message).find(belongs_to_task)
+            })?;
         build_received_message(services, key, &message, read_body(store, &message)?)
     }
 }
 
-fn delete_result(store: &mut Store, key: InboxKey) {
-    if let Some(message) = store.get(&TASK_RESULTS, &key) {
+fn delete_result(store: &mut Store, key: ResultKey) {
+    if let Some((deadline, message)) = store.get(&TASK_RESULTS, &key) {
         store.release_account(&build_results_account(), message.copy.size_bytes.into());
         store.delete(&TASK_RESULTS, &key);
+        store.delete(&TASK_RESULT_EXPIRY, &(deadline, key));
         store.delete(&BODIES, &message.body_number);
     }
 }

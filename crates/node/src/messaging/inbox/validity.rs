@@ -111,6 +111,7 @@ impl Inbox {
             services,
             key,
             message.recipient_sequence_number,
+            message.send.latest,
             message.copy.expires_at,
         ) && !mutation::is_removed(Rule::ClaimChecksImports)
         {

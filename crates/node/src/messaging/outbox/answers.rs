@@ -1,7 +1,7 @@
 //! Handles the answers to a transmitted message: the recipient's receipt, and a hub's
 //! answer to a transfer or a probe.
 
-use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION};
+use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::wire::relay::{Credit, Location, ProbePurpose, Refusal, TransferAnswer};
 use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason};
@@ -19,7 +19,7 @@ impl Outbox {
         &mut self,
         services: &mut Services,
         header: &EnvelopeHeader,
-        disposition: Disposition,
+        ReceiptContent { disposition, send_id, .. }: ReceiptContent,
     ) {
         let Some((key, message)) = find_answered_message(services, header) else { return };
         let (agent, id) = key;
@@ -29,6 +29,12 @@ impl Outbox {
             // It answers a copy from before this node's restore. The retried copy lives longer.
             Disposition::Finished(Err(Failure { reason: FailureReason::Expired, .. }))
                 if header.expires_at < message.expires_at + RECEIPT_EXPIRY_EXTENSION => {}
+            // It answers another send with this id. Only a copy makes the recipient compare the two.
+            Disposition::Finished(_)
+                if message.send.is_some_and(|send| Some(send.id) != send_id) =>
+            {
+                self.handle_rejected_receipt(services, header)
+            }
             Disposition::Finished(mut result) => {
                 if let Err(failure) = &mut result {
                     failure.may_have_been_processed |= message.is_expiry_lowered;
@@ -91,7 +97,12 @@ impl Outbox {
     }
 
     /// Handles the hub's answer to a copy of the message `key`.
-    pub fn handle_answer(&mut self, services: &Services, key: EnvelopeKey, answer: TransferAnswer) {
+    pub fn handle_answer(
+        &mut self,
+        services: &mut Services,
+        key: EnvelopeKey,
+        answer: TransferAnswer,
+    ) {
         match answer {
             TransferAnswer::Accepted(credit) => {
                 let (now, recipient) = (services.now().monotonic, key.recipient);
@@ -110,7 +121,7 @@ impl Outbox {
 
     pub fn handle_probe_answer(
         &mut self,
-        services: &Services,
+        services: &mut Services,
         probe: SentProbe,
         answer: TransferAnswer,
     ) {
@@ -145,7 +156,7 @@ impl Outbox {
         self.streams.schedule(&stream_key);
     }
 
-    pub fn handle_refusal(&mut self, services: &Services, key: EnvelopeKey, refusal: Refusal) {
+    pub fn handle_refusal(&mut self, services: &mut Services, key: EnvelopeKey, refusal: Refusal) {
         let (agent, id) = (key.sender, key.message_id);
         let Some(message) = services.store().get(&PENDING, &(agent, id)) else { return };
         let stream_key = message.build_stream_key(agent);
@@ -155,9 +166,9 @@ impl Outbox {
         self.revoke_credit(services, stream_key, refusal);
     }
 
-    fn revoke_credit(&mut self, services: &Services, key: StreamKey, refusal: Refusal) {
+    fn revoke_credit(&mut self, services: &mut Services, key: StreamKey, refusal: Refusal) {
         if let Refusal::InvalidExpiry { hub_time } = refusal {
-            self.record_hub_time(services.now(), hub_time);
+            self.record_hub_time(services.context, hub_time);
         }
         if let Some(stream) = self.streams.get_mut(&key) {
             stream.set_diagnosis(services.now().monotonic, Diagnosis::Refused(refusal));

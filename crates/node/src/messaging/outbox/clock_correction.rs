@@ -5,6 +5,7 @@
 //! behind now. The exception is an expiry so late that hubs refuse it.
 
 use std::ops::Bound;
+use std::time::Duration;
 
 use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
@@ -13,7 +14,8 @@ use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Outbox;
 use super::expiration::EXPIRY_GRACE_PERIOD;
-use super::tables::{OutboxKey, PENDING, PendingMessage};
+use super::tables::{HUB_TIME, OutboxKey, PENDING, PendingMessage};
+use crate::Context;
 use crate::messaging::expiry::ExpiryTime;
 use crate::messaging::services::Services;
 
@@ -36,8 +38,10 @@ impl ClockCorrection {
 }
 
 impl Outbox {
-    pub fn record_hub_time(&mut self, now: Now, hub_time: Timestamp) {
-        self.clock_correction.hub_reading = Some(Now { wall: hub_time, ..now });
+    pub fn record_hub_time(&mut self, context: &mut Context, hub_time: Timestamp) {
+        let io = &mut *context.io;
+        self.clock_correction.hub_reading = Some(Now { wall: hub_time, ..io.now });
+        io.store.put(&HUB_TIME, &(), &ExpiryTime { wall: hub_time, run_time: io.clock.run_time() });
     }
 
     /// After a step back of the wall clock, adds the pending messages to the index in run time.
@@ -76,19 +80,30 @@ impl Outbox {
         let agrees_with_node = |hub: Now| {
             now.wall.abs_diff(hub.wall + now.monotonic.duration_since(hub.monotonic)) <= max_skew
         };
-        if message.expires_at <= now.wall + MAX_MESSAGE_TTL + max_skew
-            || !self.clock_correction.hub_reading.is_some_and(agrees_with_node)
-        {
-            return Ok(());
-        }
+        let is_refused = message.expires_at > now.wall + MAX_MESSAGE_TTL + max_skew
+            && self.clock_correction.hub_reading.is_some_and(agrees_with_node)
+            && may_hubs_refuse(services, message.expires_at);
         // A lost state may have sent the message with an expiry that has passed, so that its recipient
-        // has deleted the deduplication record.
-        if services.get_fence(agent) != message.sender_fence {
+        // has deleted the deduplication record. That holds even if hubs accept `expires_at` by now.
+        if (is_refused || message.is_expiry_unverified)
+            && services.get_fence(agent) != message.sender_fence
+        {
             return Err(FailureReason::Restored);
+        }
+        if !is_refused {
+            if message.is_expiry_unverified && !may_hubs_refuse(services, message.expires_at) {
+                message.is_expiry_unverified = false;
+                services.store_mut().put(&PENDING, &key, message);
+            }
+            return Ok(());
         }
         let lifetime = message.run_time_expiry.duration_since(services.expiry_time().run_time);
         (message.created_at, message.is_expiry_lowered) = (Some(now.wall), true);
         message.expires_at = now.wall + lifetime.min(MAX_MESSAGE_TTL);
+        message.is_expiry_unverified = false;
+        if let Some(send) = &mut message.send {
+            send.accepted_at = message.expires_at - Duration::from_millis(send.lifetime_ms);
+        }
         let store = &mut services.context.io.store;
         if let Some(task_key) = message.compute_task_key(key)
             && let Some(TaskPart::Request { deadline, .. }) = &mut message.task
@@ -100,6 +115,13 @@ impl Outbox {
         self.expiry.insert_urgent(store, message.deadline().wall, key);
         Ok(())
     }
+}
+
+/// Whether `expires_at` is too late for a lower bound of the hubs' time, which omits only downtime.
+pub(super) fn may_hubs_refuse(services: &Services, expires_at: Timestamp) -> bool {
+    let reading = services.store().get(&HUB_TIME, &()).unwrap_or_default();
+    let hub_time = reading.wall + services.expiry_time().run_time.duration_since(reading.run_time);
+    expires_at > hub_time + MAX_MESSAGE_TTL + services.context.config.settings.max_clock_skew
 }
 
 fn compute_offset_ms(ExpiryTime { wall, run_time }: ExpiryTime) -> i128 {

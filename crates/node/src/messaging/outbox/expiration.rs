@@ -7,12 +7,13 @@
 use std::time::Duration;
 
 use zoweave_client::types::EventData;
-use zoweave_protocol::{Failure, FailureReason};
+use zoweave_protocol::{Failure, FailureReason, Timestamp};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::Job;
 
 use super::Outbox;
 use super::accounts::build_outcome_account;
+use super::logged_facts::delete_logged_fact;
 use super::tables::{
     EXPIRY_CUTOFFS, ExpiryCutoff, FINISHED, FinishedMessage, OutboxKey, PENDING, PendingMessage,
 };
@@ -136,25 +137,29 @@ impl Outbox {
         if now.run_time < finished.retained_until {
             self.run_time_expiry.insert(services.store_mut(), finished.retained_until, key);
         } else {
-            delete_outcome(services.store_mut(), key);
+            delete_outcome(services.store_mut(), key, &finished);
         }
     }
 }
 
-/// Downtime prolongs an outcome's retention, but not the time for which its idempotency key is used.
-/// Returns whether that time has passed.
-pub(super) fn release_expired_key(services: &mut Services, key: OutboxKey) -> bool {
-    let has_expired = services.store().get(&FINISHED, &key).is_some_and(|finished| {
-        finished.expires_at.max(finished.finished_at + MIN_OUTCOME_RETENTION)
-            <= services.steady_time()
-    });
-    if has_expired {
-        delete_outcome(services.store_mut(), key);
+impl FinishedMessage {
+    /// Downtime prolongs an outcome's retention, but not the time for which its idempotency key is used.
+    pub(super) fn is_key_released(&self, steady_time: Timestamp) -> bool {
+        self.expires_at.max(self.finished_at + MIN_OUTCOME_RETENTION) <= steady_time
     }
-    has_expired
 }
 
-fn delete_outcome(store: &mut Store, key: OutboxKey) {
+/// Whether the id in `key` names a send that was accepted at or after `expires_at`.
+pub fn is_id_reused_after(store: &Store, key: OutboxKey, expires_at: Timestamp) -> bool {
+    let send = match store.get(&PENDING, &key) {
+        Some(message) => message.send,
+        None => store.get(&FINISHED, &key).and_then(|finished| finished.send),
+    };
+    send.is_some_and(|send| send.accepted_at >= expires_at)
+}
+
+pub(super) fn delete_outcome(store: &mut Store, key: OutboxKey, finished: &FinishedMessage) {
+    delete_logged_fact(store, key, finished.expires_at);
     store.delete(&FINISHED, &key);
     store.release_account(&build_outcome_account(), 0);
 }

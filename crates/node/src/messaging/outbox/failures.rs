@@ -1,13 +1,15 @@
 //! Fails messages without a receipt, and decides whether they may have been processed.
 //!
 //! A link can seem open long after the hub has attached a clone, which has the same messages. So an
-//! untransmitted message is reported as unprocessed only once the hub has confirmed a later version.
+//! untransmitted message is reported as unprocessed only once the hub has confirmed a later version,
+//! whose report has the failure.
 
 use std::ops::Bound;
 
 use zoweave_protocol::{AgentId, Failure, FailureReason, MessageId, StateVersion};
 use zoweave_runtime::scheduling::{Cost, Job};
 
+use super::logged_facts::report_failure;
 use super::tables::{OutboxKey, PENDING, PendingMessage};
 use super::{Outbox, get_task_failure};
 use crate::identity::Agent;
@@ -103,12 +105,31 @@ impl Outbox {
         message: &PendingMessage,
         reason: FailureReason,
     ) {
-        if self.may_have_been_transmitted(agent, message) {
-            return self.fail_message(services, key, message, reason);
+        let may_have_been_processed = self.may_have_been_transmitted(agent, message);
+        let failure = (self.find_earlier_failure(services, key, message))
+            .unwrap_or(Failure { reason, may_have_been_processed });
+        let version = report_failure(services, key, message, failure);
+        if may_have_been_processed {
+            return self.finish_message(services, key, message, Err(failure));
         }
-        let version = services.identity.request_confirmation(services.context, agent);
+        self.canceled_messages.insert(key);
         let failure = UnconfirmedFailure { version, id, position: message.position, reason };
         self.unconfirmed_failures.entry(agent).or_default().push_back(failure);
+    }
+
+    /// After an attach: the new epoch would confirm the earlier reports' versions, but not their failures.
+    pub fn report_failures_again(&mut self, services: &mut Services, agent: AgentId) {
+        if !services.is_attached(agent) {
+            return;
+        }
+        for UnconfirmedFailure { id, position, reason, .. } in
+            self.unconfirmed_failures.swap_remove(&agent).unwrap_or_default()
+        {
+            let message = services.store().get(&PENDING, &(agent, id));
+            if let Some(message) = message.filter(|message| message.position == position) {
+                self.schedule_failure(services, (agent, id), &message, reason);
+            }
+        }
     }
 
     pub fn handle_confirmation(&mut self, services: &mut Services, agent: AgentId) {

@@ -1,8 +1,9 @@
-//! Rewrites the outbox's rows of store format 1.
+//! Rewrites the outbox's rows of store formats 1 and 2.
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::receipt_token::TokenDigest;
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::{AgentId, Failure, HubId, MessageId, Name, TaskId, Timestamp};
 use zoweave_runtime::Table;
 use zoweave_runtime::store::Migration;
@@ -13,11 +14,17 @@ use super::tables::OutboxKey;
 use crate::table_ids;
 
 const OLD_PENDING: Table<OutboxKey, OldPendingMessage> = Table::new(table_ids::OUTBOX_PENDING);
-/// The current row is the old one, followed by the fields from `created_at` on.
+/// The row of format 2 is the old one, followed by the fields from `created_at` on.
 const EXTENDED_PENDING: Table<OutboxKey, ExtendedMessage> = Table::new(table_ids::OUTBOX_PENDING);
 const OLD_FINISHED: Table<OutboxKey, OldOutcome> = Table::new(table_ids::OUTBOX_FINISHED);
-/// The current row is the old one, followed by `retained_until`.
+/// The row of format 2 is the old one, followed by `retained_until`.
 const EXTENDED_FINISHED: Table<OutboxKey, (OldOutcome, Timestamp)> =
+    Table::new(table_ids::OUTBOX_FINISHED);
+/// The row of format 3 adds `send` and `is_expiry_unverified`.
+const IDENTIFIED_PENDING: Table<OutboxKey, (ExtendedMessage, Option<SendIdentity>, bool)> =
+    Table::new(table_ids::OUTBOX_PENDING);
+/// The row of format 3 adds `send`.
+const IDENTIFIED_FINISHED: Table<OutboxKey, (OldOutcome, Timestamp, Option<SendIdentity>)> =
     Table::new(table_ids::OUTBOX_FINISHED);
 
 type ExtendedMessage =
@@ -45,6 +52,26 @@ pub const CONVERT_OUTCOMES: Migration = Migration {
             let retained_until = expires_at.max(finished_at + MIN_OUTCOME_RETENTION);
             store.put(&EXTENDED_FINISHED, &key, &(old, retained_until));
             store.charge_account(&build_outcome_account(), 0)
+        })
+    },
+};
+
+pub const ADD_PENDING_IDENTITIES: Migration = Migration {
+    format_version: 3,
+    name: "pending_identities",
+    run_batch: |batch| {
+        batch.rewrite_rows(&EXTENDED_PENDING, |store, key, old| {
+            store.put(&IDENTIFIED_PENDING, &key, &(old, None, false));
+        })
+    },
+};
+
+pub const ADD_OUTCOME_IDENTITIES: Migration = Migration {
+    format_version: 3,
+    name: "outcome_identities",
+    run_batch: |batch| {
+        batch.rewrite_rows(&EXTENDED_FINISHED, |store, key, (old, retained_until)| {
+            store.put(&IDENTIFIED_FINISHED, &key, &(old, retained_until, None));
         })
     },
 };

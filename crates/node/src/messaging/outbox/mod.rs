@@ -12,6 +12,7 @@ mod credit;
 mod expiration;
 mod failures;
 mod inspection;
+mod logged_facts;
 pub(crate) mod migrations;
 mod outcomes;
 mod resend;
@@ -33,7 +34,9 @@ use self::accounts::{PendingAccounts, build_outcome_account};
 use self::clock_correction::ClockCorrection;
 use self::congestion::CongestionControl;
 use self::expiration::EXPIRED;
+pub(super) use self::expiration::is_id_reused_after;
 use self::failures::{FailureScan, UnconfirmedFailure};
+pub(super) use self::logged_facts::{FactKey, may_have_opened_task, read_logged_facts};
 use self::outcomes::OutcomeWaiter;
 use self::stream::{StreamKey, Streams};
 pub(super) use self::submit::{Submission, create_message_id};
@@ -58,6 +61,7 @@ pub(super) struct Outbox {
     /// Replaces it for an agent whose messages a clone of this process may have transmitted.
     first_private_positions: HashMap<AgentId, u64>,
     next_position: u64,
+    has_flushed: bool,
     expiry: ExpiryIndex<OutboxKey>,
     run_time_expiry: ExpiryIndex<OutboxKey>,
     cutoffs: Vec<ExpiryCutoff>,
@@ -70,7 +74,7 @@ pub(super) struct Outbox {
     failure_scans: VecDeque<FailureScan>,
     unconfirmed_failures: HashMap<AgentId, VecDeque<UnconfirmedFailure>>,
     cancel_requests: Vec<(RequestId, MessageKey)>,
-    /// The canceled messages whose failure awaits a confirmation.
+    /// The messages whose failure awaits a confirmation, and which must not be transmitted.
     canceled_messages: HashSet<OutboxKey>,
     /// When a delayed stream transmits again, or any other checks its progress.
     stream_timers: Timers<StreamKey>,
@@ -119,6 +123,7 @@ impl Outbox {
             first_own_position: next_position,
             first_private_positions: HashMap::default(),
             next_position,
+            has_flushed: false,
             expiry: load_index(&EXPIRY),
             run_time_expiry: load_index(&RUN_TIME_EXPIRY),
             cutoffs,
@@ -169,6 +174,9 @@ impl Outbox {
     }
 
     pub fn flush(&mut self, services: &mut Services, transmitter: &mut Transmitter) {
+        if !std::mem::replace(&mut self.has_flushed, true) {
+            self.record_restored_messages(services.store_mut());
+        }
         self.refusing_streams.clear();
         self.handle_clock_step(services);
         self.continue_failure_scans(services);

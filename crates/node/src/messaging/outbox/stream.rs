@@ -365,6 +365,8 @@ mod tests {
             run_time_expiry: Timestamp(0),
             sender_fence: 0,
             token_digest: None,
+            send: None,
+            is_expiry_unverified: false,
         }
     }
 

@@ -4,14 +4,19 @@ use std::time::Duration;
 
 use zoweave_client::types::{ApiError, BatchResults, ErrorCode, ForAgent, Outcome, SendRequest};
 use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::send_identity::{ContentDigest, SendIdentity};
 use zoweave_protocol::wire::Lane;
-use zoweave_protocol::{AgentId, HubId, MessageId, Name, Timestamp};
+use zoweave_protocol::{
+    AgentId, Failure, FailureReason, HubId, MessageId, Name, SendId, Timestamp,
+};
 
 use super::Outbox;
 use super::accounts::{OUTBOX_QUOTA, build_outcome_account};
-use super::expiration::{MessageRecord, release_expired_key};
+use super::clock_correction::may_hubs_refuse;
+use super::expiration::{MessageRecord, delete_outcome};
 use super::stream::StreamKey;
-use super::tables::{BODIES, PendingMessage};
+use super::tables::{BODIES, FINISHED, PendingMessage};
+use crate::messaging::inbox::find_answered_expiry;
 use crate::messaging::services::Services;
 use crate::messaging::usage::Usage;
 use crate::{Context, contacts};
@@ -44,22 +49,38 @@ pub struct Submission {
 }
 
 impl Submission {
-    /// Covers what a repeated call must not change. It catches mistakes, and is no security measure.
-    fn compute_fingerprint(&self) -> u32 {
-        let mut hasher = self.hash_content();
-        hasher.update(b"/");
-        hasher.update(self.queue.as_ref().map_or("", Name::as_str).as_bytes());
-        hasher.finalize()
+    fn compute_digest(&self) -> Option<ContentDigest> {
+        let task = self.task.map(|part| (part.compute_task_id(self.agent, self.id), part.state()));
+        self.has_idempotency_key.then(|| {
+            ContentDigest::compute(self.recipient, self.queue.as_ref(), task, &self.body.payload)
+        })
     }
 
-    fn hash_content(&self) -> crc32fast::Hasher {
+    fn has_same_content(&self, record: &MessageRecord) -> bool {
+        let (send, fingerprint) = match record {
+            MessageRecord::Pending(message) => (message.send, message.fingerprint),
+            MessageRecord::Finished(message) => (message.send, message.fingerprint),
+        };
+        match send {
+            Some(send) => send.digest == self.compute_digest(),
+            None => self.has_fingerprint(fingerprint),
+        }
+    }
+
+    /// Format 2 appended the queue to the input of format 1, and a row does not name its format.
+    fn has_fingerprint(&self, fingerprint: u32) -> bool {
+        let payload = &self.body.payload.bytes;
+        let suffix = format!("/{}", self.queue.as_ref().map_or("", Name::as_str));
         let mut hasher = crc32fast::Hasher::new();
         hasher.update(&self.recipient.0);
         if let Some(part) = self.task {
             hasher.update(&part.compute_task_id(self.agent, self.id).0);
         }
-        hasher.update(&self.body.payload.bytes);
-        hasher
+        hasher.update(payload);
+        let matches_format_1 =
+            hasher.clone().finalize() == fingerprint && !payload.ends_with(suffix.as_bytes());
+        hasher.update(suffix.as_bytes());
+        matches_format_1 || hasher.finalize() == fingerprint
     }
 }
 
@@ -89,6 +110,10 @@ impl Outbox {
             contacts::resolve_address(services.context, services.identity, &to)?;
         let default_ttl = services.context.config.settings.message_ttl;
         let ttl = request.ttl_ms.map_or(default_ttl, Duration::from_millis);
+        let reply_to_expires_at = reply_to.and_then(|id| {
+            (request.reply_to_expires_at)
+                .or_else(|| find_answered_expiry(services.store(), agent, recipient, id))
+        });
         let submission = Submission {
             agent,
             agent_name,
@@ -101,7 +126,13 @@ impl Outbox {
             ttl,
             task_deadline: None,
             task: None,
-            body: MessageBody { reply_queue, headers: request.headers, reply_to, payload },
+            body: MessageBody {
+                reply_queue,
+                headers: request.headers,
+                reply_to,
+                reply_to_expires_at,
+                payload,
+            },
         };
         match self.find_earlier_outcome(services, &submission)? {
             Some(outcome) => Ok(outcome),
@@ -119,27 +150,46 @@ impl Outbox {
             return Ok(None);
         }
         let Submission { agent, id, ref agent_name, .. } = *submission;
-        let mut record = self.resolve_message(services, (agent, id));
-        record.take_if(|_| !submission.is_retry && release_expired_key(services, (agent, id)));
-        let (fingerprint, outcome) = match record {
-            Some(MessageRecord::Pending(message)) => {
-                (message.fingerprint, Outcome::pending(agent_name.clone(), id))
-            }
-            Some(MessageRecord::Finished(message)) => {
-                (message.fingerprint, Outcome::from_result(agent_name.clone(), id, message.result))
-            }
-            None => return Ok(None),
-        };
-        // The fingerprints of store format 1 do not cover the queue.
-        if fingerprint != submission.compute_fingerprint()
-            && fingerprint != submission.hash_content().finalize()
+        let key = (agent, id);
+        let Some(mut record) = self.resolve_message(services, key) else { return Ok(None) };
+        let has_same_content = submission.has_same_content(&record);
+        if let MessageRecord::Finished(finished) = &mut record
+            && finished.is_key_released(services.steady_time())
         {
+            let is_unprocessed =
+                finished.result.is_err_and(|failure| !failure.may_have_been_processed);
+            if !submission.is_retry || !has_same_content || is_unprocessed {
+                delete_outcome(services.store_mut(), key, finished);
+                return Ok(None);
+            }
+            // The call repeats either the expired send or a new one that never arrived. Sending is
+            // wrong in the first case, and `delivered` or the earlier task's state in the second.
+            if let Some(task) = finished.task
+                && submission.task.is_some_and(|part| !part.is_update())
+            {
+                let message = format!(
+                    "idempotency_key was used for task {task}, whose deadline has passed; omit retry to open a new task"
+                );
+                return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
+            }
+            if finished.result.is_ok() {
+                let reason = FailureReason::OutcomeUnknown;
+                finished.result = Err(Failure { reason, may_have_been_processed: true });
+                services.store_mut().put(&FINISHED, &key, finished);
+            }
+        }
+        if !has_same_content {
             let message = format!(
                 "idempotency_key was already used for message {id}, whose recipient, queue, task or payload differs"
             );
             return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
         }
-        Ok(Some(outcome))
+        Ok(Some(match record {
+            MessageRecord::Pending(_) => Outcome::pending(agent_name.clone(), id),
+            MessageRecord::Finished(message) => {
+                Outcome::from_result(agent_name.clone(), id, message.result)
+            }
+        }))
     }
 
     /// Stores a message for which [`Outbox::find_earlier_outcome`] found nothing.
@@ -162,13 +212,24 @@ impl Outbox {
         }
 
         let peer = services.pins.get_peer(services.context, recipient);
+        let (accepted_at, run_time) = (services.now().wall, services.expiry_time().run_time);
+        let expires_at = task_deadline.into_iter().fold(accepted_at + ttl, Ord::min);
+        let send = SendIdentity {
+            id: SendId(services.context.io.generate_bytes()),
+            digest: submission.compute_digest(),
+            accepted_at,
+            accepted_at_run_time: run_time,
+            lifetime_ms: expires_at.duration_since(accepted_at).as_millis() as u64,
+            sender_fence: services.get_fence(agent),
+            may_repeat_lost_send: false,
+        };
         let message = PendingMessage {
             position: self.next_position,
             recipient,
             hub_hint: submission.hub_hint,
-            expires_at: task_deadline.into_iter().fold(services.now().wall + ttl, Ord::min),
+            expires_at,
             size_bytes,
-            fingerprint: submission.compute_fingerprint(),
+            fingerprint: 0,
             queue: submission.queue,
             previous: None,
             next: None,
@@ -176,11 +237,13 @@ impl Outbox {
             recipient_sequence_number: None,
             is_retry: submission.is_retry,
             task: submission.task,
-            created_at: Some(services.now().wall),
+            created_at: Some(accepted_at),
             is_expiry_lowered: false,
-            run_time_expiry: services.expiry_time().run_time + ttl,
+            run_time_expiry: run_time + ttl,
             sender_fence: services.get_fence(agent),
             token_digest: None,
+            send: Some(send),
+            is_expiry_unverified: may_hubs_refuse(services, expires_at),
         };
         self.next_position += 1;
         self.accounts.add_message(recipient, message.size_bytes);

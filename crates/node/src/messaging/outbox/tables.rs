@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::receipt_token::TokenDigest;
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::{
     AgentId, EnvelopeKey, EnvelopeKind, Failure, HubId, MessageId, Name, TaskId, Timestamp,
 };
@@ -33,6 +34,8 @@ pub(super) const QUEUE_TAG_SECRET: Table<(), [u8; 32]> =
 /// The run time until which an agent's retry may repeat a send that an undetected restore erased.
 pub(super) const UNDETECTED_LOSSES: Table<AgentId, Timestamp> =
     Table::new(table_ids::OUTBOX_UNDETECTED_LOSSES);
+/// The latest reading of a hub's wall clock, and the run time at which it arrived.
+pub(super) const HUB_TIME: Table<(), ExpiryTime> = Table::new(table_ids::OUTBOX_HUB_TIME);
 /// The run time at which each agent last recovered.
 pub(super) const RECOVERIES: Table<AgentId, Timestamp> = Table::new(table_ids::OUTBOX_RECOVERIES);
 
@@ -45,7 +48,7 @@ pub(super) struct PendingMessage {
     pub queue: Option<Name>,
     pub expires_at: Timestamp,
     pub size_bytes: u32,
-    /// Detects an idempotency key that is used again for a different message.
+    /// The checksum that stands for the content digest if `send` is absent, and otherwise 0.
     pub fingerprint: u32,
     /// The neighbors in the stream. Read them through [`super::stream::Stream`], since the
     /// `previous` of its head and the `next` of its tail are not kept up to date.
@@ -69,6 +72,10 @@ pub(super) struct PendingMessage {
     pub sender_fence: u32,
     /// Set in the commit of the first transmission, whose copy has the token.
     pub token_digest: Option<TokenDigest>,
+    /// Absent for a message of store format 1 or 2.
+    pub send: Option<SendIdentity>,
+    /// Hubs may have refused `expires_at` at the creation, so any state of the node may lower it.
+    pub is_expiry_unverified: bool,
 }
 
 /// The pending messages below `end_position` whose deadline has passed at `time` have expired.
@@ -88,6 +95,7 @@ pub(super) struct FinishedMessage {
     pub task: Option<TaskId>,
     /// In run time.
     pub retained_until: Timestamp,
+    pub send: Option<SendIdentity>,
 }
 
 impl PendingMessage {
@@ -97,7 +105,7 @@ impl PendingMessage {
         result: Result<(), Failure>,
         ExpiryTime { wall: finished_at, run_time }: ExpiryTime,
     ) -> FinishedMessage {
-        let Self { recipient, expires_at, fingerprint, .. } = *self;
+        let Self { recipient, expires_at, fingerprint, send, .. } = *self;
         let task = self.compute_task_key(key).map(|(_, task)| task);
         let retained_until = self.run_time_expiry.max(run_time + MIN_OUTCOME_RETENTION);
         FinishedMessage {
@@ -108,6 +116,7 @@ impl PendingMessage {
             fingerprint,
             task,
             retained_until,
+            send,
         }
     }
 

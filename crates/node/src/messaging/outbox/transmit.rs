@@ -6,12 +6,14 @@
 use zoweave_protocol::content::{MessageBody, MessageContent, RECEIPT_EXPIRY_EXTENSION, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::receipt_token::{ReceiptToken, TokenOffer};
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::{ProbePurpose, QueueTag};
 use zoweave_protocol::{AgentId, Digest, FailureReason, codec};
 use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::{Cost, Job};
 
+use super::logged_facts::report_opened_task;
 use super::stream::StreamKey;
 use super::tables::{
     BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET, RECOVERIES, UNDETECTED_LOSSES,
@@ -48,8 +50,7 @@ impl Outbox {
 
     /// A restore may have erased some of the agent's sends without causing a recovery.
     pub fn record_possible_loss(&mut self, services: &mut Services, agent: AgentId) {
-        let deadline =
-            services.context.io.clock.run_time() + services.context.config.settings.message_ttl;
+        let deadline = services.context.io.clock.run_time() + MAX_MESSAGE_TTL;
         services.store_mut().put(&UNDETECTED_LOSSES, &agent, &deadline);
     }
 
@@ -68,8 +69,8 @@ impl Outbox {
     /// The stored time covers a restart between the recovery and the retry.
     pub fn may_have_lost_sends(&self, services: &Services, agent: AgentId, is_task: bool) -> bool {
         let run_time = services.context.io.clock.run_time();
-        let message_ttl = services.context.config.settings.message_ttl;
-        let is_recent = |recovered_at| run_time.abs_diff(recovered_at) < message_ttl;
+        // The lost call chose its own lifetime, which may exceed `message_ttl`.
+        let is_recent = |recovered_at| run_time.abs_diff(recovered_at) < MAX_MESSAGE_TTL;
         // A task's message leaves only after a confirmation, so its loss causes a recovery.
         services.identity.get_agent(agent).is_some_and(Agent::has_recovered_since_start)
             || services.store().get(&RECOVERIES, &agent).is_some_and(is_recent)
@@ -184,6 +185,9 @@ impl Outbox {
             && !is_overdue
             && !self.canceled_messages.contains(&key);
         peer = get_task_failure(services, key, &message).map_or(peer, Err);
+        peer = self
+            .find_earlier_failure(services, key, &message)
+            .map_or(peer, |failure| Err(failure.reason));
         if is_live && peer.is_ok() {
             peer = self.lower_refused_expiry(services, key, &mut message).and(peer);
         }
@@ -329,6 +333,10 @@ impl Outbox {
                 EarlierCopies::OfStoredMessage => message.min_recipient_sequence_number,
                 EarlierCopies::OfLostSend => 0,
             });
+            if let Some(send) = &mut message.send {
+                send.sender_fence = sender_fence;
+                send.may_repeat_lost_send = earlier_copies == EarlierCopies::OfLostSend;
+            }
             fix_task_sequence_numbers(services, key, &mut message, own_number, peer_number);
             services.store_mut().put(&PENDING, &key, &message);
         }
@@ -336,12 +344,14 @@ impl Outbox {
             .recipient_sequence_number
             .filter(|_| !mutation::is_removed(Rule::RecipientSequenceNumberIsFixed))
             .unwrap_or(peer_number);
+        report_opened_task(services, key, &message);
         let envelope_key = message.build_envelope_key(key);
         let content = MessageContent {
             sender_fence,
             recipient_sequence_number,
             predecessor: stream.get_previous(id, &message),
             token_offer,
+            send: message.send,
             queue: message.queue,
             task: message.task,
             body: MessageBody::default(),

@@ -16,7 +16,7 @@ use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, may_set_state};
 use crate::command::TasksCommand;
 use crate::contacts;
 use crate::messaging::inbox::{Inbox, TaskStream};
-use crate::messaging::outbox::{Outbox, Submission, create_message_id};
+use crate::messaging::outbox::{Outbox, Submission, create_message_id, may_have_opened_task};
 use crate::messaging::services::Services;
 
 /// Long enough for a rotation or a hub's restart. After it, the caller gets `unavailable`.
@@ -168,6 +168,7 @@ pub(super) fn open_task(
             reply_queue: reply_queue.clone(),
             headers: request.headers,
             reply_to: None,
+            reply_to_expires_at: None,
             payload,
         },
     };
@@ -175,7 +176,7 @@ pub(super) fn open_task(
     if let Some(message) = outbox.find_earlier_outcome(services, &submission)? {
         return build_change(services, id, message);
     }
-    if services.tasks.is_id_used(services.context, (agent, id)) {
+    if services.tasks.is_id_used(services.store(), (agent, id), services.steady_time()) {
         let message = format!("idempotency_key was already used for task {id}");
         return Err(ApiError::new(ErrorCode::IdempotencyConflict, message));
     }
@@ -200,7 +201,10 @@ pub(super) fn open_task(
     };
     services.tasks.open_task(services.context, (agent, id), task);
     // The first call may have opened this task before the restore, and then the worker has ended it.
-    if request.retry && outbox.may_have_lost_sends(services, agent, true) {
+    if request.retry
+        && outbox.may_have_lost_sends(services, agent, true)
+        && may_have_opened_task(services, (agent, message.id))
+    {
         services.tasks.fail_task(services.context, (agent, id), FailureReason::Restored);
     }
     build_change(services, id, message)

@@ -163,10 +163,9 @@ impl Tasks {
     }
 
     /// An ended task's id can be used again after its deadline, like its request's id.
-    fn is_id_used(&self, context: &Context, key: TaskKey) -> bool {
-        self.get_task(&context.io.store, key).is_some_and(|task| {
-            !task.state.is_terminal() || task.deadline > context.io.clock.steady_time()
-        })
+    fn is_id_used(&self, store: &Store, key: TaskKey, time: Timestamp) -> bool {
+        self.get_task(store, key)
+            .is_some_and(|task| !task.state.is_terminal() || task.deadline > time)
     }
 
     fn has_capacity(&self) -> bool {
@@ -174,13 +173,18 @@ impl Tasks {
     }
 
     /// Opens the worker's side of a task whose request is being claimed.
+    /// `requested_at` is on the requester's clock, which decides when the id can be used again.
     pub fn accept_request(
         &mut self,
         context: &mut Context,
         key: TaskKey,
         task: Task,
+        requested_at: Option<Timestamp>,
     ) -> Result<TaskContext, FailureReason> {
-        if task.deadline <= context.io.clock.steady_time() || self.is_id_used(context, key) {
+        let now = context.io.clock.steady_time();
+        if task.deadline <= now
+            || self.is_id_used(&context.io.store, key, now.max(requested_at.unwrap_or(now)))
+        {
             return Err(FailureReason::TaskEnded);
         }
         if !self.has_capacity() {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptContent};
+use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::LoggedClaim;
 use zoweave_protocol::wire::Lane;
 use zoweave_protocol::wire::relay::CUT_THROUGH_TIMEOUT;
@@ -16,7 +17,7 @@ use super::receipt_tokens::TokenCache;
 use super::{Plaintext, Transmission, Transmitter};
 use crate::messaging::services::Services;
 
-/// About 16 MiB, for each kind of waiting receipts. Beyond it receipts are
+/// About 24 MiB, for each kind of waiting receipts. Beyond it receipts are
 /// dropped, and the senders' probes ask for them again.
 const MAX_RECEIPT_COUNT: usize = 131_072;
 const RECEIPTS: Job = Job("receipts");
@@ -29,6 +30,8 @@ pub struct Receipt {
     pub peer: AgentId,
     pub message_id: MessageId,
     pub message_expires_at: Timestamp,
+    /// The send whose outcome the receipt reports.
+    pub send: Option<SendIdentity>,
     /// The message's number, or 0 if it is not known.
     pub recipient_sequence_number: u32,
     /// The receipt waits for the confirmation of a report that lists its message.
@@ -46,14 +49,16 @@ impl Receipt {
         let Self { agent, recipient_sequence_number: number, mut disposition, .. } = self;
         let (identity, context) = (&services.identity, &services.context);
         if let Disposition::Finished(Err(failure)) = &mut disposition
-            && identity.may_have_lost_claim(context, agent, number, || self.build_claim(services))
+            && identity.may_have_lost_claim(context, agent, number, self.send, || {
+                self.build_claim(services)
+            })
         {
             failure.may_have_been_processed = true;
             if identity.has_lost_delivery(context, agent, self.build_claim(services)) {
                 disposition = Disposition::Finished(Ok(()));
             }
         }
-        ReceiptContent { sender_fence, disposition }
+        ReceiptContent { sender_fence, disposition, send_id: self.send.map(|send| send.id) }
     }
 }
 

@@ -488,14 +488,14 @@ fn dispatch_content(
             let content: MessageContent = codec::decode_shared(content)?;
             content.check_limits(header.expires_at, services.now().wall)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
-            services.receipts.tokens.record_offer(&header, content.token_offer);
+            services.receipts.tokens.record_offer(&header, &content);
             let accepted = AcceptedMessage { header, sender, content };
             Ok(inbox.receive_message(services, arrival.stream(), accepted))
         }
         EnvelopeKind::Receipt => {
-            let content: ReceiptContent = codec::decode(content)?;
+            let content = ReceiptContent::decode(content)?;
             services.tasks.handle_peer_fence(services.context, header.sender, content.sender_fence);
-            outbox.handle_receipt(services, &header, content.disposition);
+            outbox.handle_receipt(services, &header, content);
             Ok(TransferAnswer::ACCEPTED)
         }
     }
@@ -516,6 +516,7 @@ fn request_new_copy(
             peer: sender,
             message_id,
             message_expires_at: header.expires_at,
+            send: None,
             recipient_sequence_number: 0,
             needs_logged_claim: false,
             disposition: Disposition::Rejected {

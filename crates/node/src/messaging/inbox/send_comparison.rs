@@ -1,0 +1,117 @@
+//! Decides how an arriving copy relates to the recorded message with the same id.
+
+use serde::{Deserialize, Serialize};
+use zoweave_protocol::send_identity::SendIdentity;
+use zoweave_protocol::{AgentId, MessageId, SendId, Timestamp};
+use zoweave_runtime::Store;
+
+use super::tables::{FINISHED, InboxKey, UNFINISHED};
+
+/// The sends that one recorded message stands for.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct RecordedSend {
+    /// Of the first send. Applications see this one.
+    pub id: SendId,
+    /// The send that receipts answer. Absent if version 0.1 or 0.2 accepted it.
+    pub latest: Option<SendIdentity>,
+    /// The latest expiry of the earlier messages whose record this one has replaced, or 0.
+    pub replaced_until: Timestamp,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SendRelation {
+    /// Another copy of the recorded send.
+    Same,
+    /// A restored sender has accepted the same content again, within the recorded lifetime.
+    Repeated,
+    /// A new message, which was accepted after the recorded one's expiry.
+    Later,
+    /// A message that had expired when the recorded one was accepted.
+    Earlier,
+    /// A restored sender has changed the content, or cannot tell a retry from a new send.
+    Conflicting,
+}
+
+impl RecordedSend {
+    /// Without an identity, only `expires_at` distinguishes the messages with one id.
+    pub fn new(send: Option<SendIdentity>, expires_at: Timestamp) -> Self {
+        let id = send.map_or(SendId(expires_at.0.to_be_bytes()), |send| send.id);
+        Self { id, latest: send, replaced_until: Timestamp::default() }
+    }
+
+    /// An application that gives no `send_id` means any send.
+    pub fn matches_id(&self, send_id: Option<SendId>) -> bool {
+        send_id.is_none_or(|id| id == self.id)
+    }
+
+    /// Makes receipts answer `send`, which is the same or a repeated one. The longer lifetime stays.
+    pub fn merge_send(&mut self, send: Option<SendIdentity>) {
+        let Some(send) = send else { return };
+        let longer = self.latest.filter(|latest| latest.compute_expiry() > send.compute_expiry());
+        self.latest = Some(SendIdentity { id: send.id, ..longer.unwrap_or(send) });
+    }
+
+    /// `steady_time` matters only if neither message has an identity.
+    pub fn compare_copy(
+        &self,
+        recorded_expiry: Timestamp,
+        send: Option<SendIdentity>,
+        copy_expiry: Timestamp,
+        steady_time: Timestamp,
+    ) -> SendRelation {
+        match (self.latest, send) {
+            (Some(recorded), Some(send)) => compare_sends(&recorded, &send),
+            // The record has no digest, so only the application's `retry` says that the content is equal.
+            (None, Some(send)) => {
+                match (send.accepted_at < recorded_expiry, send.may_repeat_lost_send) {
+                    (true, true) => SendRelation::Repeated,
+                    (false, false) => SendRelation::Later,
+                    _ => SendRelation::Conflicting,
+                }
+            }
+            (Some(recorded), None) if copy_expiry <= recorded.accepted_at => SendRelation::Earlier,
+            (None, None) if (recorded_expiry..copy_expiry).contains(&steady_time) => {
+                SendRelation::Later
+            }
+            (_, None) => SendRelation::Same,
+        }
+    }
+}
+
+fn compare_sends(recorded: &SendIdentity, send: &SendIdentity) -> SendRelation {
+    let has_same_content = send.digest == recorded.digest;
+    if send.id == recorded.id {
+        SendRelation::Same
+    } else if send.is_after_expiry_of(recorded) {
+        let may_be_late_retry = send.may_repeat_lost_send
+            && has_same_content
+            && recorded.sender_fence < send.sender_fence;
+        if may_be_late_retry { SendRelation::Conflicting } else { SendRelation::Later }
+    } else if recorded.is_after_expiry_of(send) {
+        // Across a restore no run time shows whether the sender's clock was set back.
+        match send.sender_fence > recorded.sender_fence {
+            true if send.may_repeat_lost_send && has_same_content => SendRelation::Repeated,
+            true => SendRelation::Conflicting,
+            false => SendRelation::Earlier,
+        }
+    } else if has_same_content {
+        SendRelation::Repeated
+    } else {
+        SendRelation::Conflicting
+    }
+}
+
+/// Returns the expiry of the latest message `id` from `sender` that `agent` can be answering.
+pub fn find_answered_expiry(
+    store: &Store,
+    agent: AgentId,
+    sender: AgentId,
+    id: MessageId,
+) -> Option<Timestamp> {
+    let key = InboxKey { agent, sender, id };
+    match store.get(&UNFINISHED, &key) {
+        Some(message) if message.position.is_some() => Some(message.copy.expires_at),
+        Some(unclaimed) => Some(unclaimed.send.replaced_until).filter(|time| time.0 > 0),
+        None => store.get(&FINISHED, &key).map(|finished| finished.expires_at),
+    }
+}

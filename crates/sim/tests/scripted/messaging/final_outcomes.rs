@@ -1,0 +1,152 @@
+//! An outcome that excludes processing is true, and stays so after the sender's restore.
+
+use zoweave_client::types::{OpenTaskRequest, TaskChange};
+use zoweave_node::command::TasksCommand;
+use zoweave_protocol::TaskState;
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_sim::{Backup, ConsumerMode, StopKind};
+
+use super::send_identity::{overflow_session_log, restore_node};
+use super::tasks::update_task;
+use super::*;
+
+const CANCELED: Failure =
+    Failure { reason: FailureReason::Canceled, may_have_been_processed: false };
+
+/// Returns a message that waits for the lookup of its recipient, and a backup that has it.
+fn start_with_untransmitted_message() -> (Simulation, Agent, Outcome, Backup) {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == ALICE_NODE && matches!(frame, Frame::Lookup(_))
+    });
+    let message =
+        call_send(&mut simulation, &alice, SendRequest::new(bob.address, "canceled")).unwrap();
+    let backup = simulation.take_backup(ALICE_NODE);
+    (simulation, alice, message, backup)
+}
+
+fn cancel_message(
+    simulation: &mut Simulation,
+    sender: &Agent,
+    message: &Outcome,
+) -> Option<Failure> {
+    simulation.call_node::<Vec<Outcome>>(sender.node, OutboxCommand::Cancel(message.key()));
+    simulation.run_for(SETTLE_TIME);
+    get_message_info(simulation, sender, message).outcome.failure
+}
+
+#[track_caller]
+fn assert_stays_unprocessed(
+    simulation: &mut Simulation,
+    sender: &Agent,
+    message: &Outcome,
+    expected: Failure,
+) {
+    simulation.run_for(Duration::from_secs(30));
+    assert_eq!(list_handled_payloads(simulation, 1), [""; 0]);
+    assert_eq!(get_message_info(simulation, sender, message).outcome.failure, Some(expected));
+}
+
+#[test]
+fn canceled_message_keeps_its_outcome_after_each_restore() {
+    let (mut simulation, alice, message, backup) = start_with_untransmitted_message();
+    assert_eq!(cancel_message(&mut simulation, &alice, &message), Some(CANCELED));
+    simulation.clear_frame_filter();
+    for _ in 0..2 {
+        restore_node(&mut simulation, &alice, &backup);
+        assert_stays_unprocessed(&mut simulation, &alice, &message, CANCELED);
+    }
+}
+
+#[test]
+fn canceled_message_is_not_sent_after_a_restore_with_an_incomplete_session_log() {
+    let (mut simulation, alice, message, backup) = start_with_untransmitted_message();
+    overflow_session_log(&mut simulation, ALICE_NODE);
+    assert_eq!(cancel_message(&mut simulation, &alice, &message), Some(CANCELED));
+    simulation.clear_frame_filter();
+
+    restore_node(&mut simulation, &alice, &backup.with_restore_mark());
+
+    let expected = Failure { reason: FailureReason::SenderRestored, may_have_been_processed: true };
+    assert_stays_unprocessed(&mut simulation, &alice, &message, expected);
+}
+
+#[test]
+#[should_panic(expected = "bug 2.2: a canceled message is processed")]
+fn canceled_message_is_not_sent_after_a_rollback_in_place_with_an_incomplete_session_log() {
+    let (mut simulation, alice, message, backup) = start_with_untransmitted_message();
+    overflow_session_log(&mut simulation, ALICE_NODE);
+    assert_eq!(cancel_message(&mut simulation, &alice, &message), Some(CANCELED));
+    simulation.clear_frame_filter();
+
+    restore_node(&mut simulation, &alice, &backup);
+    simulation.run_for(Duration::from_secs(30));
+
+    assert!(
+        list_handled_payloads(&simulation, 1).is_empty(),
+        "bug 2.2: a canceled message is processed"
+    );
+}
+
+#[test]
+fn cancellation_survives_a_crash_before_its_confirmation() {
+    let (mut simulation, alice, message, _) = start_with_untransmitted_message();
+    simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+        matches!(frame, Frame::Session(SessionFrame::ConfirmVersions(_)))
+    });
+    assert_eq!(cancel_message(&mut simulation, &alice, &message), None);
+    simulation.clear_frame_filter();
+
+    simulation.restart_host(ALICE_NODE, StopKind::Kill);
+
+    let expected = Failure { may_have_been_processed: true, ..CANCELED };
+    assert_stays_unprocessed(&mut simulation, &alice, &message, expected);
+}
+
+fn open_task(
+    simulation: &mut Simulation,
+    requester: &Agent,
+    request: OpenTaskRequest,
+) -> TaskChange {
+    let command = TasksCommand::Open(vec![ForAgent { agent: requester.name.clone(), request }]);
+    let change =
+        simulation.call_node::<BatchResults<TaskChange>>(requester.node, command).remove(0);
+    simulation.run_for(SETTLE_TIME);
+    change.unwrap()
+}
+
+#[test]
+fn result_that_completed_its_task_is_not_reported_as_unprocessed() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(0, ConsumerMode::Idle);
+    let request =
+        OpenTaskRequest { timeout_ms: Some(5000), ..OpenTaskRequest::new(bob.address.clone(), "") };
+    let request = simulation.send_request(&alice, MessageRequest::OpenTask(request));
+    simulation.assert_delivered(request);
+    let task = zoweave_protocol::TaskId::from_request(alice.id, simulation.get_message_id(request));
+
+    let result = update_task(&mut simulation, &bob, task, Some(TaskState::Completed), "result");
+
+    assert_failed(&mut simulation, result, FailureReason::Expired, true);
+}
+
+#[test]
+fn retry_after_a_recovery_fails_only_a_task_that_the_restore_erased() {
+    let (mut simulation, alice, bob) = start_pair();
+    let build_request = |key: &str, retry| OpenTaskRequest {
+        idempotency_key: Some(key.into()),
+        retry,
+        ..OpenTaskRequest::new(bob.address.clone(), key)
+    };
+    let backup = simulation.take_backup(ALICE_NODE);
+    open_task(&mut simulation, &alice, build_request("erased", false));
+    restore_node(&mut simulation, &alice, &backup);
+
+    for (key, expected) in [("erased", Some(FailureReason::Restored)), ("new", None)] {
+        assert_eq!(
+            open_task(&mut simulation, &alice, build_request(key, true)).task.reason,
+            expected
+        );
+    }
+    assert_eq!(list_handled_payloads(&simulation, 1), ["erased", "new"]);
+}
