@@ -74,6 +74,7 @@ pub fn build_first_login(
         registration,
         first_receipt: 0,
         notice: None,
+        owner_proof: None,
     };
     let proof = KeyProof::new(&secret.derive_keys(name, 0).signing_key, link_binding, agent, tip);
     Login { number, agent, tip, intent, events: vec![inception], proof }

@@ -66,9 +66,17 @@ impl Client {
         names: &[Name],
         wait: Duration,
     ) -> Result<BatchResults<AgentInfo>> {
-        self.post_and_wait("/v1/batch/recoveries", &Batch { items: names.to_vec() }, wait)
-            .await
-            .map(unpack_results)
+        let request = RecoverAgentsRequest { items: names.to_vec(), lost_rotations: None };
+        self.recover_agents_with(&request, wait).await
+    }
+
+    /// As [`Self::recover_agents`], with the options of `request`.
+    pub async fn recover_agents_with(
+        &self,
+        request: &RecoverAgentsRequest,
+        wait: Duration,
+    ) -> Result<BatchResults<AgentInfo>> {
+        self.post_and_wait("/v1/batch/recoveries", request, wait).await.map(unpack_results)
     }
 
     /// Moves agents to another hub, and waits up to `wait` until they are attached there.

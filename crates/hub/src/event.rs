@@ -83,6 +83,8 @@ pub enum Event {
     BroadcastSynchronized,
 
     // From views.
+    /// The hub has compared its rollback counter with its group's.
+    DiskChecked { is_restored: bool },
     /// The group of `home` has a new view, or this hub's view change or handover has advanced.
     ViewChanged { home: HubId },
     /// Another member has, or may have, served the group of `home` since this process did.

@@ -1,5 +1,6 @@
 //! The hub's state machine: routes inputs and events to its components.
 
+use zoweave_protocol::wire::BroadcastFrame;
 use zoweave_protocol::{Frame, Instant};
 use zoweave_runtime::machine::{Input, Io, LinkId, Machine, RequestId};
 
@@ -160,6 +161,9 @@ impl Components {
                 self.witness.handle_frame(context, link, frame);
             }
             Frame::Broadcast(frame) => {
+                if let BroadcastFrame::Watch { entries, .. } = &frame {
+                    self.lookup.later_tips.add_entries(context, link, entries);
+                }
                 self.broadcast.handle_frame(context, &mut self.witness, link, frame);
             }
             Frame::Lookup(frame) => {

@@ -11,5 +11,7 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::relay::migrations::MOVE_ENVELOPES_TO_STREAMS,
     crate::relay::migrations::DELETE_RELAY_USAGE,
     crate::directory::CARD_MIGRATION,
+    crate::witness::GROUP_COUNTER_MIGRATION,
+    crate::witness::SIGNED_COUNTER_MIGRATION,
     crate::witness::REGISTRATION_MIGRATION,
 ];

@@ -31,4 +31,6 @@ zoweave_runtime::define_table_ids! {
     SESSION_LOG_HEADS = 73,
     SESSION_LOG_CLAIMS = 74,
     GROUP_REGISTRATIONS = 130,
+    CAUGHT_UP_GROUPS = 180,
+    WITNESS_WAS_RESTORED = 181,
 }

@@ -115,6 +115,8 @@ pub enum IdentityCommand {
     Rotate { request: RotateAgentsRequest, wait: Duration },
     /// Leaves `conflict`. [`Reply::Agents`], once all are attached or after `wait`.
     Recover { agents: Vec<Name>, wait: Duration },
+    /// As `Recover`, and each restored agent first repeats `lost_rotation_count` rotations.
+    RecoverLostRotations { agents: Vec<Name>, lost_rotation_count: u32, wait: Duration },
     /// [`Reply::KeyLog`].
     ExportLog { agent: Name },
     /// [`Reply::Agents`], once all are attached at the new hub or after `wait`.

@@ -79,6 +79,11 @@ pub enum Event {
         agent: AgentId,
         error: ApiError,
     },
+    /// The new group has not stored the log, so the move is not signed.
+    MoveFailed {
+        agent: AgentId,
+        error: ApiError,
+    },
     KeyringWritten {
         owner: WriteOwner,
         result: Result<(), ApiError>,

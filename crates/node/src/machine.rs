@@ -163,6 +163,9 @@ impl Components {
             Frame::Lookup(LookupFrame::Answer(answers)) => {
                 self.pins.handle_answers(context, answers)
             }
+            Frame::Lookup(LookupFrame::RequestEvents { agent, home, stored_tip }) => {
+                self.pins.show_later_events(context, (agent, home), stored_tip)
+            }
             // The next answer tells whether the group has stored the events.
             Frame::Lookup(LookupFrame::SubmissionResults(_)) => {}
             Frame::Lookup(_) => context.io.close(link),

@@ -56,4 +56,5 @@ zoweave_runtime::define_table_ids! {
     OUTBOX_LOGGED_FACTS = 146,
     OUTBOX_RESTORED_BELOW = 147,
     UNCHECKED_RETRIES = 170,
+    RESTORED_LOGS = 180,
 }

@@ -45,11 +45,13 @@ fn extract_archives(version: u32, suffixes: &[&str], hub_count: usize) -> TestFe
 
 #[tokio::test]
 async fn stores_and_backups_of_each_format_version_keep_their_contents() {
-    let cases = RELEASED_FORMAT_VERSIONS.map(|version| [(version, false), (version, true)]);
-    for (version, is_restored) in cases.concat() {
+    // A restore of both hubs is a group restore, after which restored nodes end their tasks.
+    let cases =
+        RELEASED_FORMAT_VERSIONS.map(|version| [None, Some(0), Some(1)].map(|hub| (version, hub)));
+    for (version, restored_hub) in cases.concat() {
         let mut federation = extract_fixture(version);
-        for (role, index) in [("hub", 0), ("hub", 1), ("node", 0), ("node", 1)] {
-            if is_restored {
+        if let Some(hub) = restored_hub {
+            for (role, index) in [("hub", hub), ("node", 0), ("node", 1)] {
                 let arguments = format!("{role} restore {role}-{index} backups/{role}-{index}");
                 run_command(federation.path(), &arguments);
             }

@@ -148,6 +148,16 @@ pub struct MoveAgentsRequest {
     pub request: MoveRequest,
 }
 
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverAgentsRequest {
+    pub items: Vec<Name>,
+    /// After a restore of both the node and its group: an upper bound on the key events of any one
+    /// agent since the backups. Each restored agent signs that many rotations, and one more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_rotations: Option<u32>,
+}
+
 /// Why an agent ended its tasks and raised its fence.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]

@@ -210,6 +210,9 @@ impl Broadcast {
         }
         self.overlay.flush(context);
         self.reconciler.flush(context, &self.archive, &self.overlay);
+        if !witness.is_current_for_all() && self.reconciler.has_merged_all_neighbors() {
+            witness.record_all_bulletins();
+        }
         self.watchers.flush(context, self.reconciler.is_synchronized());
     }
 

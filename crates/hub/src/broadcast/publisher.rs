@@ -141,13 +141,31 @@ impl Broadcast {
         events: &[KeyEvent],
         source: LogSource,
     ) {
-        // The members that a recovering hub learns from have published these, perhaps long ago.
-        if source == LogSource::CatchUp && !witness.is_current_in(home) {
-            return;
-        }
         // Rotations arrive one by one. A longer run is the history of an agent that has moved.
-        for event in &events[events.len().saturating_sub(MAX_LATER_EVENT_SPAN as usize)..] {
-            self.schedule_rotation(context, event);
+        let recent_events = &events[events.len().saturating_sub(MAX_LATER_EVENT_SPAN as usize)..];
+        if source != LogSource::CatchUp || witness.is_current_in(home) {
+            return recent_events
+                .iter()
+                .for_each(|event| _ = self.schedule_rotation(context, event));
+        }
+        // A hub with an empty disk learns every log, and must not use up its shares on their history.
+        let recovered_events = match events {
+            [first, ..] if first.sequence_number() > 0 => recent_events,
+            [_, .., tip] if !tip.claims_reason(RotationReason::Routine) => {
+                std::slice::from_ref(tip)
+            }
+            _ => &[],
+        };
+        recovered_events.iter().for_each(|event| self.hold_recovered_rotation(context, event));
+    }
+
+    /// Another member has published `event`, but restores may have erased that bulletin. It is
+    /// published again if the neighbors do not supply one.
+    fn hold_recovered_rotation(&mut self, context: &mut Context, event: &KeyEvent) {
+        if !self.archive.has_event(event.agent(), event.tip()) {
+            let key = (event.agent(), event.sequence_number());
+            context.io.store.put(&UNPUBLISHED, &key, &event.without_receipt());
+            self.publisher.held_rotations.insert(key);
         }
     }
 

@@ -85,6 +85,10 @@ impl Reconciler {
         self.is_synchronized
     }
 
+    pub fn has_merged_all_neighbors(&self) -> bool {
+        self.neighbors.values().all(Neighbor::is_merged)
+    }
+
     /// The wait starts only once the hub has reached its group. Otherwise a restored hub could
     /// spend it in a partition, and then deliver before it has merged anything.
     pub fn start_synchronization_timeout(&mut self, now: Instant) {

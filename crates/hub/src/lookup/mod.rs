@@ -6,6 +6,7 @@
 //! a bounded number of reads and leave nothing behind.
 
 mod forwarder;
+mod later_tips;
 mod limiter;
 mod queries;
 mod submissions;
@@ -22,6 +23,7 @@ use zoweave_protocol::{HubId, Instant};
 use zoweave_runtime::LinkId;
 
 use self::forwarder::Forwarder;
+use self::later_tips::LaterTips;
 pub(crate) use self::limiter::Limiter;
 pub(crate) use self::limiter::UNAUTHENTICATED_RATE;
 use self::queries::HeldQueries;
@@ -35,6 +37,7 @@ pub(crate) struct Lookup {
     forwarder: Forwarder,
     held_queries: HeldQueries,
     pub limiter: Limiter,
+    pub later_tips: LaterTips,
     queued_answers: HashMap<LinkId, Vec<Answer>>,
     /// For each group of this hub, by its home hub: the installed view, and the links that watch it.
     view_watchers: HashMap<HubId, (Option<GroupView>, BTreeSet<LinkId>)>,
@@ -73,6 +76,7 @@ impl Lookup {
                 LookupFrame::Answer(_)
                 | LookupFrame::SubmissionResults(_)
                 | LookupFrame::Registrations { .. }
+                | LookupFrame::RequestEvents { .. }
                 | LookupFrame::View { .. },
             ) => {
                 context.reject_frame(link, "Lookup");
@@ -92,7 +96,7 @@ impl Lookup {
             (_, LookupFrame::ListRegistrations { home, owner_tag, after, known_agents }) => {
                 // A removed group has no member to catch up from.
                 let is_complete =
-                    witness.is_current_in(home) || context.federation.get_hub(home).is_none();
+                    witness.has_caught_up(home) || context.federation.get_hub(home).is_none();
                 let page =
                     (is_complete && self.limiter.admit_request(context, link, 1)).then(|| {
                         let (page, read_count) = read_registrations(
@@ -161,6 +165,7 @@ impl Lookup {
             self.handle_queries(context, witness, broadcast, link, vec![query]);
         }
         self.review_held_queries(context, witness);
+        self.later_tips.flush(context, witness);
         self.fail_expired_forwards(context, broadcast);
         self.forwarder.send_queries(context);
         for (link, answers) in self.queued_answers.drain(..) {

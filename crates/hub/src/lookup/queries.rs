@@ -75,8 +75,9 @@ impl Lookup {
             if !self.limiter.admit_request(context, link, 1) {
                 self.queue_status(context, link, query.tag, AnswerStatus::RateLimited);
             } else if query.mode == QueryMode::Broadcast && query.home == context.hub_id {
-                let is_received =
-                    query.known_tip.is_some_and(|tip| broadcast.has_event(query.agent, tip));
+                // Until its round has completed, this hub's restore can erase the event.
+                let is_received = !witness.has_proposal(query.agent)
+                    && query.known_tip.is_some_and(|tip| broadcast.has_event(query.agent, tip));
                 let status =
                     if is_received { AnswerStatus::Received } else { AnswerStatus::Unknown };
                 self.queue_status(context, link, query.tag, status);
@@ -260,7 +261,10 @@ fn decide_from_replica(context: &mut Context, witness: &mut Witness, query: Quer
             (evidence.map_or(AnswerStatus::Withheld, AnswerStatus::Duplicitous), None)
         }
         (_, QueryMode::Log { .. }) => match witness.get_agent(context, agent) {
-            Some(_) => (AnswerStatus::LogOnly, None),
+            Some(_) => {
+                witness.add_departure_receipts(context, agent);
+                (AnswerStatus::LogOnly, None)
+            }
             None if witness.is_current_in(home) => (AnswerStatus::Unknown, None),
             None => (AnswerStatus::Withheld, None),
         },
@@ -269,7 +273,7 @@ fn decide_from_replica(context: &mut Context, witness: &mut Witness, query: Quer
         }
         (AgentStatus::Unknown, _) => (AnswerStatus::Unknown, None),
         (AgentStatus::Retired, _) => {
-            witness.add_retirement_receipts(context, agent);
+            witness.add_departure_receipts(context, agent);
             (AnswerStatus::Retired, None)
         }
         (AgentStatus::HomedElsewhere(_), _) => {

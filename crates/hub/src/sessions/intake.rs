@@ -87,7 +87,8 @@ impl Sessions {
         }
         batch.retain(|pending| self.accepts_logins(pending.link));
         let validities = parallel::map(&batch, |PendingLogin { login, binding, .. }| {
-            login.proof.verify(*binding, login.agent, login.tip)
+            let mut proofs = std::iter::once(&login.proof).chain(login.owner_proof());
+            proofs.all(|proof| proof.verify(*binding, login.agent, login.tip))
         });
         let (mut submitting_logins, mut submissions) = (Vec::new(), Vec::new());
         for (mut pending, is_valid) in batch.into_iter().zip(validities) {

@@ -60,7 +60,8 @@ impl Sessions {
 
     pub(super) fn handle_witnessed_tip(&mut self, agent: AgentId, tip: Tip) {
         for pending in self.waiting_logins.get_mut(&agent).into_iter().flatten() {
-            pending.is_tip_witnessed |= pending.login.tip == tip;
+            pending.is_tip_witnessed |=
+                pending.login.tip == tip || pending.login.intent == Intent::PrepareMove;
         }
         self.wake_logins(agent);
     }
@@ -92,6 +93,10 @@ impl Sessions {
                 && pending.is_paging =>
             {
                 Verdict::NeedEvents { first_sequence_number }
+            }
+            (_, Some(_)) if pending.login.intent == Intent::PrepareMove => {
+                require_witnessed_tip(context, witness, pending)?;
+                Verdict::Available
             }
             (_, Some(entry)) if entry.key_state.tip == tip => {
                 return self.try_answer_current_login(context, witness, views, pending, &entry);
@@ -135,7 +140,7 @@ impl Sessions {
         }
         let attached_epoch = match pending.login.intent {
             Intent::Attach { state, .. } => state.attached_epoch,
-            Intent::Inquire | Intent::TakeOver => None,
+            Intent::Inquire | Intent::TakeOver | Intent::PrepareMove => None,
         };
         // A restore of this hub can bring back an unacknowledged attachment of an earlier process.
         let is_superseded = self.get_last_attachment(entry).is_some_and(|last| {
@@ -171,6 +176,16 @@ impl Sessions {
             return None;
         }
         let has_left = has_left_group(pending.home, entry);
+        // A login whose key may be revoked gets no epoch, and displaces no other process.
+        if matches!(pending.login.intent, Intent::Attach { .. })
+            && !has_left
+            && witness.needs_owner_proof(pending.home, entry)
+            && (pending.login.owner_proof())
+                .is_none_or(|proof| !entry.key_state.is_next_rotation_key(proof.signing_key))
+        {
+            self.send_verdict(pending, Verdict::NeedOwnerProof);
+            return Some(());
+        }
         let is_in_use = pending.login.intent != Intent::TakeOver
             && self.detect_clone(context, pending, entry, CloneKey::Current)?;
         self.require_running_process(pending, self.get_last_attachment(entry))?;
@@ -180,6 +195,7 @@ impl Sessions {
                 Verdict::Refused(LoginRefusal::WrongHub)
             }
             Intent::Inquire | Intent::TakeOver => self.decide_inquiry(context, witness, pending)?,
+            Intent::PrepareMove => unreachable!("try_answer_login has answered this intent"),
             Intent::Attach { .. } => {
                 return self.try_attach(context, witness, views, pending, entry);
             }
@@ -198,6 +214,7 @@ impl Sessions {
         entry: &AgentEntry,
     ) -> Option<()> {
         let PendingLogin { home, process_id, login: Login { agent, tip, .. }, .. } = *pending;
+        witness.record_key_proof(home, entry);
         if let Intent::Attach { notice, .. } = &mut pending.login.intent
             && let Some(notice) = notice.take().filter(|notice| notice.agent == agent)
         {

@@ -103,7 +103,7 @@ impl Sessions {
                 state.attached_epoch < Some(last.epoch)
                     && !self.sessions.contains_key(&pending.login.agent)
             }
-            Intent::Inquire | Intent::TakeOver => false,
+            Intent::Inquire | Intent::TakeOver | Intent::PrepareMove => false,
         }
     }
 

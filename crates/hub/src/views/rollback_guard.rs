@@ -18,7 +18,7 @@ use zoweave_runtime::{Store, Table};
 use super::Views;
 use super::requests::Purpose;
 use super::voter::get_counter_value;
-use crate::{Context, table_ids};
+use crate::{Context, Event, table_ids};
 
 const COUNTER_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval, and 2 s for the replication.
@@ -205,6 +205,7 @@ impl Views {
         let is_copy = self.guard.stored.directory_created_at != directory_created_at;
         let group_value = get_counter_value(&self.members[0].voter.votes);
         let is_restored = value < group_value && !mutation::is_removed(Rule::CounterDetectsRestore);
+        context.emit(Event::DiskChecked { is_restored });
         if is_restored {
             let detail = format!(
                 "this hub runs on a restored or empty disk: its rollback counter is {value}, and \

@@ -76,6 +76,18 @@ impl Member {
         }
     }
 
+    /// `is_disk_checked` says that this process has compared its rollback counter.
+    pub fn update_disk_state(&mut self, context: &mut Context, is_disk_checked: bool) {
+        self.catch_up.update_disk_state(context, self.home(), is_disk_checked);
+        self.request_flush();
+    }
+
+    pub fn record_all_bulletins(&mut self) {
+        if !std::mem::replace(&mut self.catch_up.restores.has_all_bulletins, true) {
+            self.request_flush();
+        }
+    }
+
     /// Has the member catch up on `agent` ahead of the others.
     pub fn prioritize_agent(&mut self, agent: AgentId) {
         if !self.has_caught_up() && self.catch_up.agent_reads.add_agent(agent) {
@@ -379,6 +391,12 @@ impl Member {
                 context.io.budget.charge(job, Cost::of_rows(2 * page.entries.len()))
             }
             GroupRequest::ConfirmRenewal { .. } => {}
+            GroupRequest::ReportGroupRestore => {
+                if let Some(proposer) = &mut self.proposer {
+                    let replica = &mut self.replica;
+                    proposer.handle_restore_report(context, replica, inbound.peer, requester);
+                }
+            }
             GroupRequest::StoreNotices { batches, superseded_before } => {
                 for batch in batches {
                     context.io.budget.charge(job, Cost::of_rows(4 + batch.entries.len() / 8));
@@ -436,7 +454,9 @@ impl Member {
                 self.replica.merge_signed_counters(&mut context.io.store, &summary.counters);
                 self.catch_up.handle_summary(context, &self.replica, peer, request_id, summary);
             }
-            GroupReply::CaughtUp => self.catch_up.restart_pull(context, &self.replica, peer),
+            GroupReply::CaughtUp | GroupReply::DiskChecked => {
+                self.catch_up.restart_pull(context, &self.replica, peer)
+            }
             GroupReply::Fetched { updates, next_agent } => {
                 self.merge_reply(context, job, peer, updates, Purpose::Pull);
                 let Self { catch_up, replica, .. } = self;
@@ -446,6 +466,10 @@ impl Member {
                 if let Some(download) = self.downloads.take_request(peer, request_id) {
                     self.merge_download(context, job, download, updates);
                 }
+            }
+            GroupReply::GroupRestoreRecorded { counters } if peer == self.home() => {
+                self.replica.merge_signed_counters(&mut context.io.store, counters);
+                self.catch_up.restores.is_group_restore_recorded = true;
             }
             GroupReply::Cosigned { counters, .. }
             | GroupReply::RenewalCosigned { counters, .. } => {

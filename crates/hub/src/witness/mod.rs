@@ -26,6 +26,7 @@ mod proposer;
 mod queries;
 mod renewal_pages;
 mod replica;
+mod restored_groups;
 mod submissions;
 #[cfg(test)]
 mod tests;
@@ -45,8 +46,8 @@ use self::member::Member;
 use self::proposer::{Proposer, Role};
 pub use self::queries::{AgentStatus, GroupStatus, WitnessStatus};
 pub use self::replica::{
-    AgentEntry, ENTRY_MIGRATION, GROUP_MIGRATION, REGISTRATION_MIGRATION, read_registrations,
-    read_retained_log,
+    AgentEntry, ENTRY_MIGRATION, GROUP_COUNTER_MIGRATION, GROUP_MIGRATION, REGISTRATION_MIGRATION,
+    SIGNED_COUNTER_MIGRATION, read_registrations, read_retained_log,
 };
 pub use self::submissions::LogSubmission;
 use crate::{Context, Event};
@@ -64,6 +65,8 @@ pub struct Witness {
     former: Vec<Member>,
     deferred_events: DeferredEvents,
     announcements: Announcements,
+    /// Whether this process has compared its rollback counter.
+    is_disk_checked: bool,
     flushed_at: Instant,
     stop: Option<GracefulStop>,
 }
@@ -86,12 +89,14 @@ struct GracefulStop {
 impl Witness {
     pub(crate) fn start(context: &mut Context) -> Self {
         context.io.budget.mark_urgent(budget::PROPOSING);
+        restored_groups::apply_restore_mark(&mut context.io.store);
         let mut witness = Self {
             members: vec![Member::start(context, get_own_group(context))],
             former: Vec::new(),
             deferred_events: DeferredEvents::default(),
             announcements: Announcements::default(),
             flushed_at: context.io.now.monotonic,
+            is_disk_checked: false,
             stop: None,
         };
         witness.update_groups(context);
@@ -151,6 +156,25 @@ impl Witness {
         self.propose_entry(context, home, agent, &record, login_marker);
     }
 
+    /// Notes that `agent` has proved its current key to an acting primary, which may then serve its
+    /// stored notice although the agent has not logged in at the home hub since a cold start.
+    pub fn record_key_proof(&mut self, home: HubId, entry: &AgentEntry) {
+        let Some(Member { replica, proposer, .. }) = self.get_member_mut(home) else { return };
+        if let Some(Proposer { role: Role::Acting(acting), .. }) = proposer
+            && !replica.is_valid_login_marker(entry.login_marker)
+            && !replica.needs_owner_proof(entry.login_marker)
+        {
+            acting
+                .login_markers
+                .insert(entry.key_state.agent, replica.counters().cold_start_number);
+        }
+    }
+
+    /// Notes that the hub has merged the bulletins of all its neighbors, for which a cold start waits.
+    pub fn record_all_bulletins(&mut self) {
+        self.members[0].record_all_bulletins();
+    }
+
     /// Merges `record` into the agent's at once, and repeats rounds until `t` cosigners store its tip
     /// and record. An acting primary writes only the attachment. [`Event::AgentWitnessed`] follows,
     /// unless the group does not hold the agent, the agent is duplicitous or this hub is deposed.
@@ -200,11 +224,13 @@ impl Witness {
         }
     }
 
-    /// A retired agent has no further round, which would replace the receipts that a restore lost.
-    pub fn add_retirement_receipts(&mut self, context: &mut Context, agent: AgentId) {
+    /// An agent that has retired or moved away has no further round, which would add the receipts that
+    /// a restore lost or an acting primary could not give.
+    pub fn add_departure_receipts(&mut self, context: &mut Context, agent: AgentId) {
         if self.status() == WitnessStatus::Current
             && let Some(entry) = self.get_hosted_agent(context, context.hub_id, agent)
-            && entry.key_state.is_retired()
+            && !entry.is_resident_at(context.hub_id)
+            && !entry.is_duplicitous
         {
             self.members[0].replica.add_receipts(context, vec![entry]);
         }
@@ -252,6 +278,13 @@ impl Witness {
             }
             Event::PeerDisconnected { hub } => {
                 self.members.iter_mut().for_each(|member| member.handle_disconnect(hub));
+            }
+            Event::DiskChecked { is_restored } => {
+                if is_restored {
+                    restored_groups::record_restore(&mut context.io.store);
+                }
+                self.is_disk_checked = true;
+                self.update_disk_states(context);
             }
             Event::InvitationRevoked { .. } => self.members[0].request_flush(),
             Event::StopRequested => {
@@ -327,6 +360,13 @@ impl Witness {
         self.former = (federation.groups().filter(|group| group.former_cosigner() == Some(hub)))
             .map(|group| Member::start(context, group.clone()))
             .collect();
+        self.update_disk_states(context);
+    }
+
+    fn update_disk_states(&mut self, context: &mut Context) {
+        for member in self.members.iter_mut().chain(&mut self.former) {
+            member.update_disk_state(context, self.is_disk_checked);
+        }
     }
 
     fn serve_caught_up_agents(&mut self, context: &mut Context, member_index: usize) {

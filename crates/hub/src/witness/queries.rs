@@ -28,7 +28,7 @@ pub enum WitnessStatus {
 /// What this hub, as a home hub or an acting primary, can say about an agent.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum AgentStatus {
-    /// The hub is current, and none of its groups holds the agent.
+    /// The hub is current, none of its groups holds the agent, and no restore can have erased it.
     Unknown,
     /// The hub is recovering, or the agent has not logged in since a cold start.
     Withheld,
@@ -205,6 +205,11 @@ impl Witness {
         let Some((replica, entry)) = self.find_agent(context, agent) else {
             return match evidence::has_evidence(&context.io.store, agent) {
                 true => AgentStatus::Duplicitous,
+                false
+                    if is_home && self.own_proposer().may_lack_agents(&self.members[0].replica) =>
+                {
+                    withheld
+                }
                 false if is_current && self.is_current_for_group(home) => AgentStatus::Unknown,
                 false if is_current => AgentStatus::Withheld,
                 false => withheld,
@@ -229,6 +234,17 @@ impl Witness {
         } else {
             withheld
         }
+    }
+
+    /// Whether only a proof of the rotation secret ends the withholding of the agent of `entry`.
+    pub fn needs_owner_proof(&self, home: HubId, entry: &AgentEntry) -> bool {
+        self.get_member(home)
+            .is_some_and(|member| member.replica.needs_owner_proof(entry.login_marker))
+    }
+
+    /// Whether this hub has yet to complete a round for `agent`.
+    pub fn has_proposal(&self, agent: AgentId) -> bool {
+        self.list_proposers().any(|proposer| proposer.has_proposal(agent))
     }
 
     /// Returns a notice for the agent's stored tip that recipients accept now, if the hub has one.

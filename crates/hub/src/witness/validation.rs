@@ -36,10 +36,12 @@ pub(super) fn check_limits(body: &GroupBody) -> Result<(), LinkError> {
             GroupRequest::StoreNotices { batches, .. } => check_batches(batches),
             GroupRequest::Compare { .. }
             | GroupRequest::ConfirmRenewal { .. }
+            | GroupRequest::ReportGroupRestore
             | GroupRequest::ReadNotices { .. } => Ok(()),
         },
         GroupBody::Reply(reply) => match reply {
             GroupReply::Cosigned { counters, .. }
+            | GroupReply::GroupRestoreRecorded { counters }
             | GroupReply::RenewalCosigned { counters, .. } => check_counters(counters.len()),
             GroupReply::Summary(summary) => check_counters(summary.counters.len()),
             GroupReply::Corrections(updates)
@@ -49,6 +51,7 @@ pub(super) fn check_limits(body: &GroupBody) -> Result<(), LinkError> {
             GroupReply::ClockMismatch { .. }
             | GroupReply::Confirmed(_)
             | GroupReply::CaughtUp
+            | GroupReply::DiskChecked
             | GroupReply::Refused { .. }
             | GroupReply::TipsChecked { .. }
             | GroupReply::RenewalConfirmed(_) => Ok(()),

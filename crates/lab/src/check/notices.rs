@@ -5,7 +5,7 @@
 
 use super::Checker;
 use super::index::AgentRecords;
-use crate::history::{Lookup, LookupAnswer, NEVER, ShortTip, Time};
+use crate::history::{Lookup, LookupAnswer, ShortTip, Time};
 use crate::report::Category;
 
 #[derive(Clone, Copy)]
@@ -83,9 +83,7 @@ impl Checker<'_> {
             for lookup in &records.lookups {
                 let problem = match lookup.answer {
                     LookupAnswer::Invalid(_) => "a hub's answer does not verify",
-                    LookupAnswer::Unknown
-                        if records.moves.is_empty() && self.must_know_agent(lookup) =>
-                    {
+                    LookupAnswer::Unknown if self.must_know_agent(lookup) => {
                         "a home hub answered unknown for its own agent"
                     }
                     _ => continue,
@@ -95,16 +93,16 @@ impl Checker<'_> {
         }
     }
 
-    /// An agent can be forgotten only if all hubs that signed its notice lost their data.
+    /// An agent can be forgotten unnoticed only if its whole group lost its data. Its first hub keeps
+    /// the log after a move.
     fn must_know_agent(&self, lookup: &Lookup) -> bool {
         let index = self.index;
-        let was_wiped = |&hub: &u32| {
+        let was_wiped = |hub: u32| {
             let mut rollbacks = index.faults.get_hub(hub).rollbacks.iter();
             rollbacks
                 .any(|rollback| rollback.backup_time.is_none() && rollback.stopped < lookup.time)
         };
-        let signer_count = index.cosigners[lookup.hub as usize].len() / 2 + 2;
-        lookup.hub == index.find_home_hub(lookup.agent, NEVER)
-            && index.list_group(lookup.hub).filter(was_wiped).count() < signer_count
+        lookup.hub == index.topology.find_hub(lookup.agent)
+            && !index.list_group(lookup.hub).all(was_wiped)
     }
 }

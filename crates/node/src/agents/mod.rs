@@ -104,7 +104,13 @@ impl AgentCommands {
                 let is_emergency = options.emergency;
                 let rotation =
                     RotationRequest { is_emergency, change: None, may_bypass_hub: is_emergency };
-                let command = RotationCommand { agents, all, rotation: Some(rotation), wait };
+                let command = RotationCommand {
+                    agents,
+                    all,
+                    rotation: Some(rotation),
+                    lost_rotation_count: None,
+                    wait,
+                };
                 if options.replace_secret != Some(true) {
                     self.start_rotations(services, request, command);
                 } else if let Err(error) = self.replace_secret(services, request, command) {
@@ -117,11 +123,34 @@ impl AgentCommands {
                 self.start_rotations(
                     services,
                     request,
-                    RotationCommand { agents, all: false, rotation: Some(rotation), wait },
+                    RotationCommand {
+                        agents,
+                        all: false,
+                        rotation: Some(rotation),
+                        lost_rotation_count: None,
+                        wait,
+                    },
                 );
             }
+            IdentityCommand::RecoverLostRotations { agents, lost_rotation_count, wait } => {
+                let lost_rotation_count = Some(lost_rotation_count);
+                let command = RotationCommand {
+                    agents,
+                    all: false,
+                    rotation: None,
+                    lost_rotation_count,
+                    wait,
+                };
+                self.start_rotations(services, request, command);
+            }
             IdentityCommand::Recover { agents, wait } => {
-                let command = RotationCommand { agents, all: false, rotation: None, wait };
+                let command = RotationCommand {
+                    agents,
+                    all: false,
+                    rotation: None,
+                    lost_rotation_count: None,
+                    wait,
+                };
                 self.start_rotations(services, request, command);
             }
         }
@@ -172,8 +201,12 @@ impl AgentCommands {
                     Err(error) => services.reply(request, error.clone()),
                 }
             }
+            Event::MoveFailed { agent, ref error } => {
+                self.fail_selected_agent(services, agent, error, RotationCommand::is_move);
+                self.requests.fail_moves(services, agent, error)
+            }
             Event::RotationFailed { agent, ref error } => {
-                self.fail_selected_agent(services, agent, error);
+                self.fail_selected_agent(services, agent, error, |_| true);
                 self.requests.check_conditions(services, agent, Some(error))
             }
             _ => {}

@@ -63,7 +63,13 @@ impl AgentCommands {
             services.identity.keys.secrets.record_entries(WriteOwner::Request(request), entries);
             let (change, may_bypass_hub) = (Some(Change::Move(hub)), moves.request.without_old_hub);
             let rotation = Some(RotationRequest { is_emergency: false, change, may_bypass_hub });
-            let command = RotationCommand { agents: moves.agents, all: moves.all, rotation, wait };
+            let command = RotationCommand {
+                agents: moves.agents,
+                all: moves.all,
+                rotation,
+                lost_rotation_count: None,
+                wait,
+            };
             self.unrecorded_commands.insert(request, command);
         }
     }

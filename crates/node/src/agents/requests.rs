@@ -76,9 +76,26 @@ impl Requests {
         id: AgentId,
         rotation_error: Option<&ApiError>,
     ) {
+        self.evaluate_batches(services, id, |_| rotation_error);
+    }
+
+    /// Ends the items that move the agent, and leaves its other rotations waiting.
+    pub fn fail_moves(&mut self, services: &mut Services, id: AgentId, error: &ApiError) {
+        self.evaluate_batches(services, id, |batch| match batch.open_items.values().next() {
+            Some(Condition::Rotated { change: Some(Change::Move(_)), .. }) => Some(error),
+            _ => None,
+        });
+    }
+
+    fn evaluate_batches<'a>(
+        &mut self,
+        services: &mut Services,
+        id: AgentId,
+        get_error: impl Fn(&Batch) -> Option<&'a ApiError>,
+    ) {
         for request in self.0.list_requests(&id) {
             let batch = self.0.get_mut(request).expect("the request was just listed");
-            batch.evaluate_items(services, id, rotation_error);
+            batch.evaluate_items(services, id, get_error(batch));
             if batch.is_finished(services, id)
                 && let Some(batch) = self.0.remove(request)
             {

@@ -13,13 +13,24 @@ use super::{AgentCommands, Services};
 use crate::identity::keys::RotationRequest;
 use crate::keyring::Change;
 
+/// A sixteenth of the longest log, so that a mistyped bound cannot fill it.
+const MAX_LOST_ROTATION_COUNT: u32 = 4096;
+
 /// One rotation, move, retirement or recovery of several agents.
 pub(super) struct RotationCommand {
     pub agents: Vec<Name>,
     pub all: bool,
     /// Absent in a recovery.
     pub rotation: Option<RotationRequest>,
+    /// How many rotations each restored agent repeats in a recovery.
+    pub lost_rotation_count: Option<u32>,
     pub wait: Duration,
+}
+
+impl RotationCommand {
+    pub fn is_move(&self) -> bool {
+        self.rotation.is_some_and(|rotation| matches!(rotation.change, Some(Change::Move(_))))
+    }
 }
 
 impl AgentCommands {
@@ -105,6 +116,9 @@ impl Services<'_, '_> {
             let message = format!("agent {name:?} is retired according to the node's journal");
             return Err(ApiError::new(ErrorCode::InvalidState, message));
         }
+        if matches!(rotation.change, Some(Change::Move(_))) {
+            self.identity.cancel_move_preparation(id);
+        }
         if rotation.may_bypass_hub && matches!(rotation.change, Some(Change::Move(_))) {
             self.identity.limit_departure_wait(id, self.context.io.now.monotonic);
         }
@@ -149,7 +163,16 @@ impl Services<'_, '_> {
         Ok((id, Condition::Rotated { prior_sequence_number, change, is_emergency }))
     }
 
-    pub(super) fn start_recovery(&mut self, name: &Name) -> Result<(AgentId, Condition), ApiError> {
+    pub(super) fn start_recovery(
+        &mut self,
+        name: &Name,
+        lost_rotation_count: Option<u32>,
+    ) -> Result<(AgentId, Condition), ApiError> {
+        if let Some(count) = lost_rotation_count.filter(|count| *count > MAX_LOST_ROTATION_COUNT) {
+            let message =
+                format!("lost_rotations is {count}, above the limit of {MAX_LOST_ROTATION_COUNT}");
+            return Err(ApiError::invalid_request(message));
+        }
         let agent = self.identity.require_agent(name)?;
         let id = agent.id();
         if (!agent.is_attached() || agent.controller.lacks_secret)
@@ -158,6 +181,9 @@ impl Services<'_, '_> {
             return Err(self.identity.keys.secrets.build_missing_error());
         }
         self.identity.take_over_agent(self.context, id);
+        if let Some(count) = lost_rotation_count {
+            self.identity.repeat_lost_rotations(&self.context.io.store, id, count);
+        }
         Ok((id, Condition::Recovered))
     }
 }

@@ -102,9 +102,12 @@ impl AgentCommands {
         services: &Services,
         id: AgentId,
         error: &ApiError,
+        is_affected: fn(&RotationCommand) -> bool,
     ) {
         let agent = services.get_agent(id);
-        for selection in self.selections.values_mut() {
+        for selection in
+            self.selections.values_mut().filter(|selection| is_affected(&selection.command))
+        {
             if let Some(item) = selection.items.get_mut(agent.name())
                 && item.as_ref().is_ok_and(|(_, condition)| !condition.is_signed(agent))
             {
@@ -135,7 +138,7 @@ impl Selection {
             if !self.items.contains_key(&name) && services.identity.find_agent(&name).is_some() {
                 let item = match self.command.rotation {
                     Some(rotation) => services.start_rotation(&name, rotation),
-                    None => services.start_recovery(&name),
+                    None => services.start_recovery(&name, self.command.lost_rotation_count),
                 };
                 started_agents.extend(item.as_ref().ok().map(|&(id, _)| id));
                 self.items.insert(name, item);

@@ -5,6 +5,7 @@ use zoweave_protocol::{AgentId, HubId, Name, Notice, SigningKey, StateVersion, T
 use zoweave_runtime::LinkId;
 
 use super::keys::Controller;
+use super::owner_proofs::OwnerProofState;
 use super::sessions::Session;
 use crate::links::Links;
 
@@ -101,6 +102,10 @@ impl<'a> Agent<'a> {
             Some("only the home hub can sign a notice for a new key, and it is away; wait for it, or move the agent".to_owned())
         } else if self.is_attached() || !controller.can_attach() {
             None
+        } else if self.session.owner_proof_state == Some(OwnerProofState::MissingSecret) {
+            Some("the agent's group was restored, and needs a proof of the rotation secret; run `zoweave agent recover` with --secret-file".to_owned())
+        } else if self.session.owner_proof_state == Some(OwnerProofState::MissingRotationBound) {
+            Some("the node and the agent's group were both restored, so its key may be revoked; run `zoweave agent recover` with --lost-rotations".to_owned())
         } else if !links.has_invitation(home) {
             Some(format!(
                 "the node has no invitation for hub {home}; supply one with `zoweave agent move`"

@@ -14,6 +14,8 @@
 mod agent;
 mod cosigners;
 pub mod keys;
+mod move_preparations;
+mod owner_proofs;
 mod planner;
 pub mod sessions;
 mod verdicts;
@@ -21,6 +23,7 @@ mod verdicts;
 use std::time::Duration;
 
 use zoweave_client::types::{ApiError, ErrorCode};
+use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::session_log::{LoggedClaim, SessionEntry};
 use zoweave_protocol::wire::session::Confirmation;
@@ -30,7 +33,9 @@ use zoweave_runtime::{LinkId, Store, Timers};
 pub use self::agent::{Agent, Attached};
 use self::cosigners::Cosigners;
 use self::keys::{Keys, Phase, RecoveryCause, RotationRequest};
+use self::move_preparations::MovePreparations;
 use self::sessions::Sessions;
+use crate::keyring::Change;
 use crate::keyring::writer::WriteOwner;
 use crate::links::Links;
 use crate::{Context, Event};
@@ -42,6 +47,9 @@ pub struct Identity {
     pub keys: Keys,
     sessions: Sessions,
     cosigners: Cosigners,
+    move_preparations: MovePreparations,
+    /// The sequence number up to which each agent repeats its lost rotations.
+    rotation_targets: HashMap<AgentId, u32>,
     timers: Timers<Timer>,
     /// The version under which the agents were assigned to their links.
     federation_version: u32,
@@ -206,7 +214,17 @@ impl Identity {
         let federation_version = context.federation.version();
         let mut timers = Timers::new();
         timers.set(Timer::DeleteOldKeys, context.io.now.monotonic);
-        Self { keys, sessions, cosigners, timers, federation_version }
+        owner_proofs::apply_restore_mark(&mut context.io.store, &keys);
+        let (move_preparations, rotation_targets) = Default::default();
+        Self {
+            keys,
+            sessions,
+            cosigners,
+            move_preparations,
+            rotation_targets,
+            timers,
+            federation_version,
+        }
     }
 
     pub(crate) fn add_agent(&mut self, context: &mut Context, agent: keys::NewAgent) {
@@ -230,8 +248,22 @@ impl Identity {
         }
     }
 
-    /// Merges `request` into the agent's pending rotation. One event serves all requests so far.
+    /// Merges `request` into the agent's pending rotation. One event serves all requests so far. A move
+    /// first waits until its new group stores the log.
     pub(crate) fn request_rotation(&mut self, id: AgentId, request: RotationRequest, now: Instant) {
+        match request.change {
+            Some(Change::Move(hub)) if self.keys[id].pending_change() != request.change => {
+                self.move_preparations.add_move(id, hub, request, now)
+            }
+            _ => self.schedule_rotation(id, request, now),
+        }
+    }
+
+    pub(crate) fn cancel_move_preparation(&mut self, id: AgentId) {
+        self.move_preparations.remove_move(id);
+    }
+
+    fn schedule_rotation(&mut self, id: AgentId, request: RotationRequest, now: Instant) {
         self.keys[id].request_rotation(request, now);
         if self.keys[id].has_urgent_rotation() {
             self.sessions.prioritize_attach(id);
@@ -245,7 +277,7 @@ impl Identity {
     pub(crate) fn take_over_agent(&mut self, context: &mut Context, id: AgentId) {
         self.timers.cancel(&Timer::RetryRotation(id));
         self.sessions.schedule(id);
-        if self.keys[id].take_over(context) {
+        if self.keys[id].take_over(context) || self.sessions[id].owner_proof_state.is_some() {
             self.sessions.detach(context, id);
         }
     }
@@ -262,7 +294,8 @@ impl Identity {
                 self.sessions.handle_link_up(links, slot, is_hub_restarted)
             }
             Event::ExtraLinkUp { slot } => self.sessions.move_agents(context, links, slot),
-            Event::LinkDown { slot, .. } => {
+            Event::LinkDown { slot, link, .. } => {
+                self.move_preparations.handle_link_down(link, context.io.now.monotonic);
                 self.sessions.detach_slot(context, links, &self.keys, slot)
             }
             Event::KeyringWritten { owner: WriteOwner::Agent(agent), ref result } => match result {
@@ -290,14 +323,19 @@ impl Identity {
             self.sessions.schedule_unattached_agents();
         }
         self.run_scheduled_agents(context, links);
+        self.send_move_preparations(context, links);
         self.sessions.request_login_grants(context, links);
         self.cosigners.flush(context, &self.keys, &self.sessions);
         self.keys.secrets.flush(context);
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
-        let timeouts =
-            [self.timers.next(), self.sessions.next_timeout(), self.cosigners.next_timeout()];
+        let timeouts = [
+            self.timers.next(),
+            self.sessions.next_timeout(),
+            self.cosigners.next_timeout(),
+            self.move_preparations.next_timeout(),
+        ];
         timeouts.into_iter().flatten().min()
     }
 

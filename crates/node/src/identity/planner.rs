@@ -57,6 +57,9 @@ impl Identity {
             }
             logins.extend(self.sessions.draft_attach(links, &self.keys[id]));
         }
+        for login in &mut logins {
+            login.owner_key = self.derive_owner_key(&context.io.store, login.id);
+        }
         self.sessions.send_logins(context, &self.keys, logins);
     }
 
@@ -86,6 +89,7 @@ impl Identity {
         self.sessions.assign_slot(context, links, id, home);
         self.apply_journal(context, id);
         self.decide_permit_of_removed_group(context, id);
+        self.continue_lost_rotations(context, id);
         let controller = &self.keys[id];
         if !controller.has_pending_rotation() {
             self.sessions.discard_rotation_grant(id);
@@ -107,6 +111,12 @@ impl Identity {
             _ if controller.departure().is_some() => self.plan_departure(context, links, id),
             Phase::Retired => None,
             Phase::Recovering(_) => self.plan_recovery(context, links, id),
+            Phase::Active
+                if controller.pending_change().is_some()
+                    && self.is_log_incomplete(&context.io.store, id) =>
+            {
+                self.plan_attach(links, id)
+            }
             Phase::Active if controller.has_pending_rotation() => {
                 self.plan_rotation(context, links, id)
             }

@@ -9,6 +9,7 @@ use zoweave_runtime::LinkId;
 
 use super::Identity;
 use super::keys::{RecoveryCause, SigningPermit};
+use super::owner_proofs::unmark_restored_log;
 use super::sessions::{Attachment, LOGIN_RETRY_DELAY, LOGIN_TIMEOUT, SentLogin};
 use crate::links::Links;
 use crate::{Context, Event};
@@ -77,7 +78,12 @@ impl Identity {
             Verdict::StaleLog { events, .. } => events.as_slice(),
             _ => &[],
         }));
-        for LoginReply { number, agent: id, verdict } in replies {
+        for reply in replies {
+            if self.move_preparations.awaits_reply(link, &reply) {
+                self.handle_preparation_reply(context, reply);
+                continue;
+            }
+            let LoginReply { number, agent: id, verdict } = reply;
             if let Some(login) = self.sessions.finish_login(context, id, link, number, &verdict)
                 && let Some(delay) = self.apply_verdict(context, id, login, verdict)
             {
@@ -104,6 +110,7 @@ impl Identity {
                 match Attachment::verify(context, login.link, epoch, notice) {
                     Ok(attachment) => {
                         controller.handle_attach(context, &attachment.notice);
+                        unmark_restored_log(&mut context.io.store, id);
                         self.sessions.attach(context, controller, attachment, logged_version);
                         let predecessor = self.sessions.take_predecessor(id, predecessor);
                         if predecessor != Predecessor::Same {
@@ -144,6 +151,9 @@ impl Identity {
                     // The hub may still be reading the other cosigners' notices.
                     None => Some(LOGIN_RETRY_DELAY),
                 };
+            }
+            Verdict::NeedOwnerProof if !is_departing => {
+                return self.handle_owner_proof_request(context, id);
             }
             Verdict::Retry => {}
             Verdict::Duplicitous(evidence) => {
@@ -193,6 +203,7 @@ impl Identity {
             | Verdict::Attached { .. }
             | Verdict::Released { .. }
             | Verdict::AwaitingNotice { .. }
+            | Verdict::NeedOwnerProof
             | Verdict::Available => has_progress = false,
         }
         (!has_progress).then_some(LOGIN_RETRY_DELAY)

@@ -159,7 +159,11 @@ impl Links {
 
     /// As [`Self::get_first_link`], if the home hub itself serves its group.
     pub(crate) fn get_home_link(&self, home: HubId) -> Option<LinkId> {
-        self.get_first_link(home).filter(|_| self.get_acting_primary(home).is_none())
+        self.get_joined_home_link(home).map(|joined| joined.link)
+    }
+
+    pub(crate) fn get_joined_home_link(&self, home: HubId) -> Option<JoinedLink> {
+        self.groups.get(&home)?.slots[0].joined.filter(|_| self.get_acting_primary(home).is_none())
     }
 
     pub(crate) fn list_joined_links(&self) -> impl Iterator<Item = LinkId> {

@@ -11,7 +11,7 @@ use zoweave_protocol::key_log::export_cesr;
 use zoweave_protocol::wire::lookup::AnswerStatus;
 use zoweave_runtime::RequestId;
 
-use super::resolver::{LookupKind, LookupResult};
+use super::resolver::{LookupKind, LookupResult, list_hubs_with_missing_receipts};
 use super::{Pins, table};
 use crate::command::PinsCommand;
 use crate::contacts::resolve_address;
@@ -125,7 +125,15 @@ fn export_log(context: &Context, info: &IdentityInfo) -> Result<KeyLogExport, Ap
         let message = format!("the hub returned no log for {id}, whose status is {status}");
         return Err(ApiError::new(ErrorCode::NotFound, message));
     }
-    Ok(KeyLogExport { id, cesr: export_cesr(&table::read_log(&context.io.store, id)) })
+    let events = table::read_log(&context.io.store, id);
+    if let Some(&hub) = list_hubs_with_missing_receipts(context, &events).first() {
+        let message = format!(
+            "the log of {id} lacks KERI receipts of hub {}, and would not verify; export it when that hub has witnessed its events and is reachable",
+            context.federation.format_hub_name(hub)
+        );
+        return Err(ApiError::new(ErrorCode::Unavailable, message));
+    }
+    Ok(KeyLogExport { id, cesr: export_cesr(&events) })
 }
 
 fn list_evidence(context: &Context, query: &ListQuery) -> Result<Page<EvidenceInfo>, ApiError> {

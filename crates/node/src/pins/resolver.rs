@@ -3,6 +3,7 @@
 //! A lookup is one bounded attempt and always ends with [`Event::LookupFinished`]. A caller that
 //! still needs the peer then calls again, so nothing is retried for a message that has expired.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use zoweave_protocol::collections::{Cache, HashMap};
@@ -10,10 +11,10 @@ use zoweave_protocol::key_log::start_verification;
 use zoweave_protocol::notice::{ExpectedNotice, NoticeError, check_notice_age};
 use zoweave_protocol::wire::EarlyFrame;
 use zoweave_protocol::wire::lookup::{
-    Answer, AnswerStatus, Continuation, LookupFrame, MAX_NOTICE_WAIT, MAX_QUERY_COUNT, PageCursor,
-    Query, QueryMode, Submission,
+    Answer, AnswerStatus, Continuation, LookupFrame, MAX_NOTICE_WAIT, MAX_PAGE_LENGTH,
+    MAX_QUERY_COUNT, PageCursor, Query, QueryMode, Submission,
 };
-use zoweave_protocol::{AgentId, HubId, Instant, Notice, Tip};
+use zoweave_protocol::{AgentId, HubId, Instant, KeyEvent, Notice, Tip};
 use zoweave_runtime::{LinkId, RequestId, Timers};
 
 use super::commands::Report;
@@ -100,6 +101,8 @@ struct Lookup {
     fallback_group: Option<HubId>,
     /// How many hubs have yet to answer `Unknown` before the agent counts as unknown.
     undecided_hub_count: usize,
+    /// The result of an export that is fetching its missing KERI receipts.
+    export_result: Option<LookupResult>,
 }
 
 /// One hub's log, read page by page.
@@ -215,8 +218,10 @@ impl Pins {
         };
         let fallback_group = matches!(key.1, LookupKind::Log(_)).then_some(home);
         let started_at = context.io.now.monotonic;
-        let hubs = match key.1 {
-            LookupKind::Search => context.federation.hubs().iter().map(|hub| hub.id).collect(),
+        let hubs = match (key.1, context.federation.get_hub(home)) {
+            (LookupKind::Search, _) | (LookupKind::Report(..), None) => {
+                context.federation.hubs().iter().map(|hub| hub.id).collect()
+            }
             _ => vec![home],
         };
         let lookup = Lookup {
@@ -224,6 +229,7 @@ impl Pins {
             tags: Vec::new(),
             fallback_group,
             undecided_hub_count: hubs.len(),
+            export_result: None,
         };
         self.resolver.lookups.insert(key, lookup);
         let cursor = PageCursor::new(known_tip);
@@ -274,12 +280,18 @@ impl Pins {
             (Continuation::Invalid, _) => LookupResult::InvalidAnswer,
             (Continuation::Complete, AnswerStatus::Noticed(notice)) => {
                 if queried_tip.is_some_and(|tip| tip.sequence_number > notice.tip.sequence_number) {
-                    self.show_next_event(context, (agent, exchange.home), notice.tip);
+                    self.show_later_events(context, (agent, exchange.home), notice.tip);
                 }
                 self.record_notice(context, agent, notice)
             }
             (Continuation::Complete, status) => LookupResult::Status(status),
         };
+        if let lookup @ Lookup { export_result: Some(_), .. } = &mut self.resolver.lookups[&key] {
+            if let Some(result) = lookup.export_result.take_if(|_| lookup.tags.is_empty()) {
+                self.finish_lookup(context, key, result);
+            }
+            return;
+        }
         if matches!(kind, LookupKind::Notice(_) | LookupKind::Report(..))
             && let Some(Peer { tip, home, .. }) = self.get_peer(context, agent)
         {
@@ -298,13 +310,19 @@ impl Pins {
         self.finish_exchange(context, key, result);
     }
 
-    /// Gives a group the pinned event after its `tip`. A restore can erase an event that has reached
+    /// Gives a group the pinned events after its `tip`. A restore can erase an event that has reached
     /// only this node, which would otherwise reject the agent's key until its next rotation.
-    fn show_next_event(&self, context: &mut Context, (agent, home): (AgentId, HubId), tip: Tip) {
-        if let Some(link) = self.watch_list.get_synchronized_link()
-            && let Some(event) = table::get_event(&context.io.store, agent, tip.sequence_number + 1)
-        {
-            let submission = Submission { tag: 0, agent, home, events: vec![event] };
+    pub(crate) fn show_later_events(
+        &self,
+        context: &mut Context,
+        (agent, home): (AgentId, HubId),
+        tip: Tip,
+    ) {
+        let events: Vec<_> = ((tip.sequence_number..=u32::MAX).skip(1).take(MAX_PAGE_LENGTH))
+            .map_while(|number| table::get_event(&context.io.store, agent, number))
+            .collect();
+        if let Some(link) = self.watch_list.link().filter(|_| !events.is_empty()) {
+            let submission = Submission { tag: 0, agent, home, events };
             context.io.send(link, LookupFrame::SubmitEvents(vec![submission]));
         }
     }
@@ -342,7 +360,10 @@ impl Pins {
             (LookupKind::Log(_), _) => {
                 !self.query_cosigners(context, key) && self.resolver.lookups[&key].tags.is_empty()
             }
-            (LookupKind::Report(..) | LookupKind::Renewal(_), _) => true,
+            (LookupKind::Report(_, report), _) => {
+                return self.finish_report(context, key, report, result);
+            }
+            (LookupKind::Renewal(_), _) => true,
             // A fresh notice ends the lookup at once. A hub that serves an old one is asked slowly.
             (_, LookupResult::Noticed(notice)) => {
                 let renewal_age = context.config.settings.max_notice_age() / 2;
@@ -362,6 +383,36 @@ impl Pins {
             let hub_count =
                 if key.1 == LookupKind::Search { context.federation.hubs().len() } else { 1 };
             self.resolver.timers.set(key, lookup.started_at + RETRY_INTERVAL * hub_count as u32);
+        }
+    }
+
+    /// A report that has asked every hub ends with the first notice, or else with the last answer.
+    fn finish_report(
+        &mut self,
+        context: &mut Context,
+        key: LookupKey,
+        report: Report,
+        mut result: LookupResult,
+    ) {
+        let lookup = &mut self.resolver.lookups[&key];
+        if matches!(result, LookupResult::Status(AnswerStatus::Unknown)) {
+            lookup.undecided_hub_count -= 1;
+            if lookup.undecided_hub_count > 0 {
+                result = LookupResult::Status(AnswerStatus::Unreachable);
+            }
+        }
+        if !lookup.tags.is_empty() && !matches!(result, LookupResult::Noticed(_)) {
+            return;
+        }
+        let events = (report == Report::Log).then(|| table::read_log(&context.io.store, key.0));
+        let hubs = list_hubs_with_missing_receipts(context, &events.unwrap_or_default());
+        if hubs.is_empty() {
+            return self.finish_lookup(context, key, result);
+        }
+        lookup.export_result = Some(result);
+        for home in hubs {
+            let (mode, cursor) = (QueryMode::Log { member: home }, PageCursor::new(None));
+            self.resolver.queue_query(context, Exchange { key, home, mode, cursor });
         }
     }
 
@@ -472,6 +523,15 @@ impl Default for Resolver {
             renewed_notices: Cache::new(RESULT_CACHE_CAPACITY),
         }
     }
+}
+
+/// Lists the hubs of the federation whose KERI receipt one of `events` lacks.
+pub(super) fn list_hubs_with_missing_receipts(
+    context: &Context,
+    events: &[KeyEvent],
+) -> BTreeSet<HubId> {
+    let hubs = events.iter().filter(|event| !event.has_receipt()).map(KeyEvent::home_hub);
+    hubs.filter(|hub| context.federation.get_hub(*hub).is_some()).collect()
 }
 
 fn select_notice_lookup(context: &Context, home: HubId) -> LookupKind {

@@ -162,6 +162,10 @@ impl WatchList {
         self.is_synchronized
     }
 
+    pub fn link(&self) -> Option<LinkId> {
+        self.link
+    }
+
     pub fn get_synchronized_link(&self) -> Option<LinkId> {
         self.link.filter(|_| self.is_synchronized)
     }

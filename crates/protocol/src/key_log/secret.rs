@@ -125,7 +125,7 @@ impl RotationSecret {
         String::from_utf8(plaintext.to_vec()).ok()
     }
 
-    /// Derives the key that signs event `sequence_number` and must be accepted for nothing else.
+    /// Derives the key that signs event `sequence_number` and, before that, owner proofs.
     pub fn derive_rotation_key(&self, name: &str, sequence_number: u32) -> SigningKey {
         SigningKey::from_seed(self.derive_bytes("rotation", &(name, sequence_number)))
     }

@@ -80,6 +80,11 @@ impl KeyState {
         self.next_key_digest.is_none()
     }
 
+    /// Whether the tip commits to `key` for signing the next event.
+    pub fn is_next_rotation_key(&self, key: PublicKey) -> bool {
+        self.next_key_digest == Some(kel::compute_commitment(key))
+    }
+
     pub(super) fn from_event(
         prior: Option<&Self>,
         event: &KeyEvent,

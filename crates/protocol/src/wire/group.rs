@@ -58,6 +58,9 @@ pub enum GroupRequest {
     StoreNotices { batches: Vec<NoticeBatch>, superseded_before: Timestamp },
     /// From the acting primary. Answered by `StoredNotices`.
     ReadNotices { after: Option<NoticeCursor> },
+    /// From a restored cosigner that has found `t` restored ones, itself included. The home hub
+    /// answers with `GroupRestoreRecorded`.
+    ReportGroupRestore,
 }
 
 /// Orders stored batches: the certificate's `issued_at` and root, and the first agent that it covers.
@@ -108,6 +111,12 @@ pub enum GroupReply {
         batches: Vec<NoticeBatch>,
         next: Option<NoticeCursor>,
     },
+    /// The home hub has raised `restore_number`, so the requester may sign again.
+    GroupRestoreRecorded {
+        counters: Vec<SignedCounters>,
+    },
+    /// Follows a `Summary` with [`DiskState::Unchecked`] once the sender knows its state.
+    DiskChecked,
 }
 
 /// A batch whose tips the home hub has not signed. Cosigners sign the Merkle root of those.
@@ -178,13 +187,16 @@ pub struct GroupCounters {
     pub cold_start_number: u64,
     /// The latest group version under which `t` cosigners are known to have caught up.
     pub settled_version: u32,
+    /// The `cold_start_number` that followed the latest known restore of `t` cosigners, or 0. An agent
+    /// with a lower `login_marker` needs a proof of its rotation secret.
+    pub restore_number: u64,
 }
 
 /// Counters with the home hub's signature.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedCounters {
     pub counters: GroupCounters,
-    signature: Signature,
+    pub signature: Signature,
 }
 
 /// One member's replicated state for one agent.
@@ -223,6 +235,7 @@ pub struct Bucket(pub u16);
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub state: MemberState,
+    pub disk_state: DiskState,
     /// The sender refuses the rounds of lower views.
     pub promised_number: u64,
     /// The view as whose primary the sender has caught up, or 0.
@@ -234,6 +247,16 @@ pub struct Summary {
     pub counters: Vec<SignedCounters>,
     /// The sender's non-empty buckets, or none if its root equals the requester's.
     pub buckets: Vec<BucketSummary>,
+}
+
+/// Whether a member's replica is known to have been rolled back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DiskState {
+    /// The store has no restore mark, and its rollback counter is not yet compared.
+    Unchecked,
+    /// The hub was restored, and has not caught up in this group since.
+    Restored,
+    Intact,
 }
 
 /// The last two states both count as current.
@@ -328,16 +351,42 @@ impl SignedPolicy {
 }
 
 impl SignedCounters {
-    /// A member has one for its highest `start_number`, and one for its highest `cold_start_number`.
-    pub const MAX_COUNT: usize = 2;
+    /// A member has one each for its highest `start_number`, `cold_start_number` and `restore_number`.
+    pub const MAX_COUNT: usize = 3;
 
     pub fn sign(counters: GroupCounters, home_key: &SigningKey) -> Self {
-        Self { counters, signature: home_key.sign(Domain::Counters, &counters) }
+        Self {
+            counters,
+            signature: home_key.sign(Domain::Counters, &SignedNumbers::from(counters)),
+        }
     }
 
     #[must_use]
     pub fn verify(&self, home: HubId) -> bool {
-        home.public_key().verify(Domain::Counters, &self.counters, &self.signature)
+        let numbers = SignedNumbers::from(self.counters);
+        home.public_key().verify(Domain::Counters, &numbers, &self.signature)
+    }
+}
+
+/// Omits a `restore_number` of 0, so that the signatures in store formats 1 and 2 stay valid.
+#[derive(Serialize)]
+#[serde(untagged)]
+enum SignedNumbers {
+    WithoutRestoreNumber(u64, u64, u32),
+    All(GroupCounters),
+}
+
+impl From<GroupCounters> for SignedNumbers {
+    fn from(counters: GroupCounters) -> Self {
+        match counters {
+            GroupCounters {
+                start_number,
+                cold_start_number,
+                settled_version,
+                restore_number: 0,
+            } => Self::WithoutRestoreNumber(start_number, cold_start_number, settled_version),
+            _ => Self::All(counters),
+        }
     }
 }
 

@@ -49,6 +49,13 @@ pub enum LookupFrame {
         /// Absent if the hub has not caught up in the group, or the link is over its rate limit.
         page: Option<RegistrationPage>,
     },
+    /// Hub to node: the node's watch list names a later tip than the group of `home` stores. The
+    /// node answers with `SubmitEvents`.
+    RequestEvents {
+        agent: AgentId,
+        home: HubId,
+        stored_tip: Tip,
+    },
 }
 
 /// Registered agents, in identifier order.

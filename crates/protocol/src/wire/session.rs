@@ -126,6 +126,13 @@ pub struct Login {
     pub proof: KeyProof,
 }
 
+impl Login {
+    pub fn owner_proof(&self) -> Option<&KeyProof> {
+        let Intent::Attach { owner_proof, .. } = &self.intent else { return None };
+        owner_proof.as_deref()
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Intent {
     Attach {
@@ -137,11 +144,15 @@ pub enum Intent {
         first_receipt: u32,
         /// The node's last notice for the tip, after a [`Verdict::AwaitingNotice`].
         notice: Option<Box<Notice>>,
+        /// By the rotation key that the tip commits to, after a [`Verdict::NeedOwnerProof`].
+        owner_proof: Option<Box<KeyProof>>,
     },
     /// Asks, without attaching, whether the mailbox is in use and the node may sign the next event.
     Inquire,
     /// As `Inquire`, but for an operator's command, which does not yield to an attached process.
     TakeOver,
+    /// Has the hub's group store the log of an agent that is about to move there. `Available` follows.
+    PrepareMove,
 }
 
 /// An agent's progress at a node.
@@ -243,6 +254,9 @@ pub enum Verdict {
         epoch: Epoch,
         predecessor: Predecessor,
     },
+    /// The group was restored, so the tip's signing key may be revoked. The node repeats the login
+    /// with an `owner_proof`.
+    NeedOwnerProof,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -2,7 +2,7 @@
 
 use zoweave_protocol::{AgentId, AlertKind};
 
-use super::model::Attach;
+use super::model::{Attach, is_group_restore_alert};
 use super::{Check, Model, ensure};
 use crate::history::Record;
 use crate::{Host, Observation};
@@ -15,6 +15,9 @@ impl Check<'_> for AlertCheck {
         let uptime = record.time.duration_since(model.get_host(host).started_at);
         let has_cause = match (alert.kind, alert.agent) {
             (AlertKind::Unverifiable, _) => uptime >= model.settings.recovery_timeout,
+            _ if is_group_restore_alert(alert) => {
+                matches!(host, Host::Hub(hub) if model.has_quorum_restore(hub))
+            }
             (AlertKind::ColdStart, _) => model.get_host(host).start_count > 1,
             (AlertKind::HubRestored, _) => model.get_host(host).restore_index > 0,
             (kind, Some(agent)) => {

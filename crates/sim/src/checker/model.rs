@@ -59,6 +59,8 @@ struct GroupModel {
     double_restore_index: usize,
     /// When `t` cosigners were, which can be all signers of an acting primary's round.
     quorum_restore_index: usize,
+    /// When the home hub last reported a group restore.
+    restore_report_index: usize,
 }
 
 impl GroupModel {
@@ -193,6 +195,11 @@ impl<'a> Model<'a> {
                 host: Host::Hub(hub),
                 alert: Alert { kind: AlertKind::HubRestored, .. },
             } => self.log.apply_restore_alert(self.get_hub_id(hub), index),
+            Observation::Alert { host: Host::Hub(hub), ref alert }
+                if is_group_restore_alert(alert) =>
+            {
+                self.groups.entry(self.get_hub_id(hub)).or_default().restore_report_index = index;
+            }
             Observation::AgentCreated { ref agent } => {
                 let node = self.get_original(agent.node);
                 let model = self.agents.entry(agent.id).or_default();
@@ -342,6 +349,25 @@ impl<'a> Model<'a> {
         self.groups.get(&home).is_some_and(|group| group.has_loss_since(home, index))
     }
 
+    /// Whether the home hub has reported its group's latest loss as a group restore.
+    pub fn is_group_loss_reported(&self, home: usize) -> bool {
+        let home = self.get_hub_id(home);
+        self.groups
+            .get(&home)
+            .is_some_and(|group| !group.has_loss_since(home, group.restore_report_index))
+    }
+
+    /// Whether a process with the agent's rotation secret may have an older log than another had.
+    pub fn may_have_stale_owner(&self, agent: AgentId) -> bool {
+        self.agents.get(&agent).is_some_and(|agent| {
+            agent.has_shared_secret || self.get_host(Host::Node(agent.node)).restore_index > 0
+        })
+    }
+
+    pub fn has_quorum_restore(&self, home: usize) -> bool {
+        self.groups.get(&self.get_hub_id(home)).is_some_and(|group| group.quorum_restore_index > 0)
+    }
+
     pub fn has_quorum_restore_since(&self, agent: AgentId, index: usize) -> bool {
         let mut groups =
             self.list_home_hubs(agent).filter_map(|hub| self.groups.get(&self.get_hub_id(hub)));
@@ -443,4 +469,8 @@ impl<'a> Model<'a> {
             }
         }
     }
+}
+
+pub(super) fn is_group_restore_alert(alert: &Alert) -> bool {
+    alert.kind == AlertKind::ColdStart && alert.detail.contains("were restored together")
 }

@@ -94,7 +94,9 @@ impl NoticeCheck {
             signed.is_unknown_to_current_group || sequence_number > signed.sequence_number;
         // Once all signers have lost an event, nothing can expose a login with the key before it. A
         // current cosigner that they did not know prevents the cold start that waits for that login.
+        // A group that knows of its restore takes only the word of the rotation secret's holder.
         let is_excused = model.has_group_loss_since(hub, signed.index)
+            && (!model.is_group_loss_reported(hub) || model.may_have_stale_owner(agent))
             && (signed.lowest_login <= sequence_number || signed.is_unknown_to_current_group);
         ensure!(
             sequence_number >= signed.sequence_number || is_excused,

@@ -57,7 +57,9 @@ impl FrameLoss {
                 | GroupRequest::ReadNotices { .. } => {
                     self.unreadable_hubs.contains(&receiver) && self.lagging_hub != Some(receiver)
                 }
-                GroupRequest::Compare { .. } | GroupRequest::Renew(_) => false,
+                GroupRequest::Compare { .. }
+                | GroupRequest::Renew(_)
+                | GroupRequest::ReportGroupRestore => false,
             },
             _ => false,
         }

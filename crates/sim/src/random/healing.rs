@@ -18,6 +18,8 @@ use crate::{Agent, Host, Observation, StopKind};
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// Covers the timeout of a link to a stopped hub, and the next attach.
 const LINK_TIMEOUT: Duration = Duration::from_secs(30);
+/// Above what a run signs for one agent.
+const MAX_LOST_ROTATION_COUNT: u32 = 40;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Driver {
@@ -126,7 +128,7 @@ impl Driver {
         Ok(())
     }
 
-    /// Does what an operator must do, which is to end a conflict.
+    /// Does what an operator must do, which is to end a conflict, and to bound the lost rotations.
     fn check_agents(&mut self) -> Result<(), String> {
         for agent in self.agents.clone() {
             let info = self.find_agent_info(&agent);
@@ -135,6 +137,10 @@ impl Driver {
                 let (agents, wait) = (vec![agent.name.clone()], Duration::ZERO);
                 self.simulation
                     .submit_command(agent.node, IdentityCommand::Recover { agents, wait });
+            }
+            let wait_reason = info.as_ref().and_then(|info| info.wait_reason.as_deref());
+            if wait_reason.is_some_and(|reason| reason.contains("--lost-rotations")) {
+                self.recover_lost_rotations(&agent)?;
             }
             let is_expected = match state {
                 Some(AgentState::Attached | AgentState::Duplicitous) => true,
@@ -147,6 +153,22 @@ impl Driver {
                 agent.name
             );
         }
+        Ok(())
+    }
+
+    fn recover_lost_rotations(&mut self, agent: &Agent) -> Result<(), String> {
+        let model = self.build_model();
+        ensure!(
+            model.has_quorum_restore_since(agent.id, 0) && model.may_have_recovered(agent.id),
+            "{} needs --lost-rotations without a restore of its node and its group",
+            agent.name
+        );
+        let command = IdentityCommand::RecoverLostRotations {
+            agents: vec![agent.name.clone()],
+            lost_rotation_count: MAX_LOST_ROTATION_COUNT,
+            wait: Duration::ZERO,
+        };
+        self.simulation.submit_command(agent.node, command);
         Ok(())
     }
 

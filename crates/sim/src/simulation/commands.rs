@@ -260,7 +260,8 @@ fn classify_command(command: &IdentityCommand) -> Option<(&[Name], OperatorActio
         IdentityCommand::Retire { agents, .. } => {
             return Some((agents, OperatorAction::Retirement));
         }
-        IdentityCommand::Recover { agents, .. } => agents,
+        IdentityCommand::Recover { agents, .. }
+        | IdentityCommand::RecoverLostRotations { agents, .. } => agents,
         IdentityCommand::Rotate { request, .. } if request.request.emergency => &request.agents,
         IdentityCommand::Move { request, .. } if request.request.without_old_hub => &request.agents,
         _ => return None,

@@ -208,8 +208,8 @@ fn peer_brings_back_a_rotation_that_the_group_and_the_node_have_lost() {
         simulation.node_config_mut(0).keyring = keyring;
         (0..6).for_each(|hub| simulation.restore_disk(Host::Hub(hub), &Backup::default()));
         simulation.start_stopped_hosts();
-        simulation.run_for(SECOND);
         assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 0);
+        simulation.run_for(SECOND);
 
         let [sender, recipient] = if is_peer_sender { [&bob, &alice] } else { [&alice, &bob] };
         measure_delivery(&mut simulation, sender, recipient, 1);

@@ -66,6 +66,10 @@ pub struct RetireArguments {
 pub struct RecoverArguments {
     #[command(flatten)]
     selection: Selection,
+    /// After a restore of both the node and its group: at most how many key events any one agent
+    /// has signed since the backups
+    #[arg(long, value_name = "COUNT")]
+    lost_rotations: Option<u32>,
     #[command(flatten)]
     signing: SigningArguments,
 }
@@ -170,7 +174,9 @@ impl RecoverArguments {
             return Ok(());
         }
         let recover = async |client: &Client, names: &[Name]| {
-            client.recover_agents(names, signer.timeout).await
+            let request =
+                RecoverAgentsRequest { items: names.to_vec(), lost_rotations: self.lost_rotations };
+            client.recover_agents_with(&request, signer.timeout).await
         };
         let results = [signer.run_batches(&names, recover).await?, omissions].concat();
         print_results(output, &results, format_tip)?;
@@ -204,8 +210,8 @@ async fn list_blocked_agents(signer: &Signer) -> Result<(Vec<Name>, BatchResults
     }
     let is_blocked = |agent: &AgentInfo| match agent.state {
         AgentState::Conflict | AgentState::NeedsSecret | AgentState::Recovering => true,
-        // An unfinished rotation waits for the secret.
-        AgentState::Attached => agent.wait_reason.is_some(),
+        // An unfinished rotation, or a restored group, waits for the secret.
+        AgentState::Attached | AgentState::Attaching => agent.wait_reason.is_some(),
         _ => false,
     };
     let blocked = client.list_agents().await?.into_iter().filter(is_blocked);

@@ -13,6 +13,7 @@
 mod agent_reads;
 mod pull;
 mod quorum;
+mod restores;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use std::time::Duration;
 use rand::RngExt;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::group::{
-    Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
+    DiskState, Fetch, Fingerprint, GroupCounters, GroupReply, MemberState, Summary,
 };
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::scheduling::Cost;
@@ -30,10 +31,12 @@ use self::agent_reads::AgentReads;
 use self::pull::{Claims, Pull};
 pub(super) use self::quorum::Quorum;
 use self::quorum::{MergedMembers, find_quorum};
+use self::restores::RestoreCheck;
 use super::budget::PULLING;
 use super::downloads::{Downloads, Purpose};
 use super::frames::Requester;
 use super::replica::{Replica, UpdateBatch};
+use super::restored_groups;
 use crate::Context;
 
 /// The mean time between two background pulls of a current member, each from one peer. A pull that
@@ -48,6 +51,7 @@ pub(super) struct CatchUp {
     claims: Claims,
     /// Empty unless this member is catching up, and is the home hub or the primary.
     pub agent_reads: AgentReads,
+    pub restores: RestoreCheck,
     /// A current peer counts only once it has promised this view, and so signs no earlier one's round.
     min_promised_number: u64,
     /// The highest promise in any summary.
@@ -69,6 +73,7 @@ impl CatchUp {
             pull_count: 0,
             claims: Claims::new(),
             agent_reads: AgentReads::default(),
+            restores: RestoreCheck::default(),
             min_promised_number: 0,
             max_promised_number: 0,
             home_view_number: 0,
@@ -88,6 +93,7 @@ impl CatchUp {
             .unwrap_or(0);
         self.merged = [(self.member, self.state().min(MemberState::Transitioning))].into();
         self.pulls.clear();
+        self.restores.discard_peers(self.member);
         self.claims = Claims::new();
         self.agent_reads =
             AgentReads::new(self.member != replica.group.home && self.state().is_current());
@@ -96,10 +102,20 @@ impl CatchUp {
     /// Has the requesters that could not use this member's summary ask again.
     pub fn notify_subscribers(&mut self, context: &mut Context) {
         if self.state().is_current() {
-            for subscriber in std::mem::take(&mut self.subscribers).into_values() {
-                subscriber.send_reply(context, GroupReply::CaughtUp);
-            }
+            self.request_comparisons(context, GroupReply::CaughtUp);
         }
+    }
+
+    /// `is_disk_checked` says that this process has compared its rollback counter.
+    pub fn update_disk_state(&mut self, context: &mut Context, home: HubId, is_disk_checked: bool) {
+        if self.state().is_current() {
+            return restored_groups::record_catch_up(&mut context.io.store, home);
+        }
+        let state = restored_groups::read_disk_state(&context.io.store, home, is_disk_checked);
+        if state != self.restores.get_disk_state(self.member) {
+            self.request_comparisons(context, GroupReply::DiskChecked);
+        }
+        self.restores.record_disk_state(self.member, state, context.io.now.monotonic);
     }
 
     /// Lists the hubs from which a member that has not caught up has completed no pull.
@@ -168,6 +184,7 @@ impl CatchUp {
         let sent_at = context.io.now.wall;
         let summary = Summary {
             state,
+            disk_state: self.restores.get_disk_state(self.member),
             promised_number,
             primary_view_number,
             sent_at,
@@ -261,6 +278,7 @@ impl CatchUp {
             if peer == replica.group.home {
                 self.home_view_number = self.home_view_number.max(pull.primary_view_number);
             }
+            self.restores.record_disk_state(peer, pull.disk_state, context.io.now.monotonic);
             let merged_state = self.merged.entry(peer).or_insert(state);
             *merged_state = state.max(*merged_state);
             false
@@ -275,7 +293,14 @@ impl CatchUp {
     }
 
     pub fn next_timeout(&self) -> Instant {
-        self.pulls.values().filter_map(Pull::deadline).fold(self.reconcile_at, Instant::min)
+        (self.pulls.values().filter_map(Pull::deadline).chain(self.restores.next_timeout()))
+            .fold(self.reconcile_at, Instant::min)
+    }
+
+    fn request_comparisons(&mut self, context: &mut Context, reply: GroupReply) {
+        for subscriber in std::mem::take(&mut self.subscribers).into_values() {
+            subscriber.send_reply(context, reply.clone());
+        }
     }
 
     fn finish_catch_up(&mut self, context: &mut Context, replica: &Replica) -> Option<Quorum> {
@@ -284,7 +309,7 @@ impl CatchUp {
         }
         let may_be_deposed =
             self.max_promised_number.max(replica.promised_number) > self.home_view_number;
-        let quorum = find_quorum(
+        let mut quorum = find_quorum(
             &replica.group,
             replica.read_quorum(),
             self.member,
@@ -296,6 +321,11 @@ impl CatchUp {
         {
             return None;
         }
+        if !self.state().is_current() && !mutation::is_removed(Rule::CosignerCatchesUp) {
+            quorum = self.restores.check_quorum(context, replica, quorum)?;
+        }
+        restored_groups::record_catch_up(&mut context.io.store, replica.group.home);
+        self.restores.record_disk_state(self.member, DiskState::Intact, context.io.now.monotonic);
         self.merged.insert(self.member, MemberState::CaughtUp);
         self.agent_reads = AgentReads::default();
         self.notify_subscribers(context);
@@ -330,6 +360,7 @@ impl CatchUp {
 
     fn handle_timeouts(&mut self, context: &mut Context, replica: &Replica) {
         let now = context.io.now.monotonic;
+        self.restores.handle_timeouts(now);
         let is_expired = |pull: &Pull| pull.deadline().is_some_and(|deadline| deadline <= now);
         while let Some((&peer, _)) = self.pulls.iter().find(|(_, pull)| is_expired(pull)) {
             tracing::debug!(%peer, home = %replica.group.home, "catch-up request timed out");

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use zoweave_protocol::notice::MAX_ROUND_ENTRY_COUNT;
 use zoweave_protocol::wire::group::{
-    Bucket, BucketSummary, Fetch, GroupRequest, MemberState, Summary,
+    Bucket, BucketSummary, DiskState, Fetch, GroupRequest, MemberState, Summary,
 };
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::Timers;
@@ -39,6 +39,7 @@ pub(super) struct Pull {
     result: Option<MemberState>,
     /// From the peer's summary.
     pub primary_view_number: u64,
+    pub disk_state: DiskState,
     /// The peer's buckets that have neither been requested nor found equal.
     pending_buckets: BTreeMap<Bucket, BucketSummary>,
     /// The buckets of each outstanding fetch.
@@ -64,6 +65,7 @@ impl Pull {
             claim_duration: MIN_CLAIM_DURATION,
             result: None,
             primary_view_number: 0,
+            disk_state: DiskState::Unchecked,
             pending_buckets: BTreeMap::new(),
             fetches: BTreeMap::new(),
         })
@@ -106,6 +108,7 @@ impl Pull {
         self.claim_duration += 3 * now.duration_since(self.progress_at);
         (self.result, self.primary_view_number) =
             (Some(summary.state), summary.primary_view_number);
+        self.disk_state = summary.disk_state;
         self.pending_buckets = differing_buckets
             .take(Bucket::COUNT)
             .map(|summary| (summary.bucket, *summary))

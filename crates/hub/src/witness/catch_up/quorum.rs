@@ -23,6 +23,8 @@ pub(in crate::witness) enum Quorum {
     Complete,
     /// The home hub holds all that the group has, but every signer of a fact may have lost it.
     ColdStart,
+    /// As `ColdStart`, and `t` cosigners are known to have been restored.
+    GroupRestore,
 }
 
 /// `may_be_deposed` says that a member has promised a view above the one in which the home hub, as

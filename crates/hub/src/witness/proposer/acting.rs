@@ -24,6 +24,8 @@ pub(in crate::witness) struct Acting {
     certificate: Option<Arc<ViewCertificate>>,
     /// These wait for a round. The replica stores only attachments that it can prove.
     unsigned_attachments: HashMap<AgentId, Attachment>,
+    /// The `cold_start_number` under which each otherwise withheld agent has logged in here.
+    pub login_markers: HashMap<AgentId, u64>,
     last_loaded_notices: Option<NoticeKey>,
     pub has_loaded_notices: bool,
     pub notice_recovery: NoticeRecovery,

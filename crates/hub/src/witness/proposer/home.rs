@@ -3,6 +3,7 @@
 //! After merging the group's counters, the hub raises the start number, which ranks its policy above
 //! those of earlier processes. Every proposal carries the counters.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zoweave_protocol::mutation::{self, Rule};
@@ -17,6 +18,7 @@ use super::notice_feed::NoticeFeed;
 use super::renewal::Renewals;
 use super::round::Round;
 use crate::Context;
+use crate::witness::frames::{REQUEST_TIMEOUT, Requester};
 use crate::witness::replica::Replica;
 
 pub(in crate::witness) struct Home {
@@ -28,6 +30,12 @@ pub(in crate::witness) struct Home {
     pub(super) feed: NoticeFeed,
     pub(super) alerts: Alerts,
     replicated_policy: Option<Arc<SignedPolicy>>,
+    /// Whether this process has had a cold start other than the group's first start.
+    pub(super) has_had_cold_start: bool,
+    /// Whether no round has completed since this process raised `restore_number`.
+    pub(super) is_restore_unreplicated: bool,
+    /// The unanswered reports of a group restore, each with the time at which it expires.
+    restore_reports: BTreeMap<HubId, (Requester, Instant)>,
 }
 
 impl Home {
@@ -40,7 +48,28 @@ impl Home {
             feed,
             alerts: Alerts::new(context),
             replicated_policy,
+            has_had_cold_start: false,
+            is_restore_unreplicated: false,
+            restore_reports: BTreeMap::new(),
         }
+    }
+
+    /// Adds the report of `cosigner`. Removes and returns all reports once there are `required_count`.
+    pub(super) fn collect_restore_reports(
+        &mut self,
+        context: &Context,
+        cosigner: HubId,
+        requester: Requester,
+        required_count: usize,
+    ) -> Vec<Requester> {
+        let now = context.io.now.monotonic;
+        self.restore_reports.retain(|_, (_, expires_at)| *expires_at > now);
+        self.restore_reports.insert(cosigner, (requester, now + REQUEST_TIMEOUT));
+        if self.restore_reports.len() < required_count {
+            return Vec::new();
+        }
+        let reports = std::mem::take(&mut self.restore_reports);
+        reports.into_values().map(|(requester, _)| requester).collect()
     }
 
     pub(super) fn choose_start_number(&mut self, context: &mut Context, replica: &mut Replica) {
@@ -59,10 +88,21 @@ impl Home {
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
+        is_group_restored: bool,
     ) -> bool {
         tracing::info!("cold start: each agent's notice is withheld until it logs in");
         // A group's first start is a cold start too.
-        if replica.counters().start_number > 0 {
+        self.has_had_cold_start = replica.counters().start_number > 0;
+        self.is_restore_unreplicated = is_group_restored;
+        if is_group_restored {
+            let detail = format!(
+                "at least {} of the hub's cosigners were restored together, so rotations and whole agents \
+                 may be lost; each agent is withheld until its node proves that it has the rotation \
+                 secret, and revoked invitations can be valid again",
+                replica.group.threshold()
+            );
+            context.raise_alert(AlertKind::ColdStart, None, detail);
+        } else if self.has_had_cold_start {
             let detail = format!(
                 "the hub started together with so many of its cosigners that it cannot rule out a restore \
                  of the whole group; after such a restore, its {} agents' nodes can be restored unnoticed, \
@@ -71,24 +111,27 @@ impl Home {
             );
             context.raise_alert(AlertKind::ColdStart, None, detail);
         }
-        raise_cold_start_number(context, replica);
+        raise_cold_start_number(context, replica, is_group_restored);
         self.replicated_policy = None;
         self.counters.take().is_some()
     }
 
     /// A higher `cold_start_number` than this process chose comes from a cold start that it did not
-    /// know. That one may be the earlier of the two, so logins under it do not count either. Returns
-    /// whether there was one.
+    /// know. That one may be the earlier of the two, so logins under it do not count either. The same
+    /// holds for `restore_number`. Returns whether there was one.
     pub(super) fn outrank_foreign_cold_start(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
     ) -> bool {
-        let merged_number = replica.counters().cold_start_number;
-        let counters = self.counters.as_mut().filter(|own| own.cold_start_number < merged_number);
-        counters
-            .map(|own| own.cold_start_number = raise_cold_start_number(context, replica))
-            .is_some()
+        let (Some(own), merged) = (&mut self.counters, replica.counters()) else { return false };
+        let is_group_restored = own.restore_number < merged.restore_number;
+        let is_outranked = is_group_restored || own.cold_start_number < merged.cold_start_number;
+        if is_outranked {
+            let raised = raise_cold_start_number(context, replica, is_group_restored);
+            *own = GroupCounters { start_number: own.start_number, ..raised };
+        }
+        is_outranked
     }
 
     pub(super) fn update_policy(&self, context: &mut Context) {
@@ -122,6 +165,7 @@ impl Home {
     }
 
     pub(super) fn record_completion(&mut self, round: &Round) {
+        self.is_restore_unreplicated = false;
         if round.proposal.policy.is_some() {
             self.replicated_policy.clone_from(&round.proposal.policy);
         }
@@ -142,15 +186,22 @@ impl Home {
     }
 }
 
-fn raise_cold_start_number(context: &mut Context, replica: &mut Replica) -> u64 {
+fn raise_cold_start_number(
+    context: &mut Context,
+    replica: &mut Replica,
+    is_group_restored: bool,
+) -> GroupCounters {
     let old_number = replica.counters().cold_start_number;
     let cold_start_number = match mutation::is_removed(Rule::ColdStartNumberNeverRepeats) {
         true => old_number + 1,
         false => compute_next_number(context, old_number),
     };
-    let counters = GroupCounters { cold_start_number, ..replica.counters() };
+    let mut counters = GroupCounters { cold_start_number, ..replica.counters() };
+    if is_group_restored {
+        counters.restore_number = cold_start_number;
+    }
     replica.merge_counters(&mut context.io.store, counters);
-    cold_start_number
+    counters
 }
 
 /// The clock keeps a number from repeating even if the whole group has lost `old_number`'s successors.

@@ -33,6 +33,7 @@ use self::progress::RoundProgress;
 use self::rounds::{NO_EVENTS, Rounds};
 use super::budget::PROPOSING;
 use super::catch_up::Quorum;
+use super::frames::Requester;
 use super::replica::{LogChanges, Replica};
 use super::{LogSource, WitnessStatus};
 use crate::{Context, Event};
@@ -130,11 +131,19 @@ impl Proposer {
     ) -> Option<Notice> {
         let notice = self.notices.get_notice(context, agent)?;
         // A stored notice can predate an event or a cold start.
-        let is_servable = matches!(self.role, Role::Home(_))
-            || replica.borrow_entry(&context.io.store, agent).is_some_and(|entry| {
-                entry.is_latest_tip(notice.tip) && replica.is_valid_login_marker(entry.login_marker)
-            });
-        is_servable.then_some(notice)
+        let Role::Acting(acting) = &self.role else { return Some(notice) };
+        let entry = replica.borrow_entry(&context.io.store, agent)?;
+        let acting_marker = acting.login_markers.get(&agent).copied().unwrap_or(0);
+        (entry.is_latest_tip(notice.tip)
+            && replica.is_valid_login_marker(entry.login_marker.max(acting_marker)))
+        .then_some(notice)
+    }
+
+    /// Whether the group may have lost whole agents. A cold start without a known restore gives them
+    /// `recovery_timeout` to log in.
+    pub fn may_lack_agents(&self, replica: &Replica) -> bool {
+        replica.counters().restore_number > 0
+            || matches!(&self.role, Role::Home(home) if home.has_had_cold_start && !home.alerts.is_overdue())
     }
 
     pub fn has_proposal(&self, agent: AgentId) -> bool {
@@ -156,15 +165,34 @@ impl Proposer {
             self.current_agents = HashSet::default();
             context.emit(Event::WitnessResumed { home: replica.group.home });
         }
-        if let (Role::Home(home), Quorum::ColdStart) = (&mut self.role, quorum)
-            && home.begin_cold_start(context, replica)
-        {
-            self.has_completed_round = false;
-            self.stop_serving_agents();
-            self.require_logins(context);
+        if quorum != Quorum::Complete {
+            self.begin_cold_start(context, replica, quorum == Quorum::GroupRestore);
         }
         self.handle_counters_merged(context, replica);
         self.rounds.resume_all_agents();
+    }
+
+    /// Records a group restore once `t` cosigners have reported it, so that no dishonest one can
+    /// withhold all notices by itself. A home hub that is catching up again needs those cosigners.
+    pub fn handle_restore_report(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        cosigner: HubId,
+        requester: Requester,
+    ) {
+        let (true, Role::Home(home)) = (self.is_established(), &mut self.role) else { return };
+        let is_recorded = home.is_restore_unreplicated;
+        let required_count = if is_recorded { 1 } else { replica.group.threshold() };
+        let requesters = home.collect_restore_reports(context, cosigner, requester, required_count);
+        if !is_recorded && !requesters.is_empty() {
+            self.begin_cold_start(context, replica, true);
+            self.handle_counters_merged(context, replica);
+        }
+        for requester in requesters {
+            let counters = replica.signed_counters().to_vec();
+            requester.send_reply(context, GroupReply::GroupRestoreRecorded { counters });
+        }
     }
 
     /// The member has merged the group's counters and policy from a read quorum. The call repeats.
@@ -359,6 +387,21 @@ impl Proposer {
         let Role::Home(home) = &self.role else { return None };
         (self.has_completed_round && self.is_caught_up && self.rounds.is_idle())
             .then_some(home.test_round_at)
+    }
+
+    fn begin_cold_start(
+        &mut self,
+        context: &mut Context,
+        replica: &mut Replica,
+        is_group_restored: bool,
+    ) {
+        if let Role::Home(home) = &mut self.role
+            && home.begin_cold_start(context, replica, is_group_restored)
+        {
+            self.has_completed_round = false;
+            self.stop_serving_agents();
+            self.require_logins(context);
+        }
     }
 
     fn require_logins(&mut self, context: &mut Context) {

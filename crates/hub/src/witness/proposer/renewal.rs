@@ -54,6 +54,8 @@ struct Renewal {
     /// When the next page is due, or when the wait for cosignatures ends.
     due_at: Instant,
     stage: Stage,
+    /// Whether it omits an agent that has not logged in since a cold start.
+    has_withheld_agents: bool,
 }
 
 enum Stage {
@@ -143,8 +145,12 @@ impl Renewals {
         if matches!(renewal.stage, Stage::Failed) {
             self.renewal = None;
         } else if renewal.is_complete() {
-            (notices.renewed_at, notices.added_count) = (renewal.pages.issued_at, 0);
-            (self.last_issued_at, self.renewal) = (Some(notices.renewed_at), None);
+            // An acting primary needs a withheld agent's stored notice when that agent logs in.
+            if !renewal.has_withheld_agents {
+                notices.renewed_at = renewal.pages.issued_at;
+            }
+            notices.added_count = 0;
+            (self.last_issued_at, self.renewal) = (Some(renewal.pages.issued_at), None);
         }
     }
 
@@ -173,6 +179,7 @@ impl Renewal {
                 .collect(),
             due_at: context.io.now.monotonic,
             stage: Stage::Sending { cursor: Bound::Unbounded },
+            has_withheld_agents: false,
         }
     }
 
@@ -207,10 +214,10 @@ impl Renewal {
         for entry in entries {
             let agent = entry.key_state.agent;
             *cursor = Bound::Excluded(agent);
-            if !entry.is_resident_at(context.hub_id)
-                || !replica.is_valid_login_marker(entry.login_marker)
-                || rounds.contains_agent(agent)
-            {
+            let is_resident = entry.is_resident_at(context.hub_id);
+            let is_withheld = is_resident && !replica.is_valid_login_marker(entry.login_marker);
+            self.has_withheld_agents |= is_withheld;
+            if !is_resident || is_withheld || rounds.contains_agent(agent) {
                 continue;
             }
             if entry.has_receipts() && entry.acting_attachment.is_none() {

@@ -8,7 +8,8 @@ use super::{GROUPS, Replica};
 use crate::table_ids;
 
 /// Only cosigners store a row, since the home hub can sign again.
-const SIGNED_COUNTERS: Table<HubId, Vec<SignedCounters>> = Table::new(table_ids::SIGNED_COUNTERS);
+pub(super) const SIGNED_COUNTERS: Table<HubId, Vec<SignedCounters>> =
+    Table::new(table_ids::SIGNED_COUNTERS);
 
 impl Replica {
     pub fn counters(&self) -> GroupCounters {
@@ -26,6 +27,7 @@ impl Replica {
         let counters = GroupCounters {
             start_number: own.start_number.max(other.start_number),
             cold_start_number: own.cold_start_number.max(other.cold_start_number),
+            restore_number: own.restore_number.max(other.restore_number),
             settled_version: own.settled_version.max(other.settled_version.min(self.group.version)),
         };
         if counters != own {
@@ -58,7 +60,7 @@ impl Replica {
     }
 }
 
-/// Keeps the highest `start_number` and the highest `cold_start_number`. They differ in their
+/// Keeps the highest `start_number`, `cold_start_number` and `restore_number`. They differ in their
 /// signature only if a process of the home hub did not know of an earlier one.
 fn select_highest(candidates: &[SignedCounters]) -> Vec<SignedCounters> {
     let select_by = |get_number: fn(&GroupCounters) -> u64| {
@@ -66,7 +68,10 @@ fn select_highest(candidates: &[SignedCounters]) -> Vec<SignedCounters> {
     };
     let latest_start = select_by(|counters| counters.start_number);
     let latest_cold_start = select_by(|counters| counters.cold_start_number);
-    let mut highest: Vec<_> = latest_start.into_iter().chain(latest_cold_start).copied().collect();
+    let latest_restore = select_by(|counters| counters.restore_number)
+        .filter(|signed| signed.counters.restore_number > 0);
+    let mut highest: Vec<_> =
+        [latest_start, latest_cold_start, latest_restore].into_iter().flatten().copied().collect();
     highest.dedup();
     highest
 }

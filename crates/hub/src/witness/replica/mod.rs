@@ -34,7 +34,9 @@ use zoweave_runtime::{Store, Table};
 use self::buckets::BucketIndex;
 use self::cache::EntryCache;
 pub(super) use self::merge::IncomingLog;
-pub use self::migrations::{ENTRY_MIGRATION, GROUP_MIGRATION};
+pub use self::migrations::{
+    ENTRY_MIGRATION, GROUP_COUNTER_MIGRATION, GROUP_MIGRATION, SIGNED_COUNTER_MIGRATION,
+};
 pub(super) use self::notices::NoticeKey;
 pub use self::registrations::{REGISTRATION_MIGRATION, read_registrations};
 pub(super) use self::updates::UpdateBatch;
@@ -216,6 +218,11 @@ impl Replica {
     pub fn is_valid_login_marker(&self, login_marker: u64) -> bool {
         login_marker >= self.counters().cold_start_number
             || mutation::is_removed(Rule::LoginAfterColdStart)
+    }
+
+    /// Whether a restore of the group may have erased a rotation since the login with `login_marker`.
+    pub fn needs_owner_proof(&self, login_marker: u64) -> bool {
+        login_marker < self.counters().restore_number && !self.is_valid_login_marker(login_marker)
     }
 
     pub fn get_entry(&self, store: &Store, agent: AgentId) -> Option<AgentEntry> {

@@ -105,7 +105,11 @@ impl Network {
         hub.process = Some(Process { io, shared, witness, updates: FederationUpdates::default() });
         hub.events.clear();
         hub.transferred_bytes = 0;
-        self.run_step(index, |_, _| {});
+        self.run_step(index, |witness, context| {
+            // No other component runs, so there are neither rollback counters nor bulletins.
+            context.emit(Event::DiskChecked { is_restored: false });
+            witness.record_all_bulletins();
+        });
     }
 
     pub fn kill_hub(&mut self, hub: usize) {

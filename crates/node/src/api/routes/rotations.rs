@@ -59,14 +59,21 @@ async fn recover_agent(signer: Signer, Path(agent): Path<Name>) -> JsonResult<Ag
 
 /// Recovers many agents.
 #[utoipa::path(post, path = "/v1/batch/recoveries", params(Wait, SecretHeader),
-    request_body = Batch<Name>,
+    request_body = RecoverAgentsRequest,
     responses((status = OK, body = Batch<ItemResult<AgentInfo>>)))]
 async fn recover_agents(
     signer: Signer,
-    Json(request): Json<Batch<Name>>,
+    Json(request): Json<RecoverAgentsRequest>,
 ) -> JsonResult<Batch<ItemResult<AgentInfo>>> {
     check_item_count("items", &request.items)?;
-    let build_command = |wait| IdentityCommand::Recover { agents: request.items, wait };
+    let build_command = |wait| match request.lost_rotations {
+        Some(lost_rotation_count) => IdentityCommand::RecoverLostRotations {
+            agents: request.items,
+            lost_rotation_count,
+            wait,
+        },
+        None => IdentityCommand::Recover { agents: request.items, wait },
+    };
     Ok(build_batch_response(signer.run_command(build_command).await?))
 }
 

@@ -19,6 +19,7 @@ use zoweave_runtime::token_bucket::Rate;
 
 use super::tables::StoredPhase;
 use super::{Controller, Keys, Phase, RecoveryCause, RotationRequest, SigningPermit};
+use crate::identity::owner_proofs::mark_restored_log;
 use crate::keyring::Change;
 use crate::{Context, Event};
 
@@ -85,6 +86,13 @@ impl Controller {
     /// Whether the agent recovers although its hub, which cannot judge its state, might attach it.
     pub fn must_recover(&self) -> bool {
         self.recovery().is_some_and(|recovery| recovery.stored_phase != StoredPhase::Active)
+    }
+
+    /// Whether the agent recovers because this node is known to be an older copy.
+    pub fn is_known_stale(&self) -> bool {
+        self.recovery().is_some_and(|recovery| {
+            matches!(recovery.cause, RecoveryCause::Stale | RecoveryCause::Clone)
+        })
     }
 
     pub fn needs_secret(&self) -> bool {
@@ -271,6 +279,9 @@ impl Keys {
     /// Makes this step the recovery commit. The caller stores the rotation to the fence in it too.
     pub fn commit_recovery(&mut self, context: &mut Context, id: AgentId) {
         let Some(&Recovery { cause, .. }) = self[id].recovery() else { return };
+        if self[id].is_known_stale() {
+            mark_restored_log(&mut context.io.store, id);
+        }
         self.adopt_later_events(context, id);
         let controller = &mut self[id];
         controller.phase = Phase::Active;

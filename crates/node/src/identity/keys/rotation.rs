@@ -182,6 +182,11 @@ impl Controller {
         matches!(self.pending_change(), Some(Change::Move(_)))
     }
 
+    /// Whether a move would replace no pending change of another kind.
+    pub fn may_start_move(&self) -> bool {
+        self.pending_change().is_none() || self.has_pending_move()
+    }
+
     /// From this time on the pending rotation goes through the cosigners if the agent is detached.
     pub fn bypass_time(&self) -> Option<Instant> {
         self.rotation.as_ref()?.bypass_time

@@ -13,6 +13,7 @@ use zoweave_runtime::scheduling::Spacing;
 
 use super::{Obstacle, SentLogin, Sessions, State, Timer};
 use crate::identity::keys::{Controller, Keys};
+use crate::identity::owner_proofs::OwnerProofState;
 use crate::links::{JoinedLink, Links};
 use crate::{Context, Event};
 
@@ -23,11 +24,13 @@ pub const LOGIN_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// A login without its proof.
 pub struct LoginDraft {
-    id: AgentId,
+    pub id: AgentId,
     link: JoinedLink,
     tip: Tip,
     intent: Intent,
     key: SigningKey,
+    /// Signs the owner proof of an attach.
+    pub owner_key: Option<SigningKey>,
 }
 
 impl Sessions {
@@ -43,6 +46,7 @@ impl Sessions {
             registration: controller.registration().clone(),
             first_receipt: controller.departure().map_or(0, |departure| departure.receipt_count),
             notice: notice.cloned().map(Box::new),
+            owner_proof: None,
         };
         self.draft_login(links, id, controller.tip(), intent, controller.signing_key().clone())
     }
@@ -63,24 +67,28 @@ impl Sessions {
             tip,
             intent,
             key,
+            owner_key: None,
         })
     }
 
     /// The frames wait for the commit, so they carry only durable events and versions.
     pub fn send_logins(&mut self, context: &mut Context, keys: &Keys, drafts: Vec<LoginDraft>) {
         let proofs = parallel::map(&drafts, |draft| {
-            KeyProof::new(&draft.key, draft.link.binding, draft.id, draft.tip)
+            let prove_key = |key| KeyProof::new(key, draft.link.binding, draft.id, draft.tip);
+            (prove_key(&draft.key), draft.owner_key.as_ref().map(prove_key))
         });
         let mut logins = LinkBatches::default();
-        for (draft, proof) in drafts.into_iter().zip(proofs) {
-            let LoginDraft { id, link: JoinedLink { link, .. }, tip, intent, .. } = draft;
+        for (draft, (proof, new_owner_proof)) in drafts.into_iter().zip(proofs) {
+            let LoginDraft { id, link: JoinedLink { link, .. }, tip, mut intent, .. } = draft;
+            if let Intent::Attach { owner_proof, .. } = &mut intent {
+                *owner_proof = new_owner_proof.map(Box::new);
+            }
+            let number = self.allocate_login_number();
             let (session, last) = (&mut self.sessions[&id], tip.sequence_number);
             let unacknowledged = (!keys[id].is_tip_acknowledged()).then_some(last);
             let events = (session.first_login_event.take().or(unacknowledged))
                 .map(|first| keys[id].read_events(&context.io.store, first..=last, MAX_EVENT_COUNT))
                 .unwrap_or_default();
-            self.login_count += 1;
-            let number = self.login_count;
             let is_notice_retry = session.is_awaiting_notice();
             session.state = State::LoggingIn(SentLogin { link, number, tip, is_notice_retry });
             self.timers.set(Timer::Login(id), context.io.now.monotonic + LOGIN_TIMEOUT);
@@ -133,6 +141,19 @@ impl Sessions {
         assert!(self[id].attachment().is_none(), "agent {id} is attached, and needs no login");
         self.sessions[&id].state = State::Delayed;
         self.timers.set(Timer::Login(id), context.io.now.monotonic + delay);
+    }
+
+    pub fn allocate_login_number(&mut self) -> u64 {
+        self.login_count += 1;
+        self.login_count
+    }
+
+    pub fn replace_owner_proof_state(
+        &mut self,
+        id: AgentId,
+        state: OwnerProofState,
+    ) -> Option<OwnerProofState> {
+        self.sessions[&id].owner_proof_state.replace(state)
     }
 
     pub fn set_first_login_event(&mut self, id: AgentId, sequence_number: u32) {

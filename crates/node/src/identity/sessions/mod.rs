@@ -169,7 +169,7 @@ impl Sessions {
             session.version.epoch.move_count < attachment.epoch.move_count || is_new_mail_fence;
         session.attached_epoch = Some(attachment.epoch);
         (session.state, session.is_ended_by_rotation) = (State::Attached(attachment), false);
-        session.last_notice = None;
+        (session.last_notice, session.owner_proof_state) = (None, None);
         if may_be_behind || session.confirmed_version < session.awaited_version {
             self.request_confirmation(context, id, None, Confirmation::Immediate);
         }

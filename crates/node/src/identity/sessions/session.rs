@@ -5,6 +5,7 @@ use zoweave_protocol::{Epoch, Instant, Notice, StateVersion, Tip};
 use zoweave_runtime::LinkId;
 
 use super::grants::GrantState;
+use crate::identity::owner_proofs::OwnerProofState;
 use crate::links::{Links, SlotId};
 
 #[derive(Default)]
@@ -29,6 +30,8 @@ pub struct Session {
     /// Where the next login's events start, if the hub lacks more than the tip.
     pub(super) first_login_event: Option<u32>,
     pub(super) obstacle: Option<Obstacle>,
+    /// Present from the verdict `NeedOwnerProof` until the next attach.
+    pub owner_proof_state: Option<OwnerProofState>,
     /// The notice of the last epoch, while the agent is detached. An acting primary may lack it.
     pub(super) last_notice: Option<Box<Notice>>,
     pub(super) rotation_grant: GrantState,

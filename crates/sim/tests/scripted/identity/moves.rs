@@ -6,6 +6,7 @@ use std::rc::Rc;
 use zoweave_node::command::ContactsCommand;
 use zoweave_node::keyring::KeyringStorage;
 use zoweave_protocol::federation::FederationChange;
+use zoweave_protocol::wire::session::Intent;
 use zoweave_protocol::wire::{LookupFrame, RelayFrame};
 use zoweave_sim::{MessageRequest, Observation};
 
@@ -86,6 +87,8 @@ fn log_of_several_pages_moves_with_its_receipts() {
 #[test]
 fn whole_node_leaves_a_dead_hub_as_a_recovery() {
     let (mut simulation, alice, bob) = start_with_agents();
+    // An acting primary would clear the agent, whose move is then no recovery.
+    simulation.prevent_failover();
     let task = open_task(&mut simulation, &bob, &alice);
     simulation.stop_host(HUB, StopKind::Kill);
     simulation.restart_host(NODE, StopKind::Kill);
@@ -307,7 +310,11 @@ fn move_without_the_old_hubs_verdict_does_not_attach_without_the_secret() {
 fn key_that_was_revoked_before_the_first_attach_at_the_new_hub_gets_no_notice() {
     let (mut simulation, alice, _) = start_with_agents();
     simulation.set_frame_filter(|sender, receiver, frame| match (sender, receiver, frame) {
-        (NODE, Host::Hub(3), Frame::Session(SessionFrame::Login(_))) => FrameAction::Drop,
+        (NODE, Host::Hub(3), Frame::Session(SessionFrame::Login(logins)))
+            if logins[0].intent != Intent::PrepareMove =>
+        {
+            FrameAction::Drop
+        }
         _ => FrameAction::Deliver,
     });
     let command = build_move(&mut simulation, &[&alice], 3, false);

@@ -39,7 +39,9 @@ fn time_out_in_isolation(simulation: &mut Simulation, command: IdentityCommand) 
 fn back_up_during_change(simulation: &mut Simulation, command: IdentityCommand) -> Backup {
     let request = simulation.submit_command(0, command);
     simulation.set_frame_filter(|_, _, frame| match frame {
-        Frame::Session(SessionFrame::Login(_)) => FrameAction::Hold,
+        Frame::Session(SessionFrame::Login(logins)) if logins[0].tip.sequence_number > 0 => {
+            FrameAction::Hold
+        }
         _ => FrameAction::Deliver,
     });
     simulation.run_for(SECOND / 4);

@@ -1,0 +1,114 @@
+//! Releases an agent whose group was restored.
+//!
+//! Such a group may have lost rotations, so it trusts no signing key. A node that has the rotation
+//! secret vouches for its tip with an owner proof. A restored node may have lost the same rotations.
+//! It vouches only after it has repeated as many as its operator allows for.
+
+use std::time::Duration;
+
+use zoweave_protocol::{AgentId, SigningKey};
+use zoweave_runtime::store::RestoreMark;
+use zoweave_runtime::{Store, Table};
+
+use super::Identity;
+use super::keys::{Keys, Phase, RecoveryCause};
+use super::sessions::LOGIN_RETRY_DELAY;
+use crate::{Context, table_ids};
+
+const RESTORE_MARK: RestoreMark = RestoreMark::new("key-logs");
+/// The agents that have not attached since a known restore of this node.
+const RESTORED_LOGS: Table<AgentId, ()> = Table::new(table_ids::RESTORED_LOGS);
+
+/// What an agent lacks after its hub has asked for an owner proof.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum OwnerProofState {
+    Available,
+    MissingSecret,
+    MissingRotationBound,
+}
+
+pub(super) fn apply_restore_mark(store: &mut Store, keys: &Keys) {
+    if RESTORE_MARK.is_set(store) {
+        RESTORE_MARK.clear(store);
+        keys.iter().for_each(|controller| mark_restored_log(store, controller.id()));
+    }
+}
+
+pub(super) fn mark_restored_log(store: &mut Store, id: AgentId) {
+    store.put(&RESTORED_LOGS, &id, &());
+}
+
+pub(super) fn unmark_restored_log(store: &mut Store, id: AgentId) {
+    if store.contains(&RESTORED_LOGS, &id) {
+        store.delete(&RESTORED_LOGS, &id);
+    }
+}
+
+impl Identity {
+    /// Has a restored agent sign `lost_rotation_count` ordinary rotations, and one more for a new key.
+    pub(crate) fn repeat_lost_rotations(
+        &mut self,
+        store: &Store,
+        id: AgentId,
+        lost_rotation_count: u32,
+    ) {
+        if self.may_have_lost_rotations(store, id) {
+            let sequence_number = self.keys[id].latest_key_state().tip.sequence_number;
+            self.rotation_targets.insert(id, sequence_number + lost_rotation_count + 1);
+        }
+    }
+
+    /// Each repeated rotation is a recovery, so the last one sets the fence above every lost key.
+    pub(super) fn continue_lost_rotations(&mut self, context: &mut Context, id: AgentId) {
+        let Some(&target) = self.rotation_targets.get(&id) else { return };
+        let controller = &mut self.keys[id];
+        if controller.tip().sequence_number >= target {
+            self.rotation_targets.swap_remove(&id);
+            unmark_restored_log(&mut context.io.store, id);
+            self.sessions.detach(context, id);
+        } else if matches!(controller.phase(), Phase::Active) && controller.departure().is_none() {
+            controller.begin_recovery(RecoveryCause::DetachedRotation);
+            self.take_over_agent(context, id);
+        }
+    }
+
+    /// Returns the delay before the next login, unless that is the first with a proof.
+    pub(super) fn handle_owner_proof_request(
+        &mut self,
+        context: &mut Context,
+        id: AgentId,
+    ) -> Option<Duration> {
+        let state = if self.may_have_lost_rotations(&context.io.store, id) {
+            OwnerProofState::MissingRotationBound
+        } else if self.keys.find_secret(id).is_none() {
+            OwnerProofState::MissingSecret
+        } else {
+            OwnerProofState::Available
+        };
+        // The group cannot tell what a restored node has lost, so its tasks end now.
+        if state == OwnerProofState::MissingRotationBound
+            && !self.keys[id].has_recovered_since_start()
+        {
+            self.keys[id].require_recovery(context, RecoveryCause::Unconfirmed);
+        }
+        let previous_state = self.sessions.replace_owner_proof_state(id, state);
+        (previous_state == Some(state)).then_some(LOGIN_RETRY_DELAY)
+    }
+
+    /// Returns the key for an owner proof, if the hub has asked for one and the node can give it.
+    pub(super) fn derive_owner_key(&mut self, store: &Store, id: AgentId) -> Option<SigningKey> {
+        self.sessions[id].owner_proof_state.filter(|_| !self.may_have_lost_rotations(store, id))?;
+        let secret = self.keys.find_secret(id)?;
+        let controller = &self.keys[id];
+        Some(secret.derive_rotation_key(controller.name(), controller.tip().sequence_number + 1))
+    }
+
+    /// Whether both the node and its group may have lost events. Only an ordinary one cannot fork then.
+    pub(super) fn is_log_incomplete(&self, store: &Store, id: AgentId) -> bool {
+        self.sessions[id].owner_proof_state.is_some() && self.may_have_lost_rotations(store, id)
+    }
+
+    fn may_have_lost_rotations(&self, store: &Store, id: AgentId) -> bool {
+        store.contains(&RESTORED_LOGS, &id) || self.keys[id].is_known_stale()
+    }
+}

@@ -1,0 +1,302 @@
+//! Restores of so many members of a group that all holders of a rotation may have lost it.
+
+use zoweave_protocol::federation::FederationChange;
+use zoweave_protocol::wire::lookup::{AnswerStatus, Query, QueryMode};
+use zoweave_protocol::wire::{BroadcastFrame, LookupFrame};
+
+use super::*;
+use crate::federation_changes::publish_change;
+
+const EMERGENCY: RotateRequest = RotateRequest { emergency: true, replace_secret: Some(false) };
+
+fn list_hubs(indexes: &[usize]) -> Vec<Host> {
+    indexes.iter().copied().map(Host::Hub).collect()
+}
+
+fn take_backups(
+    simulation: &mut Simulation,
+    hubs: &[usize],
+    has_mark: bool,
+) -> Vec<(Host, Backup)> {
+    let take_backup = |host| {
+        let backup = simulation.take_backup(host);
+        (host, if has_mark { backup.with_restore_mark() } else { backup })
+    };
+    list_hubs(hubs).into_iter().map(take_backup).collect()
+}
+
+/// No frame that a partition has held back arrives afterwards.
+fn restore_together(simulation: &mut Simulation, backups: &[(Host, Backup)]) {
+    for (host, backup) in backups {
+        simulation.hosts().for_each(|peer| simulation.cut_links(*host, peer));
+        simulation.restore_disk(*host, backup);
+    }
+    simulation.hosts().for_each(|peer| simulation.cut_links(NODE, peer));
+    simulation.heal_partitions();
+    backups.iter().for_each(|(host, _)| simulation.start_host(*host));
+}
+
+fn get_noticed_number(simulation: &mut Simulation, agent: &Agent) -> Option<u32> {
+    match simulation.query_hub(0, agent.id).status {
+        AnswerStatus::Noticed(notice) => Some(notice.tip.sequence_number),
+        _ => None,
+    }
+}
+
+/// Returns `alice` with her node stopped, and a backup of that node.
+fn start_with_stopped_owner(hub_count: usize) -> (Simulation, Agent, Backup) {
+    let options = Options { hub_count, node_hubs: vec![0, 1], ..Options::default() };
+    let mut simulation = Simulation::start(options);
+    let alice = simulation.create_agent(0, "alice");
+    simulation.stop_host(NODE, StopKind::Graceful);
+    simulation.run_for(5 * SECOND);
+    let backup = simulation.take_backup(NODE);
+    (simulation, alice, backup)
+}
+
+fn rotate_and_stop(simulation: &mut Simulation, agent: &Agent, rotation_count: u32) {
+    simulation.start_host(NODE);
+    simulation.run_for(5 * SECOND);
+    for _ in 0..rotation_count {
+        assert!(simulation.rotate_agent(agent, EMERGENCY).cosigner_count > 0);
+    }
+    simulation.stop_host(NODE, StopKind::Kill);
+}
+
+/// A copy with the revoked key gets no notice, and the owner then gets one without any command.
+#[track_caller]
+fn assert_only_owner_is_released(simulation: &mut Simulation, agent: &Agent, leaked: &Backup) {
+    let thief = Host::Node(simulation.clone_node(0, leaked, false));
+    simulation.start_host(thief);
+    simulation.run_for(2 * WAIT);
+    assert_eq!(
+        get_noticed_number(simulation, agent),
+        None,
+        "bug 4.9: the revoked key has a notice"
+    );
+    simulation.stop_host(thief, StopKind::Kill);
+    simulation.start_host(NODE);
+    simulation.wait_for_state(agent, AgentState::Attached);
+    assert!(get_noticed_number(simulation, agent) >= Some(1));
+}
+
+#[test]
+fn revoked_key_stays_withheld_after_a_restore_of_all_signers_and_a_later_cold_start() {
+    for (hub_count, signers) in [(2, &[0, 1][..]), (4, &[0, 1, 2]), (6, &[0, 1, 2, 3])] {
+        let (mut simulation, alice, leaked) = start_with_stopped_owner(hub_count);
+        let backups = take_backups(&mut simulation, signers, true);
+        (signers.len()..hub_count).for_each(|hub| simulation.isolate_host(Host::Hub(hub)));
+        rotate_and_stop(&mut simulation, &alice, 1);
+        restore_together(&mut simulation, &backups);
+        simulation.run_for(2 * WAIT);
+        (0..hub_count).for_each(|hub| simulation.stop_host(Host::Hub(hub), StopKind::Kill));
+        (0..hub_count).for_each(|hub| simulation.start_host(Host::Hub(hub)));
+        assert_only_owner_is_released(&mut simulation, &alice, &leaked);
+    }
+}
+
+#[test]
+fn restore_of_the_cosigners_that_replaced_an_absent_home_hub_is_a_group_restore() {
+    for is_home_restarted in [false, true] {
+        let (mut simulation, alice, leaked) = start_with_stopped_owner(6);
+        let backups = take_backups(&mut simulation, &[1, 2, 3], true);
+        let signers = [list_hubs(&[1, 2, 3]), vec![NODE]].concat();
+        simulation.partition_hosts(&signers, &list_hubs(&[0, 4, 5]));
+        rotate_and_stop(&mut simulation, &alice, 1);
+        restore_together(&mut simulation, &backups);
+        if is_home_restarted {
+            simulation.restart_host(HUB, StopKind::Kill);
+        }
+        assert_only_owner_is_released(&mut simulation, &alice, &leaked);
+    }
+}
+
+#[test]
+fn two_restored_cosigners_wait_for_the_third_holder_of_a_rotation() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(6);
+    let backups = take_backups(&mut simulation, &[1, 2], true);
+    let signers = [list_hubs(&[1, 2, 3]), vec![NODE]].concat();
+    simulation.partition_hosts(&signers, &list_hubs(&[0, 4, 5]));
+    rotate_and_stop(&mut simulation, &alice, 1);
+    simulation.hosts().for_each(|peer| simulation.cut_links(Host::Hub(3), peer));
+    simulation.stop_host(Host::Hub(3), StopKind::Kill);
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(2 * WAIT);
+    let (home, groups) = (simulation.hub_id(0), simulation.get_hub_status(1).groups);
+    assert!(groups.iter().any(|group| group.home == home && !group.is_current));
+
+    simulation.start_host(Host::Hub(3));
+    simulation.run_for(2 * WAIT);
+    assert_eq!(get_noticed_number(&mut simulation, &alice), Some(1));
+}
+
+/// With `has_later_counters`, the signers replicate a rollback counter after their snapshots.
+fn roll_back_signers_in_place(has_later_counters: bool) {
+    let (mut simulation, alice, leaked) = start_with_stopped_owner(6);
+    let backups = take_backups(&mut simulation, &[0, 1, 2, 3], false);
+    for (host, _) in backups.iter().filter(|_| has_later_counters) {
+        simulation.restart_host(*host, StopKind::Graceful);
+        simulation.run_for(WAIT);
+    }
+    list_hubs(&[4, 5]).into_iter().for_each(|hub| simulation.isolate_host(hub));
+    rotate_and_stop(&mut simulation, &alice, 1);
+    restore_together(&mut simulation, &backups);
+    assert_only_owner_is_released(&mut simulation, &alice, &leaked);
+}
+
+#[test]
+fn rollback_counters_of_survivors_reveal_a_group_restore() {
+    roll_back_signers_in_place(true);
+}
+
+#[test]
+#[should_panic(expected = "bug 4.9: the revoked key has a notice")]
+fn rollback_of_all_signers_that_leaves_no_evidence_is_detected() {
+    roll_back_signers_in_place(false);
+}
+
+#[test]
+fn restored_owner_needs_a_bound_on_its_lost_rotations() {
+    let (mut simulation, alice, node_backup) = start_with_stopped_owner(3);
+    let bob = simulation.create_agent(1, "bob");
+    let backups = take_backups(&mut simulation, &[0, 1, 2], true);
+    rotate_and_stop(&mut simulation, &alice, 5);
+    restore_together(&mut simulation, &backups);
+    simulation.restore_host(NODE, &node_backup.with_restore_mark());
+    simulation.run_for(WAIT);
+    simulation.restart_host(NODE, StopKind::Kill);
+    simulation.run_for(WAIT);
+    assert_eq!(get_noticed_number(&mut simulation, &alice), None);
+    assert!(simulation.get_agent_info(&alice).wait_reason.unwrap().contains("--lost-rotations"));
+
+    let agents = vec![alice.name.clone()];
+    let command =
+        IdentityCommand::RecoverLostRotations { agents, lost_rotation_count: 5, wait: WAIT };
+    let info = call_for_agent(&mut simulation, 0, command).unwrap();
+    assert_eq!((info.state, info.fence), (AgentState::Attached, info.tip.sequence_number));
+    assert!(get_noticed_number(&mut simulation, &alice) > Some(5));
+    simulation.wait_for_state(&bob, AgentState::Attached);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+}
+
+#[test]
+fn supplied_secret_releases_an_agent_without_a_rotation() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(6);
+    let secrets = simulation.keyring(0).take_secrets();
+    simulation.start_host(NODE);
+    simulation.wait_for_state(&alice, AgentState::Attached);
+    let backups = take_backups(&mut simulation, &[1, 2, 3], true);
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(3 * WAIT);
+    assert!(simulation.get_agent_info(&alice).wait_reason.unwrap().contains("--secret-file"));
+
+    let command = IdentityCommand::WithSecrets { secrets, command: build_recovery(&alice).into() };
+    let info = call_for_agent(&mut simulation, 0, command).unwrap();
+    assert_eq!((info.state, info.tip.sequence_number), (AgentState::Attached, 0));
+}
+
+#[test]
+fn mail_waits_for_an_agent_that_its_restored_group_has_forgotten() {
+    for has_mark in [true, false] {
+        let (mut simulation, _, _) = start_with_stopped_owner(2);
+        let bob = simulation.create_agent(1, "bob");
+        simulation.run_for(5 * SECOND);
+        let backups = take_backups(&mut simulation, &[0, 1], has_mark);
+        simulation.start_host(NODE);
+        let carol = simulation.create_agent(0, "carol");
+        simulation.stop_host(NODE, StopKind::Graceful);
+        restore_together(&mut simulation, &backups);
+        simulation.run_for(2 * WAIT);
+        assert_eq!(simulation.query_hub(0, carol.id).status, AnswerStatus::Withheld);
+        let message = simulation.send_message(&bob, &carol, "waits");
+        simulation.run_for(WAIT);
+        if has_mark {
+            simulation.run_for(simulation.settings().recovery_timeout);
+            assert_eq!(simulation.query_hub(0, carol.id).status, AnswerStatus::Unverifiable);
+        }
+        simulation.start_host(NODE);
+        simulation.assert_delivered(message);
+    }
+}
+
+#[test]
+fn hubs_with_an_old_federation_file_wait_for_the_last_holder_of_a_rotation() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(5);
+    let backups = take_backups(&mut simulation, &[0, 1], true);
+    let signers = [list_hubs(&[0, 1, 2]), vec![NODE]].concat();
+    simulation.stop_host(Host::Node(1), StopKind::Graceful);
+    simulation.partition_hosts(&signers, &list_hubs(&[3, 4]));
+    let base = simulation.federation().file().clone();
+    publish_change(&mut simulation, 0, &base, FederationChange::RemoveHubs(vec!["hub4".into()]));
+    simulation.run_for(WAIT);
+    rotate_and_stop(&mut simulation, &alice, 1);
+    assert_eq!(get_noticed_number(&mut simulation, &alice), Some(1));
+    simulation.hosts().for_each(|peer| simulation.cut_links(Host::Hub(2), peer));
+    simulation.stop_host(Host::Hub(2), StopKind::Kill);
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(2 * WAIT);
+    assert_eq!(get_noticed_number(&mut simulation, &alice), None);
+
+    simulation.start_host(Host::Hub(2));
+    simulation.run_for(2 * WAIT);
+    assert_eq!(get_noticed_number(&mut simulation, &alice), Some(1));
+}
+
+#[test]
+fn unreplicated_rotation_is_not_confirmed_and_returns_from_a_pin() {
+    let mut simulation = Simulation::start(Options { node_hubs: vec![0, 0], ..Options::default() });
+    let alice = simulation.create_agent(0, "alice");
+    simulation.resolve_agent(1, &alice);
+    simulation.run_for(5 * SECOND);
+    let backups = take_backups(&mut simulation, &[0], true);
+    simulation.partition_hosts(&[HUB, NODE, Host::Node(1)], &list_hubs(&[1, 2, 3, 4, 5]));
+    simulation.submit_rotation(&alice, EMERGENCY);
+    simulation.run_for(2 * SECOND);
+
+    let (known_tip, home) = (Some(simulation.get_agent_info(&alice).tip), simulation.hub_id(0));
+    let query = Query { tag: 0, agent: alice.id, home, known_tip, mode: QueryMode::Broadcast };
+    let link = simulation.connect(0, None);
+    simulation.send_frame(link, LookupFrame::Query(vec![query]));
+    let status = simulation.wait_for_frame(link, |frame| match frame {
+        Frame::Lookup(LookupFrame::Answer(answers)) => Some(answers[0].status.clone()),
+        _ => None,
+    });
+    simulation.stop_host(NODE, StopKind::Kill);
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(2 * WAIT);
+    assert_eq!(
+        (status, get_noticed_number(&mut simulation, &alice)),
+        (AnswerStatus::Unknown, Some(1))
+    );
+}
+
+#[test]
+fn backup_serves_an_agent_that_has_not_logged_in_since_a_cold_start() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(6);
+    let bob = simulation.create_agent(1, "bob");
+    // The renewal for this agent must not delete the stored notice of the other.
+    let neighbor = simulation.add_node(0);
+    simulation.start_host(Host::Node(neighbor));
+    simulation.create_agent(neighbor, "neighbor");
+    (0..6).for_each(|hub| simulation.stop_host(Host::Hub(hub), StopKind::Kill));
+    (0..6).for_each(|hub| simulation.start_host(Host::Hub(hub)));
+    simulation.run_for(6 * WAIT);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.start_host(NODE);
+    assert_messages_flow(&mut simulation, &alice, &bob);
+}
+
+#[test]
+fn rotation_from_a_catch_up_is_published_if_no_neighbor_has_its_bulletin() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(6);
+    let backups = take_backups(&mut simulation, &[1], true);
+    rotate_and_stop(&mut simulation, &alice, 1);
+    simulation.run_for(WAIT);
+    simulation.set_frame_filter(|_, _, frame| match frame {
+        Frame::Broadcast(BroadcastFrame::Offer(_)) => FrameAction::Drop,
+        _ => FrameAction::Deliver,
+    });
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(WAIT);
+    assert_eq!(simulation.get_hub_status(1).broadcast.new_event_count, 1);
+}
