@@ -150,5 +150,12 @@ pub(crate) fn build_report(
         .collect();
     let file = context.federation.file();
     let rounds = witness.report_rounds(context);
-    FederationReport { version: file.version, digest: file.compute_digest(), groups, rounds }
+    let has_mail_in_transit = crate::relay::has_mail_in_transit(&context.io.store);
+    FederationReport {
+        version: file.version,
+        digest: file.compute_digest(),
+        groups,
+        rounds,
+        has_mail_in_transit,
+    }
 }

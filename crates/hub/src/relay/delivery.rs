@@ -113,12 +113,19 @@ impl Relay {
             self.delete_envelope(context, queue, position);
             return;
         }
+        // A hub that has left the envelope's groups can forward it only in its own name.
+        let sender_hub = if refusal == Refusal::SenderNotAuthorized {
+            context.hub_id
+        } else {
+            summary.sender_hub
+        };
+        let new_summary = EnvelopeSummary { sender_hub, ..summary };
         let retry_queue = match queue.destination {
-            Destination::Peer(_) => QueueId::for_refused_envelopes(summary.stream(), key.kind),
+            Destination::Peer(_) => QueueId::for_refused_envelopes(new_summary.stream(), key.kind),
             Destination::Mailbox(_) => queue,
         };
         if retry_queue != queue {
-            self.move_envelope(context, position, (queue, &summary), (retry_queue, &summary));
+            self.move_envelope(context, position, (queue, &summary), (retry_queue, &new_summary));
         }
         self.scheduler.schedule_from(retry_queue, position);
         self.scheduler.delay_queue(context.io.now.monotonic, retry_queue);

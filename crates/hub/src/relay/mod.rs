@@ -31,6 +31,7 @@ use zoweave_runtime::{LinkId, Timers};
 
 use self::backlog::{EnvelopeSummary, Position};
 use self::queue::{Destination, QueueId};
+pub(crate) use self::quota::has_mail_in_transit;
 pub use self::quota::{BacklogUsage, Quotas, Usage};
 use self::replies::Replies;
 use self::restarts::RestartNotifier;

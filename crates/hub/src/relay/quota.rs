@@ -140,6 +140,12 @@ fn list_accounts(
     .chain(guest_account)
 }
 
+/// Whether the hub stores envelopes that it must still pass on, apart from its own group's mailboxes.
+pub(crate) fn has_mail_in_transit(store: &Store) -> bool {
+    let peers = store.list_usage::<HubId>(&Account::root(), PEER_QUEUE, None, 1);
+    !peers.is_empty() || store.get_usage(&Account::root().child(GUEST_GROUPS, &())).item_count > 0
+}
+
 fn build_relay_account() -> Account {
     Account::root().child(RELAY, &())
 }

@@ -107,17 +107,15 @@ impl Pins {
         header: &EnvelopeHeader,
         rejection: &SenderRejection,
     ) -> bool {
-        use NoticeError::{Expired, IssuedInFuture, UnknownFederationVersion};
         let EnvelopeHeader { sender, sender_hub, sender_tip: tip, .. } = *header;
         let is_revoked = (self.table.get_tip(&context.io.store, sender))
             .is_some_and(|pinned| pinned != tip && pinned.sequence_number >= tip.sequence_number);
+        let has_group = context.federation.get_hub(sender_hub).is_some();
         match rejection {
             _ if is_revoked => false,
-            SenderRejection::Notice(Expired { .. } | IssuedInFuture { .. })
-            | SenderRejection::UnverifiedTip { .. } => {
-                context.federation.get_hub(sender_hub).is_some()
-            }
-            SenderRejection::Notice(UnknownFederationVersion { .. }) => true,
+            SenderRejection::Notice(error) if is_renewable(error) => has_group,
+            SenderRejection::UnverifiedTip { .. } => has_group,
+            SenderRejection::Notice(NoticeError::UnknownFederationVersion { .. }) => true,
             // With the pinned tip, the refused event is one that revokes it.
             SenderRejection::Storage(_) => {
                 self.table.get_tip(&context.io.store, sender) != Some(tip)
@@ -232,10 +230,14 @@ impl Pins {
         notice: Notice,
         expected: ExpectedNotice,
     ) -> Result<Option<Notice>, NoticeError> {
+        // This precedes the check of the age, since the renewal may need a hub of that version.
+        let (version, known_version) =
+            (notice.certificate.header.federation_version, context.federation.version());
+        if version > known_version {
+            return Err(NoticeError::UnknownFederationVersion { version, known_version });
+        }
         let error = match context.verify_notice(&notice, expected) {
-            Err(error @ (NoticeError::Expired { .. } | NoticeError::IssuedInFuture { .. })) => {
-                error
-            }
+            Err(error) if is_renewable(&error) => error,
             result => return result.map(|()| Some(notice)),
         };
         if let Some(renewed) = self.get_renewed_notice(context, expected) {
@@ -284,4 +286,13 @@ impl Pins {
         }
         SenderRejection::Revoked { tip, pinned_tip }
     }
+}
+
+/// Whether only its time makes a notice invalid, compared with the clock or with a change of its group.
+fn is_renewable(error: &NoticeError) -> bool {
+    use NoticeError::{Expired, FormerGroup, IssuedInFuture, UnknownHome};
+    matches!(
+        error,
+        Expired { .. } | IssuedInFuture { .. } | FormerGroup { .. } | UnknownHome { .. }
+    )
 }

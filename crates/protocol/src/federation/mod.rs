@@ -16,7 +16,7 @@ pub use self::file::{
 };
 pub use self::location::HubLocation;
 pub use self::planning::FederationChange;
-pub use self::publication::{Reports, UnsafeStep, list_unsafe_steps};
+pub use self::publication::{Reports, UnsafeStep, find_invalidated_notices, list_unsafe_steps};
 use crate::collections::HashMap;
 use crate::{HubId, Timestamp};
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use crate::wire::federation::{FederationReport, GroupReport};
-use crate::{Federation, Group, HubId};
+use crate::{Federation, Group, HubId, Settings, Timestamp};
 
 /// The report of each reachable hub.
 pub type Reports = BTreeMap<HubId, FederationReport>;
@@ -38,6 +38,16 @@ pub enum UnsafeStep {
          and the group's members, or pass --skip-group-checks if they are lost for good"
     )]
     RemovesSource { hub: String, cosigner: String },
+    #[error(
+        "{hub} still stores mail for other hubs; start those that `zoweave hub status` lists there, \
+         or pass --abandon-mail"
+    )]
+    HasMail { hub: String },
+    #[error(
+        "the plan is older than notice_ttl, so it invalidates the notices of {hub}, which is not \
+         running and cannot renew them; start it, plan the change again, or pass --skip-group-checks"
+    )]
+    InvalidatesNotices { hub: String },
 }
 
 pub fn list_unsafe_steps(
@@ -53,7 +63,11 @@ pub fn list_unsafe_steps(
     let check_group = |(old, hub): (&Group, String)| {
         let Some(new) = next.get_group(old.home) else {
             let has_agents = list_group_reports(old, reports).all(|report| report.has_agents);
-            return has_agents.then_some(UnsafeStep::HasAgents { hub });
+            if has_agents {
+                return Some(UnsafeStep::HasAgents { hub });
+            }
+            let has_mail = reports.get(&old.home).is_some_and(|report| report.has_mail_in_transit);
+            return has_mail.then_some(UnsafeStep::HasMail { hub });
         };
         let is_settled = old.previous_cosigners.is_empty()
             || list_group_reports(old, reports).any(|report| report.is_settled);
@@ -77,6 +91,24 @@ pub fn list_unsafe_steps(
         .zip(current.hubs().iter().map(|hub| hub.name.clone()))
         .filter_map(check_group)
         .collect()
+}
+
+/// A changed group's notices count only if they were issued within `notice_ttl` of the date of `next`.
+/// Only the home hub can issue new ones.
+pub fn find_invalidated_notices(
+    current: &Federation,
+    next: &Federation,
+    reports: &Reports,
+    now: Timestamp,
+) -> Option<UnsafeStep> {
+    let is_late = now > next.file().issued_at + Settings::default().notice_ttl;
+    let group = current.groups().find(|old| {
+        is_late
+            && !reports.contains_key(&old.home)
+            && next.get_group(old.home).is_some_and(|new| new.cosigners != old.cosigners)
+            && list_group_reports(old, reports).all(|report| report.has_agents)
+    })?;
+    Some(UnsafeStep::InvalidatesNotices { hub: current.format_hub_name(group.home) })
 }
 
 /// Lists what the members that know the group's last change say about it.

@@ -36,6 +36,8 @@ pub struct FederationReport {
     /// The groups in which the hub is current.
     pub groups: Vec<GroupReport>,
     pub rounds: RoundReport,
+    /// Whether the hub stores envelopes for other hubs or their groups.
+    pub has_mail_in_transit: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

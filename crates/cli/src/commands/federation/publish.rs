@@ -1,12 +1,14 @@
 //! Exchanges federation versions with the running hubs.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
-use zoweave_protocol::federation::{FederationFile, Reports, UnsafeStep, list_unsafe_steps};
+use zoweave_protocol::federation::{
+    FederationFile, Reports, UnsafeStep, find_invalidated_notices, list_unsafe_steps,
+};
 use zoweave_protocol::{Federation, HubEntry};
 use zoweave_runtime::federation::{FederationClient, FederationClientError};
 
@@ -23,6 +25,9 @@ pub struct PublishOptions {
     /// Remove hubs even if they still have agents, which then get no further notices
     #[arg(long)]
     abandon_agents: bool,
+    /// Remove hubs even if they still store mail for other hubs, which is lost unless its senders are online
+    #[arg(long)]
+    abandon_mail: bool,
     /// Change groups even if they are not settled or would lose their quorum. Unsafe: a restore can
     /// then bring back a revoked key
     #[arg(long)]
@@ -120,7 +125,9 @@ async fn wait_until_safe(
         }
         let is_waived = |step: &UnsafeStep| match step {
             UnsafeStep::HasAgents { .. } => options.abandon_agents,
+            UnsafeStep::HasMail { .. } => options.abandon_mail,
             UnsafeStep::NotSettled { .. }
+            | UnsafeStep::InvalidatesNotices { .. }
             | UnsafeStep::RemovesSource { .. }
             | UnsafeStep::LosesQuorum { .. } => options.skip_group_checks,
             UnsafeStep::RemovesCosigner { .. } => false,
@@ -129,6 +136,7 @@ async fn wait_until_safe(
         let mut steps = list_unsafe_steps(current, &versions[versions.len() - 1], &reports);
         steps.retain(|step| matches!(step, UnsafeStep::HasAgents { .. }));
         steps.extend(list_unsafe_steps(current, next, &reports));
+        steps.extend(find_invalidated_notices(current, next, &reports, SystemTime::now().into()));
         match steps.into_iter().find(|step| !is_waived(step)) {
             None => return Ok(()),
             Some(UnsafeStep::NotSettled { hub, .. } | UnsafeStep::RemovesSource { hub, .. })
@@ -136,6 +144,12 @@ async fn wait_until_safe(
             {
                 if announced_step.replace(hub.clone()).as_ref() != Some(&hub) {
                     eprintln!("Waiting for the cosigners of {hub} to catch up.");
+                }
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            Some(UnsafeStep::HasMail { hub }) if started_at.elapsed() < options.timeout => {
+                if announced_step.replace(hub.clone()).as_ref() != Some(&hub) {
+                    eprintln!("Waiting for {hub} to forward its stored mail.");
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             }

@@ -3,10 +3,12 @@
 use zoweave_client::types::{AgentInfo, MoveAgentsRequest, MoveRequest};
 use zoweave_node::command::IdentityCommand;
 use zoweave_protocol::Settings;
+use zoweave_protocol::federation::FederationChange;
 use zoweave_protocol::settings::SettingOverrides;
 use zoweave_sim::StopKind;
 
 use super::*;
+use crate::federation_changes::publish_change;
 
 const MESSAGE_COUNT: usize = 5;
 const NOTICE_TTL: Duration = Duration::from_secs(60);
@@ -117,6 +119,71 @@ fn quota_of_the_next_hub_evicts_nothing_and_blocks_no_other_recipient() {
     let message = simulation.send_message(&alice, &carol, "other");
     simulation.assert_delivered(message);
     simulation.stop_host(ALICE_NODE, StopKind::Graceful);
+    simulation.start_host(BOB_NODE);
+    assert_mail_is_handled(&mut simulation);
+}
+
+fn replace_cosigner(simulation: &mut Simulation, hub: &str, cosigner: String) {
+    let base = simulation.federation().file().clone();
+    let change = FederationChange::ReplaceCosigner { hub: hub.into(), cosigner, replacement: None };
+    publish_change(simulation, 0, &base, change);
+    simulation.run_for(10 * SETTLE_TIME);
+}
+
+fn replace_senders_cosigner(simulation: &mut Simulation) {
+    let cosigner = simulation.federation().hubs()[0].cosigners[4].clone();
+    replace_cosigner(simulation, "hub0", cosigner);
+}
+
+#[test]
+fn mail_survives_until_its_recipient_has_the_federation_version_of_its_notice() {
+    let (mut simulation, alice, bob) =
+        start_pair_with(Options { hub_count: 7, ..Options::default() });
+    simulation.stop_host(BOB_NODE, StopKind::Graceful);
+    replace_senders_cosigner(&mut simulation);
+    simulation.rotate_agent(&alice, Default::default());
+    fill_mailbox(&mut simulation, &alice, &bob);
+    simulation.filter_frames(FrameAction::Drop, |_, receiver, frame| {
+        receiver == BOB_NODE && matches!(frame, Frame::Federation(_))
+    });
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(4 * SETTLE_TIME);
+    assert!(list_handled_payloads(&simulation, 1).is_empty());
+    simulation.clear_frame_filter();
+    assert_mail_is_handled(&mut simulation);
+}
+
+#[test]
+fn notice_that_a_late_publication_invalidates_is_renewed() {
+    let mut simulation = Simulation::start(Options { hub_count: 7, ..Options::default() });
+    simulation.hosts().for_each(|host| simulation.set_clock_offset(host, 7 * 3_600_000));
+    let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+    fill_mailbox(&mut simulation, &alice, &bob);
+    replace_senders_cosigner(&mut simulation);
+    simulation.filter_frames(FrameAction::Hold, |_, receiver, frame| {
+        receiver == BOB_NODE && matches!(frame, Frame::Relay(_))
+    });
+    simulation.start_host(BOB_NODE);
+    simulation.run_for(4 * SETTLE_TIME);
+    simulation.clear_frame_filter();
+    assert_mail_is_handled(&mut simulation);
+}
+
+#[test]
+fn acting_primary_that_leaves_the_group_forwards_its_mailboxes() {
+    let options = Options { hub_count: 7, node_hubs: vec![0, 1, 1], ..Options::default() };
+    let (mut simulation, _, bob) = start_pair_with(options);
+    simulation.create_agent(2, "carol");
+    simulation.resolve_agent(0, &bob);
+    simulation.stop_host(BOB_HUB, StopKind::Kill);
+    simulation.run_for(FAULT_TIME);
+    let primary = simulation.get_node_status(2).acting_primary.unwrap();
+    // Within one group, so that the acting primary does not remain in the sender's.
+    let sender = simulation.create_agent(2, "carol");
+    fill_mailbox(&mut simulation, &sender, &bob);
+    simulation.stop_host(Host::Node(2), StopKind::Graceful);
+    replace_cosigner(&mut simulation, "hub1", primary);
+    simulation.start_host(BOB_HUB);
     simulation.start_host(BOB_NODE);
     assert_mail_is_handled(&mut simulation);
 }
