@@ -3,6 +3,7 @@
 //! A backup is a data directory plus a manifest. Both commands build their result in a temporary
 //! directory and then rename it, so an interruption never leaves a partial store under the final name.
 
+use std::collections::BTreeSet;
 use std::io::IsTerminal;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -61,7 +62,7 @@ pub enum BackupCommand {
 #[serde(rename_all = "snake_case")]
 pub enum Owner {
     Hub(HubId),
-    /// The tags of the node's rotation secrets. There are none if it keeps them off the host.
+    /// The tags of the node's rotation secrets. There may be none if it keeps them off the host.
     Node(Vec<OwnerTag>),
 }
 
@@ -153,10 +154,10 @@ impl RestoreArguments {
     fn stage_store(&self, owner: Owner, data_directory: &Path) -> Result<TempDir> {
         let staging = create_staging_directory(data_directory)?;
         match &self.backup {
-            Some(backup) => (check_owner(backup, owner).and_then(|()| {
-                Ok(disk::copy_store(backup, staging.path(), disk::CopySource::Backup)?)
-            }))
-            .with_context(|| format!("cannot restore {}; nothing was changed", backup.display()))?,
+            Some(backup) => copy_own_backup(backup, owner, data_directory, staging.path())
+                .with_context(|| {
+                    format!("cannot restore {}; nothing was changed", backup.display())
+                })?,
             None => disk::create_store(staging.path())?,
         }
         disk::mark_store_restored(staging.path())?;
@@ -180,20 +181,45 @@ fn read_manifest(backup: &Path) -> Result<Option<Manifest>> {
     path.try_exists()?.then(parse_file).transpose()
 }
 
-fn check_owner(backup: &Path, expected: Owner) -> Result<()> {
-    if let Some(Manifest { owner, .. }) = read_manifest(backup)? {
-        match (&owner, &expected) {
-            (Owner::Hub(id), Owner::Hub(expected_id)) if id == expected_id => {}
-            (Owner::Node(tags), Owner::Node(expected_tags)) => ensure!(
-                tags.is_empty()
-                    || expected_tags.is_empty()
-                    || tags.iter().any(|tag| expected_tags.contains(tag)),
-                "it is a backup of a node with another rotation secret, and would clone that node"
-            ),
-            _ => bail!("it is a backup of {owner}, not of {expected}"),
-        }
+/// Copies `backup` to `staging`, and fails unless it belongs to `expected`.
+fn copy_own_backup(
+    backup: &Path,
+    expected: Owner,
+    data_directory: &Path,
+    staging: &Path,
+) -> Result<()> {
+    let mut tags = match (read_manifest(backup)?.map(|manifest| manifest.owner), &expected) {
+        (None, _) => Vec::new(),
+        (Some(Owner::Hub(id)), Owner::Hub(expected_id)) if id == *expected_id => Vec::new(),
+        (Some(Owner::Node(tags)), Owner::Node(_)) => tags,
+        (Some(owner), _) => bail!("it is a backup of {owner}, not of {expected}"),
+    };
+    disk::copy_store(backup, staging, disk::CopySource::Backup)?;
+    let Owner::Node(mut expected_tags) = expected else { return Ok(()) };
+    tags.extend(read_agent_tags(staging)?);
+    let is_match =
+        |expected_tags: &[_]| tags.is_empty() || tags.iter().any(|tag| expected_tags.contains(tag));
+    if !is_match(&expected_tags) {
+        // The secret may be absent or damaged, and so may the current data.
+        expected_tags.extend(read_current_agent_tags(data_directory).unwrap_or_default());
     }
+    ensure!(
+        expected_tags.is_empty() || is_match(&expected_tags),
+        "it is a backup of a node with another rotation secret, and would clone that node; on a new host, first put back the node's secrets directory"
+    );
     Ok(())
+}
+
+fn read_agent_tags(store_directory: &Path) -> Result<BTreeSet<OwnerTag>> {
+    let agents = zoweave_node::read_stored_keys(&disk::open_store(store_directory)?.0);
+    Ok(agents.iter().map(|agent| agent.owner_tag).collect())
+}
+
+/// Reads a copy, since opening a store can change its files.
+fn read_current_agent_tags(data_directory: &Path) -> Result<BTreeSet<OwnerTag>> {
+    let copy = create_staging_directory(data_directory)?;
+    disk::copy_store(data_directory, copy.path(), disk::CopySource::DataDirectory)?;
+    read_agent_tags(copy.path())
 }
 
 /// Creates a private directory beside `target`, on the same file system.

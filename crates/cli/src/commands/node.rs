@@ -6,9 +6,8 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use zoweave_client::types::{AgentInfo, AgentState, NodeStatus};
-use zoweave_node::keyring::{FileKeyring, KeyringStorage};
+use zoweave_node::keyring::FileKeyring;
 use zoweave_node::server::{NodeDirectory, run_node};
-use zoweave_protocol::RotationSecret;
 use zoweave_runtime::{config, files, http};
 
 use super::backup::{BackupArguments, Owner, RestoreArguments};
@@ -102,8 +101,7 @@ fn create_node(arguments: InitArguments, output: Output) -> Result<()> {
 }
 
 fn read_owner(directory: &NodeDirectory) -> Result<Owner> {
-    let secrets = FileKeyring::new(&directory.common.secrets_directory).load_secrets()?;
-    Ok(Owner::Node(secrets.iter().map(RotationSecret::derive_owner_tag).collect()))
+    Ok(Owner::Node(FileKeyring::new(&directory.common.secrets_directory).load_owner_tags()?))
 }
 
 async fn restore_node(arguments: RestoreArguments, output: Output) -> Result<()> {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use zeroize::Zeroizing;
 use zoweave_client::Client;
-use zoweave_node::keyring::{format_secrets, parse_secrets};
+use zoweave_node::keyring::{FileKeyring, format_secrets, parse_secrets};
 use zoweave_node::server::NodeDirectory;
 use zoweave_protocol::RotationSecret;
 use zoweave_runtime::{files, process};
@@ -53,6 +53,8 @@ pub struct SecretFile {
     /// From oldest to newest.
     secrets: Vec<RotationSecret>,
     passphrase: Option<SecretString>,
+    /// What the file contained when it was loaded.
+    stored_bytes: Zeroizing<Vec<u8>>,
 }
 
 impl SecretArguments {
@@ -64,16 +66,20 @@ impl SecretArguments {
 
 impl ExportArguments {
     pub fn run(self, output: Output) -> Result<()> {
-        let source =
-            SecretFile::load(&NodeDirectory::load(&self.directory)?.rotation_secret_path(), None)?;
+        let directory = NodeDirectory::load(&self.directory)?;
+        let load_source = || SecretFile::load(&directory.rotation_secret_path(), None);
+        load_source()?;
         let passphrase = self.encrypt.then(|| self.read_new_passphrase()).transpose()?;
-        let export = SecretFile { path: self.file, secrets: source.secrets, passphrase };
+        // The node may have added a secret during the prompt.
+        let source = load_source()?;
+        let export = SecretFile { path: self.file, passphrase, ..source };
         files::create_secret_file(&export.path, export.format_contents()?.trim())?;
         let mut text = format!("Wrote the rotation secret to {}.", export.path.display());
         if self.remove {
-            std::fs::remove_file(&source.path)
-                .map_err(files::add_context("remove", &source.path))?;
-            files::sync_parent_directory(&source.path)?;
+            let keyring = FileKeyring::new(&directory.common.secrets_directory);
+            keyring
+                .remove_secrets(&export.secrets)
+                .context("cannot remove the node's secret; export it again, to a new file")?;
             text += " The node no longer has it, so back that file up.";
         }
         output
@@ -109,6 +115,16 @@ impl SecretFile {
                 self.path.display()
             );
         };
+        // If a concurrent command replaces the locked file, the comparison below fails.
+        let lock = std::fs::File::open(&path).and_then(|file| file.lock().map(|()| file));
+        let _lock = lock.map_err(files::add_context("lock", &path))?;
+        let bytes =
+            Zeroizing::new(std::fs::read(&path).map_err(files::add_context("read", &path))?);
+        ensure!(
+            bytes == self.stored_bytes,
+            "{} has changed since it was read; repeat the command",
+            self.path.display()
+        );
         self.secrets.push(RotationSecret::from_bytes(process::generate_seed()));
         Ok(files::replace_secret_file(&path, self.format_contents()?.trim())?)
     }
@@ -116,6 +132,7 @@ impl SecretFile {
     fn load(path: &Path, passphrase_file: Option<&Path>) -> Result<Self> {
         let mut bytes =
             Zeroizing::new(std::fs::read(path).map_err(files::add_context("read", path))?);
+        let stored_bytes = bytes.clone();
         let contents =
             bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).trim_ascii_start();
         let is_encrypted =
@@ -135,7 +152,7 @@ impl SecretFile {
         let secrets = parse_secrets(&String::from_utf8_lossy(&bytes))
             .with_context(|| path.display().to_string())?;
         ensure!(!secrets.is_empty(), "{} contains no rotation secret", path.display());
-        Ok(Self { path: path.to_owned(), secrets, passphrase })
+        Ok(Self { path: path.to_owned(), secrets, passphrase, stored_bytes })
     }
 
     fn format_contents(&self) -> Result<Zeroizing<String>> {

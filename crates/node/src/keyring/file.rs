@@ -1,12 +1,13 @@
-//! The keyring as three text files in the node's secrets directory.
+//! The keyring as text files in the node's secrets directory.
 
+use std::collections::BTreeSet;
 use std::fs::{File, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use zeroize::Zeroizing;
-use zoweave_protocol::RotationSecret;
+use zoweave_protocol::{OwnerTag, RotationSecret};
 use zoweave_runtime::files;
 
 use super::{JournalEntry, KeyringError, KeyringStorage};
@@ -17,6 +18,8 @@ pub const SECRET_FILE_NAME: &str = "rotation.secret";
 pub const JOURNAL_FILE_NAME: &str = "rotation.journal";
 /// The journal's revocations, in the same format. Unlike the other entries, they prevent no fork.
 const REVOCATION_FILE_NAME: &str = "revocation.journal";
+/// The owner tags of the secrets that were taken off the host, in JSON.
+const EXPORTED_TAGS_FILE_NAME: &str = "rotation.tags";
 
 #[derive(Debug)]
 pub struct FileKeyring {
@@ -50,6 +53,39 @@ pub fn format_secrets(secrets: &[RotationSecret]) -> Zeroizing<String> {
 impl FileKeyring {
     pub fn new(secrets_directory: impl Into<PathBuf>) -> Self {
         Self { directory: secrets_directory.into() }
+    }
+
+    /// Deletes the secret file, unless it has other secrets than `exported`.
+    pub fn remove_secrets(&self, exported: &[RotationSecret]) -> Result<(), KeyringError> {
+        let path = self.directory.join(SECRET_FILE_NAME);
+        let convert_error = |error| KeyringError::Io { path: path.clone(), error };
+        let _lock = self.lock_directory()?;
+        if format_secrets(&self.load_secrets()?) != format_secrets(exported) {
+            return Err(KeyringError::ChangedSecretFile { path });
+        }
+        let tags = Vec::from_iter(exported.iter().map(RotationSecret::derive_owner_tag));
+        let text = serde_json::to_string(&tags).expect("owner tags are serializable");
+        self.write_tail(EXPORTED_TAGS_FILE_NAME, 0, &text)?;
+        std::fs::remove_file(&path)
+            .and_then(|()| files::sync_parent_directory(&path))
+            .map_err(convert_error)
+    }
+
+    /// Returns the tags of the stored secrets, the removed ones, and those that the journal names.
+    pub fn load_owner_tags(&self) -> Result<Vec<OwnerTag>, KeyringError> {
+        // A crash can cut the file short only while the secret file still exists.
+        let mut tags: BTreeSet<_> =
+            serde_json::from_str(&self.read_file(EXPORTED_TAGS_FILE_NAME)?).unwrap_or_default();
+        tags.extend(self.load_secrets()?.iter().map(RotationSecret::derive_owner_tag));
+        // A damaged journal must not prevent a backup.
+        tags.extend(self.load_journal().iter().flatten().flat_map(JournalEntry::list_owner_tags));
+        Ok(Vec::from_iter(tags))
+    }
+
+    /// Excludes other processes' changes of the secret file, until the result is dropped.
+    fn lock_directory(&self) -> Result<File, KeyringError> {
+        let lock = File::open(&self.directory).and_then(|file| file.lock().map(|()| file));
+        lock.map_err(|error| KeyringError::Io { path: self.directory.clone(), error })
     }
 
     /// A missing file reads as empty.
@@ -131,10 +167,11 @@ impl KeyringStorage for FileKeyring {
     }
 
     fn append_secret(&self, secret: &RotationSecret) -> Result<(), KeyringError> {
+        let path = self.directory.join(SECRET_FILE_NAME);
+        let _lock = self.lock_directory()?;
         let existing = self.read_file(SECRET_FILE_NAME)?;
         let line = format_secrets(std::slice::from_ref(secret));
         let text = Zeroizing::new([&existing, select_separator(&existing), &line].concat());
-        let path = self.directory.join(SECRET_FILE_NAME);
         // An append that a crash cuts short would leave a malformed file.
         let replace = |text: &str| files::replace_secret_file(&path, text.trim_end());
         // No key may derive from a secret that is readable but perhaps not durable.

@@ -47,6 +47,17 @@ pub enum JournalEntry {
 }
 
 impl JournalEntry {
+    /// Lists the secrets that the entry names.
+    pub(crate) fn list_owner_tags(&self) -> Vec<OwnerTag> {
+        match self {
+            Self::Event { change: Change::ReplaceSecret(tag), .. } => vec![*tag],
+            Self::RevokedSecrets { owner_tags, successor, .. } => {
+                [owner_tags, &[*successor][..]].concat()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     fn is_revocation(&self) -> bool {
         matches!(
             self,
@@ -73,6 +84,8 @@ pub enum KeyringError {
     Io { path: std::path::PathBuf, error: std::io::Error },
     #[error("line {line_number} of the rotation secret is not 64 hexadecimal digits")]
     MalformedSecret { line_number: usize },
+    #[error("{} has changed since it was read", path.display())]
+    ChangedSecretFile { path: std::path::PathBuf },
     #[error("{} is empty", path.display())]
     EmptySecretFile { path: std::path::PathBuf },
     #[error("line {line_number} of {} is not a journal entry", path.display())]

@@ -223,14 +223,12 @@ impl Secrets {
 
     fn index_entries(&mut self, entries: &[JournalEntry]) {
         for entry in entries {
+            self.recorded_tags.extend(entry.list_owner_tags());
             match *entry {
                 JournalEntry::Event { agent, sequence_number, change } => {
                     self.recorded_changes.insert((agent, sequence_number), change);
                     let last_change = self.last_changes.entry(agent).or_default();
                     *last_change = sequence_number.max(*last_change);
-                    if let Change::ReplaceSecret(tag) = change {
-                        self.recorded_tags.insert(tag);
-                    }
                     if let Change::Move(hub) = change {
                         let last_move =
                             self.last_moves.entry(agent).or_insert((sequence_number, hub));
@@ -241,10 +239,9 @@ impl Secrets {
                     self.invitations.push(invitation.clone())
                 }
                 JournalEntry::DefaultHub(hub) => self.default_hubs.push(hub),
-                JournalEntry::RevokedSecrets { ref owner_tags, successor, .. } => {
-                    self.recorded_tags.extend(owner_tags.iter().copied().chain([successor]))
-                }
-                JournalEntry::RevokedKeys { .. } | JournalEntry::RevokedUndiscoveredKeys(_) => {}
+                JournalEntry::RevokedSecrets { .. }
+                | JournalEntry::RevokedKeys { .. }
+                | JournalEntry::RevokedUndiscoveredKeys(_) => {}
             }
         }
     }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::key_log::AgentKeys;
 use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
 use zoweave_protocol::{
-    AgentId, DecryptionKey, HubId, KeyEvent, KeyState, Name, Registration, Timestamp,
+    AgentId, DecryptionKey, HubId, KeyEvent, KeyState, Name, OwnerTag, Registration, Timestamp,
 };
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::{Io, Store, Table};
@@ -52,15 +52,17 @@ pub struct StoredKeys {
     pub key_state: KeyState,
     pub keys: AgentKeys,
     pub fence: u32,
+    pub owner_tag: OwnerTag,
 }
 
 /// Reads the current keys of every agent from a node's store.
 pub fn read_stored_keys(store: &Store) -> Vec<StoredKeys> {
-    let convert = |StoredAgent { name, key_state, keys, fence, .. }| StoredKeys {
+    let convert = |StoredAgent { name, key_state, keys, fence, registration, .. }| StoredKeys {
         name,
         key_state,
         keys,
         fence,
+        owner_tag: registration.owner_tag,
     };
     store.scan(&AGENTS, .., usize::MAX).into_iter().map(|(_, (agent, _))| convert(agent)).collect()
 }
