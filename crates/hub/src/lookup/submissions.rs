@@ -39,7 +39,7 @@ impl Lookup {
         let logs = local_submissions.iter().map(|Submission { agent, events, .. }| LogSubmission {
             agent: *agent,
             events: events.clone(),
-            may_create: false,
+            creating_group: None,
         });
         let outcomes = witness.merge_logs(context, logs.collect());
         for (submission, outcome) in local_submissions.iter().zip(outcomes) {

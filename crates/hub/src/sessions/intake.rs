@@ -103,8 +103,8 @@ impl Sessions {
                     (pending.login.agent, std::mem::take(&mut pending.login.events));
                 pending.next_event =
                     events.last().map(|event| event.sequence_number().saturating_add(1));
-                let may_create = pending.home == context.hub_id;
-                submissions.push(LogSubmission { agent, events, may_create });
+                let creating_group = Some(pending.home);
+                submissions.push(LogSubmission { agent, events, creating_group });
                 submitting_logins.push(pending);
             }
         }

@@ -1,6 +1,6 @@
 //! Decides which members may write, and bounds what they can make this hub store.
 //!
-//! Only the home hub adds agents to its group, and a cosigner gives each group a share of its disk.
+//! Only the home hub and the primary add agents, and a cosigner gives each group a share of its disk.
 //! Both rules must look like omissions to the rest of the protocol, which tolerates those.
 
 use std::sync::Arc;
@@ -16,6 +16,11 @@ use super::frames::InboundFrame;
 use super::replica::Replica;
 use crate::Context;
 use crate::limits::Limit;
+
+/// A dishonest acting primary must not fill `group_bytes`, which would stop the home hub's rounds.
+pub(super) fn may_primary_add_agents(context: &Context, replica: &Replica) -> bool {
+    replica.get_used_bytes(&context.io.store) < context.config.quotas.group_bytes.0 / 4
+}
 
 /// Removes the updates that `replica` must not store. Returns false if the frame is to be treated
 /// as lost. `state` is this hub's state in the group.
@@ -48,9 +53,14 @@ pub(super) fn admit_frame(
     if state == MemberState::CaughtUp || replica.group.home == context.hub_id {
         let mut proofs = replica.verify_record_proofs(updates).into_iter();
         let received_count = updates.len();
+        // Twice the primary's limit, so that a member takes what the others have accepted.
+        let admits_acting_agents =
+            replica.get_used_bytes(&context.io.store) < context.config.quotas.group_bytes.0 / 2;
         updates.retain(|update| {
             proofs.next().flatten().is_some()
                 || replica.borrow_entry(&context.io.store, update.agent).is_some()
+                || (admits_acting_agents
+                    && replica.acting_verifier.verify_attachment(update, context.federation))
         });
         context.io.budget.charge(job, Cost::of_signatures(received_count - updates.len()));
     }
@@ -71,9 +81,11 @@ fn admit_proposal(
         Authority::Acting(certificate) => {
             let signatures = std::mem::take(&mut proposal.record_signatures);
             proposal.updates = expand_attachments(&proposal.updates, &signatures, certificate);
-            // A read fetches the log of an unknown agent, with the home hub's proof.
-            for update in Arc::make_mut(&mut proposal.updates) {
-                update.events.retain(|event| event.sequence_number() > 0);
+            // Beyond the limit, a read fetches the log of an unknown agent, with its proof.
+            if !may_primary_add_agents(context, replica) {
+                for update in Arc::make_mut(&mut proposal.updates) {
+                    update.events.retain(|event| event.sequence_number() > 0);
+                }
             }
             certificate.view.primary == peer
                 && replica.acting_verifier.verify_certificate(certificate, context.federation)

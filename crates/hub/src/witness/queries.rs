@@ -206,7 +206,11 @@ impl Witness {
             return match evidence::has_evidence(&context.io.store, agent) {
                 true => AgentStatus::Duplicitous,
                 false
-                    if is_home && self.own_proposer().may_lack_agents(&self.members[0].replica) =>
+                    if is_home
+                        && self.own_proposer().may_lack_agents(
+                            &self.members[0].replica,
+                            context.io.now.monotonic,
+                        ) =>
                 {
                     withheld
                 }

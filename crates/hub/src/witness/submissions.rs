@@ -3,6 +3,7 @@
 use zoweave_protocol::key_log::{KeyEvent, MergeOutcome};
 use zoweave_protocol::{AgentId, HubId};
 
+use super::admission::may_primary_add_agents;
 use super::replica::IncomingLog;
 use super::{Witness, WitnessStatus};
 use crate::Context;
@@ -12,8 +13,8 @@ use crate::Context;
 pub struct LogSubmission {
     pub agent: AgentId,
     pub events: Vec<KeyEvent>,
-    /// Whether the submitter may add the agent to this hub's own group.
-    pub may_create: bool,
+    /// The home hub of the group to which the submitter may add the agent.
+    pub creating_group: Option<HubId>,
 }
 
 impl Witness {
@@ -33,8 +34,11 @@ impl Witness {
                     .filter(|(log, outcome)| {
                         outcome.is_none() && (log.guess_home(hub) == home) == is_first_pass
                     })
-                    .map(|(LogSubmission { agent, events, may_create }, outcome)| {
-                        let may_create = *may_create && home == hub;
+                    .map(|(LogSubmission { agent, events, creating_group }, outcome)| {
+                        let may_create = *creating_group == Some(home)
+                            && (home == hub
+                                || (member.proposer.is_some()
+                                    && may_primary_add_agents(context, &member.replica)));
                         (IncomingLog { agent: *agent, events, may_create }, outcome)
                     })
                     .unzip();
@@ -80,14 +84,13 @@ impl Witness {
 
 impl From<KeyEvent> for LogSubmission {
     fn from(event: KeyEvent) -> Self {
-        Self { agent: event.agent(), events: vec![event], may_create: false }
+        Self { agent: event.agent(), events: vec![event], creating_group: None }
     }
 }
 
 impl LogSubmission {
     /// Returns the home hub of the group in which `hub` should look for the agent first.
     fn guess_home(&self, hub: HubId) -> HubId {
-        let event = self.events.first().filter(|_| !self.may_create);
-        event.map_or(hub, KeyEvent::prior_home_hub)
+        self.creating_group.or(self.events.first().map(KeyEvent::prior_home_hub)).unwrap_or(hub)
     }
 }

@@ -18,6 +18,8 @@ mod round;
 mod rounds;
 mod tip_checks;
 
+use std::time::Duration;
+
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::notice::EntrySet;
@@ -38,9 +40,14 @@ use super::replica::{LogChanges, Replica};
 use super::{LogSource, WitnessStatus};
 use crate::{Context, Event};
 
+/// After a catch-up, the agents that were created during the hub's absence have this long to log in
+/// before they count as unknown.
+const NEW_AGENT_TIMEOUT: Duration = Duration::from_secs(10);
+
 pub(super) struct Proposer {
     pub role: Role,
     started_at: Instant,
+    new_agent_deadline: Instant,
     has_completed_round: bool,
     /// Whether the proposer has been established and caught up on all agents at some time.
     is_current: bool,
@@ -66,6 +73,7 @@ impl Proposer {
                 false => Role::Acting(Box::default()),
             },
             started_at: context.io.now.monotonic,
+            new_agent_deadline: Instant::default(),
             has_completed_round: false,
             is_current: false,
             is_caught_up: false,
@@ -140,9 +148,10 @@ impl Proposer {
     }
 
     /// Whether the group may have lost whole agents. A cold start without a known restore gives them
-    /// `recovery_timeout` to log in.
-    pub fn may_lack_agents(&self, replica: &Replica) -> bool {
+    /// `recovery_timeout` to log in, and any other return of the hub [`NEW_AGENT_TIMEOUT`].
+    pub fn may_lack_agents(&self, replica: &Replica, now: Instant) -> bool {
         replica.counters().restore_number > 0
+            || now < self.new_agent_deadline
             || matches!(&self.role, Role::Home(home) if home.has_had_cold_start && !home.alerts.is_overdue())
     }
 
@@ -161,6 +170,9 @@ impl Proposer {
         quorum: Quorum,
     ) {
         self.is_caught_up = true;
+        if quorum == Quorum::Complete {
+            self.new_agent_deadline = context.io.now.monotonic + NEW_AGENT_TIMEOUT;
+        }
         if self.is_current {
             self.current_agents = HashSet::default();
             context.emit(Event::WitnessResumed { home: replica.group.home });

@@ -173,11 +173,15 @@ impl Replica {
         self.row.resident_count
     }
 
+    pub fn get_used_bytes(&self, store: &Store) -> u64 {
+        store.get_usage(&self.account).byte_count
+    }
+
     /// Whether a group that this hub cosigns for has used both `group_bytes` and its share of the disk.
     pub fn is_over_quota(&self, context: &Context) -> bool {
         let store = &context.io.store;
         self.group.home != context.hub_id
-            && store.get_usage(&self.account).byte_count > context.config.quotas.group_bytes.0
+            && self.get_used_bytes(store) > context.config.quotas.group_bytes.0
             && store.check_admission(&self.account, Quotas::GROUP_ROW_BYTES).is_err()
     }
 

@@ -143,8 +143,9 @@ impl Network {
 
     pub fn show_events(&mut self, hub: usize, events: &[KeyEvent]) -> Option<MergeOutcome> {
         let may_create = events.iter().any(|event| event.home_hub() == self.get_hub_id(hub));
+        let creating_group = may_create.then(|| self.get_hub_id(hub));
         let submission =
-            LogSubmission { agent: events[0].agent(), events: events.to_vec(), may_create };
+            LogSubmission { agent: events[0].agent(), events: events.to_vec(), creating_group };
         self.run_step(hub, |witness, context| {
             witness.merge_logs(context, vec![submission]).remove(0)
         })

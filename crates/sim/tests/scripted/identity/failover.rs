@@ -208,7 +208,10 @@ fn creation_and_routine_rotation_wait_for_the_home_hub() {
     let error =
         call_for_agent(&mut simulation, 0, build_rotation(&alice, RotateRequest::default()));
     assert!(error.unwrap_err().message.contains("only the home hub"));
-    assert_eq!(create_agents(&mut simulation, 1).remove(0).unwrap().state, AgentState::Attaching);
+    assert_eq!(
+        create_agents(&mut simulation, 1).remove(0).unwrap().state,
+        AgentState::AwaitingNotice
+    );
     assert_delivery_within(&mut simulation, [&alice, &bob], SECOND / 10);
 
     simulation.start_host(HUB);

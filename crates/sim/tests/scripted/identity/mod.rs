@@ -6,6 +6,7 @@ mod discovery;
 mod extra_links;
 mod failover;
 mod failover_clones;
+mod failover_creations;
 mod group_restores;
 mod keyring;
 mod log_exports;
