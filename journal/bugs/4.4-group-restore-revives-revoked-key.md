@@ -1,0 +1,52 @@
+# 4.4 A restore of a whole group revives a revoked key
+
+State: partly fixed
+
+## Found by
+
+An independent model that reproduced the documented limits.
+
+## Symptom
+
+After `hub restore` of the home hub and the signers of a rotation, a login with the revoked key got a new notice. So did the login of
+an owner that was restored too.
+
+## Cause
+
+A cold start was released by any login with the stored tip's signing key, and no member told the others of its restore.
+
+## Fix
+
+Summaries carry a `disk_state`. If `t` cosigners are restored, the home hub raises the replicated `restore_number`, and an attach needs a
+signature by the next rotation key. The tip's own rotation key would not do: after a change of the secret it derives from the leaked one.
+A node that was restored since the agent's last attach gives no such proof. `agent recover --lost-rotations N` has it sign `N + 1` ordinary
+rotations, which repeat the lost ones byte for byte. [The rules](../../docs/protocol/groups.md#group-restore).
+
+The simulator's excuse for a shorter tip no longer applies to a reported group restore, unless a holder of the secret was restored too.
+
+## Tests
+
+In `crates/sim/tests/scripted/identity/group_restores.rs`: `revoked_key_stays_withheld_…`, `restored_owner_needs_a_bound_…` and
+`supplied_secret_releases_…`. `tests/regressions/test_group_restores.py` runs the commands.
+
+## Cost
+
+After a group restore, a node with an offline secret or a restored store needs a command. From then on each new agent of that group takes one
+more round trip. The proof shows the hub the next rotation key's public half early. `GroupCounters` has a fourth number, with two migrations.
+The random driver runs the operator's command while it heals.
+
+## Failed attempts and wrong guesses
+
+- The home hub first took reports only once it had caught up. After a failback it needs the reporting cosigners for that, and simulator seed 35 deadlocked.
+- `CaughtUp` first also announced a checked disk. The simulator took it for a catch-up, so `DiskChecked` is a reply of its own.
+
+## Replaced tests
+
+`stores_and_backups_of_each_format_version_keep_their_contents` restored both hubs and both nodes, and expected their tasks to continue.
+It now restores both nodes with either hub, in two cases, with the same assertions.
+
+## Remaining
+
+If a restored node and its restored group have both forgotten an agent, creating that name again yields the first key, even if that was
+revoked. Neither can tell this from a new name. Hubs do not keep bulletins beyond the retention, which could narrow that.
+Rollbacks in place are [4.9](4.9-key-logs-after-rollback-in-place.md).

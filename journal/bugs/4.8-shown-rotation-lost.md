@@ -1,0 +1,37 @@
+# 4.8 A partitioned hub confirms a rotation and loses it
+
+State: partly fixed
+
+## Found by
+
+An independent model that reproduced the documented limits.
+
+## Symptom
+
+A hub without its cosigners told the command that a rotation had reached it, and pushed the rotation to a peer. After its restore it signed the old tip.
+
+## Cause
+
+`Received` meant only that the hub had the bulletin. A peer showed its pin only after a lookup had returned an earlier tip.
+
+## Fix
+
+A hub answers `Received` only once it has no round open for the agent. After its catch-up it compares watch lists with its logs, and sends
+`RequestEvents` for a later tip (`lookup/later_tips.rs`).
+
+## Tests
+
+In `crates/sim/tests/scripted/identity/group_restores.rs`: `unreplicated_rotation_is_not_confirmed_…`.
+
+## Cost
+
+Up to one read per group for each watched agent that has rotated.
+
+## Replaced tests
+
+`peer_brings_back_a_rotation_that_the_group_and_the_node_have_lost` asserted that the rotation was still lost after 1 s. It now asserts that at the start.
+
+## Remaining
+
+The restored hub signs the old tip until a peer with the pin or the owner connects. Nothing that it reaches differs from a history without the
+rotation, which was never confirmed.
