@@ -8,7 +8,7 @@ def reject_orders(cluster, sender_names):
     for name in sender_names:
         node.create_agent(name)
         sent = node.send_message(name, address, name, idempotency_key="order")
-        node.settle_messages(node.poll_inbox(wait_ms=30_000), settlement="reject")
+        node.settle_messages(node.poll_inbox(wait_ms=30_000)["messages"], settlement="reject")
         assert node.get_outcome(sent, 30_000)["state"] == "failed"
     return node
 
