@@ -34,7 +34,8 @@ def test_retry_keeps_the_dead_letter_of_a_retired_agent(cluster):
     expected = list_dead_letters(node)
     node.call_api("/v1/agents/shop/retirements", {})
 
-    result = node.run_command("message", "dead-letters", "retry", "--all", check=False)
+    command = ("message", "dead-letters", "retry")
+    assert "retired" in node.run_command(*command, "--all").stderr
+    assert node.run_command(*command, expected[0]["id"], check=False).returncode != 0
 
     assert list_dead_letters(node) == expected
-    assert "retired" in result.stderr

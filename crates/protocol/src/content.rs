@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, DecodeError};
+use crate::expiry_chain::ExpiryChain;
 use crate::limits::MAX_PAYLOAD_BYTES;
 use crate::payload::MAX_CONTENT_TYPE_LENGTH;
 use crate::receipt_token::TokenOffer;
@@ -21,7 +22,7 @@ use crate::{
 pub const RECEIPT_EXPIRY_EXTENSION: Duration = Duration::from_secs(2);
 
 /// One transmission of a message. Copies of a message differ at most in `sender_fence`,
-/// `predecessor` and `token_offer`, unless the sender was restored between them.
+/// `predecessor`, `expiry_chain` and `token_offer`, unless one is a withdrawal or follows a restore.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "EncodedContent", into = "EncodedContent")]
 pub struct MessageContent {
@@ -30,6 +31,10 @@ pub struct MessageContent {
     pub recipient_sequence_number: u32,
     /// The sender's latest earlier unfinished message to the same recipient and queue.
     pub predecessor: Option<MessageId>,
+    /// Starts with `predecessor`, unless it is empty.
+    pub expiry_chain: ExpiryChain,
+    /// The sender has failed the message. This copy has no body, and fails an unclaimed one.
+    pub is_withdrawn: bool,
     /// Present only in the first copy.
     pub token_offer: Option<TokenOffer>,
     /// Absent if version 0.1 or 0.2 accepted the send.
@@ -64,7 +69,9 @@ enum CopyFields {
     WithIdentity {
         predecessor: Option<MessageId>,
         token_offer: Option<TokenOffer>,
-        send: SendIdentity,
+        send: Option<SendIdentity>,
+        expiry_chain: Vec<(MessageId, Timestamp)>,
+        is_withdrawn: bool,
     },
 }
 
@@ -198,13 +205,14 @@ impl From<MessageContent> for EncodedContent {
     fn from(content: MessageContent) -> Self {
         let MessageContent { sender_fence, recipient_sequence_number, queue, task, body, .. } =
             content;
-        let predecessor = content.predecessor;
-        let copy_fields = match (content.send, content.token_offer) {
-            (Some(send), token_offer) => {
-                CopyFields::WithIdentity { predecessor, token_offer, send }
-            }
-            (None, Some(token_offer)) => CopyFields::WithToken { predecessor, token_offer },
-            (None, None) => predecessor.map_or(CopyFields::Empty, CopyFields::Predecessor),
+        let MessageContent { predecessor, token_offer, send, is_withdrawn, .. } = content;
+        let expiry_chain = Vec::from(content.expiry_chain);
+        let copy_fields = if send.is_some() || is_withdrawn || !expiry_chain.is_empty() {
+            CopyFields::WithIdentity { predecessor, token_offer, send, expiry_chain, is_withdrawn }
+        } else if let Some(token_offer) = token_offer {
+            CopyFields::WithToken { predecessor, token_offer }
+        } else {
+            predecessor.map_or(CopyFields::Empty, CopyFields::Predecessor)
         };
         Self { sender_fence, recipient_sequence_number, copy_fields, queue, task, body }
     }
@@ -214,25 +222,24 @@ impl From<EncodedContent> for MessageContent {
     fn from(encoded: EncodedContent) -> Self {
         let EncodedContent { sender_fence, recipient_sequence_number, queue, task, body, .. } =
             encoded;
-        let (predecessor, token_offer, send) = match encoded.copy_fields {
-            CopyFields::Empty => (None, None, None),
-            CopyFields::Predecessor(id) => (Some(id), None, None),
+        let content =
+            Self { sender_fence, recipient_sequence_number, queue, task, body, ..Self::default() };
+        match encoded.copy_fields {
+            CopyFields::Empty => content,
+            CopyFields::Predecessor(id) => Self { predecessor: Some(id), ..content },
             CopyFields::WithToken { predecessor, token_offer } => {
-                (predecessor, Some(token_offer), None)
+                Self { predecessor, token_offer: Some(token_offer), ..content }
             }
-            CopyFields::WithIdentity { predecessor, token_offer, send } => {
-                (predecessor, token_offer, Some(send))
+            CopyFields::WithIdentity {
+                predecessor,
+                token_offer,
+                send,
+                expiry_chain,
+                is_withdrawn,
+            } => {
+                let expiry_chain = expiry_chain.into();
+                Self { predecessor, token_offer, send, expiry_chain, is_withdrawn, ..content }
             }
-        };
-        Self {
-            sender_fence,
-            recipient_sequence_number,
-            predecessor,
-            token_offer,
-            send,
-            queue,
-            task,
-            body,
         }
     }
 }
@@ -318,6 +325,8 @@ mod tests {
             predecessor: Some(MessageId([0xaa; 16])),
             token_offer: None,
             send: None,
+            expiry_chain: ExpiryChain::default(),
+            is_withdrawn: false,
             queue: Some("q".parse().unwrap()),
             task: Some(TaskPart::Request {
                 deadline: Timestamp(5),

@@ -7,6 +7,7 @@ pub mod content;
 pub mod credentials;
 pub mod crypto;
 pub mod envelope;
+pub mod expiry_chain;
 pub mod federation;
 pub mod invitation;
 pub mod key_log;

@@ -25,10 +25,9 @@ impl LoggedClaim {
         std::array::from_fn(|index| digest.as_bytes()[index])
     }
 
-    /// Returns the digest of `fact` about a message that the agent `sender_name` has sent.
-    pub fn compute_outbox_digest(sender_name: &Name, fact: &impl Serialize) -> [u8; 16] {
-        let digest =
-            blake3::derive_key("zoweave 3 outbox digest", &codec::encode(&(sender_name, fact)));
+    /// Returns the digest of `fact` about a message that the agent `name` has sent or received.
+    pub fn compute_fact_digest(name: &Name, fact: &impl Serialize) -> [u8; 16] {
+        let digest = blake3::derive_key("zoweave 3 fact digest", &codec::encode(&(name, fact)));
         std::array::from_fn(|index| digest[index])
     }
 

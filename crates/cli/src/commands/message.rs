@@ -7,8 +7,8 @@ use serde_json::json;
 use zoweave_client::Client;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
 use zoweave_client::types::{
-    AgentId, BatchResults, DeadLetter, DeliveryKey, Failure, FailureReason, ListQuery, MessageId,
-    MessageInfo, MessageKey, Name, Outcome, OutcomesRequest, SendId, WaitCondition,
+    AgentId, AgentState, BatchResults, DeadLetter, DeliveryKey, Failure, FailureReason, ListQuery,
+    MessageId, MessageInfo, MessageKey, Name, Outcome, OutcomesRequest, SendId, WaitCondition,
 };
 
 use super::backlog::print_backlog;
@@ -125,9 +125,23 @@ impl MessageCommand {
                     .await
             }
             Self::DeadLetters(DeadLettersCommand::Retry { selection, skip_sender_check }) => {
-                let change = async |keys: &[_]| match skip_sender_check {
-                    true => client.retry_dead_letters_unchecked(keys).await,
-                    false => client.retry_dead_letters(keys).await,
+                // Otherwise their dead letters would make `--all` fail for as long as they are kept.
+                let mut retired_agents =
+                    if selection.all { client.list_agents().await? } else { Vec::new() };
+                retired_agents.retain(|agent| agent.state == AgentState::Retired);
+                let retired_names =
+                    BTreeSet::from_iter(retired_agents.into_iter().map(|agent| agent.name));
+                let change = async |keys: &[DeliveryKey]| {
+                    let (kept, keys): (Vec<_>, Vec<_>) =
+                        keys.iter().cloned().partition(|key| retired_names.contains(&key.agent));
+                    for DeliveryKey { agent, id, .. } in kept {
+                        eprintln!("Dead letter {id} is kept, because agent {agent} is retired.");
+                    }
+                    match skip_sender_check {
+                        _ if keys.is_empty() => Ok(Vec::new()),
+                        true => client.retry_dead_letters_unchecked(&keys).await,
+                        false => client.retry_dead_letters(&keys).await,
+                    }
                 };
                 selection.change_dead_letters(&client, output, change).await
             }

@@ -164,8 +164,13 @@ impl Identity {
         self.sessions.has_lost_delivery(&context.io.store, id, claim)
     }
 
-    pub fn has_imported_claim(&self, context: &Context, id: AgentId, digest: [u8; 16]) -> bool {
-        self.sessions.has_imported_claim(&context.io.store, id, digest)
+    pub fn get_imported_expiry(
+        &self,
+        context: &Context,
+        id: AgentId,
+        digest: [u8; 16],
+    ) -> Option<Timestamp> {
+        self.sessions.get_imported_expiry(&context.io.store, id, digest)
     }
 
     /// See [`Sessions::may_lack_import`].

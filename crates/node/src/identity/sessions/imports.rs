@@ -107,8 +107,14 @@ impl Sessions {
             && store.get(&IMPORTED_CLAIMS, &(id, claim.digest)) == Some((claim.expires_at, true))
     }
 
-    pub fn has_imported_claim(&self, store: &Store, id: AgentId, digest: [u8; 16]) -> bool {
-        self.imports.contains_key(&id) && store.contains(&IMPORTED_CLAIMS, &(id, digest))
+    pub fn get_imported_expiry(
+        &self,
+        store: &Store,
+        id: AgentId,
+        digest: [u8; 16],
+    ) -> Option<Timestamp> {
+        self.imports.get(&id)?;
+        store.get(&IMPORTED_CLAIMS, &(id, digest)).map(|(expires_at, _)| expires_at)
     }
 
     /// Whether the imports may lack a claim with `expires_at` that a state with `fence` reported.

@@ -3,12 +3,13 @@
 //! A message is new only if the inbox would still have a record of it. Pruning limits the records by
 //! `expires_at`, and the session log stands in for those that a restore erased.
 
+use zoweave_client::types::TaskRole;
 use zoweave_protocol::content::{Disposition, MessageContent, Rejection, TaskPart};
 use zoweave_protocol::{EnvelopeHeader, Failure, FailureReason, Timestamp};
 
 use super::backpressure::exceeds_finished_share;
 use super::logged_claims::may_have_lost_claim;
-use super::pruning::{delete_record, may_have_pruned_first_send};
+use super::pruning::{delete_record, may_have_been_skipped, may_have_pruned_first_send};
 use super::send_comparison::{RecordedSend, SendRelation};
 use super::tables::{
     AcceptedCopy, BODIES, FINISHED, FinishedMessage, InboxKey, InboxMessage, Link, State,
@@ -99,8 +100,7 @@ impl Inbox {
             || may_have_moved(&accepted.header, finished.link, finished.expires_at)
         {
             let link = build_link(&accepted.header, &accepted.content);
-            let predecessor = self.find_predecessor(services, key, link).map(|earlier| earlier.id);
-            finished.link = Link { predecessor, ..link };
+            finished.link = link.with_predecessor(self.find_predecessor(services, key, link));
             finished.is_extended |= accepted.header.expires_at > finished.expires_at;
             finished.expires_at = finished.expires_at.max(accepted.header.expires_at);
             let deadline =
@@ -151,7 +151,7 @@ impl Inbox {
 
         let (expires_at, io) = (accepted.header.expires_at, &mut services.context.io);
         self.expiry.insert_urgent(&mut io.store, io.clock.convert_to_run_time(expires_at), key);
-        if may_have_been_processed {
+        if may_have_been_processed && !accepted.content.is_withdrawn {
             let message = self.create_message(services, key, send, accepted);
             self.fail_message(services, key, message, FailureReason::OutcomeUnknown);
         } else if let Some(reason) = reason {
@@ -159,6 +159,7 @@ impl Inbox {
             let finished = FinishedMessage {
                 result,
                 send,
+                release_count: 0,
                 expires_at,
                 retained_until: io.clock.compute_retention_deadline(expires_at),
                 recipient_sequence_number,
@@ -170,6 +171,7 @@ impl Inbox {
         } else {
             let mut message = self.create_message(services, key, send, accepted);
             let link = message.link;
+            end_earlier_task(services, key, &message);
             services.context.counters.received_count += 1;
             apply_cancellation(services, key, &mut message);
             self.link_message(services, key, &mut message, link);
@@ -191,6 +193,7 @@ impl Inbox {
         let message = InboxMessage {
             body_number: self.next_body_number,
             send,
+            release_count: 0,
             copy,
             state: State::Queued,
             position: None,
@@ -231,6 +234,9 @@ impl Inbox {
         };
         if let Some(reason) = reason {
             self.fail_message(services, key, message, reason);
+            return None;
+        }
+        if accepted.content.is_withdrawn {
             return None;
         }
         if !message.is_claimed()
@@ -284,6 +290,7 @@ pub(super) fn build_link(header: &EnvelopeHeader, content: &MessageContent) -> L
         predecessor: content.predecessor,
         sender_sequence_number: header.sender_tip.sequence_number,
         accepted_at: content.send.map(|send| send.accepted_at).unwrap_or_default(),
+        expiry_chain: content.expiry_chain,
     }
 }
 
@@ -333,7 +340,12 @@ fn find_arrival_failure(
     accepted: &AcceptedMessage,
 ) -> Option<FailureReason> {
     let agent = services.identity.get_agent(key.agent)?;
-    if accepted.header.expires_at <= services.steady_time() {
+    let (expires_at, link) =
+        (accepted.header.expires_at, build_link(&accepted.header, &accepted.content));
+    if accepted.content.is_withdrawn
+        || expires_at <= services.steady_time()
+        || may_have_been_skipped(services.store(), key, link.accepted_at, expires_at)
+    {
         return Some(FailureReason::Expired);
     }
     if is_blocked(services, key) {
@@ -354,7 +366,17 @@ fn find_arrival_failure(
         TaskPart::Update { task, .. } | TaskPart::Failure { task, .. } => services
             .tasks
             .get_ended_task(services.store(), (key.agent, task))
+            // An update from after the deadline belongs to a later task with the same id.
+            .filter(|task| task.role == TaskRole::Requester || link.accepted_at < task.deadline)
             .map(|_| FailureReason::TaskEnded),
+    }
+}
+
+/// A new request with the id of an open task shows that the deadline has passed at the requester.
+fn end_earlier_task(services: &mut Services, key: InboxKey, message: &InboxMessage) {
+    if let Some(part) = message.copy.task.filter(|part| !part.is_update()) {
+        let task_key = key.to_task_stream(part).key();
+        services.tasks.fail_task(services.context, task_key, FailureReason::DeadlineExceeded);
     }
 }
 

@@ -56,7 +56,7 @@ impl Inbox {
             return true;
         }
         let has_consumer = self.consumers.iter_subscribed_queues(agent).any(|other| other == queue);
-        let follows_gap = || self.find_predecessor(services, key, link).is_some();
+        let follows_gap = || self.follow_links(services, key, link, &mut None).is_some();
         if has_consumer
             && link.predecessor.is_none()
             && self.get_first_ready(agent, queue).is_none()

@@ -8,7 +8,6 @@ use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::consumers::Offer;
-use super::logged_claims::report_claim;
 use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{InboxKey, InboxMessage, State, UNFINISHED};
 use super::{Inbox, queue_receipt};
@@ -199,7 +198,7 @@ impl Inbox {
         self.set_state(services.store_mut(), key, &mut message, state);
         self.streams.add_unseen_claim(key, &message);
         self.acquire_task(services, key, &message, name, lease);
-        let version = report_claim(services, key, expires_at);
+        let version = self.report_claim(services, key, &message);
         let now = services.now().monotonic;
         self.confirmation_timer.record_claim(key.agent, version, now);
         if let Some(consumer) = self.consumers.get_mut(name) {

@@ -64,6 +64,21 @@ impl Inbox {
             .collect()
     }
 
+    /// A task's result or question stays readable through its task.
+    pub(super) fn delete_dead_letters(
+        &mut self,
+        services: &mut Services,
+        keys: Vec<DeliveryKey>,
+    ) -> BatchResults<DeliveryKey> {
+        let delete_one = |delivery_key| {
+            let (key, dead_letter) = find_dead_letter(services, &delivery_key)?;
+            remove_dead_letter(services.store_mut(), key, &dead_letter);
+            self.release_body(services, key.0, dead_letter.message);
+            Ok(delivery_key)
+        };
+        keys.into_iter().map(delete_one).collect()
+    }
+
     pub(super) fn prune_dead_letters(&mut self, services: &mut Services) {
         let io = &mut *services.context.io;
         for key in self.dead_letter_expiry.pop_due_by_run_time(io) {
@@ -174,18 +189,6 @@ pub(super) fn list_dead_letters(
         }
     }
     Ok(Page { items, next: None })
-}
-
-pub(super) fn delete_dead_letters(
-    services: &mut Services,
-    keys: Vec<DeliveryKey>,
-) -> BatchResults<DeliveryKey> {
-    let delete_one = |delivery_key| {
-        let (key, dead_letter) = find_dead_letter(services, &delivery_key)?;
-        delete_dead_letter(services.store_mut(), key, &dead_letter);
-        Ok(delivery_key)
-    };
-    keys.into_iter().map(delete_one).collect()
 }
 
 fn parse_page_key(text: &str) -> Option<DeadLetterKey> {

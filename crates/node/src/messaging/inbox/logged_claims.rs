@@ -8,7 +8,9 @@ use zoweave_protocol::session_log::{MAX_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::{AgentId, StateVersion, Timestamp};
 use zoweave_runtime::scheduling::{Cost, Job};
 
-use super::tables::{FINISHED, InboxKey, UNFINISHED};
+use super::claim_markers::{list_claim_markers, list_outcome_markers, list_release_overrides};
+use super::tables::{FINISHED, InboxKey, InboxMessage, UNFINISHED};
+use super::{Inbox, build_outcome_receipt};
 use crate::messaging::outbox::{FactKey, read_logged_facts};
 use crate::messaging::services::Services;
 
@@ -65,34 +67,60 @@ impl Collection {
             return true;
         }
         let range = (self.start, Bound::Included(InboxKey::last_of(agent)));
-        let rows: Vec<_> = if self.has_unfinished_rows {
-            (services.store().scan(&UNFINISHED, range, PAGE_LENGTH).into_iter())
-                .map(|(key, row)| {
-                    (key, row.copy.expires_at, row.is_claimed() || row.failed_attempt_count > 0)
-                })
-                .collect()
+        let (mut keys, claims) = (Vec::new(), &mut self.entry.claims);
+        if self.has_unfinished_rows {
+            for (key, row) in services.store().scan(&UNFINISHED, range, PAGE_LENGTH) {
+                keys.push(key);
+                if row.is_claimed() || row.failed_attempt_count > 0 {
+                    claims.push(services.build_claim(
+                        agent,
+                        key.sender,
+                        key.id,
+                        row.copy.expires_at,
+                    ));
+                    claims.extend(list_claim_markers(services, key, &row, row.is_task_update()));
+                }
+            }
         } else {
-            let rows = services.store().scan(&FINISHED, range, PAGE_LENGTH).into_iter();
-            rows.map(|(key, row)| (key, row.expires_at, true)).collect()
-        };
-        services.context.io.budget.charge(COLLECTION, Cost::of_rows(rows.len()));
-        for &(key, expires_at, _) in rows.iter().filter(|(_, _, was_claimed)| *was_claimed) {
-            self.entry.claims.push(services.build_claim(agent, key.sender, key.id, expires_at));
+            for (key, row) in services.store().scan(&FINISHED, range, PAGE_LENGTH) {
+                keys.push(key);
+                claims.push(services.build_claim(agent, key.sender, key.id, row.expires_at));
+                claims.extend(list_release_overrides(
+                    services,
+                    key,
+                    row.expires_at,
+                    row.send.id,
+                    row.release_count,
+                ));
+                let receipt = build_outcome_receipt(key, row);
+                if receipt.needs_logged_claim {
+                    claims.extend(list_outcome_markers(services, &receipt));
+                }
+            }
         }
-        let last_key = rows.get(PAGE_LENGTH - 1).map(|&(key, ..)| key);
+        services.context.io.budget.charge(COLLECTION, Cost::of_rows(keys.len()));
+        let last_key = keys.get(PAGE_LENGTH - 1).copied();
         self.start = last_key.map_or(Bound::Included(InboxKey::first_of(agent)), Bound::Excluded);
         last_key.is_some() || std::mem::take(&mut self.has_unfinished_rows)
     }
 }
 
-/// Returns the version whose confirmation lets the message be offered.
-pub(super) fn report_claim(
-    services: &mut Services,
-    key: InboxKey,
-    expires_at: Timestamp,
-) -> StateVersion {
-    let claim = services.build_claim(key.agent, key.sender, key.id, expires_at);
-    services.identity.report_claim(services.context, key.agent, claim)
+impl Inbox {
+    /// Returns the version whose confirmation lets the claimed `message` be offered.
+    pub(super) fn report_claim(
+        &self,
+        services: &mut Services,
+        key: InboxKey,
+        message: &InboxMessage,
+    ) -> StateVersion {
+        let has_overtaken =
+            message.is_task_update() && self.streams.has_earlier_unclaimed(key, message);
+        for marker in list_claim_markers(services, key, message, has_overtaken) {
+            services.identity.report_claim(services.context, key.agent, marker);
+        }
+        let claim = services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
+        services.identity.report_claim(services.context, key.agent, claim)
+    }
 }
 
 /// Whether a state of the node that a restore erased may have processed the message.

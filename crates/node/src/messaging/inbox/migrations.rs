@@ -101,6 +101,7 @@ pub const ADD_FINISHED_IDENTITIES: Migration = Migration {
             let finished = FinishedMessage {
                 result: old.result,
                 send: RecordedSend::new(None, old.expires_at),
+                release_count: 0,
                 expires_at: old.expires_at,
                 retained_until: old.retained_until,
                 recipient_sequence_number: old.recipient_sequence_number,
@@ -223,7 +224,12 @@ struct OldRecord {
 }
 
 fn convert_link((predecessor, sender_sequence_number): Format2Link) -> Link {
-    Link { predecessor, sender_sequence_number, accepted_at: Timestamp::default() }
+    Link {
+        predecessor,
+        sender_sequence_number,
+        accepted_at: Timestamp::default(),
+        expiry_chain: Default::default(),
+    }
 }
 
 impl From<Format2Message> for InboxMessage {
@@ -231,6 +237,7 @@ impl From<Format2Message> for InboxMessage {
         Self {
             body_number: old.body_number,
             send: RecordedSend::new(None, old.copy.expires_at),
+            release_count: 0,
             copy: old.copy,
             state: old.state,
             position: old.position,

@@ -7,6 +7,7 @@ mod accounts;
 mod arrival;
 mod backpressure;
 mod claim_ahead;
+mod claim_markers;
 mod claims;
 mod consumers;
 mod credit;
@@ -42,6 +43,7 @@ use zoweave_runtime::{RequestId, Store, Timers};
 
 use self::accounts::{Accounts, build_finished_account};
 use self::claim_ahead::ConfirmationTimer;
+pub(super) use self::claim_markers::list_outcome_markers;
 pub use self::claims::read_claims;
 use self::consumers::{Claim, Consumers};
 use self::credit::WithheldCredit;
@@ -183,7 +185,7 @@ impl Inbox {
                 self.retry_dead_letters(services, keys, true).into()
             }
             InboxCommand::DeleteDeadLetters(keys) => {
-                dead_letters::delete_dead_letters(services, keys).into()
+                self.delete_dead_letters(services, keys).into()
             }
         };
         services.context.io.reply(request, reply);
@@ -195,7 +197,7 @@ impl Inbox {
             if let Some(message) = self.get_unfinished(services.store(), key) {
                 let version = match mutation::is_removed(Rule::StoredClaimIsReportedAgain) {
                     true => services.identity.request_confirmation(services.context, agent),
-                    false => logged_claims::report_claim(services, key, message.copy.expires_at),
+                    false => self.report_claim(services, key, &message),
                 };
                 self.reported_claim_versions.insert(agent, version);
             }
@@ -366,6 +368,7 @@ impl Inbox {
             let finished = FinishedMessage {
                 result,
                 send: message.send,
+                release_count: message.release_count,
                 expires_at: message.copy.expires_at,
                 retained_until: services
                     .context
@@ -412,6 +415,10 @@ fn store_outcome(
 }
 
 fn queue_outcome(services: &mut Services, key: InboxKey, finished: FinishedMessage) {
+    services.receipts.push(build_outcome_receipt(key, finished));
+}
+
+fn build_outcome_receipt(key: InboxKey, finished: FinishedMessage) -> Receipt {
     let receipt = build_receipt(key, finished.expires_at, Disposition::Finished(finished.result));
     let recipient_sequence_number = finished.recipient_sequence_number;
     // Otherwise a backup could process a failed message, even after its successors.
@@ -419,12 +426,7 @@ fn queue_outcome(services: &mut Services, key: InboxKey, finished: FinishedMessa
         && !mutation::is_removed(Rule::UnprocessedOutcomeIsLogged))
         || (finished.is_extended && !mutation::is_removed(Rule::ExtendedRecordIsLogged));
     let send = finished.send.latest;
-    services.receipts.push(Receipt {
-        send,
-        recipient_sequence_number,
-        needs_logged_claim,
-        ..receipt
-    });
+    Receipt { send, recipient_sequence_number, needs_logged_claim, ..receipt }
 }
 
 fn queue_receipt(

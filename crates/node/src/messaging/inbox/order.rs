@@ -6,15 +6,19 @@
 //! Messages name each other by id and not by a counter, which a sender's restore would reuse. An id
 //! can reappear later in a stream, when an idempotency key is repeated. So a row stands for a
 //! predecessor only if it has not expired, and has had a copy under the sender's current key.
+//! A missing predecessor is skipped once it has expired, or if a restore has erased its claim.
 
 use std::collections::BTreeSet;
 
 use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::content::Disposition;
-use zoweave_protocol::{AgentId, MessageId};
+use zoweave_protocol::expiry_chain::ExpiryChain;
+use zoweave_protocol::{AgentId, MessageId, Timestamp};
 use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
+use super::claim_markers::was_claimed_in_order;
+use super::pruning::record_skipped_messages;
 use super::sender_checks::{SenderStatus, check_sender};
 use super::tables::{FINISHED, InboxKey, InboxMessage, Link, UNFINISHED};
 use super::task_effects::apply_worker_update;
@@ -38,6 +42,14 @@ pub(super) struct Gaps {
 pub(super) struct Predecessor {
     pub id: MessageId,
     is_missing: bool,
+    expiry_chain: ExpiryChain,
+}
+
+impl Link {
+    pub fn with_predecessor(self, predecessor: Option<Predecessor>) -> Self {
+        let expiry_chain = predecessor.map(|earlier| earlier.expiry_chain).unwrap_or_default();
+        Self { predecessor: predecessor.map(|earlier| earlier.id), expiry_chain, ..self }
+    }
 }
 
 impl Gaps {
@@ -66,10 +78,20 @@ impl Inbox {
     ) {
         self.remove_from_order(services.store(), key, message);
         let predecessor = self.find_predecessor(services, key, link);
-        message.link = Link { predecessor: predecessor.map(|predecessor| predecessor.id), ..link };
+        message.link = link.with_predecessor(predecessor);
         match predecessor {
             None => self.assign_ordinal(services, key, message),
-            Some(Predecessor { id, is_missing: true }) => {
+            Some(Predecessor { id, is_missing: true, expiry_chain }) => {
+                if let Some((_, time)) = expiry_chain.get_first()
+                    && (services.steady_time()..message.copy.expires_at).contains(&time)
+                {
+                    let io = &mut services.context.io;
+                    self.expiry.insert_urgent(
+                        &mut io.store,
+                        io.clock.convert_to_run_time(time),
+                        key,
+                    );
+                }
                 let disposition = Disposition::UnknownPredecessor(id);
                 queue_receipt(services, key, message.copy.expires_at, disposition);
             }
@@ -134,14 +156,29 @@ impl Inbox {
         key: InboxKey,
         link: Link,
     ) -> bool {
-        self.find_predecessor(services, key, link).is_some_and(|predecessor| predecessor.is_missing)
+        self.follow_links(services, key, link, &mut None).is_some_and(|earlier| earlier.is_missing)
     }
 
     pub(super) fn find_predecessor(
         &self,
+        services: &mut Services,
+        key: InboxKey,
+        link: Link,
+    ) -> Option<Predecessor> {
+        let mut latest_skipped_expiry = None;
+        let predecessor = self.follow_links(services, key, link, &mut latest_skipped_expiry);
+        if let Some(expires_at) = latest_skipped_expiry {
+            record_skipped_messages(services.store_mut(), key, link.accepted_at, expires_at);
+        }
+        predecessor
+    }
+
+    pub(super) fn follow_links(
+        &self,
         services: &Services,
         key: InboxKey,
-        Link { mut predecessor, sender_sequence_number, mut accepted_at }: Link,
+        Link { mut predecessor, sender_sequence_number, mut accepted_at, mut expiry_chain }: Link,
+        latest_skipped_expiry: &mut Option<Timestamp>,
     ) -> Option<Predecessor> {
         for _ in 0..MAX_SKIPPED_PREDECESSOR_COUNT {
             let id = predecessor.filter(|id| *id != key.id)?;
@@ -150,18 +187,32 @@ impl Inbox {
             {
                 let is_missing = message.link.sender_sequence_number < sender_sequence_number
                     || message.copy.expires_at <= accepted_at;
-                return (is_missing || message.follows_gap())
-                    .then_some(Predecessor { id, is_missing });
+                if !is_missing {
+                    return message.follows_gap().then_some(Predecessor {
+                        id,
+                        is_missing,
+                        expiry_chain,
+                    });
+                }
             } else if let Some(finished) = services.store().get(&FINISHED, &key.with_id(id))
                 && finished.link.sender_sequence_number >= sender_sequence_number
                 && finished.expires_at > services.steady_time().max(accepted_at)
             {
-                Link { predecessor, accepted_at, .. } = finished.link;
+                Link { predecessor, accepted_at, expiry_chain, .. } = finished.link;
+                continue;
+            }
+            let Some((_, expires_at)) = expiry_chain.get_first() else { break };
+            if expires_at <= services.steady_time() {
+                *latest_skipped_expiry = Some(expires_at).max(*latest_skipped_expiry);
+                expiry_chain.remove_first();
+                predecessor = expiry_chain.get_first().map(|(id, _)| id);
+            } else if was_claimed_in_order(services, key.with_id(id), expires_at) {
+                return None;
             } else {
                 break;
             }
         }
-        predecessor.map(|id| Predecessor { id, is_missing: true })
+        predecessor.map(|id| Predecessor { id, is_missing: true, expiry_chain })
     }
 
     /// A task's update gets no ordinal while it may not take effect, so neither do later ones.

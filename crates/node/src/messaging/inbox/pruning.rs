@@ -13,6 +13,7 @@ use super::Inbox;
 use super::accounts::build_finished_account;
 use super::tables::{
     FINISHED, FinishedMessage, InboxKey, PRUNED_UNTIL, PRUNED_UNTIL_BY_BUCKET, PrunedBucket,
+    SkippedMessages,
 };
 use crate::messaging::services::Services;
 
@@ -43,6 +44,10 @@ impl Inbox {
         let message = self.get_unfinished(services.store(), key);
         if let Some(message) = message.filter(|message| message.dead_letter_reason.is_none()) {
             if message.copy.expires_at > clock.steady_time() {
+                // A missing predecessor may have expired.
+                if message.link.predecessor.is_some() {
+                    self.gaps.add_candidate(key);
+                }
                 return Some(clock.convert_to_run_time(message.copy.expires_at));
             }
             if message.is_claimed() {
@@ -98,6 +103,40 @@ pub(super) fn add_to_bucket(
     }
     bucket.last_origin_until = bucket.last_origin_until.max(expires_at);
     store.put(&PRUNED_UNTIL_BY_BUCKET, &index, &bucket);
+}
+
+/// The message `key`, which was accepted at `accepted_at`, skips those that expired by `expires_at`.
+pub(super) fn record_skipped_messages(
+    store: &mut Store,
+    key: InboxKey,
+    accepted_at: Timestamp,
+    expires_at: Timestamp,
+) {
+    let mut bucket: PrunedBucket =
+        store.get(&PRUNED_UNTIL_BY_BUCKET, &compute_bucket(key)).unwrap_or_default();
+    let earlier = bucket.skipped.filter(|skipped| skipped.sender == key.sender);
+    bucket.skipped = Some(SkippedMessages {
+        sender: key.sender,
+        accepted_until: earlier
+            .map_or(accepted_at, |skipped| skipped.accepted_until.max(accepted_at)),
+        expired_until: earlier.map_or(expires_at, |skipped| skipped.expired_until.max(expires_at)),
+    });
+    store.put(&PRUNED_UNTIL_BY_BUCKET, &compute_bucket(key), &bucket);
+}
+
+/// Whether a later message may have skipped the message `key` as expired.
+pub(super) fn may_have_been_skipped(
+    store: &Store,
+    key: InboxKey,
+    accepted_at: Timestamp,
+    expires_at: Timestamp,
+) -> bool {
+    let bucket = store.get(&PRUNED_UNTIL_BY_BUCKET, &compute_bucket(key));
+    bucket.and_then(|bucket| bucket.skipped).is_some_and(|skipped| {
+        skipped.sender == key.sender
+            && accepted_at <= skipped.accepted_until
+            && expires_at <= skipped.expired_until
+    })
 }
 
 /// Pairs of agents share 65,536 buckets, whose rows therefore need no deletion.

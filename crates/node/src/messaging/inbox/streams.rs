@@ -16,6 +16,7 @@ use zoweave_protocol::collections::{Entry, HashMap};
 use zoweave_protocol::{AgentId, MessageId, Name};
 use zoweave_runtime::Store;
 
+use super::claim_markers::report_release;
 use super::tables::{InboxKey, InboxMessage, State, UNFINISHED};
 use super::{Inbox, ReadyMessage};
 use crate::messaging::services::Services;
@@ -67,6 +68,13 @@ impl Streams {
 
     pub fn is_unseen_claim(&self, key: InboxKey, message: &InboxMessage) -> bool {
         self.find_unseen_claim(key, message) == Some(key)
+    }
+
+    pub fn has_earlier_unclaimed(&self, key: InboxKey, message: &InboxMessage) -> bool {
+        let stream = self.0.get(&StreamKey::new(key, message));
+        stream
+            .and_then(|stream| stream.unclaimed.keys().next())
+            .is_some_and(|first| Some(*first) < message.ordinal)
     }
 
     /// Returns the earlier message for which the offer of a claim must wait.
@@ -122,11 +130,13 @@ impl Inbox {
         state: State,
     ) {
         self.vacate_task(services, key, message);
+        report_release(services, key, message);
         self.set_state(services.store_mut(), key, message, state);
         while let Some(later_key) = self.streams.find_unseen_claim(key, message) {
             let later = self.get_unfinished(services.store(), later_key);
             let Some(mut later) = later.filter(InboxMessage::is_claimed) else { break };
             self.vacate_task(services, later_key, &later);
+            report_release(services, later_key, &mut later);
             self.set_state(services.store_mut(), later_key, &mut later, State::Queued);
         }
     }

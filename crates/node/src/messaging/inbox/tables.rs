@@ -6,6 +6,7 @@ use zoweave_client::types::{
     DEFAULT_LEASE_MS, DEFAULT_MAX_ATTEMPTS, DEFAULT_REDELIVER_DELAY_MS, TaskContext, TaskRole,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::expiry_chain::ExpiryChain;
 use zoweave_protocol::{
     AgentId, Failure, FailureReason, HubId, MessageId, Name, SendId, TaskId, TaskState, Timestamp,
     Tip,
@@ -86,12 +87,16 @@ pub(super) struct Link {
     pub sender_sequence_number: u32,
     /// When the sender accepted that copy's send, or 0. The predecessor had not expired by then.
     pub accepted_at: Timestamp,
+    /// Starts with `predecessor`, unless it is empty.
+    pub expiry_chain: ExpiryChain,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct InboxMessage {
     pub body_number: u64,
     pub send: RecordedSend,
+    /// How many releases of its claims have been reported to the session log.
+    pub release_count: u8,
     pub copy: AcceptedCopy,
     pub state: State,
     /// Orders a consumer's claims. It is assigned at the first claim.
@@ -161,6 +166,7 @@ pub(super) struct StoredBody {
 pub(super) struct FinishedMessage {
     pub result: Result<(), Failure>,
     pub send: RecordedSend,
+    pub release_count: u8,
     pub expires_at: Timestamp,
     /// In run time.
     pub retained_until: Timestamp,
@@ -189,6 +195,16 @@ pub(super) struct PrunedBucket {
     pub last_origin: Option<(AgentId, u32)>,
     pub last_origin_until: Timestamp,
     pub other_origins_until: Timestamp,
+    /// Of the last pair that continued a stream after missing messages had expired.
+    pub skipped: Option<SkippedMessages>,
+}
+
+/// Bounds the messages that a stream has skipped, which must not be offered if the clock is set back.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct SkippedMessages {
+    pub sender: AgentId,
+    pub accepted_until: Timestamp,
+    pub expired_until: Timestamp,
 }
 
 impl InboxKey {

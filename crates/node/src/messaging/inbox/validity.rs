@@ -14,6 +14,7 @@ use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Inbox;
+use super::claim_markers::{find_lost_failure, is_still_released};
 use super::logged_claims::may_have_lost_claim;
 use super::tables::{ABANDONED_BELOW, InboxKey, InboxMessage, UNFINISHED};
 use crate::contacts;
@@ -113,7 +114,8 @@ impl Inbox {
             message.recipient_sequence_number,
             message.send.latest,
             message.copy.expires_at,
-        ) && !mutation::is_removed(Rule::ClaimChecksImports)
+        ) && !is_still_released(services, key, message)
+            && !mutation::is_removed(Rule::ClaimChecksImports)
         {
             Some(FailureReason::OutcomeUnknown)
         } else if is_blocked(services, key) {
@@ -132,6 +134,11 @@ impl Inbox {
         reason: FailureReason,
     ) {
         if reason == FailureReason::OutcomeUnknown {
+            if message.dead_letter_reason.is_none()
+                && let Some(reason) = find_lost_failure(services, key, message.copy.expires_at)
+            {
+                return self.fail_message(services, key, message, reason);
+            }
             let claim =
                 services.build_claim(key.agent, key.sender, key.id, message.copy.expires_at);
             return match services.identity.has_lost_delivery(services.context, key.agent, claim) {

@@ -1,6 +1,6 @@
 //! Cancels pending messages.
 //!
-//! A copy that has left is withdrawn by a later copy that has already expired. That one replaces it
+//! A copy that has left is withdrawn by a later copy with `is_withdrawn`. That one replaces it
 //! in a mailbox, and fails it in an inbox unless a consumer has claimed it.
 
 use zoweave_client::types::{ApiError, ErrorCode, MessageKey, Outcome};
@@ -70,12 +70,7 @@ impl Outbox {
         let lane =
             transmitter.select_lane(link, message.build_envelope_key(key), message.size_bytes);
         if transmitter.has_capacity((link, lane)) {
-            // Hubs take an envelope until `max_clock_skew` after its expiry. A later expiry than the
-            // original's would make the copy a new message.
-            let max_skew = services.context.config.settings.max_clock_skew;
-            let expires_at = message.expires_at.min(services.steady_time() - max_skew / 2);
-            let expired = PendingMessage { expires_at, ..message.clone() };
-            self.transmit_message(services, transmitter, key, expired, peer, lane);
+            self.transmit_withdrawal(services, transmitter, key, message, peer, lane);
         }
     }
 }

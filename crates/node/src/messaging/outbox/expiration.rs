@@ -30,7 +30,7 @@ pub(super) const EXPIRED: Failure =
     Failure { reason: FailureReason::Expired, may_have_been_processed: true };
 
 pub(super) enum MessageRecord {
-    Pending(PendingMessage),
+    Pending(Box<PendingMessage>),
     Finished(FinishedMessage),
 }
 
@@ -61,7 +61,7 @@ impl Outbox {
         }
         Some(match self.is_cut_off(&message) {
             true => MessageRecord::Finished(message.to_finished(key, Err(EXPIRED), now)),
-            false => MessageRecord::Pending(message),
+            false => MessageRecord::Pending(message.into()),
         })
     }
 

@@ -67,11 +67,14 @@ impl Outbox {
         let is_imported = |failure: &Failure| {
             let fact = Fact::Failed(id, message.send.map(|send| send.id), *failure);
             has_recovered
-                && services.identity.has_imported_claim(
-                    services.context,
-                    agent,
-                    compute_digest(services, agent, &fact),
-                )
+                && services
+                    .identity
+                    .get_imported_expiry(
+                        services.context,
+                        agent,
+                        compute_digest(services, agent, &fact),
+                    )
+                    .is_some()
         };
         let mut failures = [true, false]
             .into_iter()
@@ -173,5 +176,5 @@ fn report_fact(
 
 fn compute_digest(services: &Services, agent: AgentId, fact: &Fact) -> [u8; 16] {
     let agent = services.identity.get_agent(agent).expect("the agent has a session");
-    LoggedClaim::compute_outbox_digest(agent.name(), fact)
+    LoggedClaim::compute_fact_digest(agent.name(), &("outbox", fact))
 }

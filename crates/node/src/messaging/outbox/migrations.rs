@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::TaskPart;
+use zoweave_protocol::expiry_chain::ExpiryChain;
 use zoweave_protocol::receipt_token::TokenDigest;
 use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::{AgentId, Failure, HubId, MessageId, Name, TaskId, Timestamp};
@@ -20,9 +21,11 @@ const OLD_FINISHED: Table<OutboxKey, OldOutcome> = Table::new(table_ids::OUTBOX_
 /// The row of format 2 is the old one, followed by `retained_until`.
 const EXTENDED_FINISHED: Table<OutboxKey, (OldOutcome, Timestamp)> =
     Table::new(table_ids::OUTBOX_FINISHED);
-/// The row of format 3 adds `send` and `is_expiry_unverified`.
-const IDENTIFIED_PENDING: Table<OutboxKey, (ExtendedMessage, Option<SendIdentity>, bool)> =
-    Table::new(table_ids::OUTBOX_PENDING);
+/// The row of format 3 adds the fields from `send` on.
+const IDENTIFIED_PENDING: Table<
+    OutboxKey,
+    (ExtendedMessage, Option<SendIdentity>, bool, ExpiryChain),
+> = Table::new(table_ids::OUTBOX_PENDING);
 /// The row of format 3 adds `send`.
 const IDENTIFIED_FINISHED: Table<OutboxKey, (OldOutcome, Timestamp, Option<SendIdentity>)> =
     Table::new(table_ids::OUTBOX_FINISHED);
@@ -61,7 +64,7 @@ pub const ADD_PENDING_IDENTITIES: Migration = Migration {
     name: "pending_identities",
     run_batch: |batch| {
         batch.rewrite_rows(&EXTENDED_PENDING, |store, key, old| {
-            store.put(&IDENTIFIED_PENDING, &key, &(old, None, false));
+            store.put(&IDENTIFIED_PENDING, &key, &(old, None, false, ExpiryChain::default()));
         })
     },
 };

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::expiry_chain::ExpiryChain;
 use zoweave_protocol::wire::lane::{Lane, PerLane};
 use zoweave_protocol::{AgentId, HubId, Instant, MessageId, Name, Timestamp};
 use zoweave_runtime::Store;
@@ -49,6 +50,8 @@ pub(super) struct Stream {
     pub credit: StreamCredit,
     /// The recipient's hub at the last transmission, or else the hint in its address.
     pub hub: Option<HubId>,
+    /// The other hubs that the addresses of its messages have named.
+    pub other_hub_hints: BTreeSet<HubId>,
     /// The oldest notice among the latest copies of the messages before the cursor, or older.
     pub notice_issued_at: Option<Timestamp>,
     /// The last outcome or timeout, or else the first transmission since the last rewind.
@@ -115,15 +118,24 @@ impl Stream {
     pub fn register_message(&mut self, message: &PendingMessage) {
         self.usage.add_message(message.size_bytes);
         self.hub = self.hub.or(message.hub_hint);
+        self.other_hub_hints.extend(message.hub_hint.filter(|hint| Some(*hint) != self.hub));
     }
 
     /// Stores `message` as the stream's tail.
     pub fn append(&mut self, store: &mut Store, key: OutboxKey, mut message: PendingMessage) {
         let (agent, id) = key;
         message.previous = self.tail.replace(id);
-        if let Some(previous) = message.previous {
-            update_message(store, (agent, previous), |previous| previous.next = Some(id));
+        let mut chain = ExpiryChain::default();
+        if let Some(previous_id) = message.previous {
+            update_message(store, (agent, previous_id), |previous| {
+                (previous.next, chain) = (Some(id), previous.successor_chain);
+            });
+            // The expiries before a message of an earlier store format are unknown.
+            if chain.get_first().is_none() {
+                chain = chain.prepend_message(previous_id, Timestamp(u64::MAX));
+            }
         }
+        message.successor_chain = chain.prepend_message(id, message.expires_at);
         if self.head.is_none() {
             (self.head, self.head_created_at) = (Some(id), message.created_at);
         }
@@ -367,6 +379,7 @@ mod tests {
             token_digest: None,
             send: None,
             is_expiry_unverified: false,
+            successor_chain: ExpiryChain::default(),
         }
     }
 

@@ -243,6 +243,7 @@ impl Outbox {
             sender_fence: services.get_fence(agent),
             token_digest: None,
             send: Some(send),
+            successor_chain: Default::default(),
             is_expiry_unverified: may_hubs_refuse(services, expires_at),
         };
         self.next_position += 1;

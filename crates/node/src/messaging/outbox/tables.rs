@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::expiry_chain::ExpiryChain;
 use zoweave_protocol::receipt_token::TokenDigest;
 use zoweave_protocol::send_identity::SendIdentity;
 use zoweave_protocol::{
@@ -76,6 +77,8 @@ pub(super) struct PendingMessage {
     pub send: Option<SendIdentity>,
     /// Hubs may have refused `expires_at` at the creation, so any state of the node may lower it.
     pub is_expiry_unverified: bool,
+    /// The chain that its successor carries. Empty for a message of store format 1 or 2.
+    pub successor_chain: ExpiryChain,
 }
 
 /// The pending messages below `end_position` whose deadline has passed at `time` have expired.

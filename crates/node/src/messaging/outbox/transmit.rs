@@ -3,7 +3,7 @@
 //! The first transmission fixes the recipient's sequence number, in the commit that precedes it.
 //! A recipient that was restored after processing any copy has a fence above that number.
 
-use zoweave_protocol::content::{MessageBody, MessageContent, RECEIPT_EXPIRY_EXTENSION, TaskPart};
+use zoweave_protocol::content::{MessageContent, RECEIPT_EXPIRY_EXTENSION, TaskPart};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::receipt_token::{ReceiptToken, TokenOffer};
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
@@ -14,7 +14,7 @@ use zoweave_runtime::machine::Workers;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::logged_facts::report_opened_task;
-use super::stream::StreamKey;
+use super::stream::{Stream, StreamKey};
 use super::tables::{
     BODIES, OutboxKey, PENDING, PendingMessage, QUEUE_TAG_SECRET, RECOVERIES, UNDETECTED_LOSSES,
 };
@@ -120,7 +120,7 @@ impl Outbox {
             return;
         };
         // The lookup does not wait for the attach.
-        let resolution = services.pins.resolve_peer(services.context, recipient, stream.hub);
+        let resolution = resolve_recipient(services, recipient, stream);
         let Some(link) = services.get_active_link(agent) else {
             return services.identity.prioritize_attach(agent);
         };
@@ -298,7 +298,40 @@ impl Outbox {
         }
     }
 
-    pub(super) fn transmit_message(
+    pub(super) fn transmit_withdrawal(
+        &mut self,
+        services: &mut Services,
+        transmitter: &mut Transmitter,
+        key @ (agent, _): OutboxKey,
+        message: &PendingMessage,
+        peer: Peer,
+        lane: Lane,
+    ) {
+        let queue_tag = self.compute_queue_tag(services, message);
+        let stream = self.streams.get(&message.build_stream_key(agent));
+        let Some((stream, attached)) = stream.zip(services.identity.get_attached(agent)) else {
+            return;
+        };
+        let content =
+            MessageContent { is_withdrawn: true, ..build_content(services, stream, key, message) };
+        let transmission = Transmission {
+            link: attached.link,
+            lane,
+            key: message.build_envelope_key(key),
+            queue_tag,
+            peer,
+            expires_at: message.expires_at,
+            awaited_version: Some(services.identity.request_confirmation(services.context, agent)),
+            receipt: None,
+        };
+        transmitter.queue_transmission(
+            services,
+            transmission,
+            Plaintext::Withdrawal(content.into()),
+        );
+    }
+
+    fn transmit_message(
         &mut self,
         services: &mut Services,
         transmitter: &mut Transmitter,
@@ -307,7 +340,7 @@ impl Outbox {
         peer: Peer,
         lane: Lane,
     ) {
-        let (agent, id) = key;
+        let (agent, _) = key;
         let queue_tag = self.compute_queue_tag(services, &message);
         let earlier_copies = self.classify_earlier_copies(services, agent, &message);
         let stream_key = message.build_stream_key(agent);
@@ -347,14 +380,9 @@ impl Outbox {
         report_opened_task(services, key, &message);
         let envelope_key = message.build_envelope_key(key);
         let content = MessageContent {
-            sender_fence,
             recipient_sequence_number,
-            predecessor: stream.get_previous(id, &message),
             token_offer,
-            send: message.send,
-            queue: message.queue,
-            task: message.task,
-            body: MessageBody::default(),
+            ..build_content(services, stream, key, &message)
         };
         let transmission = Transmission {
             link,
@@ -384,6 +412,41 @@ impl Outbox {
                 self.stream_timers.set_if_earlier(stream_key, time);
             }
         }
+    }
+}
+
+/// A recipient is unknown only if every hub that the stream's addresses name has answered so.
+fn resolve_recipient(services: &mut Services, recipient: AgentId, stream: &Stream) -> Resolution {
+    let mut resolution = services.pins.resolve_peer(services.context, recipient, stream.hub);
+    for &hint in &stream.other_hub_hints {
+        if matches!(resolution, Resolution::Pending | Resolution::Failed(ResolveError::Unknown))
+            && let Resolution::Pending =
+                services.pins.resolve_peer(services.context, recipient, Some(hint))
+        {
+            resolution = Resolution::Pending;
+        }
+    }
+    resolution
+}
+
+/// Returns the content of a copy, without its token and its body.
+fn build_content(
+    services: &Services,
+    stream: &Stream,
+    (agent, id): OutboxKey,
+    message: &PendingMessage,
+) -> MessageContent {
+    let predecessor = stream.get_previous(id, message);
+    let previous = predecessor.and_then(|id| services.store().get(&PENDING, &(agent, id)));
+    MessageContent {
+        sender_fence: services.get_fence(agent),
+        recipient_sequence_number: message.recipient_sequence_number.unwrap_or_default(),
+        predecessor,
+        expiry_chain: previous.map(|previous| previous.successor_chain).unwrap_or_default(),
+        send: message.send,
+        queue: message.queue.clone(),
+        task: message.task,
+        ..MessageContent::default()
     }
 }
 

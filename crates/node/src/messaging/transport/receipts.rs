@@ -15,6 +15,7 @@ use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::receipt_tokens::TokenCache;
 use super::{Plaintext, Transmission, Transmitter};
+use crate::messaging::inbox::list_outcome_markers;
 use crate::messaging::services::Services;
 
 /// About 24 MiB, for each kind of waiting receipts. Beyond it receipts are
@@ -195,6 +196,9 @@ pub fn transmit_receipts(services: &mut Services, transmitter: &mut Transmitter)
             continue;
         };
         if receipt.needs_logged_claim {
+            for marker in list_outcome_markers(services, &receipt) {
+                services.identity.report_claim(services.context, agent, marker);
+            }
             let claim = receipt.build_claim(services);
             let version = services.identity.report_claim(services.context, agent, claim);
             services.receipts.await_confirmation(version, receipt);

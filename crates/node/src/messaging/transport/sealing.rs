@@ -24,6 +24,7 @@ pub enum Plaintext {
     Receipt(ReceiptContent),
     /// Leaves unsealed.
     Token(ReceiptToken),
+    Withdrawal(Box<MessageContent>),
     /// The stored body replaces the content's.
     Message(Box<MessageContent>, DeferredValue<MessageBody>),
 }
@@ -60,6 +61,7 @@ impl Plaintext {
         match self {
             Self::Receipt(content) => size_of_val(content),
             Self::Token(token) => size_of_val(token),
+            Self::Withdrawal(_) => size_of::<MessageContent>(),
             Self::Message(_, body) => body.byte_count(),
         }
     }
@@ -68,6 +70,7 @@ impl Plaintext {
         Ok(match self {
             Self::Receipt(content) => codec::encode(&content).into(),
             Self::Token(_) => unreachable!("a token is not sealed"),
+            Self::Withdrawal(content) => codec::encode(&content).into(),
             Self::Message(mut content, body) => {
                 content.body = body.load()?;
                 SplitEncoding::new(&content, &content.body.payload.bytes)

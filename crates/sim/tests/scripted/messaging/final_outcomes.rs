@@ -1,6 +1,6 @@
 //! An outcome that excludes processing is true, and stays so after the sender's restore.
 
-use zoweave_client::types::{OpenTaskRequest, TaskChange};
+use zoweave_client::types::{Address, OpenTaskRequest, TaskChange};
 use zoweave_node::command::TasksCommand;
 use zoweave_protocol::TaskState;
 use zoweave_protocol::wire::SessionFrame;
@@ -149,4 +149,41 @@ fn retry_after_a_recovery_fails_only_a_task_that_the_restore_erased() {
         );
     }
     assert_eq!(list_handled_payloads(&simulation, 1), ["erased", "new"]);
+}
+
+#[test]
+fn cancellation_withdraws_a_copy_whatever_the_senders_clock_reads() {
+    for offset_ms in [-180_000, 180_000] {
+        let (mut simulation, alice, bob) = start_pair();
+        simulation.set_clock_offset(ALICE_NODE, offset_ms);
+        simulation.restart_host(ALICE_NODE, StopKind::Graceful);
+        simulation.set_consumer_mode(1, ConsumerMode::Idle);
+        let message =
+            call_send(&mut simulation, &alice, SendRequest::new(bob.address, "")).unwrap();
+        simulation.run_for(4 * SETTLE_TIME);
+        assert_eq!(simulation.get_queue_sizes(1).inbox_message_count, 1);
+
+        cancel_message(&mut simulation, &alice, &message);
+
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+        let expected = Failure { may_have_been_processed: true, ..CANCELED };
+        assert_stays_unprocessed(&mut simulation, &alice, &message, expected);
+    }
+}
+
+#[test]
+fn address_with_a_wrong_hub_fails_no_correctly_addressed_message() {
+    for wrong_hub in 2..8 {
+        let options = Options { hub_count: 8, node_hubs: vec![0, 1], ..Options::default() };
+        let (mut simulation, alice, bob) = start_pair_with(options);
+        let wrong_address = Address::new(bob.id, format!("hub{wrong_hub}"));
+        let items = [(wrong_address, "wrong"), (bob.address, "correct")].map(|(to, payload)| {
+            ForAgent { agent: alice.name.clone(), request: SendRequest::new(to, payload) }
+        });
+
+        simulation.submit_command(0, OutboxCommand::Send(items.into()));
+        simulation.run_for(4 * SETTLE_TIME);
+
+        assert_eq!(list_handled_payloads(&simulation, 1).last(), Some(&"correct"), "{wrong_hub}");
+    }
 }

@@ -12,6 +12,7 @@ mod flow_control;
 mod inbox_limits;
 mod inspection;
 mod limited_disks;
+mod missing_predecessors;
 mod offline_senders;
 mod order;
 mod receipt_tokens;

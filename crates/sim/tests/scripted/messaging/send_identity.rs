@@ -362,3 +362,53 @@ fn backup_with_an_expiry_that_was_lowered_runs_no_handler_once_hubs_accept_it() 
     let expected = Failure { reason: FailureReason::Restored, may_have_been_processed: true };
     assert_eq!(get_message_info(&mut simulation, &alice, &message).outcome.failure, Some(expected));
 }
+
+#[test]
+fn receipt_of_the_first_send_does_not_finish_a_retry_whose_copy_is_in_transit() {
+    let (mut simulation, alice, bob) = start_pair();
+    let backup = simulation.take_backup(ALICE_NODE);
+    simulation.set_consumer_mode(1, ConsumerMode::Hold);
+    call_send(&mut simulation, &alice, build_request(&bob, "once")).unwrap();
+    simulation.run_for(TTL / 2);
+    // The restart loses the receipt token, so the receipt is sealed.
+    simulation.restart_host(BOB_NODE, StopKind::Graceful);
+    restore_node(&mut simulation, &alice, &backup);
+    hold_transfers(&mut simulation, BOB_NODE);
+    let retry = call_send(&mut simulation, &alice, build_retry(&bob, "once")).unwrap();
+    simulation.run_for(SETTLE_TIME);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(SECOND);
+    simulation.stop_host(BOB_NODE, StopKind::Kill);
+    simulation.clear_frame_filter();
+
+    simulation.run_for(TTL / 2 + 10 * SECOND);
+    simulation.start_host(BOB_NODE);
+    simulation.restart_consumer(1);
+    simulation.run_for(3 * SECOND);
+
+    assert_eq!(list_handled_payloads(&simulation, 1), ["once"]);
+    assert_eq!(
+        get_message_info(&mut simulation, &alice, &retry).outcome.state,
+        MessageState::Delivered
+    );
+}
+
+#[test]
+fn reused_key_waits_for_a_retried_dead_letter_instead_of_getting_its_reason() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_consumer_mode(1, ConsumerMode::Idle);
+    call_send(&mut simulation, &alice, build_request(&bob, "first")).unwrap();
+    simulation.run_for(SETTLE_TIME);
+    let consumer = &mut create_consumer("rejecting", 1);
+    let first = poll_inbox(&mut simulation, consumer).remove(0);
+    settle_message(&mut simulation, consumer, Settlement::Reject, &first);
+    simulation.run_for(TTL);
+    simulation.submit_command(1, InboxCommand::RetryDeadLetters(vec![first.key()]));
+
+    call_send(&mut simulation, &alice, build_request(&bob, "second")).unwrap();
+    simulation.run_for(SECOND);
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.run_for(10 * SECOND);
+
+    assert_eq!(list_handled_payloads(&simulation, 1), ["first", "second"]);
+}

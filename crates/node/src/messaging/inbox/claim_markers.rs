@@ -1,0 +1,166 @@
+//! Further entries in the session log, which say what a logged claim does not mean.
+//!
+//! By itself, an imported claim means that a handler may have run, after all earlier messages of its
+//! stream were claimed. A marker has the claim's expiry, so a horizon that covers one covers both.
+
+use serde::Serialize;
+use zoweave_protocol::content::Disposition;
+use zoweave_protocol::session_log::LoggedClaim;
+use zoweave_protocol::{FailureReason, SendId, Timestamp};
+
+use super::logged_claims::may_have_lost_claim;
+use super::tables::{InboxKey, InboxMessage, UNFINISHED};
+use crate::messaging::services::Services;
+use crate::messaging::transport::Receipt;
+
+/// Bounds the entries of a message that consumers keep releasing.
+const MAX_RELEASE_COUNT: u8 = 8;
+
+/// The reasons for which the inbox fails a message that no consumer has seen.
+const UNPROCESSED_REASONS: [FailureReason; 6] = [
+    FailureReason::Blocked,
+    FailureReason::Expired,
+    FailureReason::NoConsumer,
+    FailureReason::PeerRestored,
+    FailureReason::Rejected,
+    FailureReason::TaskEnded,
+];
+
+#[derive(Clone, Copy, Serialize)]
+enum Marker {
+    /// The message has failed, or was logged ahead of an earlier message of its stream.
+    OutOfOrder,
+    /// The message with this expiry has failed without `may_have_been_processed`.
+    Unprocessed(Timestamp, FailureReason),
+    /// The send's release with this number has ended all earlier claims.
+    Released(SendId, u8),
+    /// A claim has followed that release.
+    ClaimedAgain(SendId, u8),
+}
+
+/// Returns the markers that accompany the claim of an unfinished message.
+pub(super) fn list_claim_markers(
+    services: &Services,
+    key: InboxKey,
+    message: &InboxMessage,
+    is_out_of_order: bool,
+) -> Vec<LoggedClaim> {
+    let expires_at = message.copy.expires_at;
+    let mut markers =
+        list_release_overrides(services, key, expires_at, message.send.id, message.release_count);
+    markers.extend(
+        is_out_of_order.then(|| build_marker(services, key, expires_at, Marker::OutOfOrder)),
+    );
+    markers
+}
+
+/// Returns the markers that make the first `release_count` releases of a send obsolete.
+pub(super) fn list_release_overrides(
+    services: &Services,
+    key: InboxKey,
+    expires_at: Timestamp,
+    send_id: SendId,
+    release_count: u8,
+) -> Vec<LoggedClaim> {
+    let markers = (1..=release_count).map(|number| Marker::ClaimedAgain(send_id, number));
+    markers.map(|marker| build_marker(services, key, expires_at, marker)).collect()
+}
+
+/// Returns the markers that accompany the claim of a receipt with `needs_logged_claim`.
+pub fn list_outcome_markers(services: &Services, receipt: &Receipt) -> Vec<LoggedClaim> {
+    let key = InboxKey { agent: receipt.agent, sender: receipt.peer, id: receipt.message_id };
+    let expires_at = receipt.message_expires_at;
+    let mut markers = vec![build_marker(services, key, expires_at, Marker::OutOfOrder)];
+    if let Disposition::Finished(Err(failure)) = receipt.disposition
+        && !failure.may_have_been_processed
+        && !may_have_lost_claim(
+            services,
+            key,
+            receipt.recipient_sequence_number,
+            receipt.send,
+            expires_at,
+        )
+    {
+        markers.push(build_marker(
+            services,
+            key,
+            expires_at,
+            Marker::Unprocessed(expires_at, failure.reason),
+        ));
+    }
+    markers
+}
+
+/// Reports that a claimed message returns to its queue. The caller stores `message`.
+pub(super) fn report_release(services: &mut Services, key: InboxKey, message: &mut InboxMessage) {
+    // A recovery ends every task, and fails each message that a handler may have started.
+    if message.is_claimed()
+        && message.copy.task.is_none()
+        && message.failed_attempt_count == 0
+        && message.release_count < MAX_RELEASE_COUNT
+        && services.is_attached(key.agent)
+    {
+        message.release_count += 1;
+        let marker = Marker::Released(message.send.id, message.release_count);
+        let marker = build_marker(services, key, message.copy.expires_at, marker);
+        services.identity.report_claim(services.context, key.agent, marker);
+    }
+}
+
+/// Whether the imports show that no lost state has claimed or failed `message` since its last release.
+pub(super) fn is_still_released(
+    services: &Services,
+    key: InboxKey,
+    message: &InboxMessage,
+) -> bool {
+    let (send_id, number) = (message.send.id, message.release_count);
+    is_imported(services, key, Marker::Released(send_id, number))
+        && !is_imported(services, key, Marker::ClaimedAgain(send_id, number))
+        && !is_imported(services, key, Marker::OutOfOrder)
+        && !services.identity.may_lack_import(
+            key.agent,
+            message.recipient_sequence_number,
+            message.copy.expires_at,
+        )
+}
+
+/// Returns the reason for which a lost state has failed the message as unprocessed.
+pub(super) fn find_lost_failure(
+    services: &Services,
+    key: InboxKey,
+    expires_at: Timestamp,
+) -> Option<FailureReason> {
+    UNPROCESSED_REASONS
+        .into_iter()
+        .find(|reason| is_imported(services, key, Marker::Unprocessed(expires_at, *reason)))
+}
+
+/// Whether a lost state has claimed a message of which no row remains, and all before it in its stream.
+pub(super) fn was_claimed_in_order(
+    services: &Services,
+    key: InboxKey,
+    expires_at: Timestamp,
+) -> bool {
+    let claim = services.build_claim(key.agent, key.sender, key.id, expires_at);
+    services.identity.get_imported_expiry(services.context, key.agent, claim.digest)
+        == Some(expires_at)
+        && !is_imported(services, key, Marker::OutOfOrder)
+        && !services.store().contains(&UNFINISHED, &key)
+}
+
+fn is_imported(services: &Services, key: InboxKey, marker: Marker) -> bool {
+    let digest = build_marker(services, key, Timestamp::default(), marker).digest;
+    services.identity.get_imported_expiry(services.context, key.agent, digest).is_some()
+}
+
+fn build_marker(
+    services: &Services,
+    key: InboxKey,
+    expires_at: Timestamp,
+    marker: Marker,
+) -> LoggedClaim {
+    let agent = services.identity.get_agent(key.agent).expect("the agent has a session");
+    let digest =
+        LoggedClaim::compute_fact_digest(agent.name(), &("inbox", key.sender, key.id, marker));
+    LoggedClaim { expires_at, digest }
+}

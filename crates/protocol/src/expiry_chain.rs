@@ -1,0 +1,79 @@
+//! Lets a recipient continue a stream whose earlier messages expired in transit, without their sender.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MessageId, Timestamp};
+
+const MAX_LENGTH: usize = 6;
+
+/// Earlier messages of one stream, nearest first. Each has a time by which it has expired, and so have
+/// all messages between it and the next element. An empty chain states nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<(MessageId, Timestamp)>", into = "Vec<(MessageId, Timestamp)>")]
+pub struct ExpiryChain([Option<(MessageId, Timestamp)>; MAX_LENGTH]);
+
+impl ExpiryChain {
+    /// Returns the chain for the successor of the message `id`, if `self` is that message's chain.
+    pub fn prepend_message(self, id: MessageId, expires_at: Timestamp) -> Self {
+        let outliving = self.0.into_iter().flatten().filter(|(_, time)| *time > expires_at);
+        std::iter::once((id, expires_at)).chain(outliving).collect()
+    }
+
+    pub fn get_first(&self) -> Option<(MessageId, Timestamp)> {
+        self.0[0]
+    }
+
+    pub fn remove_first(&mut self) {
+        *self = self.0.into_iter().flatten().skip(1).collect();
+    }
+}
+
+impl FromIterator<(MessageId, Timestamp)> for ExpiryChain {
+    /// The last element that fits gets the latest time of those that do not.
+    fn from_iter<I: IntoIterator<Item = (MessageId, Timestamp)>>(elements: I) -> Self {
+        let mut chain = Self::default();
+        for (index, (id, time)) in elements.into_iter().enumerate() {
+            let (_, latest_time) = chain.0[index.min(MAX_LENGTH - 1)].get_or_insert((id, time));
+            *latest_time = time.max(*latest_time);
+        }
+        chain
+    }
+}
+
+impl From<Vec<(MessageId, Timestamp)>> for ExpiryChain {
+    fn from(elements: Vec<(MessageId, Timestamp)>) -> Self {
+        elements.into_iter().collect()
+    }
+}
+
+impl From<ExpiryChain> for Vec<(MessageId, Timestamp)> {
+    fn from(chain: ExpiryChain) -> Self {
+        chain.0.into_iter().flatten().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn skipping_expired_elements_passes_no_live_message(expiries in prop::collection::vec(0u64..20, 1..30), is_sorted: bool, now in 0u64..20) {
+            let mut expiries = expiries;
+            if is_sorted {
+                expiries.sort_by_key(|time| std::cmp::Reverse(*time));
+            }
+            let mut chain = ExpiryChain::default();
+            for (index, time) in (0..).zip(&expiries) {
+                chain = chain.prepend_message(MessageId([index; 16]), Timestamp(*time));
+            }
+            while chain.get_first().is_some_and(|(_, time)| time.0 <= now) {
+                chain.remove_first();
+            }
+            let first_skipped_index = chain.get_first().map_or(0, |(id, _)| usize::from(id.0[0]) + 1);
+            prop_assert!(expiries[first_skipped_index..].iter().all(|time| *time <= now));
+        }
+    }
+}
