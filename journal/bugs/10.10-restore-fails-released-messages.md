@@ -1,0 +1,30 @@
+# 10.10 A restore fails messages that were released before the backup
+
+State: fixed
+
+## Found by
+
+An independent model that checked clients' requests under faults.
+
+## Symptom
+
+Released messages that no consumer claimed again failed as `outcome_unknown`.
+
+## Cause
+
+The session log recorded no release.
+
+## Fix
+
+An attached agent logs each numbered release, and each claim that follows one. An imported claim does not fail a message
+whose latest stored release is logged without a later claim or failure.
+
+## Tests
+
+In `crates/sim/tests/scripted/messaging/dead_letters.rs`:
+`message_that_was_released_before_the_backup_fails_only_if_it_was_claimed_again`.
+
+## Cost
+
+Up to two entries in the session log for each release. Only a message's first 8 releases are logged, and none of a
+detached agent; any other leaves the message claimed for a restore.

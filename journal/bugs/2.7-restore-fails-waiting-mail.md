@@ -1,0 +1,35 @@
+# 2.7 A busy agent's restore fails its waiting mail
+
+State: partly fixed
+
+## Found by
+
+An independent model that checked clients' requests under faults.
+
+## Symptom
+
+After over 32,768 claims, a restore of an agent that had never rotated failed all its waiting mail.
+
+## Cause
+
+The recipient sequence number 0 also marked a retry, to which the session log's horizon applies whatever its expiry.
+
+## Fix
+
+A retry has its own flag, `may_repeat_lost_send`.
+
+## Tests
+
+In `crates/sim/tests/scripted/messaging/send_identity.rs`:
+`horizon_of_an_agent_that_never_rotated_fails_no_mail_that_expires_later`.
+`horizon_fails_no_unclaimed_mail_that_expires_earlier` is the expected failure.
+
+## Cost
+
+That of the [send identity](../send-identity.md).
+
+## Remaining
+
+After a restore of an agent whose log entry has dropped claims, waiting mail that expires before the latest dropped
+claim still fails as `outcome_unknown`, and becomes a dead letter. A full entry drops such a message's claim first, so
+only larger entries at the hubs could show that it was never claimed; that was not attempted.

@@ -1,0 +1,37 @@
+# 3.14 An expired message blocks its stream while its sender is offline
+
+State: partly fixed
+
+## Found by
+
+Independent models that checked clients' requests under faults and tested the node's HTTP API.
+
+## Symptom
+
+A short task's update expired in a mailbox. The next task's result arrived, took no effect, and that task failed at its
+deadline.
+
+## Cause
+
+A copy named only its predecessor's id, so only the sender could close a gap.
+
+## Fix
+
+A copy lists its predecessor and the earlier messages that outlive it, with their expiries. The recipient skips each
+missing one once it has expired, and refuses a skipped message even if its clock is set back.
+
+## Tests
+
+In `crates/sim/tests/scripted/messaging/missing_predecessors.rs`:
+`messages_that_expired_in_the_mailbox_block_no_later_one`, `lost_message_blocks_its_stream_exactly_until_its_expiry`.
+`many_messages_with_decreasing_expiries_block_no_later_one` is the expected failure.
+`crates/protocol/src/expiry_chain.rs` has a property test.
+
+## Cost
+
+23 bytes for each element, one more read for each transmission, and one for each arrival.
+
+## Remaining
+
+The list has six elements, so a stream still waits for its sender if six or more messages with strictly decreasing
+expiries have expired behind a live one.
