@@ -32,7 +32,7 @@ pub use context::HubConfig;
 pub use machine::Hub;
 pub use migrations::MIGRATIONS;
 pub use sessions::SessionLimits;
-pub use views::{ViewStatus, read_log_tags, read_rollback_counter};
+pub use views::{ViewStatus, read_rollback_counter};
 pub use witness::{GroupStatus, WitnessStatus};
 
 use context::Context;

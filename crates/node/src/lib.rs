@@ -12,6 +12,7 @@ mod directory;
 mod event;
 mod event_log;
 mod federation;
+mod hub_counters;
 mod identity;
 mod identity_info;
 pub mod keyring;

@@ -11,6 +11,7 @@ use crate::contacts::AccessReplication;
 use crate::context::SharedState;
 use crate::directory::Directory;
 use crate::federation::FederationUpdates;
+use crate::hub_counters::HubCounters;
 use crate::identity::Identity;
 use crate::links::Links;
 use crate::messaging::{Messaging, MessagingInput};
@@ -34,6 +35,7 @@ struct Components {
     directory: Directory,
     messaging: Messaging,
     federation: FederationUpdates,
+    hub_counters: HubCounters,
 }
 
 impl Machine for Node {
@@ -96,6 +98,7 @@ impl Components {
             pins: Pins::start(context),
             federation: FederationUpdates::start(context),
             directory: Directory::default(),
+            hub_counters: HubCounters::default(),
             messaging: Messaging::start(context),
         }
     }
@@ -150,7 +153,13 @@ impl Components {
             }
             Frame::Tunnel(frame) => self.links.handle_tunnel_frame(context, link, frame),
             Frame::Error(error) => self.links.handle_error(link, error),
-            Frame::Session(SessionFrame::Joined) => self.links.handle_joined(context, link),
+            Frame::Session(SessionFrame::Joined) => {
+                self.hub_counters.return_counters(context, link);
+                self.links.handle_joined(context, link)
+            }
+            Frame::Session(SessionFrame::Counters(counters)) => {
+                self.hub_counters.merge_counters(context, counters)
+            }
             Frame::Session(SessionFrame::View(view)) => self.links.handle_view(context, link, view),
             Frame::Session(SessionFrame::Registrations { owner_tag, agents, next }) => {
                 let home = self.links.get_hub(link).expect("an earlier arm has checked that").home;

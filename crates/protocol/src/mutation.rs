@@ -69,7 +69,7 @@ define_rules! {
     CopyingLogIsIncomplete,
     RestartNeedsBothLogs,
     CounterDetectsRestore,
-    OverdueCounterMarksDisk,
+    CounterPrecedesConfirmation,
     HorizonCoversDroppedClaims,
     RecoveryImportsEntry,
     OutdatedEntryIsReportedAgain,

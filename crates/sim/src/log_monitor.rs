@@ -14,22 +14,6 @@ pub enum LogFact {
     /// The hub started on a disk with this rollback counter.
     DiskOpened {
         counter: u64,
-        is_marked: bool,
-    },
-    /// The hub started on a log of this tag.
-    LogOpened {
-        home: HubId,
-        tag: u64,
-    },
-    LogDescribed {
-        home: HubId,
-        tag: u64,
-    },
-    PromiseRequested {
-        home: HubId,
-    },
-    DescriptionReceived {
-        home: HubId,
     },
     /// The hub answered a login with `Unconfirmed`, or had no entry to import.
     EntryMissing {
@@ -44,7 +28,6 @@ pub enum LogFact {
     ViewProposed {
         home: HubId,
         view: View,
-        is_empty: bool,
     },
     /// A dishonest member has hidden the counter that it stores.
     ForgedCounterReceived {
@@ -121,9 +104,6 @@ impl LogMonitor {
                     return (counter.value == u64::MAX)
                         .then_some(LogFact::ForgedCounterReceived { home });
                 }
-                ViewBody::Reply(ViewReply::LogDescription(_)) => {
-                    return Some(LogFact::DescriptionReceived { home });
-                }
                 _ => {}
             },
             _ => {}
@@ -134,20 +114,14 @@ impl LogMonitor {
     fn inspect_view_frame(&mut self, hub: usize, frame: &ViewFrame) -> Option<LogFact> {
         let home = frame.home;
         match frame.body {
-            ViewBody::Request(ViewRequest::Promise { .. }) => {
-                Some(LogFact::PromiseRequested { home })
-            }
-            ViewBody::Request(ViewRequest::InstallLog { view, ref fingerprints, .. }) => {
-                Some(LogFact::ViewProposed { home, view, is_empty: fingerprints.is_empty() })
+            ViewBody::Request(ViewRequest::InstallLog { view, .. }) => {
+                Some(LogFact::ViewProposed { home, view })
             }
             ViewBody::Request(ViewRequest::Announce(view)) => {
                 Some(LogFact::ViewInstalled { home, view })
             }
             ViewBody::Reply(ViewReply::State(ref state)) => {
                 Some(LogFact::CounterStored { home, counter: state.votes.rollback_counter?.value })
-            }
-            ViewBody::Reply(ViewReply::LogDescription(ref log)) => {
-                Some(LogFact::LogDescribed { home, tag: log.tag })
             }
             ViewBody::Reply(ViewReply::Granted) => {
                 let counter = self.received_counters.remove(&(hub, home, frame.request_id))?;

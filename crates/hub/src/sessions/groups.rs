@@ -4,22 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use zoweave_protocol::collections::HashSet;
-use zoweave_protocol::wire::session::MAX_BATCH_LENGTH;
 use zoweave_protocol::wire::{EarlyFrame, SessionFrame};
 use zoweave_protocol::{AgentId, HubId, Instant};
 use zoweave_runtime::LinkId;
-use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::grant_requests::GrantRequests;
 use super::reports::BatchWaiter;
 use super::{Sessions, Timer};
 use crate::Context;
 use crate::views::{BatchIndex, Views};
-use crate::witness::{AgentEntry, Witness};
+use crate::witness::Witness;
 
 /// Leaves a graceful stop a second for the detach rounds if no member takes over.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
-const ATTACHMENT_SCAN: Job = Job("attachment scan");
 
 #[derive(Default)]
 pub(super) struct GroupSessions {
@@ -33,15 +30,11 @@ pub(super) struct GroupSessions {
     pub next_idle_grant_at: Instant,
     pub is_guest: bool,
     announced_view_number: u64,
-    /// While a view change waits for the log: the agents up to this one do not need their entries.
-    pub scan_cursor: Option<AgentId>,
-    pub is_scan_due: bool,
 }
 
 impl Sessions {
     pub(super) fn handle_view_change(&mut self, context: &mut Context, views: &Views, home: HubId) {
         let group = self.groups.entry(home).or_default();
-        (group.scan_cursor, group.is_scan_due) = (None, true);
         if let Some(view) = views.get_view(home)
             && std::mem::replace(&mut group.announced_view_number, view.number) != view.number
         {
@@ -82,54 +75,14 @@ impl Sessions {
         views: &mut Views,
     ) {
         for index in 0..self.groups.len() {
-            let (&home, group) = self.groups.get_index_mut(index).expect("no group is removed");
+            let (&home, group) = self.groups.get_index(index).expect("no group is removed");
             views.set_has_nodes(home, !group.links.is_empty());
-            if std::mem::take(&mut group.is_scan_due)
-                && views.is_awaiting_log(home)
-                && witness.is_current_in(home)
-            {
-                self.scan_attachments(context, witness, views, home);
-            }
             if self.is_stopping
                 && !(views.is_handing_over(home) && self.timers.contains(&Timer::Handover))
             {
                 self.stop_group(context, witness, home);
             }
         }
-    }
-
-    /// Lets the view change start without the log once every agent can attach without its entry.
-    fn scan_attachments(
-        &mut self,
-        context: &mut Context,
-        witness: &Witness,
-        views: &mut Views,
-        home: HubId,
-    ) {
-        let needs_entry = |entry: &AgentEntry| {
-            entry.attachment().filter(|_| entry.is_resident_at(home)).is_some_and(|last| {
-                last.final_version.is_none()
-                    && self.waiting_mail.get_link(home, last.process_id).is_none()
-            })
-        };
-        let group = &mut self.groups[&home];
-        if group.scan_cursor.is_none() {
-            views.set_log_needed(home, true);
-        }
-        while context.io.budget.try_charge(ATTACHMENT_SCAN, Cost::of_rows(MAX_BATCH_LENGTH)) {
-            let page =
-                witness.list_hosted_agents(context, home, group.scan_cursor, MAX_BATCH_LENGTH);
-            if page.is_empty() {
-                return views.set_log_needed(home, false);
-            }
-            for entry in page {
-                if needs_entry(&entry) {
-                    return;
-                }
-                group.scan_cursor = Some(entry.key_state.agent);
-            }
-        }
-        group.is_scan_due = true;
     }
 
     /// Stores every final version at once, so that the agents do not depend on the backup.

@@ -233,9 +233,13 @@ impl Sessions {
         let is_relevant = |epoch: Epoch| epoch.move_count >= move_count;
         let last = self.get_last_attachment(entry).filter(|last| is_relevant(last.epoch));
         let summary = views.get_entry_summary(home, agent);
-        let is_entry_relevant = last.is_some()
-            || summary.is_some_and(|summary| is_relevant(summary.version.epoch))
-            || mutation::is_removed(Rule::EntryFromBeforeMoveIsIgnored);
+        let min_trusted_number = views.get_min_trusted_number(home);
+        let has_lost_attach =
+            presented.may_follow_lost_attach((last, summary), move_count, min_trusted_number);
+        let is_entry_relevant = !has_lost_attach
+            && (last.is_some()
+                || summary.is_some_and(|summary| is_relevant(summary.version.epoch))
+                || mutation::is_removed(Rule::EntryFromBeforeMoveIsIgnored));
         // Any entry can show that the node is behind.
         let summary = summary.filter(|summary| is_entry_relevant || node.version < summary.version);
         let has_attached_elsewhere = has_moved_away
@@ -244,9 +248,19 @@ impl Sessions {
         // also needs the node's mail fence, since the node reports no message that fails under it.
         let needs_entry = last.is_none_or(|last| match summary {
             Some(summary) => summary.mail_fence < node.mail_fence,
-            None => last.final_version.is_some(),
+            None => last.final_version.is_some() || node.mail_fence > last.sequence_number,
         }) && !mutation::is_removed(Rule::EntryPrecedesAttachRound);
-        let verdict = match (check_freshness(presented, last, summary), node_entry) {
+        let freshness = match check_freshness(presented, last, summary) {
+            Freshness::Current if has_lost_attach && node.is_recovering => Freshness::NeedsImport,
+            Freshness::Current if has_lost_attach => Freshness::Unconfirmed,
+            Freshness::Unconfirmed | Freshness::NeedsImport
+                if summary.is_none() && views.has_missing_log(home) =>
+            {
+                return None;
+            }
+            freshness => freshness,
+        };
+        let verdict = match (freshness, node_entry) {
             _ if has_attached_elsewhere => Verdict::StaleState,
             (Freshness::Stale, _) => Verdict::StaleState,
             (Freshness::Unconfirmed, _) => Verdict::Unconfirmed,

@@ -7,6 +7,7 @@
 //! primary it is ([`groups`]).
 //! docs/protocol/sessions.md gives the rules.
 
+mod counters;
 mod deliveries;
 mod epochs;
 mod grant_requests;
@@ -78,6 +79,7 @@ pub struct Sessions {
     unprobed_links: HashSet<LinkId>,
     probe_count: u64,
     waiting_mail: WaitingMail,
+    sent_counters: counters::SentCounters,
     outgoing: Outgoing,
     timers: Timers<Timer>,
     is_stopping: bool,
@@ -95,6 +97,7 @@ struct Outgoing {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Timer {
+    Counters,
     Detach(AgentId),
     /// Drops the waiting logins of closed links.
     DiscardLogins,
@@ -172,6 +175,7 @@ impl Sessions {
                 self.refresh_notices(context, witness, link, agents)
             }
             SessionFrame::ProbeReply { number } => self.handle_probe_reply(context, link, number),
+            SessionFrame::Counters(counters) => views.handle_returned_counters(context, &counters),
             SessionFrame::Leave => self.handle_leave(context, witness, link),
             SessionFrame::ListRegistrations { .. } if self.nodes[&link].home != context.hub_id => {
                 context.reject_frame(link, "ListRegistrations")
@@ -221,7 +225,6 @@ impl Sessions {
                 self.repeat_announcement(context, witness, *home, *agent);
             }
             Event::WitnessCurrent | Event::WitnessResumed { .. } => {
-                self.groups.values_mut().for_each(|group| group.is_scan_due = true);
                 self.waiting_mail.provisional_processes = HashMap::default();
                 self.due_agents.extend(self.waiting_logins.keys())
             }
@@ -280,7 +283,7 @@ impl Sessions {
             match timer {
                 Timer::Detach(agent) => self.end_session(context, witness, agent),
                 Timer::DiscardLogins => self.due_agents.extend(self.waiting_logins.keys()),
-                Timer::Handover => {}
+                Timer::Counters | Timer::Handover => {}
                 Timer::Probe(link) => context.close_link(link),
                 Timer::Reservation(agent) => self.end_reservation(agent),
             }
@@ -291,6 +294,7 @@ impl Sessions {
         self.answer_list_requests(context, witness);
         self.flush_groups(context, witness, views);
         self.send_probes(context);
+        self.send_changed_counters(context, views);
         self.outgoing.send_frames(context);
         self.grant_logins(context, witness);
         self.grant_idle_logins(context, witness);

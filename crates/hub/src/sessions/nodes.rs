@@ -152,7 +152,7 @@ impl Sessions {
         }
         let group = self.groups.entry(home).or_default();
         group.links.insert(link);
-        (group.is_scan_due, group.is_guest) = (true, home != context.hub_id);
+        group.is_guest = home != context.hub_id;
         for agent in self.waiting_mail.add_link(home, process_id, link) {
             self.outgoing.waiting_mail.push(link, agent);
         }
@@ -178,7 +178,6 @@ impl Sessions {
         let Some(node) = self.nodes.swap_remove(&link) else { return };
         let group = &mut self.groups[&node.home];
         group.links.swap_remove(&link);
-        (group.scan_cursor, group.is_scan_due) = (None, true);
         self.waiting_mail.remove_link(node.home, node.process_id, link);
         self.timers.cancel(&Timer::Probe(link));
         self.due_agents.extend(node.probing_agents);

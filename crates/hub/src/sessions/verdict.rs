@@ -3,7 +3,7 @@
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::session::NodeState;
 use zoweave_protocol::wire::view::SessionSummary;
-use zoweave_protocol::{Attachment, ProcessId};
+use zoweave_protocol::{Attachment, ProcessId, StateVersion};
 
 /// What a node presents in a login whose tip is the hub's.
 #[derive(Debug, Clone, Copy)]
@@ -20,6 +20,30 @@ pub(super) enum Freshness {
     NeedsImport,
     Stale,
     Unconfirmed,
+}
+
+impl PresentedState {
+    /// Whether restores of the group may have erased an attach since the agent's move number
+    /// `move_count`. Neither `last` nor the entry then shows what an earlier process has done.
+    pub fn may_follow_lost_attach(
+        &self,
+        (last, entry): (Option<Attachment>, Option<SessionSummary>),
+        move_count: u32,
+        min_trusted_number: u64,
+    ) -> bool {
+        let NodeState { mail_fence, version, attached_epoch, .. } = self.node;
+        let is_epoch_unknown = version != StateVersion::default()
+            && version.epoch.move_count == move_count
+            && last.map_or(min_trusted_number > 0, |last| version.epoch > last.epoch)
+            && Some(version.epoch) > entry.map(|entry| entry.version.epoch);
+        let is_last_untrusted =
+            entry.is_none() && last.is_some_and(|last| last.epoch.view_number < min_trusted_number);
+        let has_fenced_all_mail = match last {
+            Some(last) => mail_fence > last.sequence_number,
+            None => mail_fence >= self.sequence_number.max(1),
+        };
+        (is_epoch_unknown || is_last_untrusted) && attached_epoch.is_none() && !has_fenced_all_mail
+    }
 }
 
 pub(super) fn check_freshness(
@@ -69,7 +93,7 @@ pub(super) fn check_freshness(
 
 #[cfg(test)]
 mod tests {
-    use zoweave_protocol::{Epoch, StateVersion};
+    use zoweave_protocol::Epoch;
 
     use super::Freshness::{Current, NeedsImport, Stale, Unconfirmed};
     use super::*;

@@ -4,17 +4,19 @@
 //! So a report costs two writes and no read.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::session_log::{LoggedClaim, MAX_CLAIM_COUNT, SessionEntry};
 use zoweave_protocol::wire::view::{BucketFingerprints, LogDescription, SessionSummary, ViewReply};
-use zoweave_protocol::{AgentId, Digest, HubId, Instant, Timestamp, codec};
+use zoweave_protocol::{AgentId, Digest, HubId, Instant, Timestamp, View, codec};
 use zoweave_runtime::scheduling::{Cost, Job};
 use zoweave_runtime::store::{Account, AccountKind};
 use zoweave_runtime::{Io, Store, Table};
 
+use super::former_logs::FormerLogs;
 use crate::relay::Quotas;
 use crate::{Context, Reply, table_ids};
 
@@ -27,6 +29,7 @@ const EXPIRY_SCAN_INTERVAL: Duration = Duration::from_mins(1);
 const SESSION_LOG: AccountKind = AccountKind("session log");
 
 const TAGS: Table<HubId, Tag> = Table::new(table_ids::SESSION_LOG_TAGS);
+const MISSING_VIEWS: Table<HubId, Option<View>> = Table::new(table_ids::MISSING_VIEWS);
 const HEADS: Table<(HubId, AgentId), Head> = Table::new(table_ids::SESSION_LOG_HEADS);
 const CLAIMS: Table<ClaimKey, ClaimRow> = Table::new(table_ids::SESSION_LOG_CLAIMS);
 
@@ -64,6 +67,9 @@ pub(super) struct SessionLog {
     tag: Tag,
     /// Whether this process set the tag.
     is_live: bool,
+    /// See [`LogDescription::missing_view`].
+    missing_view: Option<View>,
+    former_logs: FormerLogs,
     heads: BTreeMap<AgentId, Head>,
     fingerprints: [u128; 256],
     next_scan_time: Instant,
@@ -90,6 +96,8 @@ impl SessionLog {
             account: Account::root().child(SESSION_LOG, &home),
             tag: store.get(&TAGS, &home).unwrap_or_default(),
             is_live: false,
+            missing_view: store.get(&MISSING_VIEWS, &home).flatten(),
+            former_logs: FormerLogs::load(store, home),
             heads: BTreeMap::new(),
             fingerprints: [0; 256],
             next_scan_time: Instant(0),
@@ -116,13 +124,57 @@ impl SessionLog {
 
     pub fn describe(&self) -> LogDescription {
         let (Tag { view_number: tag, is_copying }, is_live) = (self.tag, self.is_live);
-        LogDescription { tag, is_copying, is_live, fingerprints: self.list_fingerprints() }
+        let (fingerprints, missing_view) = (self.list_fingerprints(), self.missing_view);
+        LogDescription { tag, is_copying, is_live, fingerprints, missing_view }
     }
 
-    /// With `view_number` 0 the log is no view's source. Its entries stay, to shorten the next copy.
-    pub fn set_tag(&mut self, store: &mut Store, view_number: u64, is_copying: bool) {
-        (self.tag, self.is_live) = (Tag { view_number, is_copying }, true);
-        store.put(&TAGS, &self.home, &self.tag);
+    pub fn missing_view(&self) -> Option<View> {
+        self.missing_view
+    }
+
+    pub fn set_missing_view(&mut self, store: &mut Store, view: Option<View>) {
+        if std::mem::replace(&mut self.missing_view, view) != view {
+            store.put(&MISSING_VIEWS, &self.home, &view);
+            self.former_logs.update_missing_view(store, self.tag.view_number, view);
+        }
+    }
+
+    /// Precedes a copy from a log that lacks `view`. If that is interrupted, this log lacks it too.
+    pub fn raise_missing_view(&mut self, store: &mut Store, view: Option<View>) {
+        if view > self.missing_view {
+            self.missing_view = view;
+            store.put(&MISSING_VIEWS, &self.home, &view);
+        }
+    }
+
+    pub fn install_as_primary(&mut self, store: &mut Store, number: u64, missing: Option<View>) {
+        self.set_tag(store, Tag { view_number: number, is_copying: false }, missing);
+        self.former_logs.record_primary_log(store, number, missing);
+    }
+
+    pub fn install_as_backup(
+        &mut self,
+        store: &mut Store,
+        view_number: u64,
+        is_copying: bool,
+        missing: Option<View>,
+    ) {
+        self.set_tag(store, Tag { view_number, is_copying }, missing);
+        if !is_copying {
+            self.former_logs.record_backup_log(view_number, missing);
+        }
+    }
+
+    /// The log is then no view's source. Its entries stay, to shorten the next copy.
+    pub fn invalidate(&mut self, store: &mut Store) {
+        self.set_tag(store, Tag::default(), None);
+        self.former_logs.forget_logs_before(store, u64::MAX);
+    }
+
+    fn set_tag(&mut self, store: &mut Store, tag: Tag, missing_view: Option<View>) {
+        (self.tag, self.is_live) = (tag, true);
+        store.put(&TAGS, &self.home, &tag);
+        self.set_missing_view(store, missing_view);
     }
 
     pub fn list_fingerprints(&self) -> BucketFingerprints {
@@ -172,6 +224,48 @@ impl SessionLog {
             Some(entry)
         });
         ViewReply::Entries(entries.collect())
+    }
+
+    /// Answers with each agent's entry in the log of view `number`, or with a later one.
+    pub fn read_former_entries(
+        &self,
+        io: &mut Io<Reply>,
+        number: u64,
+        after: Option<AgentId>,
+    ) -> ViewReply {
+        let Some(missing_view) = self.former_logs.get_missing_view(number) else {
+            return ViewReply::LogLost;
+        };
+        let mut start = after.map_or(Bound::Included(AgentId::MIN), Bound::Excluded);
+        let (mut entries, mut page_length) = (Vec::new(), 0);
+        while page_length < MAX_PAGE_LENGTH {
+            let mut heads = self.heads.range((start, Bound::Unbounded));
+            let next_agent = heads.find(|(_, head)| !head.has_gap).map(|(&agent, _)| agent);
+            let end = next_agent.map_or(Bound::Included(AgentId::MAX), Bound::Excluded);
+            let Some((agent, entry)) =
+                (self.former_logs.find_entry(&io.store, number, (start, end)))
+                    .or_else(|| next_agent.zip(self.read_entry(io, next_agent?)))
+            else {
+                break;
+            };
+            (start, page_length) = (Bound::Excluded(agent), page_length + 1 + entry.claims.len());
+            entries.push((agent, entry));
+        }
+        ViewReply::FormerEntries { entries, missing_view }
+    }
+
+    /// No earlier log is read once the `installed` view's lacks none. Returns false if the step's budget
+    /// ends first.
+    pub fn delete_former_logs(&mut self, io: &mut Io<Reply>, installed: Option<View>) -> bool {
+        let Tag { view_number, is_copying } = self.tag;
+        if is_copying
+            || self.missing_view.is_some()
+            || installed.is_none_or(|view| view.number != view_number)
+        {
+            return true;
+        }
+        self.former_logs.forget_logs_before(&mut io.store, view_number);
+        self.former_logs.delete_entries(io)
     }
 
     pub fn read_entry(&self, io: &mut Io<Reply>, agent: AgentId) -> Option<SessionEntry> {
@@ -252,7 +346,15 @@ impl SessionLog {
         self.write_head(io, agent, head);
     }
 
-    pub fn delete_entry(&mut self, io: &mut Io<Reply>, agent: AgentId) {
+    /// Removes an entry that the source of a copy lacks.
+    pub fn remove_entry(&mut self, io: &mut Io<Reply>, agent: AgentId) {
+        if let Some(entry) = self.get_summary(agent).and_then(|_| self.read_entry(io, agent)) {
+            self.former_logs.keep_entry(&mut io.store, agent, self.tag.view_number, entry);
+        }
+        self.delete_entry(io, agent);
+    }
+
+    fn delete_entry(&mut self, io: &mut Io<Reply>, agent: AgentId) {
         if let Some(mut head) = self.heads.get(&agent).copied() {
             self.drop_claims(io, agent, &mut head, |_, _, _| true);
             self.write_head(io, agent, None);

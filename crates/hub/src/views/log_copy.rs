@@ -188,7 +188,7 @@ impl LogCopy {
             match entry {
                 // The report created the source's entry after the source had listed its bucket.
                 None if self.reported_agents.swap_remove(&agent) => log.clear_gap(io, agent),
-                None => log.delete_entry(io, agent),
+                None => log.remove_entry(io, agent),
                 Some(mut entry) => {
                     if was_reported || self.mode != CopyMode::Replace {
                         entry.merge(log.read_entry(io, agent).unwrap_or_default());

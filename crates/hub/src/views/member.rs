@@ -7,8 +7,10 @@ use zoweave_protocol::{Group, HubId, Instant, View};
 
 use super::ViewStatus;
 use super::failure_detector::FailureDetector;
+use super::group_losses::GroupLosses;
 use super::log::SessionLog;
 use super::log_copy::LogCopy;
+use super::missing_log::MissingLogRead;
 use super::proposal::Proposal;
 use super::replication::{Backup, Primary};
 use super::requests::{InboundRequest, Purpose, Requests, build_frame};
@@ -22,6 +24,7 @@ pub(super) struct Member {
     pub hub: HubId,
     pub group: Group,
     pub voter: Voter,
+    pub losses: GroupLosses,
     pub log: SessionLog,
     pub roles: Roles,
     pub detector: FailureDetector,
@@ -29,6 +32,7 @@ pub(super) struct Member {
     pub primary: Option<Primary>,
     pub backup: Option<Backup>,
     pub copy: Option<LogCopy>,
+    pub missing_log_read: Option<MissingLogRead>,
     /// The view number for which this process has described or installed the log. Only such a
     /// reader is served, so no copy continues across a restore of its source.
     pub readable_number: u64,
@@ -70,6 +74,7 @@ impl Member {
         let mut member = Self {
             hub: context.hub_id,
             voter: Voter::load(&context.io.store, group.home),
+            losses: GroupLosses::load(&context.io.store, group.home),
             log: SessionLog::load(&context.io.store, group.home),
             group,
             roles: Roles::default(),
@@ -78,6 +83,7 @@ impl Member {
             primary: None,
             backup: None,
             copy: None,
+            missing_log_read: None,
             readable_number: 0,
             requests: Requests::default(),
             wakeup: Wakeup(Some(Instant(0))),
@@ -105,7 +111,10 @@ impl Member {
             is_serving: self.get_serving_view().is_some(),
             is_voting: self.voter.is_current(),
             is_copying: self.backup.is_some() && self.log.is_copying(),
-            awaited_members: self.requests.list_peers([Purpose::CatchUp, Purpose::Proposal]),
+            awaited_members: match self.get_serving_view() {
+                Some(_) => self.requests.list_peers([Purpose::MissingLog]),
+                None => self.requests.list_peers([Purpose::CatchUp, Purpose::Proposal]),
+            },
         }
     }
 
@@ -121,7 +130,7 @@ impl Member {
         }
         if self.group.home == self.hub {
             self.requests.cancel_requests(Purpose::Counter);
-            guard.abandon_replication();
+            guard.abandon_replications();
         }
         for peer in self.group.members() {
             self.requests.resend_requests(context, &self.group, peer);
@@ -213,6 +222,10 @@ impl Member {
                 && matches!(request.purpose, Purpose::Heartbeat | Purpose::Proposal);
             let promised_number = if is_promise_pending { 0 } else { state.votes.promised_number };
             self.merge_votes(context, Votes { promised_number, ..state.votes });
+            self.raise_min_trusted_number(context, state.min_trusted_number);
+        }
+        if let ViewReply::Voted { status, .. } = &reply {
+            self.raise_min_trusted_number(context, status.min_trusted_number);
         }
         // The other requests can wait for more than the peer's processor and disk.
         if matches!(request.purpose, Purpose::Reports | Purpose::Copy)
@@ -222,16 +235,21 @@ impl Member {
         }
         match (request.purpose, reply) {
             (Purpose::CatchUp, ViewReply::State(state)) => {
-                self.record_pull(request, state.is_current);
+                self.record_pull(context, request, *state);
             }
             (Purpose::Heartbeat, ViewReply::State(state)) => {
                 self.detector.record_heartbeat_delay(context, peer, request.sent_at);
                 self.record_heartbeat(context, peer, state.is_leading);
             }
-            (Purpose::Counter, ViewReply::Granted) => guard.record_replica(peer),
+            (Purpose::Counter, ViewReply::Granted) => {
+                if let ViewRequest::StoreCounter(counter) = request.request {
+                    guard.record_replica(peer, counter.value);
+                }
+            }
+            (Purpose::MissingLog, reply) => self.handle_former_entries(context, peer, reply),
             (Purpose::Proposal, reply) => self.handle_proposal_reply(peer, reply),
             (Purpose::Copy, reply) => self.handle_copy_reply(context, request, reply),
-            (Purpose::Reports, reply) => self.handle_reports_reply(context, reply),
+            (Purpose::Reports, reply) => self.handle_reports_reply(reply),
             (Purpose::Resignation, ViewReply::State(_)) => self.end_handover(context),
             _ => {}
         }
@@ -259,7 +277,11 @@ impl Member {
             self.update_roles(context, witness);
         }
         self.advance_proposal(context, guard);
+        self.advance_missing_log(context);
         self.replicate_reports(context, guard);
+        if !self.log.delete_former_logs(context.io, self.voter.votes.installed) {
+            self.wakeup.request_flush();
+        }
         if self.voter.is_current() && guard.is_checked() {
             self.update_roles(context, witness);
         }
@@ -298,7 +320,10 @@ impl Member {
 
     pub fn describe_state(&self) -> ViewReply {
         let (votes, is_current) = (self.voter.votes, self.voter.is_current());
-        ViewReply::State(Box::new(VoterState { votes, is_current, is_leading: self.is_leading() }))
+        let GroupLosses { is_restored, min_trusted_number, .. } = self.losses;
+        let is_leading = self.is_leading();
+        let state = VoterState { votes, is_current, is_leading, is_restored, min_trusted_number };
+        ViewReply::State(Box::new(state))
     }
 
     /// Returns false if the request must wait.
@@ -351,11 +376,26 @@ impl Member {
                 self.record_installed_view(context, view);
                 true.into()
             }
-            ViewRequest::DescribeLog { .. } if !guard.is_checked() => Decision::Defer,
+            ViewRequest::ReturnCounter(counter) => {
+                self.handle_returned_counter(context, counter);
+                true.into()
+            }
+            ViewRequest::RecordLoss { min_trusted_number } => {
+                self.raise_min_trusted_number(context, min_trusted_number);
+                true.into()
+            }
+            ViewRequest::DescribeLog { .. } | ViewRequest::ReadFormerEntries { .. }
+                if !guard.is_checked() =>
+            {
+                Decision::Defer
+            }
+            ViewRequest::ReadFormerEntries { number, former_number, after } => {
+                self.serve_former_entries(context, number, former_number, after)
+            }
             ViewRequest::DescribeLog { number } => self.describe_log(context, number),
             ViewRequest::InstallLog { .. } if !guard.may_store_reports() => Decision::Defer,
-            ViewRequest::InstallLog { view, installed, ref fingerprints } => {
-                self.install_backup_log(context, view, installed, fingerprints)
+            ViewRequest::InstallLog { view, installed, ref fingerprints, missing_view } => {
+                self.install_backup_log(context, view, installed, fingerprints, missing_view)
             }
             ViewRequest::ListEntries { number, ref buckets } => {
                 self.serve_log(context, number, |log, _| log.list_entries(buckets))
@@ -363,10 +403,17 @@ impl Member {
             ViewRequest::ReadEntries { number, ref agents } => {
                 self.serve_log(context, number, |log, io| log.read_entries(io, agents))
             }
-            ViewRequest::StoreReports { number, index, ref mut reports } => {
+            ViewRequest::StoreReports { number, index, ref mut reports, missing_view } => {
                 let reports = std::mem::take(reports);
                 self.record_report_arrival(context, peer);
-                self.store_backup_reports(context, guard, (peer, number), index, reports)
+                self.store_backup_reports(
+                    context,
+                    guard,
+                    (peer, number),
+                    index,
+                    reports,
+                    missing_view,
+                )
             }
             ViewRequest::Resign => self.accept_resignation(context, peer).into(),
         }

@@ -9,15 +9,20 @@
 //! | [`roles`], [`failure_detector`] | Decide when to propose a view. They affect only availability. |
 //! | [`proposal`], [`voter`] | The two sides of a view change |
 //! | [`sources`], [`log_copy`] | Carry the log from one view into the next. |
+//! | [`missing_log`], [`former_logs`] | Carry it later, if its hubs were away. |
 //! | [`replication`] | Stores reports at both hubs. |
 //! | [`rollback_guard`] | Detects that this hub's disk was restored. |
+//! | [`group_losses`] | Detects that a majority of a group was. |
 //!
 //! docs/protocol/views.md and docs/protocol/session-log.md give the rules.
 
 mod failure_detector;
+mod former_logs;
+mod group_losses;
 mod log;
 mod log_copy;
 mod member;
+mod missing_log;
 mod proposal;
 mod replication;
 mod requests;
@@ -29,11 +34,11 @@ mod voter;
 use serde::{Deserialize, Serialize};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::session_log::{SessionEntry, SessionReport};
-use zoweave_protocol::wire::view::{SessionSummary, ViewBody, ViewFrame};
+use zoweave_protocol::wire::view::{RollbackCounter, SessionSummary, ViewBody, ViewFrame};
 use zoweave_protocol::{AgentId, Group, HubId, Instant, View};
 use zoweave_runtime::LinkId;
 
-pub use self::log::read_log_tags;
+use self::log::read_log_tags;
 use self::member::Member;
 pub use self::replication::BatchIndex;
 use self::requests::InboundRequest;
@@ -62,7 +67,7 @@ pub struct ViewStatus {
     pub is_voting: bool,
     /// Whether this hub is a backup that has not copied the whole log.
     pub is_copying: bool,
-    /// The members whose answers this hub's catch-up or view change waits for.
+    /// The members whose answers this hub's catch-up, view change or read of a missing log waits for.
     pub awaited_members: Vec<HubId>,
 }
 
@@ -124,14 +129,33 @@ impl Views {
         Some(entry)
     }
 
-    /// Whether this hub's view change waits for a hub that has the last view's log.
-    pub fn is_awaiting_log(&self, home: HubId) -> bool {
-        self.members.get(&home).is_some_and(Member::is_awaiting_log)
+    /// Whether an absent hub may have entries that the log lacks. [`Event::ViewChanged`] follows a change.
+    pub fn has_missing_log(&self, home: HubId) -> bool {
+        self.members.get(&home).is_some_and(|member| member.log.missing_view().is_some())
     }
 
-    /// That wait is short unless an agent of the group needs its entry to attach.
-    pub fn set_log_needed(&mut self, home: HubId, is_needed: bool) {
-        self.members[&home].set_log_needed(is_needed);
+    /// The group may have lost the successor of any attachment from a view below the result.
+    pub fn get_min_trusted_number(&self, home: HubId) -> u64 {
+        self.members.get(&home).map_or(0, |member| member.losses.min_trusted_number)
+    }
+
+    /// Lists the rollback counter of each group's home hub, as this hub stores it.
+    pub fn list_counters(&self) -> impl Iterator<Item = (HubId, RollbackCounter)> {
+        let members = self.members.iter();
+        members.filter_map(|(&home, member)| Some((home, member.voter.votes.rollback_counter?)))
+    }
+
+    /// Takes the counters that a node received before its link closed.
+    pub fn handle_returned_counters(
+        &mut self,
+        context: &mut Context,
+        counters: &[(HubId, RollbackCounter)],
+    ) {
+        for (home, member) in &mut self.members {
+            if let Some(&(_, counter)) = counters.iter().find(|(hub, _)| hub == home) {
+                member.handle_returned_counter(context, counter);
+            }
+        }
     }
 
     /// Only a member that a node of the group reaches takes over from another.
@@ -182,9 +206,11 @@ impl Views {
                 members.for_each(|member| member.handle_connect(context, hub));
             }
             Event::PeerDisconnected { hub } => {
+                self.guard.suspect_member(hub);
                 members.for_each(|member| member.handle_disconnect(context, hub));
             }
             Event::PeerStalled { hub } => {
+                self.guard.suspect_member(hub);
                 members.for_each(|member| member.handle_stall(context, hub))
             }
             Event::WitnessCurrent | Event::WitnessResumed { .. } => {
@@ -197,25 +223,27 @@ impl Views {
                 }
             }
             // A restore that loses only key events is then reported too.
-            Event::LogExtended { .. } => self.guard.request_counter(context.io.now.monotonic),
-            Event::StopRequested => {
-                self.guard.begin_stop(&mut context.io.store);
-                members.for_each(Member::begin_stop);
-            }
+            Event::LogExtended { .. } => self.guard.request_counter(),
+            Event::StopRequested => members.for_each(Member::begin_stop),
             _ => {}
         }
     }
 
     pub(crate) fn flush(&mut self, context: &mut Context, witness: &mut Witness) {
+        self.members.values_mut().for_each(|member| member.advance_catch_up(context));
+        self.clear_restore_marks(context, witness);
         self.flush_guard(context);
         for member in self.members.values_mut() {
+            member.confirm_batches(context, &self.guard);
             member.flush(context, witness, &mut self.guard);
         }
+        self.send_counters(context);
     }
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         let timeouts = self.members.values().filter_map(|member| member.wakeup.deadline());
-        timeouts.chain(self.guard.next_timeout()).min()
+        let catch_up_ends = self.members.values().filter_map(|member| member.voter.catch_up_end);
+        timeouts.chain(catch_up_ends).chain(self.guard.next_timeout()).min()
     }
 
     fn update_groups(&mut self, context: &mut Context) {

@@ -27,7 +27,7 @@ use super::sources::LogSources;
 use crate::{Context, Event};
 
 /// A view number is a multiple of this, plus its proposer's index in the group.
-const MAX_MEMBER_COUNT: u64 = 16;
+pub(super) const MAX_MEMBER_COUNT: u64 = 16;
 /// Leaves over 100,000 view changes in the numbers that each version of a group adds.
 const MAX_ROUND_STEP: u64 = 1024;
 
@@ -94,18 +94,6 @@ impl Member {
             .is_some_and(|open| !matches!(open.phase, Phase::PreVote | Phase::Promise))
     }
 
-    pub fn is_awaiting_log(&self) -> bool {
-        matches!(&self.proposal, Some(Proposal { phase: Phase::ReadLog(sources), .. })
-            if sources.is_undecided())
-    }
-
-    pub fn set_log_needed(&mut self, is_needed: bool) {
-        if let Some(Proposal { phase: Phase::ReadLog(sources), .. }) = &mut self.proposal {
-            sources.is_needed = is_needed;
-        }
-        self.wakeup.request_flush();
-    }
-
     pub fn start_proposal(&mut self, context: &mut Context, cause: Cause) {
         self.proposal = Some(Proposal {
             phase: Phase::PreVote,
@@ -170,14 +158,16 @@ impl Member {
                     context.emit(Event::ViewChanged { home: self.group.home });
                     Phase::ReadLog(self.request_descriptions(context, proposal.last_view))
                 }
-                Phase::ReadLog(_) => self.install_log(context, &proposal),
+                Phase::ReadLog(ref sources) => {
+                    self.install_log(context, &proposal, sources.missing_view)
+                }
                 Phase::InstallLog(view) => {
                     self.accept_view(context, view);
                     self.broadcast_request(context, Purpose::Proposal, ViewRequest::Accept(view));
                     Phase::Accept(view)
                 }
                 Phase::Accept(view) => {
-                    guard.request_counter(context.io.now.monotonic);
+                    guard.request_counter();
                     return self.complete_view_change(context, view);
                 }
             };
@@ -273,14 +263,19 @@ impl Member {
         Phase::Promise
     }
 
-    fn install_log(&mut self, context: &mut Context, proposal: &Proposal) -> Phase {
+    fn install_log(
+        &mut self,
+        context: &mut Context,
+        proposal: &Proposal,
+        missing_view: Option<View>,
+    ) -> Phase {
         let (number, group_version) = (self.promised_number(), self.group.version);
         let backup = self.select_backup(context, &proposal.responders, proposal.last_view);
         let view = View { number, primary: self.hub, backup, group_version };
-        self.log.set_tag(&mut context.io.store, number, false);
+        self.log.install_as_primary(&mut context.io.store, number, missing_view);
         self.readable_number = number;
         let (installed, fingerprints) = (self.voter.votes.installed, self.log.list_fingerprints());
-        let request = ViewRequest::InstallLog { view, installed, fingerprints };
+        let request = ViewRequest::InstallLog { view, installed, fingerprints, missing_view };
         self.send_request(context, Purpose::Proposal, [backup], request);
         Phase::InstallLog(view)
     }

@@ -1,4 +1,5 @@
 //! Stores each batch of reports at the primary and at the backup, whose disks sync in parallel.
+//! The batch is confirmed once a majority also stores the primary's rollback counter.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -36,14 +37,27 @@ pub(super) struct Primary {
     /// Oldest first. The first has the index `answered_frame_count` in this view.
     unanswered_frames: VecDeque<ReportFrame>,
     answered_frame_count: u64,
+    /// The rollback counter that covers every batch so far.
+    counter_value: u64,
+    /// The batches that the backup stores, and that await their counters. Oldest first.
+    answered_batches: VecDeque<StoredBatch>,
+    confirmed_batch: Option<BatchIndex>,
     /// A commit whose sync was requested at that time, to detect a stalled disk.
     pub timed_sync: Option<(CommitNumber, Instant)>,
 }
 
 struct ReportFrame {
     reports: Vec<SessionReport>,
-    /// For the last frame of a batch: the batch, and the commit that stores it at the primary.
-    completes: Option<(BatchIndex, CommitNumber)>,
+    /// Set in the last frame of a batch.
+    completes: Option<StoredBatch>,
+}
+
+#[derive(Clone, Copy)]
+struct StoredBatch {
+    batch: BatchIndex,
+    /// The commit that stores it at the primary.
+    commit: CommitNumber,
+    counter_value: u64,
 }
 
 /// Exists from the member's step 3 until it promises a higher number.
@@ -69,6 +83,9 @@ impl Member {
             batch_deadline: None,
             unanswered_frames: VecDeque::new(),
             answered_frame_count: 0,
+            counter_value: 0,
+            answered_batches: VecDeque::new(),
+            confirmed_batch: None,
             timed_sync: None,
         });
         (primary.view, primary.answered_frame_count) = (view, 0);
@@ -120,7 +137,8 @@ impl Member {
     pub fn replicate_reports(&mut self, context: &mut Context, guard: &mut RollbackGuard) {
         let may_store = self.get_serving_view().is_some() && guard.may_store_reports();
         let Some(primary) = self.primary.as_mut().filter(|_| may_store) else { return };
-        if primary.unanswered_frames.len() >= MAX_UNANSWERED_FRAME_COUNT
+        if primary.unanswered_frames.len() + primary.answered_batches.len()
+            >= MAX_UNANSWERED_FRAME_COUNT
             || primary
                 .batch_deadline
                 .take_if(|time| self.wakeup.poll_deadline(context, *time))
@@ -131,6 +149,10 @@ impl Member {
         let batch = primary.next_batch;
         primary.next_batch.0 += 1;
         let reports: Vec<_> = std::mem::take(&mut primary.unstored_reports).into_values().collect();
+        if !reports.is_empty() {
+            primary.counter_value = guard.require_counter();
+        }
+        let counter_value = primary.counter_value;
         self.write_reports(context, guard, reports.clone());
         let commit = context.io.request_sync();
         let mut frames: Vec<_> = split_into_batches(reports).collect();
@@ -138,14 +160,14 @@ impl Member {
         for reports in frames {
             self.send_reports(context, ReportFrame { reports, completes: None });
         }
-        let completes = Some((batch, commit));
+        let completes = Some(StoredBatch { batch, commit, counter_value });
         self.send_reports(context, ReportFrame { reports: last_reports, completes });
         if mutation::is_removed(Rule::BackupStoresBeforeConfirmation) {
             context.emit(Event::ReportsStored { home: self.group.home, batch, commit });
         }
     }
 
-    pub fn handle_reports_reply(&mut self, context: &mut Context, reply: ViewReply) {
+    pub fn handle_reports_reply(&mut self, reply: ViewReply) {
         let Some(primary) = &mut self.primary else { return };
         let ViewReply::ReportsStored { frame_count } = reply else {
             return self.roles.failed_backup = Some(primary.view.backup);
@@ -154,10 +176,23 @@ impl Member {
             && let Some(frame) = primary.unanswered_frames.pop_front()
         {
             primary.answered_frame_count += 1;
-            if let Some((batch, commit)) = frame.completes {
-                context.emit(Event::ReportsStored { home: self.group.home, batch, commit });
-            }
+            primary.answered_batches.extend(frame.completes);
         }
+    }
+
+    pub fn confirm_batches(&mut self, context: &mut Context, guard: &RollbackGuard) {
+        let Some(primary) = &mut self.primary else { return };
+        while let Some(StoredBatch { batch, commit, .. }) =
+            primary.answered_batches.pop_front_if(|batch| guard.is_replicated(batch.counter_value))
+        {
+            primary.confirmed_batch = Some(batch);
+            context.emit(Event::ReportsStored { home: self.group.home, batch, commit });
+            self.wakeup.request_flush();
+        }
+    }
+
+    pub fn is_batch_confirmed(&self, batch: BatchIndex) -> bool {
+        self.primary.as_ref().is_some_and(|primary| primary.confirmed_batch >= Some(batch))
     }
 
     /// Step 3 at the backup.
@@ -167,6 +202,7 @@ impl Member {
         view: View,
         installed: Option<View>,
         fingerprints: &BucketFingerprints,
+        missing_view: Option<View>,
     ) -> Decision {
         if !self.raise_promise(context, view.number) {
             return Decision::Refuse;
@@ -176,6 +212,7 @@ impl Member {
         }
         self.end_primary(context);
         if self.copy.is_none() {
+            self.log.raise_missing_view(&mut context.io.store, missing_view);
             self.start_copy(context, view.primary, fingerprints, CopyMode::Replace);
         }
         // A log that a later view change may need as a source must stay complete.
@@ -183,14 +220,15 @@ impl Member {
         if is_copying && installed.is_none_or(|view| view.number <= self.log.view_number()) {
             return Decision::Defer;
         }
-        self.log.set_tag(&mut context.io.store, view.number, is_copying);
+        self.log.install_as_backup(&mut context.io.store, view.number, is_copying, missing_view);
         self.backup = Some(Backup { view, stored_frame_count: 0 });
         true.into()
     }
 
     pub fn complete_background_copy(&mut self, context: &mut Context) {
         if let Some(backup) = &self.backup {
-            self.log.set_tag(&mut context.io.store, backup.view.number, false);
+            let (number, missing_view) = (backup.view.number, self.log.missing_view());
+            self.log.install_as_backup(&mut context.io.store, number, false, missing_view);
             self.cancel_copy();
         }
     }
@@ -202,6 +240,7 @@ impl Member {
         (primary, number): (HubId, u64),
         index: u64,
         reports: Vec<SessionReport>,
+        missing_view: Option<View>,
     ) -> Decision {
         let Some(backup) = self.backup.as_mut().filter(|Backup { view, stored_frame_count }| {
             (view.primary, view.number) == (primary, number)
@@ -215,25 +254,28 @@ impl Member {
         let frame_count = backup.stored_frame_count;
         if is_new {
             self.write_reports(context, guard, reports);
+            self.log.set_missing_view(&mut context.io.store, missing_view);
         }
         Decision::Reply(ViewReply::ReportsStored { frame_count })
     }
 
-    fn schedule_batch(&mut self, deadline: Instant) {
-        if let Some(primary) = &mut self.primary
-            && primary.batch_deadline.is_none_or(|scheduled| deadline < scheduled)
-        {
+    /// Returns the index of the batch, unless this hub is not the primary.
+    pub fn schedule_batch(&mut self, deadline: Instant) -> Option<BatchIndex> {
+        let primary = self.primary.as_mut()?;
+        if primary.batch_deadline.is_none_or(|scheduled| deadline < scheduled) {
             primary.batch_deadline = Some(deadline);
             self.wakeup.request_flush();
         }
+        Some(primary.next_batch)
     }
 
     fn send_reports(&mut self, context: &mut Context, frame: ReportFrame) {
         let Some(primary) = &mut self.primary else { return };
         let View { number, backup, .. } = primary.view;
         let index = primary.answered_frame_count + primary.unanswered_frames.len() as u64;
-        let request = ViewRequest::StoreReports { number, index, reports: frame.reports.clone() };
-        if let Some((_, commit)) = frame.completes {
+        let (reports, missing_view) = (frame.reports.clone(), self.log.missing_view());
+        let request = ViewRequest::StoreReports { number, index, reports, missing_view };
+        if let Some(StoredBatch { commit, .. }) = frame.completes {
             primary.timed_sync.get_or_insert((commit, context.io.now.monotonic));
         }
         primary.unanswered_frames.push_back(frame);
@@ -247,7 +289,7 @@ impl Member {
         reports: Vec<SessionReport>,
     ) {
         if !reports.is_empty() {
-            guard.record_report(context);
+            guard.request_counter();
         }
         for SessionReport { agent, entry, is_complete } in reports {
             let has_gap = self.copy.as_mut().is_some_and(|copy| copy.record_report(agent))

@@ -26,6 +26,8 @@ pub(super) enum Purpose {
     Copy,
     Counter,
     Heartbeat,
+    Loss,
+    MissingLog,
     Proposal,
     Reports,
     Resignation,
@@ -86,12 +88,18 @@ impl Requests {
         self.open.retain(|open| open.purpose != purpose);
     }
 
+    pub fn cancel_counters_up_to(&mut self, value: u64) {
+        self.open.retain(|open| {
+            !matches!(open.request, ViewRequest::StoreCounter(counter) if counter.value <= value)
+        });
+    }
+
     /// Lists the oldest first.
     pub fn list_requests(&self, purpose: Purpose) -> impl Iterator<Item = &OpenRequest> {
         self.open.iter().filter(move |open| open.purpose == purpose)
     }
 
-    pub fn list_peers(&self, purposes: [Purpose; 2]) -> Vec<HubId> {
+    pub fn list_peers<const N: usize>(&self, purposes: [Purpose; N]) -> Vec<HubId> {
         let requests = self.open.iter().filter(|open| purposes.contains(&open.purpose));
         requests.map(|open| open.peer).collect()
     }

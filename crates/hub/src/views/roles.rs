@@ -26,8 +26,6 @@ pub(super) struct Roles {
     pub has_nodes: bool,
     /// The backup that refused a report, or did not install the log.
     pub failed_backup: Option<HubId>,
-    /// When a proposal starts without the last view's log.
-    pub log_deadline: Option<Instant>,
     is_stopping: bool,
     handover: Handover,
     suspected_since: Option<Instant>,
@@ -142,6 +140,7 @@ impl Member {
     /// Copies the acting primary's log before a failback, so that the view change copies little.
     pub fn start_prefetch(&mut self, context: &mut Context, reply: ViewReply) {
         if let (ViewReply::LogDescription(log), Some(leader)) = (reply, self.get_leader()) {
+            self.log.raise_missing_view(&mut context.io.store, log.missing_view);
             self.start_copy(context, leader, &log.fingerprints, CopyMode::Replace);
         }
     }

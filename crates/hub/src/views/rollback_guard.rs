@@ -1,11 +1,11 @@
 //! Detects that this hub's disk was restored, and then invalidates its session logs.
 //!
-//! Within a second of storing a report, the hub writes a higher counter, and then replicates it to
-//! a majority of its own group. A copy of the disk that lacks the report therefore has a lower
-//! counter than the group. While the replication is overdue that does not hold, so the hub marks its
-//! disk. An idle hub writes nothing. A file-by-file copy is also recognized without the counter, by
-//! the creation time of its directory.
+//! A primary writes a higher counter with each batch of reports, and confirms the batch only once a
+//! majority of its own group stores that counter. A copy of its disk that lacks a confirmed report
+//! therefore has a lower counter than the group. Other writes get a counter within a second, and an idle
+//! hub writes nothing.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,22 +13,28 @@ use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::view::{RollbackCounter, ViewRequest};
 use zoweave_protocol::{AlertKind, HubId, Instant};
 use zoweave_runtime::scheduling::{Coalescer, Spacing};
+use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{Store, Table};
 
 use super::Views;
+use super::failure_detector::get_round_trip;
 use super::requests::Purpose;
 use super::voter::get_counter_value;
 use crate::{Context, Event, table_ids};
 
 const COUNTER_INTERVAL: Duration = Duration::from_secs(1);
-/// The interval, and 2 s for the replication.
-const MAX_UNCOVERED_AGE: Duration = Duration::from_secs(3);
+/// How long a counter that a confirmation awaits may take at the fastest members, beyond a round trip.
+const REQUIRED_COUNTER_TIMEOUT: Duration = Duration::from_millis(50);
+/// With this many unreplicated counters, further batches share the next one.
+const MAX_REPLICATION_COUNT: usize = 32;
 
+const LOGS_MARK: RestoreMark = RestoreMark::new("session-logs");
 const STORED_COUNTER: Table<(), StoredCounter> = Table::new(table_ids::ROLLBACK_COUNTER);
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 struct StoredCounter {
     value: u64,
+    /// Only store format 2 set it, while the replication was overdue.
     is_marked: bool,
     directory_created_at: Option<Duration>,
 }
@@ -45,29 +51,30 @@ enum Phase {
 pub(super) struct RollbackGuard {
     stored: StoredCounter,
     phase: Phase,
-    /// The time of the first write after the latest counter.
-    uncovered_since: Option<Instant>,
-    replication: Option<Replication>,
-    /// The members that stored the last counter first. With this hub they are a majority.
+    /// When the next counter is needed, if a write has followed the latest one.
+    next_counter_time: Option<Instant>,
+    /// Oldest first.
+    replications: VecDeque<Replication>,
+    /// The highest counter of this process that a majority stores.
+    replicated_value: u64,
+    /// The members that stored that counter first. With this hub they are a majority.
     fastest_members: Vec<HubId>,
     coalescer: Coalescer,
-    is_stopping: bool,
 }
 
 struct Replication {
     counter: RollbackCounter,
-    /// The time of the first write that only this counter covers.
-    covers_since: Instant,
-    /// The other members that store the counter.
+    /// The members to which the counter was sent.
+    recipients: Vec<HubId>,
+    /// Those that store it.
     replicas: Vec<HubId>,
-    /// When the members outside `fastest_members` get the counter too.
+    /// When the other members get the counter too.
     fallback_time: Option<Instant>,
 }
 
-/// Returns the counter in a hub's store, and whether the store is marked.
-pub fn read_rollback_counter(store: &Store) -> (u64, bool) {
-    let StoredCounter { value, is_marked, .. } = RollbackGuard::load(store).stored;
-    (value, is_marked)
+/// Returns the counter in a hub's store.
+pub fn read_rollback_counter(store: &Store) -> u64 {
+    RollbackGuard::load(store).stored.value
 }
 
 impl RollbackGuard {
@@ -75,11 +82,11 @@ impl RollbackGuard {
         Self {
             stored: store.get(&STORED_COUNTER, &()).unwrap_or_default(),
             phase: Phase::Unchecked,
-            uncovered_since: None,
-            replication: None,
+            next_counter_time: None,
+            replications: VecDeque::new(),
+            replicated_value: 0,
             fastest_members: Vec::new(),
             coalescer: Coalescer::default(),
-            is_stopping: false,
         }
     }
 
@@ -92,109 +99,116 @@ impl RollbackGuard {
         self.phase == Phase::Replicated
     }
 
-    pub fn request_counter(&mut self, now: Instant) {
-        self.uncovered_since.get_or_insert(now);
+    pub fn is_replicated(&self, value: u64) -> bool {
+        value <= self.replicated_value || mutation::is_removed(Rule::CounterPrecedesConfirmation)
     }
 
-    /// Must be called in each step that stores a report.
-    pub fn record_report(&mut self, context: &mut Context) {
-        self.request_counter(context.io.now.monotonic);
-        self.update_mark(context);
+    pub fn request_counter(&mut self) {
+        self.next_counter_time.get_or_insert(self.coalescer.next_batch_time());
     }
 
-    pub fn record_replica(&mut self, member: HubId) {
-        self.replication.iter_mut().for_each(|replication| replication.replicas.push(member));
+    /// Requests a counter at once, and returns its value. It covers every write so far.
+    pub fn require_counter(&mut self) -> u64 {
+        self.next_counter_time = Some(Instant(0));
+        self.stored.value + 1
     }
 
-    pub fn abandon_replication(&mut self) {
-        self.fastest_members.clear();
-        if let Some(replication) = self.replication.take() {
-            self.uncovered_since = Some(replication.covers_since);
+    pub fn record_replica(&mut self, member: HubId, value: u64) {
+        for open in &mut self.replications {
+            if open.counter.value <= value && !open.replicas.contains(&member) {
+                open.replicas.push(member);
+            }
         }
     }
 
-    /// The next process replicates a counter before it stores a report.
-    pub fn begin_stop(&mut self, store: &mut Store) {
-        self.is_stopping = true;
-        if self.is_checked() {
-            self.write_mark(store, false);
+    /// Sends the open counters to all members. The next link to `member` may reach a restored process,
+    /// so its earlier answers no longer count.
+    pub fn suspect_member(&mut self, member: HubId) {
+        self.fastest_members.retain(|&hub| hub != member);
+        for open in self.replications.iter_mut().filter(|open| open.recipients.contains(&member)) {
+            open.fallback_time = Some(Instant(0));
+            if open.replicas.contains(&member) {
+                open.replicas.retain(|&hub| hub != member);
+                open.recipients.retain(|&hub| hub != member);
+            }
+        }
+    }
+
+    pub fn abandon_replications(&mut self) {
+        self.fastest_members.clear();
+        if !std::mem::take(&mut self.replications).is_empty() {
+            self.require_counter();
         }
     }
 
     pub fn next_timeout(&self) -> Option<Instant> {
-        self.next_counter_time().or_else(|| self.replication.as_ref()?.fallback_time)
+        let fallback_times = self.replications.iter().filter_map(|open| open.fallback_time);
+        fallback_times.chain(self.get_write_time()).min()
     }
 
-    fn next_counter_time(&self) -> Option<Instant> {
-        let is_needed =
-            self.is_checked() && self.uncovered_since.is_some() && self.replication.is_none();
-        is_needed.then_some(self.coalescer.next_batch_time())
-    }
-
-    fn update_mark(&mut self, context: &mut Context) {
-        let oldest_write =
-            self.replication.as_ref().map(|open| open.covers_since).or(self.uncovered_since);
-        let is_overdue = oldest_write
-            .is_some_and(|time| time + MAX_UNCOVERED_AGE <= context.io.now.monotonic)
-            && !mutation::is_removed(Rule::OverdueCounterMarksDisk);
-        self.write_mark(&mut context.io.store, is_overdue && !self.is_stopping);
-    }
-
-    fn write_mark(&mut self, store: &mut Store, is_marked: bool) {
-        if std::mem::replace(&mut self.stored.is_marked, is_marked) != is_marked {
-            store.put(&STORED_COUNTER, &(), &self.stored);
-        }
+    fn get_write_time(&self) -> Option<Instant> {
+        let may_write = self.is_checked() && self.replications.len() < MAX_REPLICATION_COUNT;
+        self.next_counter_time.filter(|_| may_write)
     }
 }
 
 impl Views {
     pub(super) fn flush_guard(&mut self, context: &mut Context) {
-        let (now, previous_phase) = (context.io.now.monotonic, self.guard.phase);
+        let previous_phase = self.guard.phase;
         if !self.guard.is_checked() && self.members[0].voter.is_current() {
             self.check_counter(context);
         }
         let (guard, own) = (&mut self.guard, &mut self.members[0]);
         let own_count = usize::from(own.is_in_group());
-        if let Some(done) =
-            guard.replication.take_if(|open| own.is_majority(own_count + open.replicas.len()))
+        if let Some(index) = (guard.replications.iter())
+            .rposition(|open| own.is_majority(own_count + open.replicas.len()))
+            && let Some(done) = guard.replications.drain(..=index).next_back()
         {
-            guard.fastest_members = done.replicas;
+            (guard.fastest_members, guard.replicated_value) = (done.replicas, done.counter.value);
             own.store_counter(context, done.counter);
             guard.phase = Phase::Replicated;
-            if guard.stored.is_marked {
-                guard.update_mark(context);
-            }
-        }
-        if guard.next_counter_time().is_some_and(|time| time <= now)
-            && let Some(covers_since) = guard.uncovered_since.take()
-        {
-            guard.stored.value += 1;
-            context.io.store.put(&STORED_COUNTER, &(), &guard.stored);
-            let counter = RollbackCounter::new(&context.config.key, guard.stored.value);
-            let members = &mut guard.fastest_members;
-            members.retain(|&hub| context.links.get_outbound_link(hub).is_some());
-            own.requests.cancel_requests(Purpose::Counter);
-            own.send_request(
-                context,
-                Purpose::Counter,
-                members.clone(),
-                ViewRequest::StoreCounter(counter),
-            );
-            let has_majority = own.is_majority(own_count + members.len());
-            let fallback_time = Some(if has_majority { now + COUNTER_INTERVAL / 2 } else { now });
-            guard.replication =
-                Some(Replication { counter, covers_since, replicas: Vec::new(), fallback_time });
-            guard.coalescer.record_batch(Spacing::fixed(COUNTER_INTERVAL), now, 1);
-        }
-        if let Some(open) = &mut guard.replication
-            && open.fallback_time.take_if(|time| *time <= now).is_some()
-        {
-            let others = own.group.members().filter(|hub| !guard.fastest_members.contains(hub));
-            let request = ViewRequest::StoreCounter(open.counter);
-            own.send_request(context, Purpose::Counter, Vec::from_iter(others), request);
         }
         if guard.phase != previous_phase {
             self.members.values_mut().for_each(|member| member.wakeup.request_flush());
+        }
+    }
+
+    /// Follows the members' flushes, so that a batch and its counter share a commit.
+    pub(super) fn send_counters(&mut self, context: &mut Context) {
+        let (now, guard, own) = (context.io.now.monotonic, &mut self.guard, &mut self.members[0]);
+        if guard.get_write_time().is_some_and(|time| time <= now) {
+            let is_required = guard.next_counter_time.take() == Some(Instant(0));
+            guard.stored.value += 1;
+            context.io.store.put(&STORED_COUNTER, &(), &guard.stored);
+            let counter = RollbackCounter::new(&context.config.key, guard.stored.value);
+            let mut recipients = guard.fastest_members.clone();
+            recipients.retain(|&hub| context.links.is_responsive(hub));
+            own.requests.cancel_counters_up_to(guard.replicated_value);
+            let request = ViewRequest::StoreCounter(counter);
+            own.send_request(context, Purpose::Counter, recipients.clone(), request);
+            let has_majority = own.is_majority(usize::from(own.is_in_group()) + recipients.len());
+            let round_trip = recipients.iter().map(|&hub| get_round_trip(context, hub)).max();
+            let delay = match is_required {
+                true => round_trip.unwrap_or_default() + REQUIRED_COUNTER_TIMEOUT,
+                false => COUNTER_INTERVAL / 2,
+            };
+            let fallback_time = Some(if has_majority { now + delay } else { now });
+            let replicas = Vec::new();
+            guard.replications.push_back(Replication {
+                counter,
+                recipients,
+                replicas,
+                fallback_time,
+            });
+            guard.coalescer.record_batch(Spacing::fixed(COUNTER_INTERVAL), now, 1);
+        }
+        for open in &mut guard.replications {
+            if open.fallback_time.take_if(|time| *time <= now).is_some() {
+                let others = own.group.members().filter(|hub| !open.recipients.contains(hub));
+                let request = ViewRequest::StoreCounter(open.counter);
+                own.send_request(context, Purpose::Counter, Vec::from_iter(others), request);
+                open.recipients = own.group.members().collect();
+            }
         }
     }
 
@@ -203,7 +217,12 @@ impl Views {
         let StoredCounter { value, is_marked, .. } = self.guard.stored;
         let directory_created_at = context.config.directory_created_at;
         let is_copy = self.guard.stored.directory_created_at != directory_created_at;
-        let group_value = get_counter_value(&self.members[0].voter.votes);
+        let own = &mut self.members[0];
+        let mut group_value = get_counter_value(&own.voter.votes);
+        if own.losses.returned_counter_value > group_value.max(value) {
+            group_value = own.losses.returned_counter_value;
+            own.record_group_loss(context);
+        }
         let is_restored = value < group_value && !mutation::is_removed(Rule::CounterDetectsRestore);
         context.emit(Event::DiskChecked { is_restored });
         if is_restored {
@@ -213,14 +232,15 @@ impl Views {
             );
             context.raise_alert(AlertKind::HubRestored, None, detail);
         }
-        if is_restored || is_marked || is_copy {
+        if is_restored || is_marked || is_copy || LOGS_MARK.is_set(&context.io.store) {
+            LOGS_MARK.clear(&mut context.io.store);
             for member in self.members.values_mut() {
-                member.log.set_tag(&mut context.io.store, 0, false);
+                member.log.invalidate(&mut context.io.store);
             }
         }
         self.guard.stored =
             StoredCounter { value: value.max(group_value), is_marked: false, directory_created_at };
         self.guard.phase = Phase::Checked;
-        self.guard.uncovered_since = Some(context.io.now.monotonic);
+        self.guard.request_counter();
     }
 }

@@ -1,7 +1,7 @@
 //! Step 2 of a view change: which of the last view's logs the new one is built from.
 //!
-//! The process that installed a log has every report that was confirmed in its view. A restarted
-//! one may run on a disk whose restore the rollback counter missed, so it takes both disks then.
+//! The process that installed a log has every report that was confirmed in its view. So has a
+//! restarted primary, whose rollback counter covers those reports. A restarted backup's does not.
 
 use zoweave_protocol::mutation::{self, Rule};
 use zoweave_protocol::wire::view::{LogDescription, ViewReply, ViewRequest};
@@ -14,8 +14,8 @@ use crate::Context;
 
 pub(super) struct LogSources {
     last_number: u64,
-    /// Whether an agent may be unable to attach without its entry.
-    pub is_needed: bool,
+    /// The view whose entries the new log lacks. It is the last view until a source suffices.
+    pub missing_view: Option<View>,
     /// The last view's primary, and then its backup.
     sources: Vec<(HubId, Option<LogDescription>)>,
     /// Once they are decided, the copies that have not started, the next one last.
@@ -51,6 +51,15 @@ impl LogSources {
         });
         sufficient.map(|log| vec![log.clone()]).or(can_merge.then_some(logs))
     }
+
+    /// Returns the restarted primary's log, unless the backup is known to have been restored. The
+    /// members that store the primary's counter may then have been restored too.
+    fn select_primary_log(&self) -> Option<Vec<(HubId, LogDescription)>> {
+        let [(primary, Some(log)), (_, backup)] = &self.sources[..] else { return None };
+        let has_last_tag = |log: &LogDescription| log.tag >= self.last_number;
+        (has_last_tag(log) && !log.is_copying && backup.as_ref().is_none_or(has_last_tag))
+            .then(|| vec![(*primary, log.clone())])
+    }
 }
 
 impl Member {
@@ -82,7 +91,7 @@ impl Member {
             let description = if source == self.hub {
                 Some(self.log.describe())
             } else if context.federation.get_hub(source).is_none() {
-                Some(LogDescription::default())
+                None
             } else {
                 let request = ViewRequest::DescribeLog { number: self.promised_number() };
                 self.send_request(context, Purpose::Proposal, [source], request);
@@ -91,7 +100,7 @@ impl Member {
             sources.push((source, description));
         }
         let last_number = last_view.map_or(0, |view| view.number);
-        LogSources { last_number, is_needed: true, sources, remaining_copies: None }
+        LogSources { last_number, missing_view: last_view, sources, remaining_copies: None }
     }
 
     /// Returns whether this member's log has become the new view's.
@@ -110,33 +119,44 @@ impl Member {
         false
     }
 
-    fn plan_copies(&mut self, context: &Context, sources: &LogSources) -> Option<Vec<PlannedCopy>> {
-        let mut copies = Vec::new();
-        if let Some(logs) = sources.select_logs(self.hub) {
-            for (index, (source, log)) in logs.into_iter().enumerate().rev() {
-                let merge = CopyMode::Merge { is_source_copying: log.is_copying };
-                let mode = if index == 0 { CopyMode::Replace } else { merge };
-                copies.extend((source != self.hub).then_some((source, log, mode)));
-            }
-        } else {
-            let timeout = context.config.settings.recovery_timeout;
-            let deadline =
-                *self.roles.log_deadline.get_or_insert(context.io.now.monotonic + timeout);
+    pub fn warn_of_lost_log(&self) {
+        let home = self.group.home;
+        tracing::warn!(%home, "no hub has the session log; nodes will report theirs again");
+    }
+
+    fn plan_copies(
+        &mut self,
+        context: &mut Context,
+        sources: &mut LogSources,
+    ) -> Option<Vec<PlannedCopy>> {
+        let mut logs = sources.select_logs(self.hub);
+        if logs.is_none() {
             let sent_at = self.requests.get_oldest_time(Purpose::Proposal).unwrap_or_default();
             let is_waiting = sources.sources.iter().any(|(source, log)| {
-                // A former member may never answer.
+                // No view can be installed without the only other member.
+                let is_required = self.group.cosigners == [*source];
                 log.is_none()
-                    && ((sources.is_needed && self.group.contains(*source))
-                        || !self.poll_source(context, *source, sent_at))
+                    && context.federation.get_hub(*source).is_some()
+                    && (is_required || !self.poll_source(context, *source, sent_at))
             });
-            (!is_waiting || self.wakeup.poll_deadline(context, deadline)).then_some(())?;
-            if sources.last_number != 0 {
-                let home = self.group.home;
-                tracing::warn!(%home, "no hub has the session log; nodes will report theirs again");
-            }
-            copies.push((self.hub, LogDescription::default(), CopyMode::Replace));
+            (!is_waiting).then_some(())?;
+            logs = sources.select_primary_log();
         }
-        self.roles.log_deadline = None;
+        if let Some(logs) = &logs {
+            sources.missing_view = logs.iter().filter_map(|(_, log)| log.missing_view).max();
+        } else if sources.sources.iter().all(|(_, log)| log.is_some()) {
+            sources.missing_view.take().inspect(|_| self.warn_of_lost_log());
+        }
+        self.log.raise_missing_view(&mut context.io.store, sources.missing_view);
+        let Some(logs) = logs else {
+            return Some(vec![(self.hub, LogDescription::default(), CopyMode::Replace)]);
+        };
+        let mut copies = Vec::new();
+        for (index, (source, log)) in logs.into_iter().enumerate().rev() {
+            let merge = CopyMode::Merge { is_source_copying: log.is_copying };
+            let mode = if index == 0 { CopyMode::Replace } else { merge };
+            copies.extend((source != self.hub).then_some((source, log, mode)));
+        }
         Some(copies)
     }
 }

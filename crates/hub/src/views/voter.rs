@@ -3,10 +3,14 @@
 //! A restore can erase a vote. So a started member votes only once it has read from `t` others, which
 //! include one of every majority of which it was part. The home hub counts like any other member.
 
+use std::time::Duration;
+
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::mutation::{self, Rule};
-use zoweave_protocol::wire::view::{RollbackCounter, ViewReply, ViewRequest, VoterStatus, Votes};
-use zoweave_protocol::{HubId, View};
+use zoweave_protocol::wire::view::{
+    RollbackCounter, ViewReply, ViewRequest, VoterState, VoterStatus, Votes,
+};
+use zoweave_protocol::{HubId, Instant, View};
 use zoweave_runtime::{Store, Table};
 
 use super::member::Member;
@@ -14,19 +18,30 @@ use super::requests::{OpenRequest, Purpose};
 use super::rollback_guard::RollbackGuard;
 use crate::{Context, table_ids};
 
+/// Without `t` current members, all may have been rolled back. The catch-up then lasts this much longer,
+/// so that the running nodes can redial and return their rollback counters.
+const COLD_START_DELAY: Duration = Duration::from_millis(1500);
+
 const VOTES: Table<HubId, Votes> = Table::new(table_ids::VOTES);
 
 pub(super) struct Voter {
     pub votes: Votes,
-    /// Until the catch-up ends: the members that were read, and whether each was current.
-    pulls: Option<HashMap<HubId, bool>>,
+    /// Until the catch-up ends: the members that were read, and their answers.
+    pulls: Option<HashMap<HubId, VoterState>>,
+    /// Set while the catch-up has enough answers.
+    pub catch_up_end: Option<Instant>,
     /// See [`VoterStatus::catch_up_count`].
     catch_up_count: u64,
 }
 
 impl Voter {
     pub fn load(store: &Store, home: HubId) -> Self {
-        Self { votes: store.get(&VOTES, &home).unwrap_or_default(), pulls: None, catch_up_count: 0 }
+        Self {
+            votes: store.get(&VOTES, &home).unwrap_or_default(),
+            pulls: None,
+            catch_up_end: None,
+            catch_up_count: 0,
+        }
     }
 
     pub fn is_current(&self) -> bool {
@@ -41,6 +56,7 @@ impl Member {
 
     pub fn start_catch_up(&mut self, context: &mut Context) {
         self.voter.pulls = (!mutation::is_removed(Rule::VoterCatchesUp)).then(HashMap::default);
+        self.voter.catch_up_end = None;
         self.requests.cancel_requests(Purpose::CatchUp);
         if self.is_in_group() {
             self.broadcast_request(context, Purpose::CatchUp, ViewRequest::CatchUp);
@@ -48,15 +64,36 @@ impl Member {
     }
 
     /// The caller has merged the peer's votes.
-    pub fn record_pull(&mut self, request: OpenRequest, is_peer_current: bool) {
+    pub fn record_pull(&mut self, context: &mut Context, request: OpenRequest, state: VoterState) {
         let (group, Some(pulls)) = (&self.group, &mut self.voter.pulls) else { return };
-        pulls.insert(request.peer, is_peer_current);
-        let current_count = pulls.values().filter(|is_current| **is_current).count();
-        if current_count >= group.threshold() || pulls.len() == group.cosigners.len() {
-            self.voter.pulls = None;
-            self.requests.cancel_requests(Purpose::CatchUp);
-        } else if !is_peer_current {
+        pulls.insert(request.peer, state);
+        let now = context.io.now.monotonic;
+        if pulls.values().filter(|state| state.is_current).count() >= group.threshold() {
+            self.voter.catch_up_end = Some(now);
+        } else if pulls.len() == group.cosigners.len() {
+            let is_first_start = self.voter.votes.promised_number == 0;
+            self.voter.catch_up_end.get_or_insert(if is_first_start {
+                now
+            } else {
+                now + COLD_START_DELAY
+            });
+        }
+        if !state.is_current {
             self.requests.reopen_request(request);
+        }
+        self.advance_catch_up(context);
+    }
+
+    pub fn advance_catch_up(&mut self, context: &mut Context) {
+        if self.voter.catch_up_end.take_if(|time| *time <= context.io.now.monotonic).is_some()
+            && let Some(pulls) = self.voter.pulls.take()
+        {
+            self.requests.cancel_requests(Purpose::CatchUp);
+            self.wakeup.request_flush();
+            let restored_count = pulls.values().filter(|state| state.is_restored).count();
+            if self.is_majority(restored_count + usize::from(self.losses.is_restored)) {
+                self.record_group_loss(context);
+            }
         }
     }
 
@@ -68,7 +105,11 @@ impl Member {
 
     pub fn describe_voter(&self, context: &Context, guard: &RollbackGuard) -> VoterStatus {
         let can_store_reports = guard.may_store_reports() && !context.io.store.is_disk_full();
-        VoterStatus { catch_up_count: self.voter.catch_up_count, can_store_reports }
+        VoterStatus {
+            catch_up_count: self.voter.catch_up_count,
+            can_store_reports,
+            min_trusted_number: self.losses.min_trusted_number,
+        }
     }
 
     pub fn grant_promise(&mut self, context: &mut Context, number: u64) -> bool {
@@ -118,6 +159,7 @@ impl Member {
         if promised_number > old.promised_number {
             self.abandon_proposal();
             self.cancel_copy();
+            self.cancel_missing_log_read();
             self.reset_heartbeats(context);
             if !mutation::is_removed(Rule::BackupRefusesLowerView) {
                 self.backup = None;

@@ -3,16 +3,13 @@
 
 use zoweave_protocol::{FailureReason, TaskState};
 
-use super::faults::Intervals;
+use super::Checker;
 use super::index::Index;
-use super::{Checker, OBSERVATION_DELAY};
-use crate::history::{Handler, MILLISECOND, NEVER, SECOND, Submission, Time, convert_to_time};
+use crate::history::{MILLISECOND, NEVER, SECOND, Submission, Time, convert_to_time};
 use crate::report::Category;
 
 /// A process that was suspended for longer acts as if it had restarted.
 const MAX_SUSPENSION: Time = 30 * SECOND;
-/// A hub marks its disk once its rollback counter has gone unreplicated for this long.
-const MARK_DELAY: Time = 2 * SECOND;
 /// An unimpaired node and group store an entry on two hubs within this time, plus the attaches'.
 const SETTLING_TIME: Time = 5 * SECOND;
 const ATTACH_TIME_PER_AGENT: Time = MILLISECOND;
@@ -88,42 +85,6 @@ impl Index<'_> {
         })
     }
 
-    /// Whether the session log may, at `time`, lack the version in which `sent` left.
-    /// A plain message does not wait for its report. A primary that fails between the send and the
-    /// report's confirmation loses it, and the sender's node then needs time to report again.
-    pub(super) fn may_have_lost_report(
-        &self,
-        sent: &Submission,
-        handler: &Handler,
-        time: Time,
-    ) -> bool {
-        let unconfirmed = sent.called - self.clock_error..=handler.time + OBSERVATION_DELAY;
-        sent.message.find_task(self.scenario).is_none()
-            && self.list_home_hubs(sent.sender, handler.time).any(|home| {
-                let mut outages = self.find_times_without_majority(home);
-                outages.add_all(&self.faults.get_node(sent.node).impaired);
-                self.list_primary_failures(home).any(|failure| {
-                    unconfirmed.contains(&failure)
-                        && time < outages.find_deadline(failure, self.compute_settling_time(home))
-                })
-            })
-    }
-
-    /// Returns when a possible primary of the group of `home` was stopped, paused or cut off.
-    /// A cosigner can be the primary only from a fault of the home hub until the failback.
-    fn list_primary_failures(&self, home: u32) -> impl Iterator<Item = Time> {
-        let home_outages = &self.faults.get_hub(home).impaired;
-        let settling_time = self.compute_settling_time(home);
-        (self.list_group(home))
-            .flat_map(|hub| self.faults.get_hub(hub).impaired.list_starts(0, NEVER))
-            .filter(move |&start| home_outages.overlaps(start - settling_time, start))
-    }
-
-    fn find_times_without_majority(&self, home: u32) -> Intervals {
-        let impairments = self.list_group(home).map(|hub| &self.faults.get_hub(hub).impaired);
-        Intervals::find_overlaps(impairments, self.list_group(home).count().div_ceil(2))
-    }
-
     fn compute_settling_time(&self, home: u32) -> Time {
         SETTLING_TIME + ATTACH_TIME_PER_AGENT * self.topology.find_hub_agents(home).len() as Time
     }
@@ -137,20 +98,11 @@ impl Index<'_> {
         move |start| outages.find_deadline(start, settling_time)
     }
 
-    /// Returns when, until `time`, `hub` was restored or corrupted, went away for `recovery_timeout`,
-    /// or crashed while marked.
+    /// Returns when, until `time`, `hub` was restored or corrupted.
     fn list_log_losses(&self, hub: u32, time: Time) -> Vec<Time> {
-        let (faults, cosigners) = (self.faults.get_hub(hub), &self.cosigners[hub as usize]);
-        let impairments = cosigners.iter().map(|&cosigner| &self.faults.get_hub(cosigner).impaired);
-        let mut without_majority = Intervals::find_overlaps(impairments, cosigners.len() / 2 + 1);
-        without_majority.add_all(&faults.partitioned);
-        let is_marked_at =
-            |&stop: &Time| without_majority.overlaps(stop - 2 * MARK_DELAY, stop - MARK_DELAY);
-        let log_timeout = convert_to_time(self.scenario.settings.recovery_timeout);
+        let faults = self.faults.get_hub(hub);
         (faults.rollbacks.iter().map(|rollback| rollback.stopped))
             .chain(faults.corruption_times.iter().copied())
-            .chain(faults.impaired.list_starts(log_timeout, time))
-            .chain(faults.list_restarts(MAX_SUSPENSION).map(|stop| stop.start).filter(is_marked_at))
             .filter(|&start| start <= time)
             .collect()
     }

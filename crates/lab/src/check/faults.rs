@@ -52,20 +52,6 @@ pub(super) struct Faults {
 }
 
 impl Intervals {
-    /// Returns the times that lie in at least `minimum_count` of the sets' intervals.
-    pub fn find_overlaps<'a>(sets: impl Iterator<Item = &'a Self>, minimum_count: usize) -> Self {
-        let intervals = sets.flat_map(|set| &set.0).filter(|interval| !interval.is_empty());
-        let mut edges: Vec<(Time, isize)> =
-            intervals.flat_map(|interval| [(interval.start, 1), (interval.end, -1)]).collect();
-        edges.sort_unstable();
-        let mut open_count = 0;
-        let overlaps = edges.windows(2).filter(|pair| {
-            open_count += pair[0].1;
-            open_count >= minimum_count as isize
-        });
-        Self(overlaps.map(|pair| pair[0].0..pair[1].0).collect())
-    }
-
     pub fn add_interval(&mut self, interval: Interval) {
         let index = self.0.partition_point(|other| other.start <= interval.start);
         self.0.insert(index, interval);

@@ -72,7 +72,6 @@ impl Checker<'_> {
                 sent.node == source_node
                     && sent.called > backup_time
                     && handler.time + index.clock_error < rollback.stopped
-                    && !index.may_have_lost_report(sent, handler, rollback.stopped)
             })
         });
         let rotated = records.rotations.iter().find(|rotation| {

@@ -104,6 +104,12 @@ impl Identity {
         let is_departing = controller.departure().is_some();
         let mut has_progress = !controller.needs_secret();
         match verdict {
+            // The next login gets `StaleState`.
+            Verdict::Attached { logged_version: Some(version), .. }
+                if self.sessions[id].is_foreign_version(version) =>
+            {
+                self.sessions.discard_unconfirmed_versions(&mut context.io.store, id)
+            }
             Verdict::Attached { epoch, notice, predecessor, logged_version }
                 if controller.can_attach_with(&notice) =>
             {

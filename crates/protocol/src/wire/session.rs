@@ -95,6 +95,8 @@ pub enum SessionFrame {
         home: HubId,
         process_id: ProcessId,
     },
+    /// Hub to node: the rollback counters that have changed. The node returns all after each join.
+    Counters(Vec<(HubId, super::view::RollbackCounter)>),
 }
 
 /// The logins that need a grant. The hub serves each kind from a queue of its own.

@@ -93,6 +93,7 @@ pub enum ViewRequest {
         view: View,
         installed: Option<View>,
         fingerprints: BucketFingerprints,
+        missing_view: Option<View>,
     },
     ListEntries {
         number: u64,
@@ -107,11 +108,24 @@ pub enum ViewRequest {
         number: u64,
         index: u64,
         reports: Vec<SessionReport>,
+        missing_view: Option<View>,
     },
     /// The primary asks its backup to take over.
     Resign,
     /// Answered by [`ViewReply::State`], and again once the member is current.
     CatchUp,
+    /// Promises `number`, and reads the next page of the log of view `former_number`.
+    ReadFormerEntries {
+        number: u64,
+        former_number: u64,
+        after: Option<AgentId>,
+    },
+    /// To the home hub: a node holds this counter, which the sender has lost.
+    ReturnCounter(RollbackCounter),
+    /// A majority of the group was restored.
+    RecordLoss {
+        min_trusted_number: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -136,6 +150,13 @@ pub enum ViewReply {
     /// The entries of the first requested agents.
     Entries(Vec<Option<SessionEntry>>),
     PreVoted(VoterStatus),
+    /// In identifier order. An empty page is the last one.
+    FormerEntries {
+        entries: Vec<(AgentId, SessionEntry)>,
+        missing_view: Option<View>,
+    },
+    /// The member may lack a report of the requested view.
+    LogLost,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -143,6 +164,8 @@ pub struct VoterStatus {
     /// How often the process has answered [`ViewRequest::CatchUp`] in this group.
     pub catch_up_count: u64,
     pub can_store_reports: bool,
+    /// See [`VoterState::min_trusted_number`].
+    pub min_trusted_number: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -152,6 +175,10 @@ pub struct VoterState {
     pub is_current: bool,
     /// Whether the member is the primary or a proposer, and has not resigned.
     pub is_leading: bool,
+    /// Whether the member has a restore mark, and has not caught up in the group since.
+    pub is_restored: bool,
+    /// The group may have lost the successor of any attachment from a view below this.
+    pub min_trusted_number: u64,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +190,8 @@ pub struct LogDescription {
     /// Whether the answering process installed the log, so that no restore can have changed it.
     pub is_live: bool,
     pub fingerprints: BucketFingerprints,
+    /// An agent without an entry may have one in the log of this view, which is yet to be read.
+    pub missing_view: Option<View>,
 }
 
 /// For each non-empty bucket, its number and the XOR of its summaries' digests. A bucket has the

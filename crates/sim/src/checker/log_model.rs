@@ -2,14 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
-use zoweave_protocol::{AgentId, Group, HubId, Instant, StateVersion, View};
+use zoweave_protocol::{AgentId, Federation, Group, HubId, StateVersion, View};
 
 use crate::LogFact;
-
-/// A proposer waits at least this long for a source that has not refused a dial.
-const MIN_SOURCE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct LogModel {
@@ -32,34 +28,14 @@ pub(super) struct LogModel {
 
 #[derive(Default)]
 struct GroupLog {
-    /// The last installed view, and those proposed since. Any may be the next one's source.
-    source_views: Vec<View>,
     /// Each view's first proposal.
     proposals: BTreeMap<View, usize>,
     /// Each view's first announcement.
     installations: BTreeMap<View, usize>,
     /// The proposals of the views whose acceptance overlapping restores of a majority undid.
     lost_proposals: BTreeSet<usize>,
-    /// When a view last started empty while a source had not answered.
-    abandoned_index: usize,
-    /// By proposer.
-    latest_reads: BTreeMap<HubId, LogRead>,
-}
-
-/// One proposal's wait for the logs of the last view. Frames do not show when it ended, because the
-/// `InstallLog` leaves only once it is durable.
-struct LogRead {
-    start_index: usize,
-    earliest_timeout: Instant,
-    /// The descriptions that arrived before `earliest_timeout`.
-    description_count: usize,
-    /// The hubs that described their log, and were running at `start_index`. Any other may have
-    /// refused a dial.
-    running_sources: BTreeSet<HubId>,
-    /// Whether the previous proposal lacked a source. It may have emptied the proposer's log while
-    /// no link could carry its `InstallLog`.
-    follows_failed_read: bool,
-    has_sent_installation: bool,
+    /// When each hub last left the group.
+    departure_indexes: BTreeMap<HubId, usize>,
 }
 
 #[derive(Default)]
@@ -69,8 +45,10 @@ struct HubDisk {
     stored_counters: BTreeMap<HubId, u64>,
     /// The `history_length` of the restored backup, until the hub opens it.
     restored_backup_index: Option<usize>,
-    /// The latest restore, or start on a marked disk.
+    /// The latest restore, or its detection.
     invalid_index: usize,
+    /// When restores of a majority, or a dishonest member, last hid a replicated counter.
+    counter_loss_index: usize,
     /// The moments that the latest restore undid.
     undone_indexes: Range<usize>,
     hidden_restores: Vec<HiddenRestore>,
@@ -97,18 +75,6 @@ impl HubDisk {
     }
 }
 
-impl GroupLog {
-    fn lacks_source(&self, proposer: HubId) -> bool {
-        let description_count = (self.latest_reads.get(&proposer))
-            .filter(|read| !read.follows_failed_read)
-            .map_or(0, |read| read.description_count.min(read.running_sources.len()));
-        self.source_views.iter().any(|view| {
-            [view.primary, view.backup].iter().filter(|source| **source != proposer).count()
-                > description_count
-        })
-    }
-}
-
 impl LogModel {
     pub fn apply_restore(&mut self, hub: HubId, index: usize, backup_index: usize) {
         let disk = self.hubs.entry(hub).or_default();
@@ -122,13 +88,23 @@ impl LogModel {
         (disk.invalid_index, disk.undetected_restore) = (index, None);
     }
 
+    pub fn apply_federation(&mut self, old: &Federation, new: &Federation, index: usize) {
+        for group in old.groups() {
+            let has_left =
+                |&hub: &HubId| new.get_group(group.home).is_none_or(|new| !new.contains(hub));
+            let departures = group.members().filter(has_left).map(|hub| (hub, index));
+            self.groups.entry(group.home).or_default().departure_indexes.extend(departures);
+        }
+    }
+
     /// Records the counters and views that overlapping restores of `hubs` lose, if they are a majority.
-    pub fn apply_overlapping_restores(&mut self, group: &Group, hubs: &[HubId]) {
+    pub fn apply_overlapping_restores(&mut self, group: &Group, hubs: &[HubId], index: usize) {
         let is_majority = |count: usize| 2 * count > group.members().count();
         if !is_majority(hubs.len()) {
             return;
         }
         let disk = self.hubs.entry(group.home).or_default();
+        disk.counter_loss_index = index;
         disk.stored_counters.retain(|hub, _| !hubs.contains(hub));
         disk.update_hidden_restores(Some(group));
         let log = self.groups.entry(group.home).or_default();
@@ -145,22 +121,17 @@ impl LogModel {
         &mut self,
         (hub, own_group): (HubId, Option<&Group>),
         fact: &LogFact,
-        (index, time): (usize, Instant),
+        index: usize,
         find_home: impl Fn(AgentId) -> Option<HubId>,
     ) {
         match *fact {
-            LogFact::DiskOpened { counter, is_marked } => {
+            LogFact::DiskOpened { counter } => {
                 let disk = self.hubs.entry(hub).or_default();
                 disk.start_index = index;
-                if let Some(backup_index) = disk.restored_backup_index.take()
-                    && !is_marked
-                {
+                if let Some(backup_index) = disk.restored_backup_index.take() {
                     disk.undetected_restore =
                         Some((counter, HiddenRestore { start_index: index, backup_index }));
                     disk.update_hidden_restores(own_group);
-                }
-                if is_marked {
-                    disk.invalid_index = index;
                 }
             }
             LogFact::CounterStored { home, counter } => {
@@ -175,60 +146,15 @@ impl LogModel {
                     && let Some((&peer, _)) =
                         disk.stored_counters.iter().max_by_key(|(_, counter)| **counter)
                 {
+                    disk.counter_loss_index = index;
                     let counters = disk.stored_counters.clone();
                     disk.stored_counters.remove(&peer);
                     disk.update_hidden_restores(own_group);
                     disk.stored_counters = counters;
                 }
             }
-            LogFact::PromiseRequested { home } => {
-                let group = self.groups.entry(home).or_default();
-                let follows_failed_read = group.latest_reads.get(&hub).is_some_and(|read| {
-                    !read.has_sent_installation
-                        && read.start_index > self.hubs[&hub].start_index
-                        && group.lacks_source(hub)
-                });
-                let read = LogRead {
-                    start_index: index,
-                    earliest_timeout: time + MIN_SOURCE_TIMEOUT,
-                    description_count: 0,
-                    running_sources: BTreeSet::new(),
-                    follows_failed_read,
-                    has_sent_installation: false,
-                };
-                group.latest_reads.insert(hub, read);
-            }
-            LogFact::DescriptionReceived { home } => {
-                if let Some(read) = self.groups.entry(home).or_default().latest_reads.get_mut(&hub)
-                {
-                    read.description_count += usize::from(time < read.earliest_timeout);
-                }
-            }
-            LogFact::ViewProposed { home, view, is_empty } => {
-                let group = self.groups.entry(home).or_default();
-                if is_empty && group.lacks_source(hub) {
-                    group.abandoned_index = index;
-                }
-                group.latest_reads.entry(hub).and_modify(|read| read.has_sent_installation = true);
-                group.source_views.push(view);
-                group.proposals.entry(view).or_insert(index);
-            }
-            LogFact::LogOpened { home, tag } | LogFact::LogDescribed { home, tag } => {
-                let group = self.groups.entry(home).or_default();
-                for read in group.latest_reads.values_mut() {
-                    if let LogFact::LogDescribed { .. } = fact
-                        && read.start_index > self.hubs[&hub].start_index
-                    {
-                        read.running_sources.insert(hub);
-                    }
-                }
-                // A crash kept a step 3 that no frame has shown.
-                if tag != 0
-                    && group.proposals.keys().all(|view| view.number != tag)
-                    && group.lacks_source(hub)
-                {
-                    group.abandoned_index = index;
-                }
+            LogFact::ViewProposed { home, view } => {
+                self.groups.entry(home).or_default().proposals.entry(view).or_insert(index);
             }
             LogFact::EntryMissing { agent } => {
                 let is_explained = self.groups.keys().any(|&home| {
@@ -241,7 +167,6 @@ impl LogModel {
             LogFact::ViewInstalled { home, view } => {
                 let group = self.groups.entry(home).or_default();
                 group.installations.entry(view).or_insert(index);
-                group.source_views.retain(|source| *source >= view);
             }
             LogFact::EntryStored { agent, version } => {
                 self.confirmation_indexes.insert(agent, index);
@@ -266,16 +191,18 @@ impl LogModel {
         }
     }
 
-    /// Whether a hub with the agent's entry was restored, crashed while marked, or was away while
-    /// the group needed its log. Crashes alone never lose an entry.
+    /// Whether a hub with the agent's entry was restored, or has left the group. Crashes and absences
+    /// never lose an entry.
     fn may_have_lost_entry(&self, agent: AgentId, home: HubId) -> bool {
         let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
-        self.groups.get(&home).is_some_and(|group| group.abandoned_index > since)
-            || self.list_disks(home, since).flatten().any(|disk| disk.invalid_index > since)
+        self.list_view_hubs(home, since).flatten().any(|hub| {
+            self.hubs[&hub].invalid_index > since
+                || self.groups[&home].departure_indexes.get(&hub) > Some(&since)
+        })
     }
 
-    /// Whether both hubs of a view have returned to disks whose restore no counter shows, and
-    /// which may lack the agent's last report, or a majority has lost the view that stored it.
+    /// Whether both hubs of a view have returned to disks that may lack the agent's last report while
+    /// the primary's group has lost its counter, or a majority has lost the view that stored it.
     pub fn has_hidden_rollback(&self, agent: AgentId, home: HubId) -> bool {
         let since = self.stored_entries.get(&(agent, home)).copied().unwrap_or(0);
         let may_lose_report = |restore: &HiddenRestore| {
@@ -286,9 +213,10 @@ impl LogModel {
                         .get(&agent)
                         .is_none_or(|&index| restore.backup_index <= index))
         };
-        (self.list_disks(home, since))
-            .any(|disks| disks.iter().all(|disk| disk.hidden_restores.iter().any(may_lose_report)))
-            || self.has_lost_view(agent, home)
+        self.list_view_hubs(home, since).any(|hubs @ [primary, _]| {
+            self.hubs[&primary].counter_loss_index > since
+                && hubs.iter().all(|hub| self.hubs[hub].hidden_restores.iter().any(may_lose_report))
+        }) || self.has_lost_view(agent, home)
     }
 
     /// Whether overlapping restores of a majority have lost the view that stored the agent's entry.
@@ -313,10 +241,10 @@ impl LogModel {
         self.incomplete_imports.contains(&agent)
     }
 
-    /// Returns the two disks of each view that was proposed at or after `since`.
-    fn list_disks(&self, home: HubId, since: usize) -> impl Iterator<Item = [&HubDisk; 2]> {
+    /// Returns the primary and the backup of each view that was proposed at or after `since`.
+    fn list_view_hubs(&self, home: HubId, since: usize) -> impl Iterator<Item = [HubId; 2]> {
         let proposals = self.groups.get(&home).into_iter().flat_map(|group| &group.proposals);
         (proposals.filter(move |(_, index)| **index >= since))
-            .map(|(view, _)| [view.primary, view.backup].map(|hub| &self.hubs[&hub]))
+            .map(|(view, _)| [view.primary, view.backup])
     }
 }

@@ -159,6 +159,9 @@ impl<'a> Model<'a> {
                 self.mark_unprotected_agents();
             }
             Observation::FederationPublished { ref federation } => {
+                if let Some(old) = self.federations.last() {
+                    self.log.apply_federation(old, federation, index);
+                }
                 self.federations.push(federation)
             }
             Observation::CaughtUp { hub, home } => {
@@ -220,7 +223,7 @@ impl<'a> Model<'a> {
                             .0,
                     )
                 };
-                self.log.apply_fact((hub, own_group), fact, (index, time), find_home);
+                self.log.apply_fact((hub, own_group), fact, index, find_home);
                 if let LogFact::DiskOpened { .. } = fact {
                     self.mark_unprotected_agents();
                 }
@@ -460,7 +463,7 @@ impl<'a> Model<'a> {
                 model.loss_indexes.extend(&model.restored_members);
             }
             let members = model.restored_members.keys().copied().filter(|&hub| group.contains(hub));
-            self.log.apply_overlapping_restores(group, &Vec::from_iter(members));
+            self.log.apply_overlapping_restores(group, &Vec::from_iter(members), index);
             if cosigner_count >= group.threshold() {
                 model.quorum_restore_index = index;
             }

@@ -1,5 +1,5 @@
-//! P3: a node that has lost a published key state or a handler run attaches only after a recovery,
-//! and no task continues across a recovery.
+//! P3: a node that has lost a published key state, a handler run or a transmitted message attaches only
+//! after a recovery, and no task continues across a recovery.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,7 @@ pub(super) struct RestoreCheck {
     lost_tips: BTreeMap<usize, BTreeMap<AgentId, u32>>,
     /// For each restore or clone, the branch on which the backup was taken, and when.
     parents: BTreeMap<Branch, (Branch, usize)>,
+    /// By recipient, and also by sender.
     handler_runs: BTreeMap<AgentId, Vec<HandlerRun>>,
     /// The fence of each agent's latest attach.
     fences: BTreeMap<AgentId, u32>,
@@ -77,6 +78,16 @@ impl<'a> Check<'a> for RestoreCheck {
                     creation_index: self.creations[&message].0,
                     sequence_number: attach.sequence_number.max(attach.fence),
                 });
+                let creation_index = self.creations[&message].0;
+                if !model.has_diverged_since(received.sender, creation_index) {
+                    let sender_node = model.messages.get_message(message).sender.node;
+                    self.handler_runs.entry(received.sender).or_default().push(HandlerRun {
+                        message,
+                        branch: find_branch(&self.parents, sender_node, usize::MAX),
+                        creation_index,
+                        sequence_number: received.sender_tip.sequence_number,
+                    });
+                }
                 self.check_task_message(model, (node, agent), message, received)?;
             }
             _ => {}
@@ -114,7 +125,7 @@ impl RestoreCheck {
         for run in self.handler_runs.get(&agent).into_iter().flatten() {
             ensure!(
                 fence > run.sequence_number || self.may_remember(node, run),
-                "node {node} lost its claim of {:?} for {agent}, and attached with fence {fence}",
+                "node {node} lost its claim or transmission of {:?} for {agent}, and attached with fence {fence}",
                 run.message
             );
         }

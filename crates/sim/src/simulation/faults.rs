@@ -29,12 +29,8 @@ impl Simulation {
     pub fn start_host(&mut self, host: Host) {
         let store = self.take_backup(host).snapshot.open_store();
         let observation = if let Host::Hub(hub) = host {
-            for (home, tag) in zoweave_hub::read_log_tags(&store) {
-                let fact = crate::LogFact::LogOpened { home, tag };
-                self.world.record_observation(Observation::Log { hub, fact });
-            }
-            let (counter, is_marked) = zoweave_hub::read_rollback_counter(&store);
-            Observation::Log { hub, fact: crate::LogFact::DiskOpened { counter, is_marked } }
+            let counter = zoweave_hub::read_rollback_counter(&store);
+            Observation::Log { hub, fact: crate::LogFact::DiskOpened { counter } }
         } else {
             Observation::ClaimsLoaded { claims: zoweave_node::read_claims(&store) }
         };

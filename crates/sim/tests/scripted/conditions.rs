@@ -48,6 +48,8 @@ fn burst_takes_as_many_round_trips_as_one_message() {
         simulation.send_message(&alice, &bob, "x".repeat(1024));
     }
 
+    // The transmissions' confirmation takes four hops.
+    simulation.run_for(latency * 4);
     // Each of the three links has had time to carry one window.
     simulation.run_for(latency * 4);
     simulation.isolate_host(Host::Hub(0));

@@ -55,7 +55,12 @@ fn backup_refuses_entries_beyond_the_groups_quota() {
     let [primary, backup] = [DISHONEST_HUB, 1].map(|hub| simulation.hub_id(hub));
     let number = View::compute_max_number(1);
     let view = View { number, primary, backup, group_version: 1 };
-    let request = ViewRequest::InstallLog { view, installed: None, fingerprints: Vec::new() };
+    let request = ViewRequest::InstallLog {
+        missing_view: None,
+        view,
+        installed: None,
+        fingerprints: Vec::new(),
+    };
     assert_eq!(call_member(&mut simulation, 1, request), ViewReply::Granted);
 
     let build_report = |byte| SessionReport {
@@ -65,7 +70,11 @@ fn backup_refuses_entries_beyond_the_groups_quota() {
     };
     let replies = [0, 1].map(|index| {
         let reports = (0..=u8::MAX).map(build_report).collect();
-        call_member(&mut simulation, 1, ViewRequest::StoreReports { number, index, reports })
+        call_member(
+            &mut simulation,
+            1,
+            ViewRequest::StoreReports { missing_view: None, number, index, reports },
+        )
     });
     assert!(
         matches!(replies, [ViewReply::ReportsStored { .. }, ViewReply::State(_)]),

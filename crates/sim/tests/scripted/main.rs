@@ -14,6 +14,7 @@ mod links;
 mod message_cost;
 mod messaging;
 mod relay;
+mod rollbacks;
 mod session_log;
 mod steady_state;
 mod store;

@@ -339,6 +339,7 @@ fn sender_resends_at_once_what_a_restored_hub_lost() {
 fn paused_peer_does_not_delay_other_peers() {
     let Fixture { mut simulation, bob, .. } = Fixture::start(Quotas::default());
     let (alice, carol) = (simulation.create_agent(0, "alice"), simulation.create_agent(2, "carol"));
+    crate::session_log::exclude_as_backup(&mut simulation, 0, 1);
     for recipient in [&bob, &carol] {
         let message = simulation.send_message(&alice, recipient, "first contact");
         simulation.assert_delivered(message);

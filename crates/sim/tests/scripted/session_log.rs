@@ -15,7 +15,9 @@ use zoweave_sim::{
     Simulation, StopKind,
 };
 
-const NODE: Host = Host::Node(1);
+use crate::rollbacks::store_message;
+
+pub const NODE: Host = Host::Node(1);
 pub const HOME: Host = Host::Hub(1);
 /// Covers a view change, a background copy and the replication of a rollback counter.
 pub const SETTLE_TIME: Duration = Duration::from_secs(3);
@@ -44,7 +46,17 @@ pub fn find_backup(simulation: &mut Simulation) -> Host {
     Host::Hub(simulation.federation().get_index(backup).unwrap())
 }
 
-fn wait_for_fence(simulation: &mut Simulation, agent: &Agent) -> u32 {
+/// Makes the group of `home` choose another backup than `hub`, whose failure then delays no confirmation.
+pub fn exclude_as_backup(simulation: &mut Simulation, home: usize, hub: usize) {
+    simulation.restart_host(Host::Hub(hub), StopKind::Kill);
+    simulation.run_for(SETTLE_TIME);
+    assert_ne!(
+        simulation.get_hub_status(home).views[0].view.unwrap().backup,
+        simulation.hub_id(hub)
+    );
+}
+
+pub fn wait_for_fence(simulation: &mut Simulation, agent: &Agent) -> u32 {
     simulation.wait_for_state(agent, AgentState::Attached).fence
 }
 
@@ -60,7 +72,7 @@ fn count_logins(simulation: &Simulation) -> usize {
         .count()
 }
 
-fn drop_requests(simulation: &mut Simulation, is_dropped: fn(&ViewRequest) -> bool) {
+pub fn drop_requests(simulation: &mut Simulation, is_dropped: fn(&ViewRequest) -> bool) {
     simulation.set_frame_filter(move |_, _, frame| match frame {
         Frame::View(frame) if matches!(&frame.body, ViewBody::Request(request) if is_dropped(request)) => {
             FrameAction::Drop
@@ -146,25 +158,27 @@ fn running_node_reports_a_plain_send_again_if_its_primary_lost_the_report() {
         Frame::Session(SessionFrame::Report { .. }) if sender == NODE => FrameAction::Drop,
         _ => FrameAction::Deliver,
     });
-    deliver_message(&mut simulation, &bob, &alice);
+    let message = simulation.send_message(&bob, &alice, "hello");
+    simulation.run_for(SETTLE_TIME);
     simulation.clear_frame_filter();
     simulation.restart_host(HOME, StopKind::Kill);
     simulation.run_for(SETTLE_TIME);
+    assert_eq!(simulation.history().count_handler_runs(message), 1);
 
     simulation.restore_host(NODE, &backup);
     assert!(wait_for_fence(&mut simulation, &bob) > 0);
 }
 
 #[test]
-fn restarted_node_waits_for_the_absent_backup_instead_of_recovering() {
+fn restarted_node_waits_for_the_absent_primary_instead_of_recovering() {
     let (mut simulation, _, bob) = start_pair(6);
     let backup = find_backup(&mut simulation);
     [backup, HOME, NODE].into_iter().for_each(|host| simulation.stop_host(host, StopKind::Kill));
-    [HOME, NODE].into_iter().for_each(|host| simulation.start_host(host));
+    [backup, NODE].into_iter().for_each(|host| simulation.start_host(host));
     simulation.run_for(Duration::from_mins(5));
     assert_eq!(simulation.get_agent_info(&bob).state, AgentState::Attaching);
 
-    simulation.start_host(backup);
+    simulation.start_host(HOME);
     assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
 }
 
@@ -193,15 +207,32 @@ fn restore_of_the_node_and_both_hubs_is_detected() {
 }
 
 #[test]
-fn backup_taken_while_the_counter_is_overdue_is_not_trusted() {
-    assert_rule_is_needed(Rule::OverdueCounterMarksDisk, || {
+fn restore_of_the_node_and_both_hubs_is_detected_right_after_a_report() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    deliver_message(&mut simulation, &alice, &bob);
+    assert!(restore_all_holders((simulation, alice, bob), Duration::ZERO));
+}
+
+#[test]
+fn claim_whose_counter_no_majority_stores_runs_no_handler() {
+    assert_rule_is_needed(Rule::CounterPrecedesConfirmation, || {
         let (mut simulation, alice, bob) = start_pair(6);
-        drop_requests(&mut simulation, |request| matches!(request, ViewRequest::StoreCounter(_)));
-        for _ in 0..2 {
-            deliver_message(&mut simulation, &alice, &bob);
-            simulation.run_for(SETTLE_TIME);
-        }
-        restore_all_holders((simulation, alice, bob), Duration::ZERO)
+        let message = store_message(&mut simulation, &alice, &bob);
+        let hubs = [HOME, find_backup(&mut simulation)];
+        let backups = hubs.map(|hub| (hub, simulation.take_backup(hub)));
+        let node_backup = simulation.take_backup(NODE);
+        drop_counters_of(&mut simulation, hubs.into());
+        lose_claim_of(&mut simulation, &bob, message);
+        backups.iter().for_each(|(hub, backup)| simulation.restore_disk(*hub, backup));
+        is_processed_at_most_once(&mut simulation, message, &node_backup)
+    });
+}
+
+fn drop_counters_of(simulation: &mut Simulation, hubs: Vec<Host>) {
+    simulation.filter_frames(FrameAction::Drop, move |sender, _, frame| {
+        hubs.contains(&sender)
+            && matches!(frame, Frame::View(frame)
+                if matches!(frame.body, ViewBody::Request(ViewRequest::StoreCounter(_))))
     });
 }
 
@@ -209,13 +240,18 @@ fn backup_taken_while_the_counter_is_overdue_is_not_trusted() {
 fn lose_claim(simulation: &mut Simulation, alice: &Agent, bob: &Agent) -> MessageIndex {
     simulation.set_consumer_mode(bob.node, ConsumerMode::Hold);
     let message = simulation.send_message(alice, bob, "once");
+    lose_claim_of(simulation, bob, message);
+    message
+}
+
+fn lose_claim_of(simulation: &mut Simulation, bob: &Agent, message: MessageIndex) {
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Hold);
     simulation.run_until(Duration::from_millis(500), |simulation| {
         simulation.history().count_handler_runs(message) == 1
     });
     simulation.stop_host(NODE, StopKind::Kill);
     simulation.restart_consumer(bob.node);
     simulation.set_consumer_mode(bob.node, ConsumerMode::Acknowledge);
-    message
 }
 
 /// Ends all faults, starts the node from `backup`, and returns whether `message` has run at most once.
@@ -232,7 +268,7 @@ fn is_processed_at_most_once(
 }
 
 /// Only the attachments remain.
-fn lose_session_log(simulation: &mut Simulation) {
+pub fn lose_session_log(simulation: &mut Simulation) {
     let backup = find_backup(simulation);
     simulation.restart_host(backup, StopKind::Kill);
     simulation.restore_host(HOME, &Backup::default());
@@ -249,7 +285,7 @@ fn move_agent(simulation: &mut Simulation, agent: &Agent, hub: usize) {
     simulation.run_for(SETTLE_TIME);
 }
 
-fn drop_logins(simulation: &mut Simulation, is_dropped: fn(&Intent) -> bool) {
+pub fn drop_logins(simulation: &mut Simulation, is_dropped: fn(&Intent) -> bool) {
     simulation.set_frame_filter(move |_, receiver, frame| match frame {
         Frame::Session(SessionFrame::Login(logins))
             if receiver == HOME && is_dropped(&logins[0].intent) =>
@@ -275,19 +311,19 @@ fn claim_that_only_the_primary_stores_runs_no_handler() {
 }
 
 #[test]
-fn restarted_hubs_merge_their_logs() {
+fn restarted_backups_log_does_not_suffice() {
     assert_rule_is_needed(Rule::RestartNeedsBothLogs, || {
         let (mut simulation, alice, bob) = start_pair(6);
         let backup_hub = find_backup(&mut simulation);
-        let [node_backup, home_backup] = [NODE, HOME].map(|host| simulation.take_backup(host));
-        drop_requests(&mut simulation, |request| matches!(request, ViewRequest::StoreCounter(_)));
-        let message = lose_claim(&mut simulation, &alice, &bob);
-        simulation.restore_disk(HOME, &home_backup);
-        simulation.restart_host(backup_hub, StopKind::PowerLoss);
-        simulation.run_for(SETTLE_TIME);
+        let message = store_message(&mut simulation, &alice, &bob);
+        let [node_backup, hub_backup] = [NODE, backup_hub].map(|host| simulation.take_backup(host));
+        drop_counters_of(&mut simulation, vec![backup_hub]);
+        lose_claim_of(&mut simulation, &bob, message);
+        simulation.stop_host(HOME, StopKind::Kill);
+        simulation.restore_host(backup_hub, &hub_backup);
         simulation.clear_frame_filter();
-        simulation.start_host(HOME);
-        simulation.run_for(SETTLE_TIME);
+        simulation.restore_host(NODE, &node_backup);
+        simulation.run_for(SETTLE_TIME * 5);
         is_processed_at_most_once(&mut simulation, message, &node_backup)
     });
 }
@@ -533,7 +569,8 @@ fn running_node_repairs_the_log_after_a_restore_of_every_hub() {
         let hosts = [Host::Hub(0), HOME, NODE];
         let backups = hosts.map(|host| simulation.take_backup(host));
         simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
-            sender == NODE && matches!(frame, Frame::Relay(_))
+            (sender == NODE && matches!(frame, Frame::Relay(_)))
+                || matches!(frame, Frame::Session(SessionFrame::Counters(_)))
         });
         let message = simulation.send_message(&alice, &bob, "once");
         simulation.run_for(SETTLE_TIME);
@@ -618,8 +655,12 @@ fn deposed_primary_confirms_no_claim() {
         let isolate_home = |simulation: &mut Simulation, report_action| {
             simulation.set_frame_filter(move |sender, receiver, frame| match frame {
                 Frame::View(frame) if [sender, receiver].contains(&HOME) => match frame.body {
-                    ViewBody::Request(ViewRequest::StoreReports { .. })
-                    | ViewBody::Reply(ViewReply::ReportsStored { .. }) => report_action,
+                    ViewBody::Request(
+                        ViewRequest::StoreReports { .. } | ViewRequest::StoreCounter(_),
+                    )
+                    | ViewBody::Reply(ViewReply::ReportsStored { .. } | ViewReply::Granted) => {
+                        report_action
+                    }
                     _ => FrameAction::Drop,
                 },
                 _ if (receiver == NODE && sender != HOME)

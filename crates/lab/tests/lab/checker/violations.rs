@@ -99,17 +99,16 @@ fn p3_undetected_restore() {
 }
 
 #[test]
-fn p3_permits_an_undetected_restore_only_for_plain_sends_at_a_change_of_primary() {
+fn p3_permits_no_undetected_restore_at_a_change_of_primary() {
     let build = |lost_effect, hub_fault, restore_seconds| {
         [lost_effect, hub_fault, build_restore(restore_seconds, Node(0)), build_delivery(30, 1)]
             .concat()
     };
     let plain_send = build_delivery(1, 0);
-    assert_passes(&build(plain_send.clone(), build_restart(2, Hub(0)), 6));
-
     let task = [build_delivery(1, TASK), vec![build_task_end(4, 0), build_task_end(4, 1)]].concat();
     for records in [
         build(task, build_restart(2, Hub(0)), 6),
+        build(plain_send.clone(), build_restart(2, Hub(0)), 6),
         build(plain_send.clone(), build_restart(2, Hub(1)), 6),
         build(plain_send.clone(), build_restart(4, Hub(0)), 6),
         build(plain_send, build_restart(2, Hub(0)), 9),
@@ -135,10 +134,10 @@ fn p3_absent_home_hub_excuses_no_send_through_a_running_primary() {
             .replace("[[1],[0]]", "[[1,2],[0,2],[0,1]]");
         check_text(&history).report["violations"]["P3"].take()
     };
-    assert_eq!(count_violations(1, 6, Vec::new()), 0);
+    assert_eq!(count_violations(1, 6, Vec::new()), 1);
     assert_eq!(count_violations(1, 25, Vec::new()), 1);
     assert_eq!(count_violations(20, 25, Vec::new()), 1);
-    assert_eq!(count_violations(20, 25, build_restart(21, Hub(1))), 0);
+    assert_eq!(count_violations(20, 25, build_restart(21, Hub(1))), 1);
     assert_eq!(count_violations(20, 25, build_restart(18, Hub(1))), 1);
 }
 

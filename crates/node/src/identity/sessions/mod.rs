@@ -3,6 +3,7 @@
 
 mod grants;
 mod imports;
+mod issued_versions;
 mod login;
 mod notices;
 mod reattachment;

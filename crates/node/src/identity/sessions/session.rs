@@ -5,6 +5,7 @@ use zoweave_protocol::{Epoch, Instant, Notice, StateVersion, Tip};
 use zoweave_runtime::LinkId;
 
 use super::grants::GrantState;
+use super::issued_versions::IssuedVersions;
 use crate::identity::owner_proofs::OwnerProofState;
 use crate::links::{Links, SlotId};
 
@@ -27,6 +28,7 @@ pub struct Session {
     /// The latest version whose confirmation was requested.
     pub(super) awaited_version: StateVersion,
     pub(super) confirmed_version: StateVersion,
+    pub(super) issued_versions: IssuedVersions,
     /// Where the next login's events start, if the hub lacks more than the tip.
     pub(super) first_login_event: Option<u32>,
     pub(super) obstacle: Option<Obstacle>,

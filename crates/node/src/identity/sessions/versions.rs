@@ -9,6 +9,7 @@ use zoweave_protocol::wire::{SessionFrame, split_into_batches};
 use zoweave_protocol::{AgentId, StateVersion};
 use zoweave_runtime::{LinkId, Store, Table};
 
+use super::issued_versions::compute_counter_step;
 use super::{Attachment, Sessions};
 use crate::{Context, Event, table_ids};
 
@@ -24,7 +25,9 @@ impl Sessions {
         if epoch > version.epoch && !mutation::is_removed(Rule::StateVersionIncludesEpoch) {
             version = StateVersion { epoch, counter: 0 };
         }
-        version.counter += 1;
+        version.counter = version.counter.saturating_add(compute_counter_step(context.io.now));
+        let is_last_unreported = self.unsent_reports.contains_key(&id);
+        self.sessions[&id].issued_versions.add_version(version, is_last_unreported);
         self.write_version(&mut context.io.store, id, version);
         let report = self.unsent_reports.entry(id).or_insert_with(|| {
             let mail_fence = self.imports.get(&id).map_or(0, |import| import.mail_fence);
@@ -71,6 +74,7 @@ impl Sessions {
                 && version <= self[id].version
             {
                 self.sessions[&id].confirmed_version = version;
+                self.sessions[&id].issued_versions.remove_up_to(version);
                 context.emit(Event::VersionConfirmed { agent: id });
             }
         }

@@ -391,10 +391,8 @@ impl Outbox {
             queue_tag,
             peer,
             expires_at: message.expires_at,
-            // A restore that loses a task's message or a lowered expiry must be detected, even if the
-            // primary crashes.
-            awaited_version: (message.task.is_some() || message.is_expiry_lowered)
-                .then(|| services.identity.request_confirmation(services.context, agent)),
+            // A restore that loses a transmission must be detected, even if the primary crashes.
+            awaited_version: Some(services.identity.request_confirmation(services.context, agent)),
             receipt: None,
         };
         stream.hub = Some(peer.home);

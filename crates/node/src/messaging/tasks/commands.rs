@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use zoweave_client::types::{
-    AgentState, ApiError, BatchResults, ErrorCode, ForAgent, ListQuery, OpenTaskRequest, Outcome,
-    Page, TaskChange, TaskInfo, TaskRole, TaskUpdate, UpdateTaskRequest,
+    AgentState, ApiError, BatchResults, ErrorCode, ForAgent, ListQuery, MessageState,
+    OpenTaskRequest, Outcome, Page, TaskChange, TaskInfo, TaskRole, TaskUpdate, UpdateTaskRequest,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
 use zoweave_protocol::{FailureReason, Instant, Name, TaskId, TaskState};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::Waiters;
 
+use super::confirmations::{check_confirmable, hold_reply, release_replies, require_confirmation};
 use super::submissions::apply_submissions;
 use super::{MAX_OPEN_TASK_COUNT, TASKS, Task, TaskKey, may_set_state};
 use crate::command::TasksCommand;
@@ -49,7 +50,10 @@ impl TaskCommands {
     ) {
         let now = services.now().monotonic;
         let reply = match command {
-            TasksCommand::Submit(batch) => apply_submissions(services, outbox, batch).into(),
+            TasksCommand::Submit(batch) => {
+                let results = apply_submissions(services, outbox, batch);
+                return hold_reply(services, request, results.into());
+            }
             TasksCommand::Open(items) => {
                 let results = items.into_iter().map(|item| open_task(services, outbox, item));
                 results.collect::<BatchResults<_>>().into()
@@ -98,8 +102,9 @@ impl TaskCommands {
             let updates = command.updates.into_iter();
             let results: BatchResults<_> =
                 updates.map(|update| update_task(services, outbox, update)).collect();
-            services.context.io.reply(command.request, results.into());
+            hold_reply(services, command.request, results.into());
         }
+        release_replies(services);
     }
 
     /// Answers the requests that wait for a task, and releases the owners of ended tasks.
@@ -237,11 +242,17 @@ pub(super) fn update_task(
         },
     };
     if let Some(message) = outbox.find_earlier_outcome(services, &submission)? {
+        // The first call may have ended without the confirmation.
+        if message.state == MessageState::Pending {
+            check_confirmable(services, agent)?;
+            require_confirmation(services, agent);
+        }
         return build_change(services, id, message);
     }
     check_update(services, key, &task, state)?;
     let message = outbox.submit_message(services, submission)?;
     services.tasks.apply_own_update(services.context, key, part);
+    require_confirmation(services, agent);
     build_change(services, id, message)
 }
 
@@ -274,11 +285,7 @@ fn check_update(
             task.role
         )));
     }
-    if !services.is_attached(agent) {
-        let message = format!("agent {} is not attached to its home hub", task.agent_name);
-        return Err(ApiError::new(ErrorCode::Unavailable, message));
-    }
-    Ok(())
+    check_confirmable(services, agent)
 }
 
 fn build_change(

@@ -5,6 +5,7 @@
 //! backup never knew of it.
 
 mod commands;
+mod confirmations;
 pub mod migrations;
 mod submissions;
 
@@ -95,6 +96,7 @@ fn is_fatal(sender_role: TaskRole, reason: FailureReason) -> bool {
 }
 
 pub(super) struct Tasks {
+    confirmations: confirmations::Confirmations,
     open: BTreeMap<TaskKey, Task>,
     /// The open tasks by peer and by the peer's sequence number.
     by_peer: BTreeSet<(AgentId, u64, TaskKey)>,
@@ -119,6 +121,7 @@ impl Tasks {
             expiry: ExpiryIndex::load(store, &EXPIRY, MIN_KEY).with_urgency(),
             last_flush: Now::default(),
             ended: Vec::new(),
+            confirmations: Default::default(),
             changed_agents: HashSet::default(),
         }
     }
@@ -334,7 +337,12 @@ impl Tasks {
             let delay = deadline.duration_since(self.last_flush.wall);
             self.last_flush.monotonic + delay.min(MAX_CHECK_INTERVAL)
         });
-        self.expiry.next_timeout().into_iter().chain(deadline).min()
+        self.expiry
+            .next_timeout()
+            .into_iter()
+            .chain(deadline)
+            .chain(self.confirmations.next_timeout())
+            .min()
     }
 
     /// Ends a task at its `run_time_deadline`, and deletes it after its retention.

@@ -47,8 +47,7 @@ pub fn copy_store(source: &Path, target: &Path, kind: CopySource) -> Result<(), 
         let run = write_memtable(Arc::new(copy.clone()), &contents.replay()?, &target)?;
         copy.replace_runs(0..0, run);
     }
-    copy.write_manifest(&target)?;
-    target.complete_creation(format_version)
+    target.complete_creation(copy, format_version)
 }
 
 /// Durably sets every [`RestoreMark`] of the store in `path`, and keeps its format version.
@@ -81,7 +80,7 @@ fn open_source(path: &Path) -> Arc<DataDirectory> {
 fn take_snapshot(directory: &Arc<DataDirectory>) -> Result<(Tree, RecoveredLog), StoreError> {
     let read_files = || {
         let tree = Tree::load(directory)?;
-        RecoveredLog::read(directory, tree.generation).map(|log| (tree, log))
+        RecoveredLog::read(directory, &tree).map(|log| (tree, log))
     };
     (1..MAX_SNAPSHOT_ATTEMPTS).fold(read_files(), |result, _| result.or_else(|_| read_files()))
 }

@@ -9,6 +9,7 @@ use tokio::sync::Semaphore;
 
 use super::file_system::{FileSystem, LocalDirectory, OpenMode};
 use super::log::LogFile;
+use super::tree::Tree;
 use crate::files;
 use crate::monitoring::DiskSpace;
 use crate::store::StoreError;
@@ -105,11 +106,17 @@ impl DataDirectory {
         Ok(self.replace_file(FORMAT_FILE, (format_version_line(version) + "\n").as_bytes())?)
     }
 
-    /// Adds the empty log and then the format version to a directory with a new manifest.
-    pub(super) fn complete_creation(&self, format_version: u32) -> Result<(), StoreError> {
-        for generation in [0, 1] {
-            LogFile::create(self, generation)?;
-        }
+    /// Writes an empty log, the manifest of `tree`, and then the format version.
+    pub(super) fn complete_creation(
+        &self,
+        mut tree: Tree,
+        format_version: u32,
+    ) -> Result<(), StoreError> {
+        LogFile::create(self, 0)?;
+        let marker = LogFile::create(self, 1)?;
+        // A copy keeps the format of its source.
+        tree.log_marker = (format_version >= 3).then_some(marker);
+        tree.write_manifest(self)?;
         self.write_format_version(format_version)
     }
 

@@ -28,7 +28,7 @@ use crate::store::{StoreError, Write};
 /// Counts checkpoints. The runs hold all generations up to some number, and the log the rest.
 pub type Generation = u64;
 
-type Marker = [u8; 8];
+pub type Marker = [u8; 8];
 
 const FILE_HEADER_BYTES: usize = 36;
 const RECORD_HEADER_BYTES: usize = 24;
@@ -63,11 +63,13 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    /// Creates the file with an empty `generation`.
-    pub fn create(directory: &DataDirectory, generation: Generation) -> std::io::Result<()> {
-        let mut contents = FileHeader::new(directory, generation, 0).encode();
+    /// Creates the file with an empty `generation`, and returns its marker.
+    pub fn create(directory: &DataDirectory, generation: Generation) -> std::io::Result<Marker> {
+        let header = FileHeader::new(directory, generation, 0);
+        let mut contents = header.encode();
         contents.resize(MIN_FILE_BYTES as usize, 0);
-        directory.replace_file(&format_log_name(generation), &contents)
+        directory.replace_file(&format_log_name(generation), &contents)?;
+        Ok(header.marker)
     }
 
     /// Returns whether two short generations would free space.
@@ -112,6 +114,10 @@ impl LogFile {
 
     pub fn generation(&self) -> Generation {
         self.header.generation
+    }
+
+    pub fn marker(&self) -> Marker {
+        self.header.marker
     }
 
     /// Makes `writes` durable, atomically. It can be repeated after [`StoreError::DiskFull`].
@@ -183,6 +189,10 @@ impl LogContents {
             return Err(report_damage(format!("lacks its records from offset {position}")));
         }
         Ok(Self { header, end_position: position as u64, bytes, record_bodies })
+    }
+
+    pub fn marker(&self) -> Marker {
+        self.header.marker
     }
 
     pub fn is_successor_of(&self, previous: &Self) -> bool {

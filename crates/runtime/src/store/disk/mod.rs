@@ -96,8 +96,7 @@ impl DataDirectory {
     pub fn create_store(&self) -> Result<(), StoreError> {
         match self.read_format_version() {
             Err(StoreError::NotFound { .. }) => {
-                Tree::default().write_manifest(self)?;
-                self.complete_creation(FORMAT_VERSION)
+                self.complete_creation(Tree::default(), FORMAT_VERSION)
             }
             result => result.map(drop),
         }

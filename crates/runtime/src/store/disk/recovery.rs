@@ -6,6 +6,7 @@
 
 use super::directory::DataDirectory;
 use super::log::{Generation, LogContents, format_log_name, read_generation};
+use super::tree::Tree;
 use crate::store::StoreError;
 
 pub struct RecoveredLog {
@@ -19,7 +20,8 @@ pub struct RecoveredLog {
 impl RecoveredLog {
     /// While another process writes, it returns an error or a prefix of that process's commits: a
     /// generation is complete before the next header appears, and the headers are checked again.
-    pub fn read(directory: &DataDirectory, checkpointed: Generation) -> Result<Self, StoreError> {
+    pub fn read(directory: &DataDirectory, tree: &Tree) -> Result<Self, StoreError> {
+        let checkpointed = tree.generation;
         let read_header = |generation| read_generation(directory, generation);
         let report_mismatch = |found| {
             StoreError::from_corruption(format!(
@@ -37,6 +39,16 @@ impl RecoveredLog {
             found => return Err(report_mismatch(found)),
         };
         let current = read_contents(generation)?;
+        // Another copy of the store has the same generation numbers, but other markers.
+        if tree
+            .log_marker
+            .is_some_and(|marker| marker != previous.as_ref().unwrap_or(&current).marker())
+        {
+            let name = format_log_name(checkpointed + 1);
+            return Err(
+                directory.report_damage(&name, "is from another copy of the store than MANIFEST")
+            );
+        }
         // Lost records at the end of the log are a rollback, but here they would leave a gap.
         if previous.as_ref().is_some_and(|previous| !current.is_successor_of(previous)) {
             let name = format_log_name(generation - 1);

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use super::compaction::{Compaction, write_memtable};
 use super::directory::DataDirectory;
-use super::log::{Generation, LogFile};
+use super::log::{Generation, LogFile, Marker};
 use super::memtable::Memtable;
 use super::segment::{Pointer, Segment};
 use super::tree::Tree;
@@ -55,6 +55,7 @@ pub struct WriterStatus {
     pub(super) durable_bytes: usize,
     /// The latest generation whose header is durable.
     pub(super) log_generation: Generation,
+    log_marker: Marker,
     pub(super) can_shrink_log: bool,
     /// The tree that the manifest describes.
     pub(super) tree: Arc<Tree>,
@@ -141,6 +142,7 @@ impl SharedState {
     ) -> Self {
         let status = WriterStatus {
             log_generation: file.generation(),
+            log_marker: file.marker(),
             can_shrink_log: file.can_shrink(),
             tree,
             ..Default::default()
@@ -205,6 +207,7 @@ impl SharedState {
             log.must_rotate = false;
             self.status.send_modify(|status| {
                 status.log_generation = log.file.generation();
+                status.log_marker = log.file.marker();
                 status.can_shrink_log = log.file.can_shrink();
             });
         }
@@ -213,8 +216,10 @@ impl SharedState {
 
     fn write_checkpoint(&self, generation: Generation, rows: &Memtable) -> Result<(), StoreError> {
         let run = write_memtable(self.get_tree(), rows, &self.directory)?;
+        // The log stays at `generation + 1` until this checkpoint has committed.
+        let log_marker = Some(self.status.borrow().log_marker);
         self.update_tree(|tree| {
-            tree.generation = generation;
+            (tree.generation, tree.log_marker) = (generation, log_marker);
             tree.replace_runs(0..0, run)
         })
     }

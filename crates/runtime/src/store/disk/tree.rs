@@ -9,7 +9,7 @@ use zoweave_protocol::codec;
 
 use super::directory::{DataDirectory, MANIFEST_FILE};
 use super::encoding::{append_checksum, strip_checksum};
-use super::log::Generation;
+use super::log::{Generation, Marker};
 use super::run::{NewRun, Run};
 use super::segment::{Pointer, Segment, SegmentNumber};
 use crate::store::StoreError;
@@ -19,6 +19,8 @@ use crate::store::StoreError;
 pub struct Tree {
     /// The last generation of the log that the runs hold.
     pub generation: Generation,
+    /// The marker of the next generation. A manifest from before store format 3 has none.
+    pub log_marker: Option<Marker>,
     /// Newest first.
     pub runs: Vec<(Pointer, Arc<Run>)>,
     pub segments: BTreeMap<SegmentNumber, Arc<Segment>>,
@@ -35,9 +37,10 @@ impl Tree {
     pub fn load(directory: &Arc<DataDirectory>) -> Result<Self, StoreError> {
         let bytes = directory.read_file(MANIFEST_FILE)?;
         let body = strip_checksum(&bytes)
-            .ok_or_else(|| directory.report_damage(MANIFEST_FILE, "fails its checksum"));
-        let Manifest { generation, runs, segment_lengths } = codec::decode(body?)?;
-        let mut tree = Self { generation, ..Self::default() };
+            .ok_or_else(|| directory.report_damage(MANIFEST_FILE, "fails its checksum"))?;
+        let (Manifest { generation, runs, segment_lengths }, log_marker) = codec::decode(body)
+            .or_else(|_| codec::decode(body).map(|manifest| (manifest, None)))?;
+        let mut tree = Self { generation, log_marker, ..Self::default() };
         for (number, length) in segment_lengths {
             tree.segments.insert(number, Arc::new(Segment::open(directory, number, length)?));
         }
@@ -54,7 +57,10 @@ impl Tree {
             runs: self.runs.iter().map(|(pointer, _)| *pointer).collect(),
             segment_lengths: lengths.collect(),
         };
-        let bytes = append_checksum(codec::encode(&manifest));
+        let bytes = append_checksum(match self.log_marker {
+            Some(_) => codec::encode(&(manifest, self.log_marker)),
+            None => codec::encode(&manifest),
+        });
         let rename = directory.prepare_replacement(MANIFEST_FILE, &bytes)?;
         // A rename that fails can still take effect.
         self.segments.values().for_each(|segment| segment.set_listed(true));

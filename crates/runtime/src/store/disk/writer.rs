@@ -65,8 +65,7 @@ impl Writer {
         // A killed process can leave its last manifest renamed but not synced.
         directory.files.sync_names()?;
         let tree = Arc::new(Tree::load(&directory)?);
-        let RecoveredLog { generation, previous, current } =
-            RecoveredLog::read(&directory, tree.generation)?;
+        let RecoveredLog { generation, previous, current } = RecoveredLog::read(&directory, &tree)?;
         let layers = SharedLayers::default();
         layers.lock().runs = TreeReader::new(tree.clone());
         layers.lock().frozen = previous.map(|log| log.replay().map(Arc::new)).transpose()?;

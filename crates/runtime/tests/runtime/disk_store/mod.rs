@@ -231,3 +231,24 @@ async fn files_with_rows_are_private_even_in_a_public_directory() {
         }
     }
 }
+
+#[tokio::test]
+async fn redo_log_of_another_copy_is_refused() {
+    let mut fixture = Fixture::new();
+    fixture.write_row(0, (0, 0), Some(b"row".into()));
+    fixture.append_batch();
+    let (source, _) = fixture.close().await;
+    let [mut mixed_files, other_files] = [(); 2].map(|()| {
+        let copy = TempDir::new().unwrap();
+        copy_store(source.path(), copy.path(), CopySource::Backup).unwrap();
+        read_files(copy.path())
+    });
+    assert!(read_stored_rows(write_files(&mixed_files).path()).is_ok());
+
+    mixed_files.extend(
+        other_files.into_iter().filter(|(name, _)| name.to_string_lossy().starts_with("redo-")),
+    );
+    let directory = write_files(&mixed_files);
+    assert!(matches!(read_stored_rows(directory.path()), Err(StoreError::Corrupt { .. })));
+    assert!(matches!(verify_store(directory.path()), Err(StoreError::Corrupt { .. })));
+}

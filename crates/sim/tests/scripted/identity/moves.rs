@@ -366,6 +366,7 @@ fn recorded_move_that_no_hub_has_seen_is_asked_for_once() {
 #[test]
 fn power_loss_of_the_former_hub_delays_no_lookup() {
     let (mut simulation, alice, bob) = start_with_agents();
+    crate::session_log::exclude_as_backup(&mut simulation, 2, 0);
     move_agent(&mut simulation, &alice, 2);
     simulation.stop_host(HUB, StopKind::PowerLoss);
 

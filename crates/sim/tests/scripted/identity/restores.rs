@@ -216,6 +216,10 @@ fn delayed_login_of_a_dead_process_causes_no_conflict() {
                 matches!(record.observation, Observation::LoginSent { sequence_number: 1, .. })
             })
         });
+        // A frame to the dead process would reset its link before the login arrives.
+        simulation.filter_frames(FrameAction::Drop, |_, _, frame| {
+            matches!(frame, Frame::Session(SessionFrame::Counters(_)))
+        });
         simulation.delay_frames(NODE, HUB, 4 * SECOND);
         simulation.stop_host(NODE, StopKind::PowerLoss);
         simulation.restore_host(NODE, &current_backup);

@@ -204,7 +204,7 @@ fn first_message_between_two_hubs_waits_for_one_dial_only() {
     let sent_at = simulation.now();
     exchange_message(&mut simulation, &alice, &carol);
     // A simulated dial takes 2 hops. The lookup and the message each take 3 hops and 3 back,
-    // and the claim's replication to the backup takes 2.
+    // the transmission's confirmation takes 4, and the claim's replication to the backup 2.
     let hop_count = simulation.now().duration_since(sent_at).as_millis() / LATENCY.as_millis();
-    assert_eq!(hop_count, 16);
+    assert_eq!(hop_count, 20);
 }

@@ -167,13 +167,16 @@ fn message_of_a_task_leaves_only_after_its_version_is_confirmed() {
     });
     simulation.open_task(&alice, &bob, "request");
     let follower = simulation.send_message(&alice, &bob, "follower");
-    simulation.send_message(&alice, &carol, "other");
+    let other = simulation.send_message(&alice, &carol, "other");
     simulation.run_for(SETTLE_TIME);
-    assert_eq!(list_handled_payloads(&simulation, 1), ["other"]);
+    assert!(list_handled_payloads(&simulation, 1).is_empty());
 
     simulation.clear_frame_filter();
     simulation.assert_delivered(follower);
-    assert_eq!(list_handled_payloads(&simulation, 1), ["other", "request", "follower"]);
+    simulation.assert_delivered(other);
+    let mut payloads = list_handled_payloads(&simulation, 1);
+    payloads.retain(|payload| *payload != "other");
+    assert_eq!(payloads, ["request", "follower"]);
 }
 
 #[test]

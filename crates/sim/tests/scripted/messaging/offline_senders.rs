@@ -108,8 +108,13 @@ fn quota_of_the_next_hub_evicts_nothing_and_blocks_no_other_recipient() {
     let carol = simulation.create_agent(2, "carol");
     simulation.resolve_agent(0, &bob);
     simulation.resolve_agent(0, &carol);
-    simulation.stop_host(BOB_HUB, StopKind::Graceful);
+    // Bob's hub is the backup that confirms alice's transmissions.
+    simulation.filter_frames(FrameAction::Drop, |_, receiver, frame| {
+        receiver == BOB_HUB && matches!(frame, Frame::Relay(_))
+    });
     fill_mailbox(&mut simulation, &alice, &bob);
+    simulation.stop_host(BOB_HUB, StopKind::Graceful);
+    simulation.clear_frame_filter();
     simulation.hub_config_mut(1).quotas.mailbox_messages = 2;
     simulation.start_host(BOB_HUB);
     simulation.run_for(FAULT_TIME);

@@ -1,0 +1,334 @@
+//! Restores of several processes are detected, and their crashes are not mistaken for restores. As in
+//! `session_log`, bob is on node 1 and hub 1.
+
+use std::time::Duration;
+
+use zoweave_client::types::{AgentState, UpdateTaskRequest};
+use zoweave_node::command::IdentityCommand;
+use zoweave_protocol::wire::SessionFrame;
+use zoweave_protocol::wire::session::{Confirmation, Intent};
+use zoweave_protocol::wire::view::ViewRequest;
+use zoweave_protocol::{Frame, StateVersion, TaskState};
+use zoweave_sim::{
+    Agent, Backup, ConsumerMode, FrameAction, Host, LogFact, MessageIndex, MessageRequest,
+    Observation, Options, Simulation, StopKind,
+};
+
+use crate::session_log::{
+    HOME, NODE, SETTLE_TIME, deliver_message, drop_logins, drop_requests, find_backup,
+    list_other_hubs, lose_session_log, start_pair, wait_for_fence,
+};
+
+const TWO_HUBS_AND_NODE: [Host; 3] = [Host::Hub(0), HOME, NODE];
+
+/// Returns a message that waits unclaimed in bob's inbox.
+pub fn store_message(simulation: &mut Simulation, alice: &Agent, bob: &Agent) -> MessageIndex {
+    simulation.set_consumer_mode(bob.node, ConsumerMode::Idle);
+    simulation.run_for(SETTLE_TIME);
+    let message = simulation.send_message(alice, bob, "once");
+    simulation.run_for(SETTLE_TIME);
+    assert_eq!(simulation.history().count_handler_runs(message), 0);
+    message
+}
+
+fn process_message(simulation: &mut Simulation, message: MessageIndex) {
+    simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+    simulation.assert_delivered(message);
+    simulation.run_for(SETTLE_TIME);
+}
+
+/// Returns whether bob recovers, and `message` has run only once.
+fn is_restore_detected(
+    mut simulation: Simulation,
+    backups: impl IntoIterator<Item = (Host, Backup)>,
+    bob: &Agent,
+    message: MessageIndex,
+) -> bool {
+    backups.into_iter().for_each(|(host, backup)| simulation.restore_disk(host, &backup));
+    simulation.restart_consumer(bob.node);
+    simulation.heal_partitions();
+    simulation.start_stopped_hosts();
+    simulation.run_for(SETTLE_TIME * 3);
+    // A node that was restored with its whole group waits for its operator.
+    if simulation.get_agent_info(bob).state != AgentState::Attached {
+        let (agents, wait) = (vec![bob.name.clone()], Duration::ZERO);
+        let command =
+            IdentityCommand::RecoverLostRotations { agents, lost_rotation_count: 1, wait };
+        simulation.submit_command(bob.node, command);
+    }
+    let fence = wait_for_fence(&mut simulation, bob);
+    simulation.run_for(SETTLE_TIME);
+    fence > 0 && simulation.history().count_handler_runs(message) == 1
+}
+
+fn kill_hosts<const N: usize>(simulation: &mut Simulation, hosts: [Host; N]) {
+    hosts.into_iter().for_each(|host| simulation.stop_host(host, StopKind::Kill));
+}
+
+fn drop_node_reports(simulation: &mut Simulation) {
+    simulation.filter_frames(FrameAction::Drop, |sender, _, frame| {
+        sender == NODE && matches!(frame, Frame::Session(SessionFrame::Report { .. }))
+    });
+}
+
+/// Returns the primary and the backup of the latest view of bob's group that a running hub knows.
+fn find_view_hubs(simulation: &mut Simulation) -> [Host; 2] {
+    let hubs: Vec<_> = (0..6).filter(|&hub| simulation.is_running(Host::Hub(hub))).collect();
+    let home = simulation.hub_id(1);
+    let statuses = hubs.into_iter().flat_map(|hub| simulation.get_hub_status(hub).views);
+    let views = statuses.filter(|status| status.home == home).filter_map(|status| status.view);
+    let view = views.max().unwrap();
+    [view.primary, view.backup]
+        .map(|hub| Host::Hub(simulation.federation().get_index(hub).unwrap()))
+}
+
+#[test]
+fn final_version_that_only_restored_hubs_store_is_not_trusted() {
+    for hub_count in [2, 3, 6] {
+        let (mut simulation, alice, bob) = start_pair(hub_count);
+        let message = store_message(&mut simulation, &alice, &bob);
+        simulation.stop_host(NODE, StopKind::Graceful);
+        simulation.run_for(SETTLE_TIME);
+        let hosts = (0..hub_count).map(Host::Hub).chain([NODE]);
+        let backups: Vec<_> =
+            hosts.map(|host| (host, simulation.take_backup(host).with_restore_mark())).collect();
+        simulation.start_host(NODE);
+        process_message(&mut simulation, message);
+        // No node returns a counter.
+        simulation.stop_host(Host::Node(alice.node), StopKind::Kill);
+        assert!(is_restore_detected(simulation, backups, &bob, message), "hub_count={hub_count}");
+    }
+}
+
+#[test]
+fn node_with_a_later_epoch_than_its_group_recovers() {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let mut backups = TWO_HUBS_AND_NODE.map(|host| (host, simulation.take_backup(host)));
+    simulation.restart_host(NODE, StopKind::Kill);
+    deliver_message(&mut simulation, &alice, &bob);
+    let message = store_message(&mut simulation, &alice, &bob);
+    backups[2].1 = simulation.take_backup(NODE);
+    process_message(&mut simulation, message);
+    simulation.stop_host(Host::Node(alice.node), StopKind::Kill);
+    assert!(is_restore_detected(simulation, backups, &bob, message));
+}
+
+fn is_rollback_of_two_hubs_detected(is_sender_restarted: bool) -> bool {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let message = store_message(&mut simulation, &alice, &bob);
+    let backups = TWO_HUBS_AND_NODE.map(|host| (host, simulation.take_backup(host)));
+    process_message(&mut simulation, message);
+    if is_sender_restarted {
+        simulation.stop_host(Host::Node(alice.node), StopKind::Kill);
+    }
+    is_restore_detected(simulation, backups, &bob, message)
+}
+
+#[test]
+fn running_node_reveals_a_rollback_of_both_hubs() {
+    assert!(is_rollback_of_two_hubs_detected(false));
+}
+
+#[test]
+#[should_panic(expected = "bug 4.9: ")]
+fn rollback_of_both_hubs_is_detected_without_a_running_node() {
+    assert!(is_rollback_of_two_hubs_detected(true), "bug 4.9: the handler ran twice");
+}
+
+#[test]
+fn running_node_reveals_a_rollback_of_a_majority() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let message = store_message(&mut simulation, &alice, &bob);
+    let survivors = &list_other_hubs(&[Host::Hub(0), HOME, find_backup(&mut simulation)])[..2];
+    let hosts = list_other_hubs(survivors).into_iter().chain([NODE]);
+    let backups: Vec<_> = hosts.map(|host| (host, simulation.take_backup(host))).collect();
+    survivors.iter().for_each(|&hub| simulation.isolate_host(hub));
+    process_message(&mut simulation, message);
+    assert!(is_restore_detected(simulation, backups, &bob, message));
+}
+
+#[test]
+fn restarted_primary_keeps_the_log_while_its_backup_is_away() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let (message, backup) =
+        (store_message(&mut simulation, &alice, &bob), find_backup(&mut simulation));
+    drop_node_reports(&mut simulation);
+    kill_hosts(&mut simulation, [HOME, backup]);
+    simulation.start_host(HOME);
+    simulation.run_for(SETTLE_TIME);
+    simulation.restart_host(NODE, StopKind::Kill);
+    simulation.clear_frame_filter();
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+    process_message(&mut simulation, message);
+}
+
+#[test]
+fn crash_while_the_counter_is_overdue_causes_no_recovery() {
+    let (mut simulation, alice, bob) = start_pair(2);
+    drop_requests(&mut simulation, |request| matches!(request, ViewRequest::StoreCounter(_)));
+    for _ in 0..3 {
+        simulation.send_message(&bob, &alice, "unconfirmed");
+        simulation.run_for(SETTLE_TIME);
+    }
+    kill_hosts(&mut simulation, TWO_HUBS_AND_NODE);
+    simulation.clear_frame_filter();
+    simulation.start_stopped_hosts();
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+}
+
+#[test]
+fn restarted_node_waits_for_the_log_that_a_view_started_without() {
+    for is_log_lost in [false, true] {
+        let options = Options { hub_count: 6, node_hubs: vec![1, 1], ..Options::default() };
+        let mut simulation = Simulation::start(options);
+        let (alice, bob) = (simulation.create_agent(0, "alice"), simulation.create_agent(1, "bob"));
+        let (message, backup) =
+            (store_message(&mut simulation, &alice, &bob), find_backup(&mut simulation));
+        kill_hosts(&mut simulation, [HOME, backup, NODE]);
+        simulation.start_host(NODE);
+        assert!(deliver_message(&mut simulation, &alice, &alice) < SETTLE_TIME * 2);
+        simulation.run_for(Duration::from_mins(1));
+        assert_eq!(simulation.get_agent_info(&bob).state, AgentState::Attaching);
+
+        if is_log_lost {
+            simulation.restore_disk(HOME, &Backup::default());
+        }
+        simulation.start_stopped_hosts();
+        assert_eq!(wait_for_fence(&mut simulation, &bob) > 0, is_log_lost);
+        if !is_log_lost {
+            process_message(&mut simulation, message);
+        }
+    }
+}
+
+#[test]
+fn entry_survives_two_views_that_start_without_a_log() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    let (message, backup) =
+        (store_message(&mut simulation, &alice, &bob), find_backup(&mut simulation));
+    drop_node_reports(&mut simulation);
+    kill_hosts(&mut simulation, [HOME, backup]);
+    simulation.start_host(backup);
+    simulation.run_for(SETTLE_TIME * 5);
+    // The home hub installs a view without knowing that its own log is still needed.
+    let view_hubs = find_view_hubs(&mut simulation);
+    assert!(!view_hubs.contains(&HOME));
+    kill_hosts(&mut simulation, view_hubs);
+    simulation.start_host(HOME);
+    simulation.run_for(SETTLE_TIME * 5);
+    assert_eq!(find_view_hubs(&mut simulation)[0], HOME);
+
+    kill_hosts(&mut simulation, [HOME, NODE]);
+    simulation.clear_frame_filter();
+    simulation.start_stopped_hosts();
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+    process_message(&mut simulation, message);
+}
+
+#[test]
+fn message_leaves_only_once_a_restore_of_its_sender_is_detectable() {
+    let (mut simulation, alice, bob) = start_pair(6);
+    drop_node_reports(&mut simulation);
+    let message = simulation.send_message(&bob, &alice, "side effect");
+    for _ in 0..2 {
+        simulation.run_for(SETTLE_TIME);
+        assert_eq!(simulation.history().count_handler_runs(message), 0);
+        simulation.restart_host(NODE, StopKind::Kill);
+    }
+    simulation.clear_frame_filter();
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn task_update_is_answered_only_once_its_loss_is_detectable() {
+    let (mut simulation, alice, bob) = start_pair(3);
+    let (task, request) = simulation.open_task(&alice, &bob, "work");
+    simulation.assert_delivered(request);
+    drop_node_reports(&mut simulation);
+    let request = UpdateTaskRequest { state: Some(TaskState::Completed), ..Default::default() };
+    let update = simulation.send_request(&bob, MessageRequest::UpdateTask(task, request));
+    // This includes the application's repetitions of the call.
+    simulation.run_for(Duration::from_mins(1));
+    assert!(simulation.history().observations().all(|observation| {
+        !matches!(observation, Observation::MessageSubmitted { message, .. } if *message == update)
+    }));
+
+    simulation.clear_frame_filter();
+    simulation.restart_host(NODE, StopKind::Kill);
+    let task = simulation.get_task(&alice, task, SETTLE_TIME).unwrap();
+    assert_eq!(task.state, TaskState::Completed);
+}
+
+#[test]
+fn process_that_resumes_from_a_memory_snapshot_recovers() {
+    let (mut simulation, alice, bob) = start_pair(3);
+    let mut confirmed_version =
+        simulation.history().observations().rev().find_map(|observation| match *observation {
+            Observation::Log { fact: LogFact::EntryStored { agent, version }, .. }
+                if agent == bob.id =>
+            {
+                Some(version)
+            }
+            _ => None,
+        });
+    // The first report stands for the one that followed the snapshot, and the others meet a dead link.
+    simulation.set_frame_filter(move |sender, _, frame| match frame {
+        Frame::Session(SessionFrame::Report { reports, confirmation }) if sender == NODE => {
+            let Some(version) = confirmed_version.take() else { return FrameAction::Drop };
+            reports[0].entry.version = StateVersion { counter: version.counter + 1, ..version };
+            *confirmation = Confirmation::Never;
+            FrameAction::Deliver
+        }
+        _ => FrameAction::Deliver,
+    });
+    for _ in 0..3 {
+        simulation.send_message(&bob, &alice, "after the snapshot");
+        simulation.run_for(SETTLE_TIME / 10);
+    }
+    simulation.clear_frame_filter();
+    simulation.cut_links(NODE, HOME);
+    simulation.run_for(SETTLE_TIME);
+    assert!(wait_for_fence(&mut simulation, &bob) > 0);
+}
+
+#[test]
+fn mail_fence_of_a_recovery_without_an_entry_is_logged_before_the_attach() {
+    let (mut simulation, alice, bob) = start_pair(2);
+    let backup = simulation.take_backup(NODE);
+    deliver_message(&mut simulation, &alice, &bob);
+    // The attachment keeps no final version, and the node imports its entry without attaching.
+    kill_hosts(&mut simulation, [HOME, NODE]);
+    drop_logins(
+        &mut simulation,
+        |intent| matches!(intent, Intent::Attach { state, .. } if state.fence > 0 && !state.is_recovering),
+    );
+    simulation.restore_disk(NODE, &backup);
+    simulation.start_stopped_hosts();
+    simulation.run_for(SETTLE_TIME);
+    let imported_backup = simulation.take_backup(NODE);
+    lose_session_log(&mut simulation);
+    drop_node_reports(&mut simulation);
+    simulation.restart_host(NODE, StopKind::Kill);
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 1);
+
+    simulation.restore_disk(NODE, &imported_backup);
+    simulation.run_for(SETTLE_TIME);
+    simulation.clear_frame_filter();
+    simulation.start_host(NODE);
+    wait_for_fence(&mut simulation, &bob);
+    simulation.check_promises().unwrap();
+}
+
+#[test]
+fn crash_before_a_view_with_a_copying_backup_is_accepted_causes_no_recovery() {
+    let (mut simulation, _, bob) = start_pair(2);
+    drop_requests(&mut simulation, |request| {
+        matches!(request, ViewRequest::ListEntries { .. } | ViewRequest::Accept(_))
+    });
+    simulation.restore_host(Host::Hub(0), &Backup::default());
+    simulation.run_for(SETTLE_TIME);
+    kill_hosts(&mut simulation, TWO_HUBS_AND_NODE);
+    simulation.clear_frame_filter();
+    simulation.start_stopped_hosts();
+    assert_eq!(wait_for_fence(&mut simulation, &bob), 0);
+}

@@ -1,0 +1,35 @@
+# 4.13 A memory snapshot that resumes within 30 s is not detected
+
+State: partly fixed
+
+## Found by
+
+A review of the documented limits. It was not reproduced with a virtual machine.
+
+## Symptom
+
+A node that resumes from a snapshot of its memory and disk can attach without a recovery, and run a handler again.
+
+## Cause
+
+The process believes that it is attached until it notices that its link is dead. Meanwhile it advances its version by one for each claim, and
+can reach the version that it had reported after the snapshot.
+
+## Fix
+
+A version's counter advances by a step from 1 to 65,536 that depends on both clocks, and the process remembers its unconfirmed versions. If an
+attach names a logged version that it never issued, it returns to its last confirmed one, which the hub finds stale.
+
+## Tests
+
+`process_that_resumes_from_a_memory_snapshot_recovers` in `crates/sim/tests/scripted/rollbacks.rs` replaces a report with the lost history's.
+
+## Cost
+
+About two bytes in each encoded version.
+
+## Remaining
+
+A message whose claim was already confirmed at the snapshot is offered again if the snapshot resumes within 30 s. No fix exists: a process that
+is paused between the confirmation and the offer has the same memory and inputs as one that is snapshotted there and resumed after the offer.
+For the same reason no test can show it without a virtual machine. A history that repeats with identical clock readings is not detected either.

@@ -1,0 +1,48 @@
+# 4.9 A node and a majority of its group are rolled back in place (session log)
+
+State: partly fixed
+
+## Found by
+
+An independent model that tested the documented limits on real processes.
+
+## Symptom
+
+A node returned to a snapshot together with both of two hubs, or four of six. A handler ran twice and a task continued, although the sender's
+node had kept running.
+
+## Cause
+
+Only the group's members held the rollback counters, and all that had the latest one were rolled back.
+
+## Fix
+
+Nodes hold them too. A primary sends its nodes the signed counters of all its groups, and they return them when they rejoin. A catch-up without
+`t` current members waits 1.5 s for that. A returned counter above the group's proves the loss, which is then handled as in 4.1. A dishonest node cannot
+forge one, and after crashes alone no counter exceeds the hub's own.
+
+## Tests
+
+In `crates/sim/tests/scripted/rollbacks.rs`: `running_node_reveals_a_rollback_of_both_hubs` and `running_node_reveals_a_rollback_of_a_majority`.
+`rollback_of_both_hubs_is_detected_without_a_running_node` is expected to fail.
+
+## Cost
+
+A cold start takes 1.5 s longer. A busy hub sends each node one more small frame a second.
+
+## Replaced tests
+
+Two scripted tests now drop the new frame, which had removed their trigger: `running_node_repairs_the_log_after_a_restore_of_every_hub` and
+`delayed_login_of_a_dead_process_causes_no_conflict`. Their assertions are unchanged.
+
+## Remaining
+
+A handler can run twice, and a task continue, if a node is restored while a majority of its group is rolled back in place, and no running node
+of any member returns a later counter within 1.5 s of the last hub's start.
+
+Without a survivor no fix exists. In history A, every process loses power at time T and starts later. In history B, the disks are
+snapshotted at T, a handler runs, and the snapshots come back. Every process starts with the same bytes. A must process the waiting
+message, and B must not. `node restore` does not separate them: in A the node can be restored from a backup taken at T, and its unclaimed mail must still be processed.
+
+These survivors have evidence that is not used: a sender whose hub is outside the group, one that has restarted, since the counters are only in
+memory, and one that rejoins late. A counter also reaches the nodes up to a second after its confirmation.
