@@ -13,5 +13,6 @@ pub const MIGRATIONS: &[Migration] = &[
     crate::directory::CARD_MIGRATION,
     crate::witness::GROUP_COUNTER_MIGRATION,
     crate::witness::SIGNED_COUNTER_MIGRATION,
+    crate::directory::CARD_WORD_MIGRATION,
     crate::witness::REGISTRATION_MIGRATION,
 ];

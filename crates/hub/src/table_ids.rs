@@ -37,4 +37,6 @@ zoweave_runtime::define_table_ids! {
     GROUP_REGISTRATIONS = 130,
     CAUGHT_UP_GROUPS = 180,
     WITNESS_WAS_RESTORED = 181,
+    CARD_WITHDRAWALS = 195,
+    OUTDATED_CARDS = 196,
 }

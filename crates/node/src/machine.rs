@@ -179,7 +179,9 @@ impl Components {
             Frame::Lookup(LookupFrame::SubmissionResults(_)) => {}
             Frame::Lookup(_) => context.io.close(link),
             Frame::Access(frame) => self.access.handle_frame(context, &self.identity, link, frame),
-            Frame::Directory(frame) => self.directory.handle_frame(context, frame),
+            Frame::Directory(frame) => {
+                self.directory.handle_frame(context, &self.identity, link, frame)
+            }
             Frame::Relay(frame) => {
                 self.pass_to_messaging(context, MessagingInput::Frame(link, frame))
             }

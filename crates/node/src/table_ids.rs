@@ -57,4 +57,5 @@ zoweave_runtime::define_table_ids! {
     OUTBOX_RESTORED_BELOW = 147,
     UNCHECKED_RETRIES = 170,
     RESTORED_LOGS = 180,
+    CARD_WITHDRAWALS = 195,
 }

@@ -77,8 +77,12 @@ impl CardContent {
 
     /// Returns the words of the title, the description and the tags.
     pub fn list_words(&self) -> BTreeSet<String> {
+        self.list_words_with(fold_case)
+    }
+
+    pub fn list_words_with(&self, normalize_word: fn(&str) -> String) -> BTreeSet<String> {
         let texts = [&self.title, &self.description].into_iter().chain(&self.tags);
-        texts.flat_map(|text| split_words(text)).collect()
+        texts.flat_map(|text| split_runs(text)).map(normalize_word).collect()
     }
 
     /// Whether each word of `query` starts some word of the card.
@@ -88,11 +92,22 @@ impl CardContent {
     }
 }
 
-/// Splits `text` into its runs of letters and digits, in lower case.
+/// Splits `text` into its runs of letters and digits, with their letter case folded.
 pub fn split_words(text: &str) -> impl Iterator<Item = String> {
-    (text.split(|character: char| !character.is_alphanumeric()))
-        .filter(|word| !word.is_empty())
-        .map(str::to_lowercase)
+    split_runs(text).map(fold_case)
+}
+
+fn split_runs(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty())
+}
+
+/// Maps each character by itself, so a prefix stays a prefix. The conversion to upper case unites
+/// `ς` with `σ` and `ß` with `ss`. The filter removes the combining dot that `İ` gains.
+fn fold_case(word: &str) -> String {
+    (word.chars().flat_map(char::to_lowercase).flat_map(char::to_uppercase))
+        .flat_map(char::to_lowercase)
+        .filter(|character| character.is_alphanumeric())
+        .collect()
 }
 
 #[cfg(test)]
@@ -121,6 +136,15 @@ mod tests {
             ("hidden", false),
         ] {
             assert_eq!(build_content().matches_query(query), expected, "query {query:?}");
+        }
+    }
+
+    #[test]
+    fn letter_case_is_folded_beyond_ascii() {
+        for (title, query) in [("ΛΟΓΙΣΤΗΣ", "ΛΟΓΙΣ"), ("Straße", "STRASSE"), ("İzmir", "izm")]
+        {
+            let content = CardContent { title: title.into(), ..build_content() };
+            assert!(content.matches_query(query), "query {query:?}");
         }
     }
 

@@ -5,17 +5,19 @@
 
 mod index;
 
+use std::cmp::Ordering;
+
 use zoweave_protocol::card::Card;
 use zoweave_protocol::collections::Cache;
 use zoweave_protocol::wire::directory::{
-    DirectoryFrame, MAX_SEARCH_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT,
+    DirectoryEntry, DirectoryFrame, MAX_SEARCH_QUERY_BYTES, MAX_SEARCH_RESULT_COUNT,
 };
 use zoweave_protocol::wire::{LinkError, is_relayable};
 use zoweave_protocol::{AgentId, HubId, codec};
 use zoweave_runtime::LinkId;
 use zoweave_runtime::token_bucket::{Rate, TokenBucket};
 
-pub use self::index::CARD_MIGRATION;
+pub use self::index::{CARD_MIGRATION, CARD_WORD_MIGRATION};
 use crate::Context;
 use crate::links::LinkRole;
 use crate::sessions::Sessions;
@@ -49,9 +51,9 @@ impl Directory {
         frame: DirectoryFrame,
     ) {
         match (context.links.get_role(link), frame) {
-            (Some(LinkRole::Node), DirectoryFrame::Update { tag, agent, card }) => {
+            (Some(LinkRole::Node), DirectoryFrame::Update { tag, agent, entry, is_new }) => {
                 if sessions.get_attached_link(agent) == Some(link) {
-                    update_card(context, witness, link, tag, agent, card.as_deref());
+                    update_card(context, witness, link, tag, agent, &entry, is_new);
                 }
             }
             (Some(LinkRole::OutboundHub(hub)), DirectoryFrame::Found { tag, page }) => {
@@ -80,9 +82,18 @@ impl Directory {
                 let mut bucket = self.buckets.get(&requester).copied().unwrap_or_default();
                 let is_admitted = bucket.try_take(SEARCH_RATE, now, SEARCH_COST);
                 if is_admitted && hub == context.hub_id {
-                    let is_current = |card: &Card| is_card_current(context, witness, card);
+                    let mut outdated_agents = Vec::new();
+                    let is_current = |card: &Card| {
+                        let order = compare_with_tip(context, witness, card);
+                        outdated_agents
+                            .extend((order == Some(Ordering::Less)).then_some(card.agent));
+                        order == Some(Ordering::Equal)
+                    };
                     let (page, read_count) =
                         index::search_cards(&context.io.store, &query, limit, is_current);
+                    for agent in outdated_agents {
+                        index::unlist_outdated_card(&mut context.io.store, agent);
+                    }
                     let size_kibibytes = codec::compute_encoded_size(&page) as u64 / 1024;
                     bucket.take_tokens(SEARCH_RATE, now, read_count + size_kibibytes);
                     context.io.send_early(link, DirectoryFrame::Found { tag, page: Some(page) });
@@ -126,11 +137,15 @@ fn update_card(
     link: LinkId,
     tag: u64,
     agent: AgentId,
-    card: Option<&Card>,
+    update: &DirectoryEntry,
+    is_new: bool,
 ) {
-    if let Some(card) = card {
-        let entry = witness.get_hosted_agent(context, context.hub_id, agent);
-        let Some(entry) = entry.filter(|entry| entry.key_state.tip == card.tip) else { return };
+    // Searches use the home hub's directory, so a hub that serves in its place confirms nothing.
+    let Some(entry) = witness.get_hosted_agent(context, context.hub_id, agent) else { return };
+    if let DirectoryEntry::Published(card) = update {
+        if entry.key_state.tip != card.tip {
+            return;
+        }
         if let Err(error) = card.content.check_limits() {
             return context.reject_link(link, LinkError::from_invalid_value("card", error));
         }
@@ -139,13 +154,24 @@ fn update_card(
             return context.reject_link(link, LinkError::from_invalid_value("card", cause));
         }
     }
-    match index::set_card(&mut context.io.store, agent, card) {
-        Ok(()) => context.io.send(link, DirectoryFrame::Updated { tag }),
+    if !is_new
+        && let Some(entry) = index::get_entry(&context.io.store, agent)
+        && entry.changed_at() > update.changed_at()
+    {
+        return context.io.send(link, DirectoryFrame::Superseded { agent, entry });
+    }
+    match index::set_entry(&mut context.io.store, agent, update) {
+        Ok(()) => context.io.send(link, DirectoryFrame::Updated { tag, agent }),
         Err(error) => tracing::debug!(%agent, %error, "not storing a card"),
     }
 }
 
-fn is_card_current(context: &Context, witness: &Witness, card: &Card) -> bool {
-    let entry = witness.get_hosted_agent(context, context.hub_id, card.agent);
-    entry.is_some_and(|entry| entry.key_state.tip == card.tip && !entry.is_duplicitous)
+/// Returns `Less` for a card that can never be current again.
+fn compare_with_tip(context: &Context, witness: &Witness, card: &Card) -> Option<Ordering> {
+    let entry = witness.get_hosted_agent(context, context.hub_id, card.agent)?;
+    let tip = entry.key_state.tip;
+    if entry.is_duplicitous || card.tip.sequence_number < tip.sequence_number {
+        return Some(Ordering::Less);
+    }
+    (card.tip == tip).then_some(Ordering::Equal)
 }

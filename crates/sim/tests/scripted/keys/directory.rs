@@ -4,7 +4,7 @@ use zoweave_client::types::{CardRequest, Listing, RotateRequest, SearchRequest, 
 use zoweave_node::command::DirectoryCommand;
 use zoweave_protocol::Frame;
 use zoweave_protocol::card::Card;
-use zoweave_protocol::wire::DirectoryFrame;
+use zoweave_protocol::wire::directory::{DirectoryEntry, DirectoryFrame};
 use zoweave_sim::{Agent, Backup, FrameAction, Host, Simulation, StopKind};
 
 use super::support::*;
@@ -106,4 +106,60 @@ fn details_that_clients_cannot_parse_are_omitted() {
     let command = DirectoryCommand::SetCard { agent: alice.name, card: Some(card) };
     simulation.call_node::<Listing>(alice.node, command);
     assert!(search_cards(&mut simulation, "deep", 20).items[0].card.details.is_none());
+}
+
+#[test]
+fn numbers_in_details_are_unchanged() {
+    let (mut simulation, alice, _) = start_federation();
+    let details = Some((1..200).map(|index| 1.0 / f64::from(index)).collect());
+    let card = CardRequest { title: "Cook".into(), details, ..Default::default() };
+    let command = DirectoryCommand::SetCard { agent: alice.name, card: Some(card.clone()) };
+    simulation.call_node::<Listing>(alice.node, command);
+    assert_eq!(search_cards(&mut simulation, "cook", 20).items[0].card.details, card.details);
+}
+
+#[test]
+fn restored_node_adopts_the_later_change() {
+    for title in [None, Some("Baker")] {
+        let (mut simulation, alice, _) = start_federation();
+        set_card(&mut simulation, &alice, Some("Cook"));
+        let backup = simulation.take_backup(Host::Node(alice.node));
+        set_card(&mut simulation, &alice, title);
+        simulation.rotate_agent(&alice, RotateRequest::default());
+        simulation.restore_host(Host::Node(alice.node), &backup);
+        simulation.run_for(5 * SECOND);
+        assert_eq!(search_titles(&mut simulation, ""), Vec::from_iter(title));
+    }
+}
+
+#[test]
+fn restored_node_does_not_sign_a_card_that_the_hub_edited() {
+    let (mut simulation, alice, _) = start_federation();
+    set_card(&mut simulation, &alice, Some("Cook"));
+    let backup = simulation.take_backup(Host::Node(alice.node));
+    set_card(&mut simulation, &alice, Some("Baker"));
+    simulation.set_frame_filter(|_, _, frame| {
+        if let Frame::Directory(DirectoryFrame::Superseded { entry, .. }) = frame
+            && let DirectoryEntry::Published(card) = entry
+        {
+            card.content.title = "Edited".into();
+        }
+        FrameAction::Deliver
+    });
+    simulation.restore_host(Host::Node(alice.node), &backup);
+    simulation.run_for(5 * SECOND);
+    assert_eq!(search_titles(&mut simulation, ""), ["Cook"]);
+}
+
+#[test]
+fn withdrawal_is_confirmed_only_by_the_home_hub() {
+    let (mut simulation, alice, _) = start_federation();
+    set_card(&mut simulation, &alice, Some("Cook"));
+    simulation.stop_host(Host::Hub(ALICE_HUB), StopKind::Kill);
+    simulation.run_for(30 * SECOND);
+    let command = DirectoryCommand::SetCard { agent: alice.name, card: None };
+    assert!(!simulation.call_node::<Listing>(alice.node, command).confirmed);
+    simulation.start_host(Host::Hub(ALICE_HUB));
+    simulation.run_for(120 * SECOND);
+    assert_eq!(search_cards(&mut simulation, "", 20), SearchResponse::default());
 }
