@@ -22,7 +22,8 @@ signature by the next rotation key. The tip's own rotation key would not do: aft
 A node that was restored since the agent's last attach gives no such proof. `agent recover --lost-rotations N` has it sign `N + 1` ordinary
 rotations, which repeat the lost ones byte for byte. [The rules](../../docs/protocol/groups.md#group-restore).
 
-The simulator's excuse for a shorter tip no longer applies to a reported group restore, unless a holder of the secret was restored too.
+The simulator's excuses for a shorter tip and for `unknown_recipient` no longer apply to a reported group restore, the first unless a holder
+of the secret was restored too. Two noticed events at one number always need such a holder.
 
 ## Tests
 

@@ -111,7 +111,7 @@ impl CauseCheck {
             }
             // A retired agent's hub can leave the federation, and its log with it.
             UnknownRecipient => (message.recipient).is_none_or(|agent| {
-                model.has_group_loss(agent)
+                model.has_unreported_group_loss(agent)
                     || (model.is_retiring(agent) && model.has_removed_home(agent))
             }),
             Duplicitous => message.any_agent(|agent| model.may_be_forked(agent)),

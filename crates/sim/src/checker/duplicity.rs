@@ -55,7 +55,8 @@ impl Check<'_> for DuplicityCheck {
                 let first =
                     self.noticed_digests.entry((agent, tip.sequence_number)).or_insert(tip.digest);
                 ensure!(
-                    *first == tip.digest || model.has_group_loss(agent),
+                    *first == tip.digest
+                        || (model.has_group_loss(agent) && model.may_have_stale_owner(agent)),
                     "two different events {} of {agent} have notices",
                     tip.sequence_number
                 );

@@ -42,7 +42,9 @@ impl Check<'_> for NoticeCheck {
             {
                 let (agent, sequence_number) = (notice.agent, notice.tip.sequence_number);
                 ensure!(
-                    sequence_number >= signed_before_query || model.has_group_loss(agent),
+                    sequence_number >= signed_before_query
+                        || model.has_unreported_group_loss(agent)
+                        || (model.has_group_loss(agent) && model.may_have_stale_owner(agent)),
                     "acting primary {hub} served a notice for tip {sequence_number} of {agent} after one for tip {signed_before_query}"
                 );
             }
@@ -106,6 +108,13 @@ impl NoticeCheck {
         // Each notice is a new fact, which only another loss and another such login excuse.
         *signed = new_tip;
         Ok(())
+    }
+}
+
+impl Model<'_> {
+    pub(super) fn has_unreported_group_loss(&self, agent: AgentId) -> bool {
+        self.list_home_hubs(agent)
+            .any(|hub| self.has_group_loss_since(hub, 0) && !self.is_group_loss_reported(hub))
     }
 }
 

@@ -68,7 +68,9 @@ impl Check<'_> for ViewInvariants {
                     .get(&notice.home())
                     .is_some_and(|indexes| indexes[1] > index);
                 ensure!(
-                    served_tip >= tip || !has_returned || model.has_quorum_restore_since(agent, 0),
+                    served_tip >= tip
+                        || !has_returned
+                        || model.has_quorum_restore_since(agent, index),
                     "hub {hub} served tip {served_tip} of {agent} after its return, but its group has tip {tip}"
                 );
             }

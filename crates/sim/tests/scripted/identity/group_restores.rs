@@ -300,3 +300,81 @@ fn rotation_from_a_catch_up_is_published_if_no_neighbor_has_its_bulletin() {
     simulation.run_for(WAIT);
     assert_eq!(simulation.get_hub_status(1).broadcast.new_event_count, 1);
 }
+
+#[test]
+#[should_panic(expected = "bug 4.4: a replaced key has a notice")]
+fn creating_a_forgotten_agent_again_revives_no_key() {
+    let (mut simulation, _, node_backup) = start_with_stopped_owner(2);
+    let backups = take_backups(&mut simulation, &[0, 1], true);
+    simulation.start_host(NODE);
+    let carol = simulation.create_agent(0, "carol");
+    simulation.rotate_agent(&carol, RotateRequest::default());
+    simulation.restore_disk(NODE, &node_backup.with_restore_mark());
+    restore_together(&mut simulation, &backups);
+    simulation.start_host(NODE);
+    simulation
+        .submit_command(0, IdentityCommand::Create { names: vec![carol.name.clone()], wait: WAIT });
+    simulation.run_for(WAIT);
+    assert_ne!(
+        get_noticed_number(&mut simulation, &carol),
+        Some(0),
+        "bug 4.4: a replaced key has a notice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 4.5: the revoked key has a notice")]
+fn restore_of_the_only_cosigner_revives_no_key() {
+    let (mut simulation, alice, _) = start_with_stopped_owner(2);
+    let backups = take_backups(&mut simulation, &[1], true);
+    simulation.isolate_host(HUB);
+    rotate_and_stop(&mut simulation, &alice, 1);
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(simulation.settings().notice_ttl);
+    assert_ne!(
+        get_noticed_number(&mut simulation, &alice),
+        Some(0),
+        "bug 4.5: the revoked key has a notice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 4.6: the revoked key has a notice")]
+fn last_two_hubs_with_an_old_federation_file_revive_no_key() {
+    let (mut simulation, alice, leaked) = start_with_stopped_owner(3);
+    let backups = take_backups(&mut simulation, &[0, 1], true);
+    simulation.stop_host(Host::Node(1), StopKind::Graceful);
+    simulation.isolate_host(Host::Hub(2));
+    let base = simulation.federation().file().clone();
+    publish_change(&mut simulation, 0, &base, FederationChange::RemoveHubs(vec!["hub2".into()]));
+    simulation.run_for(WAIT);
+    rotate_and_stop(&mut simulation, &alice, 1);
+    restore_together(&mut simulation, &backups);
+    let thief = simulation.clone_node(0, &leaked, false);
+    simulation.start_host(Host::Node(thief));
+    simulation.run_for(2 * WAIT);
+    assert_ne!(
+        get_noticed_number(&mut simulation, &alice),
+        Some(0),
+        "bug 4.6: the revoked key has a notice"
+    );
+}
+
+#[test]
+#[should_panic(expected = "bug 4.8: a shown rotation is lost")]
+fn rotation_that_only_a_partitioned_hub_was_shown_survives_its_restore() {
+    let (mut simulation, alice, _) = start_with_agents();
+    let backups = take_backups(&mut simulation, &[0], true);
+    simulation.partition_hosts(&[HUB, NODE], &list_hubs(&[1, 2, 3, 4, 5]));
+    simulation.submit_rotation(&alice, EMERGENCY);
+    simulation.run_for(2 * SECOND);
+    assert_eq!(simulation.get_agent_info(&alice).tip.sequence_number, 1);
+    simulation.stop_host(NODE, StopKind::Kill);
+    restore_together(&mut simulation, &backups);
+    simulation.run_for(2 * WAIT);
+    assert_ne!(
+        get_noticed_number(&mut simulation, &alice),
+        Some(0),
+        "bug 4.8: a shown rotation is lost"
+    );
+}

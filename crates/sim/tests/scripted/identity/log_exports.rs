@@ -45,3 +45,18 @@ fn unpinned_alias_resolves_after_the_removal_of_its_hub() {
     let info: Box<IdentityInfo> = simulation.call_node(1, PinsCommand::Resolve { address });
     assert_eq!(info.status, IdentityStatus::Verified);
 }
+
+#[test]
+#[should_panic(expected = "bug 8.6: the export lacks receipts")]
+fn export_has_the_receipts_of_a_hub_that_was_removed_while_away() {
+    let (mut simulation, mut alice, _) = start_with_agents();
+    simulation.stop_host(HUB, StopKind::Graceful);
+    simulation.run_for(WAIT);
+    alice.address = move_agent(&mut simulation, &alice, 3).address;
+    remove_first_hub(&mut simulation);
+    assert_eq!(
+        count_exported_receipts(&mut simulation, &alice),
+        Some(3),
+        "bug 8.6: the export lacks receipts"
+    );
+}
