@@ -173,8 +173,11 @@ impl Buffer {
         reader: &mut Reader,
     ) -> EventsResponse {
         let Reader { request, position, has_foreign_cursor } = reader;
-        let selects_type =
-            |event_type| request.types.is_empty() || request.types.contains(&event_type);
+        let selects_type = |event_type| {
+            event_type == EventType::Gap
+                || request.types.is_empty()
+                || request.types.contains(&event_type)
+        };
         let mut events = Vec::new();
 
         let has_overflowed = self.last_dropped_numbers.iter().any(|(&event_type, &number)| {
@@ -320,6 +323,19 @@ mod tests {
         assert_eq!(fixture.poll_events(&mut outcomes).unwrap()[0], EventType::Gap);
         assert_eq!(fixture.poll_events(&mut outcomes).unwrap()[0], EventType::Outcome);
         assert_eq!(fixture.poll_events(&mut tasks).unwrap(), []);
+    }
+
+    #[test]
+    fn type_filter_does_not_hide_a_published_gap() {
+        let mut fixture = Fixture::new();
+        let request = &mut EventsRequest { types: vec![EventType::Outcome], ..Default::default() };
+        fixture.poll_events(request);
+        fixture
+            .log
+            .buffer
+            .events
+            .push_back(Event { time: fixture.io.now.wall, data: EventData::Gap });
+        assert_eq!(fixture.poll_events(request).unwrap(), [EventType::Gap]);
     }
 
     #[test]

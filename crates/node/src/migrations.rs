@@ -16,6 +16,7 @@ pub const MIGRATIONS: &[Migration] = &[
     inbox_migrations::CONVERT_FINISHED,
     inbox_migrations::CONVERT_DEAD_LETTERS,
     task_migrations::CONVERT_TASKS,
+    inbox_migrations::MARK_QUEUES_AS_USED,
     outbox_migrations::ADD_PENDING_IDENTITIES,
     outbox_migrations::ADD_OUTCOME_IDENTITIES,
     inbox_migrations::ADD_UNFINISHED_IDENTITIES,

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use zoweave_protocol::settings::{MAX_MESSAGE_TTL, MAX_NOTICE_TTL};
-use zoweave_protocol::{Now, Timestamp};
+use zoweave_protocol::{Instant, Now, Timestamp};
 
 use crate::store::table_ids;
 use crate::{Store, Table};
@@ -32,18 +32,60 @@ pub struct ExpiryClock {
     accepted: Now,
     /// The first reading after a forward step that is not yet accepted.
     step: Option<Now>,
+    /// Another process's wall clock, and the monotonic time at which that reading arrived.
+    reference: Option<Now>,
+    jump_check: Option<JumpCheck>,
+}
+
+/// Withholds a forward jump of over `tolerance` while the reference clock contradicts it.
+#[derive(Debug, Clone, Copy)]
+struct JumpCheck {
+    tolerance: Duration,
+    /// The latest time that needs no further evidence.
+    verified: Now,
+    /// When the wall clock jumped beyond `verified`.
+    jumped_at: Option<Instant>,
 }
 
 impl ExpiryClock {
     pub fn load(store: &Store, now: Now) -> Self {
         let stored_run_time = store.get(&RUN_TIME, &());
         let start = Now { wall: stored_run_time.unwrap_or(now.wall), ..now };
-        Self { now, start, stored_run_time, accepted: now, step: None }
+        Self {
+            now,
+            start,
+            stored_run_time,
+            accepted: now,
+            step: None,
+            reference: None,
+            jump_check: None,
+        }
+    }
+
+    /// Makes the steady time follow a jump of over `tolerance` only once the reference clock agrees,
+    /// or has given no reading for a minute. The present time counts as a jump from `lower_bound`.
+    pub fn enable_jump_check(&mut self, lower_bound: Timestamp, tolerance: Duration) {
+        let verified = Now { wall: lower_bound, ..self.now };
+        self.jump_check.get_or_insert(JumpCheck { tolerance, verified, jumped_at: None });
+        self.advance(self.now);
+    }
+
+    /// Records the present time of the reference clock, which for a node is its hub's.
+    pub fn set_reference_time(&mut self, time: Timestamp) {
+        self.reference = Some(Now { wall: time, ..self.now });
+        self.advance(self.now);
+    }
+
+    /// The local time without the jumps that [`Self::enable_jump_check`] withholds.
+    pub fn steady_time(&self) -> Timestamp {
+        let verified = self.jump_check.map(|check| self.extrapolate(check.verified));
+        verified.into_iter().fold(self.local_time(), Ord::min)
     }
 
     /// The wall clock without its recent forward steps. A step counts once it has lasted as long as
-    /// its size, or a minute. The first reading of a process counts at once.
-    pub fn steady_time(&self) -> Timestamp {
+    /// its size, or a minute, and at once as far as the reference clock agrees. The first reading of
+    /// a process counts at once.
+    pub fn local_time(&self) -> Timestamp {
         self.extrapolate(self.accepted).min(self.now.wall)
     }
 
@@ -73,6 +115,11 @@ impl ExpiryClock {
                 (self.accepted, self.step) = (step, None);
             }
         }
+        let reference_time = self.reference.map(|reference| self.extrapolate(reference));
+        if let Some(time) = reference_time.filter(|time| *time > self.extrapolate(self.accepted)) {
+            self.accepted = Now { wall: time.min(now.wall), ..now };
+        }
+        self.jump_check = self.jump_check.map(|check| self.check_jump(check, reference_time));
         if now.wall <= self.extrapolate(self.accepted) {
             (self.accepted, self.step) = (now, None);
         } else {
@@ -89,6 +136,20 @@ impl ExpiryClock {
         }
     }
 
+    fn check_jump(&self, check: JumpCheck, reference_time: Option<Timestamp>) -> JumpCheck {
+        let now = self.now;
+        let time = reference_time.into_iter().fold(self.extrapolate(check.verified), Ord::max);
+        let jumped_at = check.jumped_at.unwrap_or(now.monotonic);
+        // The monotonic clock stops during a suspension, so an earlier reading proves nothing.
+        let is_contradicted = self.reference.is_some_and(|reading| reading.monotonic >= jumped_at);
+        if now.wall <= time + check.tolerance
+            || (!is_contradicted && now.monotonic >= jumped_at + MAX_STEP_DELAY)
+        {
+            return JumpCheck { verified: now, jumped_at: None, ..check };
+        }
+        JumpCheck { verified: Now { wall: time, ..now }, jumped_at: Some(jumped_at), ..check }
+    }
+
     fn extrapolate(&self, reading: Now) -> Timestamp {
         reading.wall + self.now.monotonic.duration_since(reading.monotonic)
     }
@@ -96,8 +157,6 @@ impl ExpiryClock {
 
 #[cfg(test)]
 mod tests {
-    use zoweave_protocol::Instant;
-
     use super::*;
     use crate::TableId;
 
@@ -125,6 +184,24 @@ mod tests {
         ] {
             clock.advance(create_now(monotonic, wall));
             assert_eq!(clock.steady_time(), Timestamp(expected * 1000), "{case}");
+        }
+    }
+
+    #[test]
+    fn downtime_counts_unless_the_reference_clock_contradicts_it() {
+        for (reference, expected) in
+            [(Some(DAY), [DAY, DAY + 60]), (Some(2000), [2000, 2060]), (None, [1000, DAY + 60])]
+        {
+            let mut clock = ExpiryClock::load(&Store::in_memory(), create_now(0, DAY));
+            clock.enable_jump_check(Timestamp(1_000_000), Duration::from_mins(5));
+            if let Some(seconds) = reference {
+                clock.set_reference_time(Timestamp(seconds * 1000));
+            }
+            let times = [0, 60].map(|seconds| {
+                clock.advance(create_now(seconds, DAY + seconds));
+                clock.steady_time().0 / 1000
+            });
+            assert_eq!(times, expected);
         }
     }
 

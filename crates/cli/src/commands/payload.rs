@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::value::RawValue;
 use zoweave_client::types::{Payload, PayloadFormat, ReceivedMessage};
 use zoweave_protocol::limits::MAX_PAYLOAD_BYTES;
@@ -62,12 +63,27 @@ fn read_file(path: &Path) -> Result<Payload> {
 
 /// Prints one line, so that a payload cannot imitate another sender's message.
 pub fn print_message(output: Output, message: &ReceivedMessage) -> Result<()> {
+    print_message_line(output, message, false)
+}
+
+/// As [`print_message`], but prints only the size of a binary payload if `is_payload_saved`.
+pub fn print_message_line(
+    output: Output,
+    message: &ReceivedMessage,
+    is_payload_saved: bool,
+) -> Result<()> {
     let task = message.task.map(|task| format!(" task {}", task.id)).unwrap_or_default();
     let state = message.task_state().map(|state| format!(" {state}")).unwrap_or_default();
     let payload = &message.payload;
     let text = match payload.as_text() {
         Some(text) if payload.format != PayloadFormat::Binary => escape_text(text),
-        _ => format!("({} bytes of binary data)", payload.bytes.len()),
+        _ if is_payload_saved || payload.bytes.is_empty() => {
+            format!("({} bytes of binary data)", payload.bytes.len())
+        }
+        _ => {
+            let encoded = BASE64_STANDARD.encode(&payload.bytes);
+            format!("({} bytes of binary data) base64:{encoded}", payload.bytes.len())
+        }
     };
     output.print(message, format_args!("{}{task}{state}: {text}", message.sender_address()))
 }

@@ -14,7 +14,7 @@ use zoweave_runtime::process::listen_for_stop_signal;
 
 use super::agent::require_usable;
 use super::connection::NodeArguments;
-use super::payload::print_message;
+use super::payload::print_message_line;
 use super::wait_reason::report_delay;
 use crate::output::Output;
 
@@ -74,7 +74,7 @@ impl ReceiveCommand {
                     .context("cannot write --output-file")?;
                 is_file_written.set(true);
             }
-            print_message(output, message)?;
+            print_message_line(output, message, file.is_some())?;
             if let Some(text) = self.reply.as_deref().filter(|_| message.reply_queue.is_some()) {
                 agent.submit(message.build_reply(text)).await?;
             }

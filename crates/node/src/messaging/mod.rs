@@ -70,6 +70,7 @@ pub(crate) enum MessagingInput<'a> {
 
 impl Messaging {
     pub(crate) fn start(context: &mut Context) -> Self {
+        Outbox::enable_clock_check(context);
         let pipeline = Pipeline {
             outbox: Outbox::load(&context.io.store),
             inbox: Inbox::load(&context.io.store, context.io.now.monotonic),
@@ -127,8 +128,8 @@ impl Messaging {
         inbox.flush(services);
         transport::transmit_receipts(services, transmitter);
         outbox.flush(services, transmitter);
-        for key in transmitter.seal_queued(services) {
-            outbox.fail_damaged_message(services, (key.sender, key.message_id));
+        for (key, error) in transmitter.seal_queued(services) {
+            outbox.handle_read_error(services, (key.sender, key.message_id), &error);
         }
         task_commands.handle_ended_tasks(services, inbox);
         for agent in services.tasks.take_changed_agents() {

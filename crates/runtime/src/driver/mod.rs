@@ -267,6 +267,7 @@ impl<M: Machine> Driver<M> {
         if self.runner.io().store.available_bytes() < self.measurement_threshold {
             self.update_available_bytes();
         }
+        self.runner.io_mut().accepts_commands = has_capacity && !self.is_writer_blocked;
         let started_at = std::time::Instant::now();
         let step = self.runner.step(now, self.inputs.drain(..));
         self.runner.io_mut().statistics.step_duration.record_duration(started_at.elapsed());

@@ -148,6 +148,8 @@ pub struct Io<R> {
     pub rng: Generator,
     pub budget: StepBudget,
     pub workers: Workers,
+    /// False while the driver refuses commands or leaves them unread, because of the disk.
+    pub accepts_commands: bool,
     /// For reports only: a decision that depended on it would not be deterministic.
     pub statistics: DriverStatistics,
     last_link: LinkId,
@@ -169,6 +171,7 @@ impl<R> Io<R> {
             rng: rng.into(),
             budget: StepBudget::default(),
             workers: Workers::default(),
+            accepts_commands: true,
             statistics: DriverStatistics::default(),
             last_link: LinkId(0),
             early_outputs: Vec::new(),
@@ -231,6 +234,11 @@ impl<R> Io<R> {
     /// Sends `frame` once `commit` is durable, without waiting for later writes.
     pub fn send_after(&mut self, commit: CommitNumber, link: LinkId, frame: impl Into<Frame>) {
         self.hold_outputs(commit, vec![Output::Send { link, frame: frame.into() }]);
+    }
+
+    /// Returns the commit whose sync releases the next held output.
+    pub fn first_awaited_commit(&self) -> Option<CommitNumber> {
+        self.held_outputs.front().map(|(commit, _)| *commit)
     }
 
     pub fn is_durable(&self, commit: CommitNumber) -> bool {

@@ -19,6 +19,7 @@ use super::tables::{
     InboxMessage, Lease, Link, PRUNED_UNTIL, State, StoredDeadLetter, TASK_RESULT_EXPIRY,
     TASK_RESULTS, UNFINISHED,
 };
+pub use super::unused_queues::MARK_QUEUES_AS_USED;
 use crate::table_ids;
 
 const OLD_UNFINISHED: Table<InboxKey, OldMessage> = Table::new(table_ids::INBOX_UNFINISHED);

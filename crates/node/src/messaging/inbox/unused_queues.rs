@@ -9,8 +9,9 @@ use std::time::Duration;
 use zoweave_client::types::A2A_QUEUE;
 use zoweave_protocol::collections::HashSet;
 use zoweave_protocol::content::TaskPart;
-use zoweave_protocol::{AgentId, FailureReason, Instant, Name};
+use zoweave_protocol::{AgentId, FailureReason, Instant, Name, StateVersion};
 use zoweave_runtime::scheduling::{Cost, Job};
+use zoweave_runtime::store::{Migration, RestoreMark};
 use zoweave_runtime::{Store, Table, Timers};
 
 use super::Inbox;
@@ -26,6 +27,23 @@ const USED_QUEUES: Table<ServiceQueue, ()> = Table::new(table_ids::INBOX_USED_QU
 const ALL_AGENTS: AgentId = AgentId::MIN;
 /// Allows for a gateway and an application that are first started together.
 const FIRST_CONSUMER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// It is never cleared, since nothing brings back the rows that a restore has lost.
+const RESTORE_MARK: RestoreMark = RestoreMark::new("used-queues");
+
+/// Format 1 did not record which queues an agent has read, so both count as used.
+pub const MARK_QUEUES_AS_USED: Migration = Migration {
+    format_version: 2,
+    name: "inbox_used_queues",
+    run_batch: |batch| {
+        const VERSIONS: Table<AgentId, StateVersion> = Table::new(table_ids::STATE_VERSIONS);
+        batch.rewrite_rows(&VERSIONS, |store, agent, _| {
+            for is_a2a in [false, true] {
+                store.put(&USED_QUEUES, &(agent, is_a2a), &());
+            }
+        })
+    },
+};
 
 #[derive(Default)]
 pub(super) struct UnusedQueues {
@@ -65,8 +83,7 @@ impl Inbox {
     pub(super) fn fail_requests_of_unused_queues(&mut self, services: &mut Services) {
         let now = services.now().monotonic;
         for queue in std::mem::take(&mut self.unused_queues.candidates) {
-            if self.accounts.recipients.has_messages(&queue.0) && is_unused(services.store(), queue)
-            {
+            if self.accounts.recipients.has_messages(&queue.0) && is_unused(services, queue) {
                 self.unused_queues.deadlines.set_if_earlier(queue, now + FIRST_CONSUMER_TIMEOUT);
             }
         }
@@ -75,13 +92,18 @@ impl Inbox {
             && let Some(queue @ (agent, is_a2a)) = self.unused_queues.deadlines.pop_due(now)
         {
             let name = is_a2a.then(|| A2A_QUEUE.parse().expect("the literal is a valid name"));
-            if is_unused(services.store(), queue)
+            if is_unused(services, queue)
                 && let Some(key) = self.get_first_ready(agent, &name)
                 && let Some(message) =
                     self.get_unfinished(services.store(), key).filter(is_task_request)
             {
-                self.fail_message(services, key, message, FailureReason::NoConsumer);
-                self.unused_queues.deadlines.set(queue, now);
+                // An earlier request may have started the timer.
+                let delay = (message.copy.accepted_at + FIRST_CONSUMER_TIMEOUT)
+                    .duration_since(services.steady_time());
+                if delay.is_zero() {
+                    self.fail_message(services, key, message, FailureReason::NoConsumer);
+                }
+                self.unused_queues.deadlines.set(queue, now + delay.min(FIRST_CONSUMER_TIMEOUT));
             }
         }
     }
@@ -97,7 +119,11 @@ fn is_task_request(message: &InboxMessage) -> bool {
 }
 
 /// Returns whether the agent has read only the other of the two queues.
-fn is_unused(store: &Store, (agent, is_a2a): ServiceQueue) -> bool {
-    let is_used = |queue| store.contains(&USED_QUEUES, &queue);
-    is_used((agent, !is_a2a)) && !is_used((agent, is_a2a)) && !is_used((ALL_AGENTS, is_a2a))
+fn is_unused(services: &Services, (agent, is_a2a): ServiceQueue) -> bool {
+    let is_used = |queue| services.store().contains(&USED_QUEUES, &queue);
+    is_used((agent, !is_a2a))
+        && !is_used((agent, is_a2a))
+        && !is_used((ALL_AGENTS, is_a2a))
+        && services.get_fence(agent) == 0
+        && !RESTORE_MARK.is_set(services.store())
 }

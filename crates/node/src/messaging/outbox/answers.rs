@@ -5,6 +5,7 @@ use zoweave_protocol::content::{Disposition, RECEIPT_EXPIRY_EXTENSION, ReceiptCo
 use zoweave_protocol::receipt_token::ReceiptToken;
 use zoweave_protocol::wire::relay::{Credit, Location, ProbePurpose, Refusal, TransferAnswer};
 use zoweave_protocol::{EnvelopeHeader, EnvelopeKey, Failure, FailureReason};
+use zoweave_runtime::store::StoreError;
 
 use super::Outbox;
 use super::credit::StreamCredit;
@@ -164,6 +165,24 @@ impl Outbox {
             stream.rewind_to(id, &message);
         }
         self.revoke_credit(services, stream_key, refusal);
+    }
+
+    /// Fails a message whose payload is corrupt. After any other `error` it is transmitted again.
+    pub fn handle_read_error(
+        &mut self,
+        services: &mut Services,
+        key @ (agent, id): OutboxKey,
+        error: &StoreError,
+    ) {
+        if let StoreError::Corrupt { .. } = error {
+            return self.fail_damaged_message(services, key);
+        }
+        let Some(message) = services.store().get(&PENDING, &key) else { return };
+        let stream_key = message.build_stream_key(agent);
+        if let Some(stream) = self.streams.get_mut(&stream_key) {
+            stream.rewind_to(id, &message);
+            self.delay_stream(services, stream_key);
+        }
     }
 
     fn revoke_credit(&mut self, services: &mut Services, key: StreamKey, refusal: Refusal) {

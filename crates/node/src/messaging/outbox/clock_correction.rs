@@ -10,6 +10,7 @@ use std::time::Duration;
 use zoweave_protocol::content::TaskPart;
 use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{FailureReason, Now, Timestamp};
+use zoweave_runtime::Store;
 use zoweave_runtime::scheduling::{Cost, Job};
 
 use super::Outbox;
@@ -38,9 +39,18 @@ impl ClockCorrection {
 }
 
 impl Outbox {
+    /// Lets the hubs' time decide whether the time since this node last ran has really passed.
+    pub fn enable_clock_check(context: &mut Context) {
+        let (io, max_skew) = (&mut *context.io, context.config.settings.max_clock_skew);
+        let run_time = io.clock.run_time();
+        let lower_bound = estimate_hub_time(&io.store, run_time);
+        io.clock.enable_jump_check(lower_bound, max_skew);
+    }
+
     pub fn record_hub_time(&mut self, context: &mut Context, hub_time: Timestamp) {
         let io = &mut *context.io;
         self.clock_correction.hub_reading = Some(Now { wall: hub_time, ..io.now });
+        io.clock.set_reference_time(hub_time);
         io.store.put(&HUB_TIME, &(), &ExpiryTime { wall: hub_time, run_time: io.clock.run_time() });
     }
 
@@ -119,9 +129,13 @@ impl Outbox {
 
 /// Whether `expires_at` is too late for a lower bound of the hubs' time, which omits only downtime.
 pub(super) fn may_hubs_refuse(services: &Services, expires_at: Timestamp) -> bool {
-    let reading = services.store().get(&HUB_TIME, &()).unwrap_or_default();
-    let hub_time = reading.wall + services.expiry_time().run_time.duration_since(reading.run_time);
+    let hub_time = estimate_hub_time(services.store(), services.expiry_time().run_time);
     expires_at > hub_time + MAX_MESSAGE_TTL + services.context.config.settings.max_clock_skew
+}
+
+fn estimate_hub_time(store: &Store, run_time: Timestamp) -> Timestamp {
+    let reading = store.get(&HUB_TIME, &()).unwrap_or_default();
+    reading.wall + run_time.duration_since(reading.run_time)
 }
 
 fn compute_offset_ms(ExpiryTime { wall, run_time }: ExpiryTime) -> i128 {

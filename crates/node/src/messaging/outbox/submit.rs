@@ -154,7 +154,7 @@ impl Outbox {
         let Some(mut record) = self.resolve_message(services, key) else { return Ok(None) };
         let has_same_content = submission.has_same_content(&record);
         if let MessageRecord::Finished(finished) = &mut record
-            && finished.is_key_released(services.steady_time())
+            && finished.is_key_released(services.context.io.clock.local_time())
         {
             let is_unprocessed =
                 finished.result.is_err_and(|failure| !failure.may_have_been_processed);

@@ -14,6 +14,7 @@ use zoweave_protocol::{
 };
 use zoweave_runtime::LinkId;
 use zoweave_runtime::flow_control::{SendWindow, Unanswered};
+use zoweave_runtime::store::StoreError;
 
 use super::sealing::{Plaintext, SealingError, SealingQueue, build_header};
 use super::{Receipt, ReceiptQueue};
@@ -164,8 +165,8 @@ impl Transmitter {
         }
     }
 
-    /// Returns the messages whose stored payload is damaged.
-    pub fn seal_queued(&mut self, services: &mut Services) -> Vec<EnvelopeKey> {
+    /// Returns the messages whose stored payload could not be read.
+    pub fn seal_queued(&mut self, services: &mut Services) -> Vec<(EnvelopeKey, StoreError)> {
         let mut damaged_messages = Vec::new();
         for (tag, transmission, result) in self.sealing.seal_queued(services) {
             let key = transmission.key;
@@ -186,7 +187,7 @@ impl Transmitter {
                 }
                 Err(SealingError::DamagedPayload(error)) => {
                     tracing::error!(%key.message_id, %error, "cannot read a message's payload");
-                    damaged_messages.push(key);
+                    damaged_messages.push((key, error));
                 }
                 // That recipient gets nothing, and its messages expire.
                 Err(SealingError::UnusableKey(error)) => {

@@ -118,3 +118,49 @@ fn message_that_expires_under_a_fast_clock_is_not_sent_again() {
 
     assert_eq!(simulation.history().count_handler_runs(message), 1);
 }
+
+#[test]
+fn waiting_messages_and_open_tasks_survive_a_start_with_a_fast_clock() {
+    for node in [ALICE_NODE, BOB_NODE] {
+        let (mut simulation, alice, bob) = start_pair();
+        let task = start_task(&mut simulation, &bob, &alice);
+        simulation.set_consumer_mode(1, ConsumerMode::Idle);
+        let messages = send_numbered(&mut simulation, &alice, &bob, 3);
+        simulation.run_for(SETTLE_TIME);
+
+        simulation.stop_host(node, StopKind::Graceful);
+        simulation.set_clock_offset(node, 2 * DAY_MS);
+        simulation.start_host(node);
+        simulation.run_for(Duration::from_secs(90));
+        simulation.set_clock_offset(node, 0);
+
+        simulation.set_consumer_mode(1, ConsumerMode::Acknowledge);
+        assert_delivered_in_order(&mut simulation, &messages, Duration::from_secs(60));
+        update_task(&mut simulation, &alice, task, Some(TaskState::Completed), "");
+        assert_task_ended(&mut simulation, &bob, task, Ok(TaskState::Completed));
+    }
+}
+
+#[test]
+fn clock_that_was_ahead_for_long_fails_no_later_message() {
+    let (mut simulation, alice, bob) = start_pair();
+    simulation.set_clock_offset(BOB_NODE, DAY_MS / 12);
+    simulation.restart_host(BOB_NODE, StopKind::Graceful);
+    send_with_ttl(&mut simulation, &alice, &bob, Duration::from_hours(1));
+    simulation.run_for(Duration::from_mins(12));
+    simulation.set_clock_offset(BOB_NODE, 0);
+
+    let message = send_with_ttl(&mut simulation, &alice, &bob, Duration::from_mins(30));
+    simulation.assert_delivered(message);
+}
+
+#[test]
+fn correction_of_a_slow_clock_counts_at_once() {
+    let (mut simulation, _, bob) = start_pair();
+    for offset_ms in [-DAY_MS, 0] {
+        simulation.set_clock_offset(BOB_NODE, offset_ms);
+        simulation.get_agent_info(&bob);
+    }
+    let steady_time = simulation.node_runner(1).unwrap().io().clock.steady_time();
+    assert!(steady_time.abs_diff(simulation.wall_time()) < SETTLE_TIME);
+}
