@@ -16,7 +16,7 @@ use zoweave_runtime::machine::Io;
 use crate::access_journal::{AccessJournal, MemoryJournal};
 use crate::contacts::AccessRules;
 use crate::event_log::EventLog;
-use crate::keyring::{JournalEntry, KeyringStorage};
+use crate::keyring::{KeyringStorage, list_default_hubs};
 use crate::statistics::NodeCounters;
 use crate::{Event, Reply};
 
@@ -61,12 +61,8 @@ impl NodeConfig {
 
     /// Returns the inviting hub, or the hub to which all agents have moved since.
     pub fn read_default_hub(&self) -> HubId {
-        let mut entries = self.keyring.load_journal().into_iter().flatten().rev();
-        let moved_to = entries.find_map(|entry| match entry {
-            JournalEntry::DefaultHub(hub) => Some(hub),
-            _ => None,
-        });
-        moved_to.unwrap_or(self.invitation.hub)
+        let journal = self.keyring.load_journal().unwrap_or_default();
+        list_default_hubs(&journal, &self.invitation).pop().expect("the invitation names one")
     }
 }
 

@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use zoweave_client::types::{ApiError, ErrorCode};
+use zoweave_client::types::{Address, ApiError, ErrorCode};
 use zoweave_protocol::{Name, parallel};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::{Cost, Job, Waiters};
 
 use super::requests::Condition;
 use super::{AgentCommands, Services};
+use crate::identity::Identity;
 use crate::identity::keys::NewAgent;
+use crate::{Context, contacts};
 
 const CREATION: Job = Job("agent creation");
 /// A creation waits at least this long for the hub's list, however short its own wait is.
@@ -75,6 +77,11 @@ impl AgentCommands {
     ) {
         let find_agent = |name: &Name| match services.identity.require_agent(name) {
             Ok(agent) => Ok((agent.id(), Condition::Created)),
+            Err(_) if is_alias(services.context, services.identity, name) => {
+                let message =
+                    format!("{name:?} is an alias; remove that contact, or use another name");
+                Err(ApiError::new(ErrorCode::AlreadyExists, message))
+            }
             Err(unknown_agent) => Err(error.clone().unwrap_or(unknown_agent)),
         };
         let conditions = creation.names.iter().map(find_agent).collect();
@@ -107,15 +114,21 @@ impl Creation {
             let message = "the hubs list agents whose names this rotation secret cannot decrypt, so it is outdated";
             return Err(ApiError::new(ErrorCode::NeedsSecret, message));
         }
-        let names: Vec<_> = (self.names[self.created_count..].iter())
+        let mut names: Vec<_> = (self.names[self.created_count..].iter())
             .take_while(|_| context.io.budget.try_charge(CREATION, Cost::of_signatures(1)))
             .inspect(|_| self.created_count += 1)
             .filter(|name| identity.find_agent(name).is_none())
             .collect();
+        names.retain(|name| !is_alias(context, identity, name));
         let inceptions = parallel::map(&names, |name| secret.build_inception(name, hub));
         for (name, inception) in names.into_iter().cloned().zip(inceptions) {
             identity.add_agent(context, NewAgent { name, secret, inception, recovery_cause: None });
         }
         Ok(())
     }
+}
+
+/// Whether `name`, which no agent of the node has, is an address already.
+fn is_alias(context: &Context, identity: &Identity, name: &Name) -> bool {
+    contacts::resolve_address(context, identity, &Address::Name(name.clone())).is_ok()
 }

@@ -9,6 +9,8 @@ mod rotations;
 mod selections;
 mod status;
 
+use std::time::Duration;
+
 use zoweave_client::types::{KeyLogExport, RotateAgentsRequest};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{Instant, key_log};
@@ -29,8 +31,13 @@ use crate::keyring::writer::WriteOwner;
 use crate::links::Links;
 use crate::{Context, Event, Reply, read_log};
 
+/// With the detach round, a graceful stop stays within the driver's timeout.
+const RESEALING_STOP_TIMEOUT: Duration = Duration::from_secs(7);
+
 #[derive(Default)]
 pub(crate) struct AgentCommands {
+    /// Set while a graceful stop waits for rotated agents to seal their messages again.
+    stop_deadline: Option<Instant>,
     pub discovery: Discovery,
     /// Whether a hub has admitted this process. Until then it creates no agent.
     has_joined_hub: bool,
@@ -160,13 +167,14 @@ impl AgentCommands {
     pub fn cancel_command(&mut self, services: &mut Services, request: RequestId) {
         services.identity.keys.release_supplied_secrets(request);
         self.selections.swap_remove(&request);
-        self.pending_moves.retain(|pending| pending.request != request);
+        self.cancel_pending_move(services, request);
         self.creations.remove(request);
         self.requests.cancel(request);
     }
 
     pub fn handle_event(&mut self, services: &mut Services, event: &Event) {
         match *event {
+            Event::StopRequested => self.begin_stop(services),
             Event::LinkUp { .. } => {
                 self.has_joined_hub = true;
                 self.start_pending_moves(services);
@@ -213,7 +221,24 @@ impl AgentCommands {
         }
     }
 
+    fn begin_stop(&mut self, services: &mut Services) {
+        self.stop_deadline
+            .get_or_insert(services.context.io.now.monotonic + RESEALING_STOP_TIMEOUT);
+        self.continue_stop(services);
+    }
+
+    fn continue_stop(&mut self, Services { context, links, identity }: &mut Services) {
+        let is_due = |deadline: &mut Instant| {
+            *deadline <= context.io.now.monotonic
+                || !identity.list_agents().any(Agent::is_resealing)
+        };
+        if self.stop_deadline.take_if(is_due).is_some() {
+            identity.begin_stop(context, links);
+        }
+    }
+
     pub fn flush(&mut self, services: &mut Services) {
+        self.continue_stop(services);
         self.discovery.flush(services);
         self.create_agents(services);
         self.advance_selections(services);
@@ -225,6 +250,7 @@ impl AgentCommands {
         let timeouts = [
             self.creations.next_deadline(),
             self.requests.next_timeout(),
+            self.stop_deadline,
             self.selections.values().filter_map(Selection::get_timeout).min(),
             self.discovery.next_timeout(),
             self.status_requests.next_timeout(),

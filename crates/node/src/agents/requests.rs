@@ -193,7 +193,9 @@ impl Condition {
                     && has_departed
                     && ((is_emergency && agent.session.is_awaiting_notice())
                         || agent.session.is_hub_unreachable(services.links));
-                self.is_signed(agent) && (is_final || is_stored_without_hub)
+                self.is_signed(agent)
+                    && (is_final || is_stored_without_hub)
+                    && (is_emergency || !agent.is_resealing())
             }
         };
         match agent.session.last_refusal() {
@@ -218,8 +220,13 @@ impl Condition {
             return Ok(services.describe_agent(agent));
         }
         let reason = agent.explain_wait(services.links);
+        let limit = match self {
+            Self::Rotated { is_emergency: true, .. }
+            | Self::Rotated { change: Some(Change::ReplaceSecret(_)), .. } => "",
+            _ => " until it restarts",
+        };
         let message = format!(
-            "the event of agent {:?} is still pending, and the node keeps trying: {}",
+            "the event of agent {:?} is still pending, and the node keeps trying{limit}: {}",
             agent.name(),
             reason.as_deref().unwrap_or("its group has not answered"),
         );

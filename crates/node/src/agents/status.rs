@@ -67,6 +67,10 @@ impl Services<'_, '_> {
         let is_waiting = [AgentState::Attaching, AgentState::Recovering]
             .iter()
             .any(|state| agent_counts.contains_key(state));
+        // While other agents are attached, a load balancer must keep the node.
+        let is_waiting = is_waiting
+            || (agent_counts.contains_key(&AgentState::AwaitingNotice)
+                && !agent_counts.contains_key(&AgentState::Attached));
         let default_hub = self.identity.keys.secrets.default_hub();
         let acting_primary = self.links.get_acting_primary(default_hub);
         let ready =

@@ -4,7 +4,7 @@ use zoweave_client::types::AgentState;
 use zoweave_protocol::{AgentId, HubId, Name, Notice, SigningKey, StateVersion, Tip};
 use zoweave_runtime::LinkId;
 
-use super::keys::Controller;
+use super::keys::{Controller, ResealingState};
 use super::owner_proofs::OwnerProofState;
 use super::sessions::Session;
 use crate::links::Links;
@@ -62,6 +62,12 @@ impl<'a> Agent<'a> {
         self.session.attachment().is_some()
     }
 
+    /// Whether the agent is replacing the copies that its rotation revoked, or is about to.
+    pub fn is_resealing(self) -> bool {
+        self.controller.resealing == ResealingState::Running
+            && (self.is_attached() || self.session.is_detached_by_rotation())
+    }
+
     pub fn get_attached(self) -> Option<Attached<'a>> {
         let attachment = self.session.attachment()?;
         Some(Attached {
@@ -100,6 +106,8 @@ impl<'a> Agent<'a> {
             || controller.needs_home_hub() && links.get_acting_primary(home).is_some()
         {
             Some("only the home hub can sign a notice for a new key, and it is away; wait for it, or move the agent".to_owned())
+        } else if self.is_attached() && controller.resealing != ResealingState::Complete {
+            Some("undelivered messages are yet to be sealed with the new key, which needs the node to keep running".to_owned())
         } else if self.is_attached() || !controller.can_attach() {
             None
         } else if self.session.owner_proof_state == Some(OwnerProofState::MissingSecret) {

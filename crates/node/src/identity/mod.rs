@@ -205,7 +205,7 @@ impl Identity {
         if let Some(error) = keys.diagnose_secrets(None) {
             tracing::error!(%error, "restore the secrets directory from its backup");
         }
-        for invitation in keys.secrets.invitations().iter().chain([&context.config.invitation]) {
+        for invitation in keys.secrets.invitations() {
             links.set_invitation(context, invitation.clone());
         }
         links.connect_to_group(keys.secrets.default_hub());
@@ -294,7 +294,6 @@ impl Identity {
 
     pub(crate) fn handle_event(&mut self, context: &mut Context, links: &mut Links, event: &Event) {
         match *event {
-            Event::StopRequested => self.sessions.begin_stop(context, links),
             Event::LinkUp { slot, is_hub_restarted } => {
                 self.sessions.handle_link_up(links, slot, is_hub_restarted)
             }
@@ -342,6 +341,10 @@ impl Identity {
             self.move_preparations.next_timeout(),
         ];
         timeouts.into_iter().flatten().min()
+    }
+
+    pub(crate) fn begin_stop(&mut self, context: &mut Context, links: &mut Links) {
+        self.sessions.begin_stop(context, links);
     }
 
     pub(crate) fn is_stopped(&self) -> bool {

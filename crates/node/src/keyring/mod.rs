@@ -33,8 +33,10 @@ pub trait KeyringStorage: std::fmt::Debug + Send + Sync {
 pub enum JournalEntry {
     /// Whenever this node signs the agent's event `sequence_number`, the event makes this change.
     Event { agent: AgentId, sequence_number: u32, change: Change },
-    /// Replaces any earlier invitation for the same hub.
+    /// Takes precedence over any earlier invitation for the same hub.
     Invitation(Invitation),
+    /// As `Invitation`, from the node's configuration. The first one names the first default hub.
+    ConfiguredInvitation(Invitation),
     /// New agents are created at this hub, instead of the configured invitation's.
     DefaultHub(HubId),
     /// The agent's keys up to `sequence_number` are revoked. Without one, the node does not know
@@ -66,6 +68,21 @@ impl JournalEntry {
                 | Self::RevokedSecrets { .. }
         )
     }
+}
+
+/// Lists every hub that has been the default, oldest first.
+pub(crate) fn list_default_hubs(journal: &[JournalEntry], configured: &Invitation) -> Vec<HubId> {
+    let (mut first_hub, mut later_hubs) = (None, Vec::new());
+    for entry in journal {
+        match entry {
+            JournalEntry::ConfiguredInvitation(invitation) => {
+                first_hub = first_hub.or(Some(invitation.hub))
+            }
+            JournalEntry::DefaultHub(hub) => later_hubs.push(*hub),
+            _ => {}
+        }
+    }
+    [vec![first_hub.unwrap_or(configured.hub)], later_hubs].concat()
 }
 
 /// What an event changes besides the keys.

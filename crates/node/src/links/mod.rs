@@ -5,10 +5,12 @@
 //! others get [`extra`] links while that is open. A change of the primary ([`views`]) keeps the slots.
 
 mod extra;
+mod invitations;
 mod standby;
 mod tickets;
 mod views;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -69,6 +71,8 @@ pub struct Links {
 
 struct GroupLinks {
     invitation: Invitation,
+    /// From the same hub, in the order in which they are tried after a refusal.
+    other_invitations: VecDeque<Invitation>,
     /// For the current cosigners.
     tickets: Vec<Ticket>,
     /// The federation version for which `tickets` were loaded, and missing ones were requested.
@@ -187,12 +191,13 @@ impl Links {
         let (home, now) = (invitation.hub, context.io.now.monotonic);
         let outage = Some(Outage { started_at: now, next_dial_at: now });
         if let Some(group) = self.groups.get_mut(&home) {
-            (group.invitation, group.ticket_version) = (invitation, None);
+            group.select_invitation(invitation);
             group.outage = group.outage.take().and(outage);
             return;
         }
         let group = GroupLinks {
             invitation,
+            other_invitations: VecDeque::new(),
             ticket_version: None,
             tickets: Vec::new(),
             view: context.io.store.get(&views::VIEWS, &home),
@@ -470,6 +475,9 @@ impl Links {
         let group = &mut self.groups[group_index];
         let was_joined = group.outage.is_none();
         group.delay_next_dial(context, is_rejected);
+        if is_rejected && !was_joined && group.primary == group.invitation.hub {
+            group.select_next_invitation();
+        }
         group.is_active = group.has_agents();
         if group.last_error.is_none() && !is_rejected && !self.is_stopping {
             tracing::warn!(hub = %group.primary, ?reason, "no link to the serving hub");

@@ -128,6 +128,10 @@ pub fn check_results(results: &BatchResults<AgentInfo>) -> Result<()> {
         (_, 1) => bail!("{messages}"),
         _ => bail!("{failed_count} of {total_count} agents failed:\n  {messages}"),
     }
+    let witnessed = results.iter().flatten().filter(|agent| agent.witnessed);
+    for reason in BTreeSet::from_iter(witnessed.filter_map(|agent| agent.wait_reason.as_deref())) {
+        eprintln!("Note: {}.", escape_text(reason));
+    }
     let is_settled = |agent: &AgentInfo| {
         agent.witnessed || (agent.state == AgentState::Retired && agent.wait_reason.is_none())
     };

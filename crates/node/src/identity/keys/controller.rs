@@ -29,6 +29,15 @@ pub struct Controller {
     fence_at_start: u32,
     /// Whether the journal requires a rotation that no available secret can sign.
     pub lacks_secret: bool,
+    pub resealing: ResealingState,
+}
+
+/// How far the outbox has replaced the copies that the agent's last rotation revoked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ResealingState {
+    Running,
+    Stalled,
+    Complete,
 }
 
 /// Only an `Active` agent is ever attached.
@@ -63,6 +72,7 @@ impl Controller {
             cosigner_count,
             fence_at_start,
             lacks_secret,
+            resealing: ResealingState::Complete,
         }
     }
 

@@ -18,7 +18,7 @@ pub use zoweave_client::types::RecoveryCause;
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::{AgentId, HubId, KeyEvent, KeyState, Name, RotationSecret};
 
-pub use self::controller::{Controller, Phase};
+pub use self::controller::{Controller, Phase, ResealingState};
 pub use self::permit::SigningPermit;
 use self::rotation::build_registration;
 pub use self::rotation::{RotationDraft, RotationRequest};

@@ -12,8 +12,8 @@ use super::Keys;
 use super::rotation::SignedRotation;
 use crate::keyring::Change;
 
-/// Covers a recorded change and the pending one, each with its ordinary event.
-const MAX_PRESIGNED_COUNT: usize = 4;
+/// Covers a recorded change, the pending one and a deferred one, each with its ordinary event.
+const MAX_PRESIGNED_COUNT: usize = 6;
 
 #[derive(Clone)]
 pub(super) struct PresignedRotation {
@@ -56,11 +56,16 @@ impl Keys {
         let mut plan =
             PresigningPlan { name, prior, secret: self.find_secret(id)?, events: Vec::new() };
         let (mut secret, mut is_prepared) = (plan.secret.clone(), self[id].is_change_prepared());
+        let (mut pending, mut deferred) =
+            (self[id].pending_change(), self[id].rotation.as_ref()?.deferred);
         for sequence_number in (plan.prior.tip.sequence_number + 1..).take(MAX_PRESIGNED_COUNT) {
-            let change = self.select_change(id, sequence_number, is_prepared);
+            let change = self.select_change(id, sequence_number, pending.filter(|_| is_prepared));
             (secret, is_prepared) = (self.find_next_secret(&secret, change)?, change.is_none());
             plan.events.push((change, secret.clone()));
-            if self[id].pending_change().is_none_or(|pending| Some(pending) == change) {
+            if pending == change {
+                pending = deferred.take().and_then(|request| request.change);
+            }
+            if pending.is_none() {
                 break;
             }
         }

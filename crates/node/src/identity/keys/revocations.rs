@@ -48,6 +48,11 @@ impl Revocations {
         }
     }
 
+    /// Returns the sequence number after the agent's revoked keys, if that is known.
+    pub(super) fn find_first_valid_key(&self, id: AgentId) -> Option<u32> {
+        self.keys.get(&id)?.map(|last_revoked| last_revoked + 1)
+    }
+
     fn is_uncovered(&self, id: AgentId) -> bool {
         self.covered_agents.as_ref().is_some_and(|agents| !agents.contains(&id))
     }

@@ -18,7 +18,7 @@ use zoweave_runtime::Store;
 
 use super::departure::Departure;
 use super::presigning::PresignedRotation;
-use super::{Controller, Keys, Phase, RecoveryCause, SigningPermit, tables};
+use super::{Controller, Keys, Phase, RecoveryCause, ResealingState, SigningPermit, tables};
 use crate::keyring::Change;
 use crate::{Context, Event};
 
@@ -40,6 +40,8 @@ pub struct RotationRequest {
 pub(super) struct PendingRotation {
     /// What this process was asked for.
     requested: Option<RotationRequest>,
+    /// A move or retirement that waits for the requested replacement of the secret.
+    pub(super) deferred: Option<RotationRequest>,
     /// What the journal requires after the latest known event.
     required: Option<RotationRequest>,
     /// The sequence number of the ordinary event that this process signed for the change.
@@ -216,6 +218,12 @@ impl Controller {
 
     pub(in crate::identity) fn request_rotation(&mut self, request: RotationRequest, now: Instant) {
         let rotation = self.rotation.get_or_insert_default();
+        if matches!(request.change, Some(Change::ReplaceSecret(_))) {
+            let is_departure = |earlier: &RotationRequest| {
+                matches!(earlier.change, Some(Change::Move(_) | Change::Retire))
+            };
+            rotation.deferred = rotation.requested.filter(is_departure).or(rotation.deferred);
+        }
         rotation.requested = Some(request.merge(rotation.requested.unwrap_or_default()));
         self.update_rotation(now);
     }
@@ -261,6 +269,7 @@ impl Controller {
                 request.change.is_none_or(|change| self.has_made_change(change))
             });
         }
+        rotation.requested = rotation.requested.or_else(|| rotation.deferred.take());
         rotation.prepared_sequence_number =
             signed_change.is_none().then_some(self.tip().sequence_number);
         rotation.bypass_time = None;
@@ -274,7 +283,8 @@ impl Keys {
     pub fn draft_rotation(&mut self, id: AgentId) -> Option<RotationDraft> {
         let prior = self[id].latest_key_state().clone();
         let sequence_number = prior.tip.sequence_number + 1;
-        let change = self.select_change(id, sequence_number, self[id].is_change_prepared());
+        let prepared_change = self[id].pending_change().filter(|_| self[id].is_change_prepared());
+        let change = self.select_change(id, sequence_number, prepared_change);
         let source = self.find_event_secrets(id, change).or_else(|| {
             let mut events = self[id].rotation.as_ref()?.presigned.iter();
             let event =
@@ -296,18 +306,19 @@ impl Keys {
         Some(RotationDraft { name, prior, change, statement, source })
     }
 
-    /// Returns the change of event `sequence_number`. `is_prepared` says whether its predecessor is
-    /// the ordinary event of the pending change.
+    /// Returns the change of event `sequence_number`. Its predecessor is the ordinary event of
+    /// `prepared_change`.
     pub(super) fn select_change(
         &self,
         id: AgentId,
         sequence_number: u32,
-        is_prepared: bool,
+        prepared_change: Option<Change>,
     ) -> Option<Change> {
-        // Every event before a recorded one is either ordinary or recorded too.
-        let may_change = is_prepared && !self.secrets.has_later_change(id, sequence_number);
-        let pending_change = self[id].pending_change().filter(|_| may_change);
-        self.secrets.get_recorded_change(id, sequence_number).or(pending_change)
+        // Every event that the node has signed is either ordinary or recorded.
+        let may_change = !self.secrets.may_have_signed(id, sequence_number);
+        self.secrets
+            .get_recorded_change(id, sequence_number)
+            .or(prepared_change.filter(|_| may_change))
     }
 
     /// Returns the secret of the keys of an event that `secret` signs and that makes `change`.
@@ -387,6 +398,7 @@ impl Keys {
             .then_some(Departure { hub: prior.home_hub, needs_verdict, receipt_count: 0 });
         controller.save(&mut context.io.store);
         controller.cosigner_count = 0;
+        controller.resealing = ResealingState::Running;
 
         let emergency = statement.reason == RotationReason::Emergency;
         context.publish(EventData::Rotation { agent: name.clone(), id, tip, emergency });

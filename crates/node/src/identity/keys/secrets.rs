@@ -13,7 +13,7 @@ use zoweave_runtime::RequestId;
 use super::revocations::Revocations;
 use super::{Controller, Keys, Phase};
 use crate::keyring::writer::{KeyringWriter, WriteOwner};
-use crate::keyring::{Change, JournalEntry, KeyringError, KeyringStorage};
+use crate::keyring::{Change, JournalEntry, KeyringError, KeyringStorage, list_default_hubs};
 use crate::{Context, Event, NodeConfig};
 
 pub struct Secrets {
@@ -34,6 +34,8 @@ pub struct Secrets {
     recorded_tags: HashSet<OwnerTag>,
     pub revocations: Revocations,
     invitations: Vec<Invitation>,
+    /// The configured invitation, until the first move records it.
+    unrecorded_invitation: Option<Invitation>,
     default_hubs: Vec<HubId>,
     /// Set if the journal is unreadable. Any event could then fork a log, so no secret is used.
     journal_error: Option<String>,
@@ -60,16 +62,41 @@ impl Secrets {
             recorded_tags: HashSet::default(),
             revocations: Revocations::default(),
             invitations: Vec::new(),
-            default_hubs: vec![config.invitation.hub],
+            unrecorded_invitation: None,
+            default_hubs: Vec::new(),
             journal_error: journal.as_ref().err().map(KeyringError::to_string),
         };
         let journal = journal.unwrap_or_default();
         journal.iter().for_each(|entry| secrets.revocations.index_entry(entry));
         secrets.index_entries(&journal);
+        secrets.default_hubs = list_default_hubs(&journal, &config.invitation);
+        secrets.add_configured_invitation(&journal, &config.invitation);
         secrets
     }
 
-    /// The journal's invitations, oldest first.
+    /// An invitation that the operator has configured since the journal's entries is the newest.
+    fn add_configured_invitation(&mut self, journal: &[JournalEntry], invitation: &Invitation) {
+        let entry = JournalEntry::ConfiguredInvitation(invitation.clone());
+        if journal.iter().rfind(|entry| matches!(entry, JournalEntry::ConfiguredInvitation(_)))
+            == Some(&entry)
+        {
+            return;
+        }
+        if self.invitations.is_empty() {
+            self.unrecorded_invitation = Some(invitation.clone());
+        } else {
+            self.record_entries(WriteOwner::Background, vec![entry]);
+        }
+        self.invitations.push(invitation.clone());
+    }
+
+    /// Returns the entries that make `invitation` the newest, and that keep the configured one.
+    pub fn build_invitation_entries(&self, invitation: Invitation) -> Vec<JournalEntry> {
+        let configured = self.unrecorded_invitation.clone().map(JournalEntry::ConfiguredInvitation);
+        configured.into_iter().chain([JournalEntry::Invitation(invitation)]).collect()
+    }
+
+    /// The journal's invitations and the configured one, oldest first.
     pub fn invitations(&self) -> &[Invitation] {
         &self.invitations
     }
@@ -142,9 +169,10 @@ impl Secrets {
         (sequence_number > controller.latest_key_state().tip.sequence_number).then_some(hub)
     }
 
-    /// Whether the journal has a change of the agent after event `sequence_number`.
-    pub fn has_later_change(&self, agent: AgentId, sequence_number: u32) -> bool {
-        self.last_changes.get(&agent) > Some(&sequence_number)
+    /// Whether the journal implies that the node may have signed event `sequence_number` before.
+    pub fn may_have_signed(&self, agent: AgentId, sequence_number: u32) -> bool {
+        self.last_changes.get(&agent) >= Some(&sequence_number)
+            || self.revocations.find_first_valid_key(agent) >= Some(sequence_number)
     }
 
     pub fn has_recorded_retirement(&self, agent: AgentId) -> bool {
@@ -235,7 +263,9 @@ impl Secrets {
                         *last_move = (sequence_number, hub).max(*last_move);
                     }
                 }
-                JournalEntry::Invitation(ref invitation) => {
+                JournalEntry::Invitation(ref invitation)
+                | JournalEntry::ConfiguredInvitation(ref invitation) => {
+                    self.unrecorded_invitation = None;
                     self.invitations.push(invitation.clone())
                 }
                 JournalEntry::DefaultHub(hub) => self.default_hubs.push(hub),

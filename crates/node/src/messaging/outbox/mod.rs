@@ -15,6 +15,7 @@ mod inspection;
 mod logged_facts;
 pub(crate) mod migrations;
 mod outcomes;
+mod resealing;
 mod resend;
 mod stream;
 mod submit;
@@ -38,6 +39,7 @@ pub(super) use self::expiration::is_id_reused_after;
 use self::failures::{FailureScan, UnconfirmedFailure};
 pub(super) use self::logged_facts::{FactKey, may_have_opened_task, read_logged_facts};
 use self::outcomes::OutcomeWaiter;
+use self::resealing::Resealing;
 use self::stream::{StreamKey, Streams};
 pub(super) use self::submit::{Submission, create_message_id};
 pub(super) use self::tables::OutboxKey;
@@ -80,6 +82,7 @@ pub(super) struct Outbox {
     stream_timers: Timers<StreamKey>,
     /// How long the node's streams wait for their next receipt.
     receipt_time: RoundTripEstimator,
+    resealing: Resealing,
     queue_tag_secret: Option<[u8; 32]>,
     /// The hubs whose restart was reported in this step.
     restarted_hubs: HashSet<HubId>,
@@ -137,6 +140,7 @@ impl Outbox {
             canceled_messages: HashSet::default(),
             stream_timers: Timers::new(),
             receipt_time: RoundTripEstimator::default(),
+            resealing: Resealing::default(),
             queue_tag_secret: store.get(&QUEUE_TAG_SECRET, &()),
             restarted_hubs: HashSet::default(),
             saturated_since: PerLane::default(),
@@ -185,6 +189,7 @@ impl Outbox {
         self.cancel_requested_messages(services, transmitter);
         self.start_due_resends(services);
         self.transmit_scheduled(services, transmitter);
+        self.track_resealing(services, transmitter);
     }
 
     pub fn usage(&self) -> Usage {
@@ -197,6 +202,7 @@ impl Outbox {
             self.run_time_expiry.next_timeout(),
             self.waiters.next_deadline(),
             self.stream_timers.next(),
+            self.resealing.timers.next(),
         ];
         timeouts.into_iter().flatten().min()
     }

@@ -26,6 +26,7 @@ impl Outbox {
     /// After an attach: the home hub may have restarted, a report of another hub's restart may
     /// have been missed, and a rotation has revoked the key of the earlier copies.
     pub fn resend_from_agent(&mut self, agent: AgentId) {
+        self.resealing.attached_agents.push(agent);
         self.rewind_streams(self.streams.list_from_agent(agent));
     }
 

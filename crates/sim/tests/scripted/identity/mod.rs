@@ -2,18 +2,21 @@
 
 mod admission;
 mod clones;
+mod commands;
 mod discovery;
 mod extra_links;
 mod failover;
 mod failover_clones;
 mod failover_creations;
 mod group_restores;
+mod invitations;
 mod keyring;
 mod log_exports;
 mod move_preparations;
 mod moves;
 mod pacing;
 mod removed_hubs;
+mod resealing;
 mod restarts;
 mod restores;
 mod revocations;

@@ -101,3 +101,34 @@ fn node_whose_agents_left_a_removed_hub_by_name_is_ready_and_regains_them() {
     let status = simulation.get_node_status(0);
     assert_eq!((status.ready, status.agent_counts), (true, [(AgentState::Attached, 2)].into()));
 }
+
+/// Returns the sequence number of a forced move after three rotations that every restore has lost.
+fn move_after_lost_rotations(request: RotateRequest) -> u32 {
+    let (mut simulation, alice, _) = start_with_agents();
+    let hosts = (1..simulation.hub_count()).map(Host::Hub).chain([NODE]);
+    let backups = Vec::from_iter(hosts.map(|host| (host, simulation.take_backup(host))));
+    for _ in 0..3 {
+        simulation.rotate_agent(&alice, request.clone());
+    }
+    simulation.stop_host(HUB, StopKind::Kill);
+    remove_first_hub(&mut simulation);
+    for (host, backup) in backups {
+        simulation.restore_host(host, &backup);
+        simulation.run_for(5 * SECOND);
+    }
+    let command = build_move(&mut simulation, &[], 3, true);
+    simulation.submit_command(0, command);
+    simulation.wait_for_state(&alice, AgentState::Attached).tip.sequence_number
+}
+
+#[test]
+fn forced_move_follows_the_emergency_rotations_that_a_removed_group_has_lost() {
+    assert_eq!(move_after_lost_rotations(RotateRequest::emergency(false)), 4);
+}
+
+#[test]
+#[should_panic(expected = "bug 1.8: the move replaces a rotation")]
+fn forced_move_follows_the_routine_rotations_that_a_removed_group_has_lost() {
+    let sequence_number = move_after_lost_rotations(RotateRequest::default());
+    assert!(sequence_number > 3, "bug 1.8: the move replaces a rotation");
+}

@@ -1,0 +1,70 @@
+//! Commands for agents that interact with each other, and the node's status.
+
+use zoweave_node::command::ContactsCommand;
+
+use super::*;
+
+#[test]
+fn pending_retirement_follows_a_replacement_of_the_secret() {
+    for is_secret_supplied in [false, true] {
+        let (mut simulation, alice, _) = start_with_agents();
+        let mut secrets = Vec::new();
+        if is_secret_supplied {
+            secrets = simulation.keyring(0).take_secrets();
+            secrets.push(RotationSecret::from_bytes([7; 32]));
+        }
+        simulation.isolate_host(NODE);
+        simulation.restart_host(NODE, StopKind::Kill);
+
+        for command in [
+            IdentityCommand::Retire { agents: vec![alice.name.clone()], wait: SECOND },
+            build_rotation(&alice, RotateRequest::emergency(true)),
+        ] {
+            let result = call_for_agent(&mut simulation, 0, supply_secrets(&secrets, command));
+            assert_eq!(result.unwrap_err().code, ErrorCode::Timeout);
+        }
+        simulation.heal_partitions();
+        simulation.run_for(WAIT);
+
+        let info = simulation.get_agent_info(&alice);
+        assert_eq!((info.state, info.tip.sequence_number), (AgentState::Retired, 4));
+    }
+}
+
+#[test]
+fn agent_cannot_take_the_name_of_an_alias() {
+    let (mut simulation, _, bob) = start_with_agents();
+    let names: Vec<Name> = ["billing", "other"].map(|name| name.parse().unwrap()).into();
+    let request =
+        AddContactRequest { alias: names[0].clone(), address: bob.address, replace: false };
+    simulation.call_node::<Contact>(0, ContactsCommand::Add(request));
+
+    let results: BatchResults<AgentInfo> =
+        simulation.call_node(0, IdentityCommand::Create { names, wait: WAIT });
+
+    assert!(matches!(results[..], [Err(ApiError { code: ErrorCode::AlreadyExists, .. }), Ok(_)]));
+    assert_eq!(list_agents(&mut simulation, 0).len(), 2);
+}
+
+fn get_status_while_awaiting_notice(attached_agent_count: usize) -> NodeStatus {
+    let (mut simulation, alice, _) = start_with_agents();
+    create_agents(&mut simulation, attached_agent_count);
+    simulation.stop_host(HUB, StopKind::Kill);
+    simulation.run_for(2 * SECOND);
+    let info = simulation.rotate_agent(&alice, RotateRequest::emergency(false));
+    assert_eq!(info.state, AgentState::AwaitingNotice);
+    simulation.get_node_status(0)
+}
+
+#[test]
+fn node_is_not_ready_while_all_its_agents_await_a_notice() {
+    let status = get_status_while_awaiting_notice(0);
+    assert!(!status.ready);
+    assert!(status.wait_reason.unwrap().contains("only the home hub"));
+}
+
+#[test]
+#[should_panic(expected = "bug 10.19: ready")]
+fn node_is_not_ready_while_one_of_its_agents_awaits_a_notice() {
+    assert!(!get_status_while_awaiting_notice(1).ready, "bug 10.19: ready");
+}
