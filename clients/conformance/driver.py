@@ -112,7 +112,13 @@ class Driver(RecordingProcess):
         return self.take_result()
 
     def start_task(self, to: str, text: str, **options: object) -> None:
-        defaults = {"key": None, "task_id": None, "cancel": False, "awaits_resume": False}
+        defaults = {
+            "key": None,
+            "task_id": None,
+            "cancel": False,
+            "awaits_resume": False,
+            "pauses": False,
+        }
         self.start_command("run_task", to=to, text=text, **defaults | options)
 
     def run_task(self, to: str, text: str, **options: object) -> Any:

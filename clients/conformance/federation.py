@@ -9,7 +9,8 @@ import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
 
@@ -74,6 +75,20 @@ class Node:
     def create_agent(self, name: str) -> str:
         """Returns the agent's address."""
         return run_zoweave("agent", "create", name, "--node", self.directory).strip()
+
+    def fetch_text(self, method: str, path: str, body: str | None = None) -> str:
+        with closing(HTTPConnection("127.0.0.1", self.port, timeout=TIMEOUT)) as connection:
+            connection.request(method, path, body, {"Authorization": f"Bearer {self.token}"})
+            response = connection.getresponse()
+            text = response.read().decode()
+        if response.status == 429:
+            time.sleep(0.5)
+            return self.fetch_text(method, path, body)
+        assert response.status < 300, text
+        return text
+
+    def call_api(self, method: str, path: str, body: object = None) -> Any:
+        return json.loads(self.fetch_text(method, path, None if body is None else json.dumps(body)))
 
     def run_command(self, *arguments: str) -> Any:
         return json.loads(run_zoweave(*arguments, "--json", "--node", self.directory))

@@ -4,6 +4,7 @@ import asyncio
 import json
 import sys
 import time
+from functools import partial
 from typing import Any
 
 import records
@@ -34,7 +35,11 @@ async def run_command(
     payloads = map(records.decode_payload, command.get("payloads", []))
     match command["command"]:
         case "serve":
-            agent.serve(handle_message, on_task=handle_task, **records.build_serve_options(command))
+            agent.serve(
+                handle_message,
+                on_task=partial(handle_task, agent),
+                **records.build_serve_options(command),
+            )
         case "resume":
             resumed.set()
         case "send":
@@ -43,9 +48,17 @@ async def run_command(
             return list(
                 map(records.describe_send, await asyncio.gather(*sends, return_exceptions=True))
             )
+        case "wait_for_outcome":
+            await agent.wait_for_outcome(command["id"])
+        case "wait_for_result":
+            task = await agent.open_task(command["to"], command["text"])
+            records.print_record("task", task.id)
+            await resumed.wait()
+            return (await task.wait_for_result()).payload
         case "request":
+            options = records.build_send_options(command)
             replies = await asyncio.gather(
-                *(agent.request(command["to"], payload) for payload in payloads)
+                *(agent.request(command["to"], payload, **options) for payload in payloads)
             )
             return [records.encode_payload(reply.payload) for reply in replies]
         case "run_task":
@@ -60,6 +73,8 @@ async def run_command(
             async for update in task:
                 updates.append([update.task_state, update.payload])
                 records.record_update(update)
+                if command["pauses"]:
+                    await resumed.wait()
                 if command["cancel"]:
                     await task.cancel()
                 elif update.task_state == "input_required":
@@ -113,7 +128,9 @@ async def handle_message(message: zoweave.Message) -> object:
     return message.payload
 
 
-async def handle_task(request: zoweave.Message, task: zoweave.AsyncTask) -> object:
+async def handle_task(
+    agent: zoweave.AsyncAgent, request: zoweave.Message, task: zoweave.AsyncTask
+) -> object:
     records.record_start(request)
     match request.payload:
         case str(text) if text.isdigit():
@@ -132,6 +149,25 @@ async def handle_task(request: zoweave.Message, task: zoweave.AsyncTask) -> obje
             answer = await anext(task)
             records.print_record("input_headers", answer.headers)
             return answer.payload
+        case "interview":
+            answers = []
+            for question in ("first", "second"):
+                await task.send_update(question, state="input_required")
+                answers.append((await anext(task)).payload)
+            return ",".join(answers)
+        case "collect":
+            first = (await anext(task)).payload
+            await task.send_update(first, state="working")
+            await resumed.wait()
+            return f"{first},{(await anext(task)).payload}"
+        case "pause":
+            await resumed.wait()
+            return "done"
+        case "delegate":
+            subtask = await agent.open_task(request.sender_address, "1")
+            await subtask.wait_for_result()
+            await subtask.cancel()
+            return "done"
         case "block":
             try:
                 await task.send_update("started", state="working")

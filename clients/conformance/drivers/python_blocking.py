@@ -6,6 +6,7 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from typing import Any
 
 import records
@@ -26,23 +27,37 @@ def main() -> None:
         agent = client.open_agent(sys.argv[1])
         records.print_record("address", agent.address)
         for line in sys.stdin:
-            threading.Thread(target=report_command, args=[json.loads(line)]).start()
+            threading.Thread(target=report_command, args=[json.loads(line)], daemon=True).start()
 
 
 def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str, Any]) -> object:
     payloads = map(records.decode_payload, command.get("payloads", []))
     match command["command"]:
         case "serve":
-            agent.serve(handle_message, on_task=handle_task, **records.build_serve_options(command))
+            agent.serve(
+                handle_message,
+                on_task=partial(handle_task, agent),
+                **records.build_serve_options(command),
+            )
         case "resume":
             resumed.set()
         case "send":
             options = records.build_send_options(command)
             sends = [agent.start_send(command["to"], payload, **options) for payload in payloads]
             return [records.describe_send(send.exception()) for send in sends]
+        case "wait_for_outcome":
+            agent.wait_for_outcome(command["id"])
+        case "wait_for_result":
+            task = agent.open_task(command["to"], command["text"])
+            records.print_record("task", task.id)
+            resumed.wait()
+            return (task.wait_for_result()).payload
         case "request":
+            options = records.build_send_options(command)
             with ThreadPoolExecutor(16) as pool:
-                replies = pool.map(lambda payload: agent.request(command["to"], payload), payloads)
+                replies = pool.map(
+                    lambda payload: agent.request(command["to"], payload, **options), payloads
+                )
             return [records.encode_payload(reply.payload) for reply in replies]
         case "run_task":
             if command["task_id"]:
@@ -56,6 +71,8 @@ def run_command(client: zoweave.Client, agent: zoweave.Agent, command: dict[str,
             for update in task:
                 updates.append([update.task_state, update.payload])
                 records.record_update(update)
+                if command["pauses"]:
+                    resumed.wait()
                 if command["cancel"]:
                     task.cancel()
                 elif update.task_state == "input_required":
@@ -108,7 +125,7 @@ def handle_message(message: zoweave.Message) -> object:
     return message.payload
 
 
-def handle_task(request: zoweave.Message, task: zoweave.Task) -> object:
+def handle_task(agent: zoweave.Agent, request: zoweave.Message, task: zoweave.Task) -> object:
     records.record_start(request)
     match request.payload:
         case str(text) if text.isdigit():
@@ -126,6 +143,25 @@ def handle_task(request: zoweave.Message, task: zoweave.Task) -> object:
             answer = next(iter(task))
             records.print_record("input_headers", answer.headers)
             return answer.payload
+        case "interview":
+            answers = []
+            for question in ("first", "second"):
+                task.send_update(question, state="input_required")
+                answers.append(next(iter(task)).payload)
+            return ",".join(answers)
+        case "collect":
+            first = next(iter(task)).payload
+            task.send_update(first, state="working")
+            resumed.wait()
+            return f"{first},{next(iter(task)).payload}"
+        case "pause":
+            resumed.wait()
+            return "done"
+        case "delegate":
+            subtask = agent.open_task(request.sender_address, "1")
+            subtask.wait_for_result()
+            subtask.cancel()
+            return "done"
         case "block":
             task.send_update("started", state="working")
             records.print_record("interrupted", task.interrupted.wait())

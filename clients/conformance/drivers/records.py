@@ -23,8 +23,8 @@ def encode_payload(payload: object) -> dict[str, object]:
 
 
 def build_send_options(command: dict[str, Any]) -> zoweave.SendOptions:
-    options: zoweave.SendOptions = {"ttl": command["ttl_ms"] / 1000}
-    if command["key"]:
+    options: zoweave.SendOptions = {"ttl": command.get("ttl_ms", 60_000) / 1000}
+    if command.get("key"):
         options["idempotency_key"] = command["key"]
     return options
 
@@ -45,6 +45,8 @@ def build_serve_options(command: dict[str, Any]) -> zoweave.ServeOptions:
 def describe_error(error: BaseException) -> dict[str, object]:
     if isinstance(error, zoweave.DeliveryError | zoweave.TaskError):
         return {"reason": error.reason, "may_have_been_processed": error.may_have_been_processed}
+    if isinstance(error, zoweave.UnconfirmedError):
+        return {"may_have_been_applied": error.may_have_been_applied}
     return {"code": error.code} if isinstance(error, zoweave.ApiError) else {"error": repr(error)}
 
 
@@ -79,4 +81,4 @@ def record_handler_run(message: zoweave.Message) -> None:
 
 def print_record(kind: str, value: object) -> None:
     with _output_lock:
-        print(json.dumps([kind, value]), flush=True)
+        print(json.dumps([kind, value], default=str), flush=True)

@@ -3,7 +3,16 @@
 import { once } from "node:events";
 import { createInterface } from "node:readline";
 
-import { ApiError, Client, DeliveryError, type Message, type Task, TaskError } from "zoweave";
+import {
+  ApiError,
+  Client,
+  DeliveryError,
+  ExactNumber,
+  type Message,
+  type Task,
+  TaskError,
+  UnconfirmedError,
+} from "zoweave";
 
 type Payload = { text?: string; json?: unknown; base64?: string };
 type Call = { to: string; text: string; is_task: boolean; headers?: Record<string, string> };
@@ -17,7 +26,9 @@ type Command =
     }
   | { command: "resume" }
   | { command: "send"; to: string; payloads: Payload[]; key: string | null; ttl_ms: number }
-  | { command: "request"; to: string; payloads: Payload[] }
+  | { command: "request"; to: string; payloads: Payload[]; key?: string; ttl_ms?: number }
+  | { command: "wait_for_outcome"; id: string }
+  | { command: "wait_for_result"; to: string; text: string }
   | {
       command: "run_task";
       to: string;
@@ -26,6 +37,7 @@ type Command =
       task_id: string | null;
       cancel: boolean;
       awaits_resume: boolean;
+      pauses: boolean;
     }
   | { command: "submit"; calls: Call[] }
   | { command: "cancel_tasks"; to: string; count: number }
@@ -68,9 +80,20 @@ async function runCommand(command: Command): Promise<unknown> {
       );
       return Promise.all(sends.map((send) => send.then(() => "delivered", describeError)));
     }
+    case "wait_for_outcome":
+      return agent.waitForOutcome(command.id);
+    case "wait_for_result": {
+      const task = await agent.openTask(command.to, command.text);
+      printRecord("task", task.id);
+      await resumed;
+      return (await task.waitForResult()).payload;
+    }
     case "request": {
       const replies = command.payloads.map((payload) =>
-        agent.request(command.to, decodePayload(payload)),
+        agent.request(command.to, decodePayload(payload), {
+          idempotencyKey: command.key,
+          ttlMs: command.ttl_ms,
+        }),
       );
       return (await Promise.all(replies)).map(encodePayload);
     }
@@ -86,6 +109,7 @@ async function runCommand(command: Command): Promise<unknown> {
         updates.push([update.task?.state, update.payload]);
         if (update.task?.reason) printRecord("reason", update.task.reason);
         printRecord("update", update.task?.state);
+        if (command.pauses) await resumed;
         if (command.cancel) await task.cancel();
         else if (update.task?.state === "input_required") {
           if (command.awaits_resume) await resumed;
@@ -173,6 +197,28 @@ async function handleTask(request: Message, task: Task): Promise<unknown> {
       printRecord("input_headers", answer?.headers);
       return answer?.payload;
     }
+    case "interview": {
+      const answers = [];
+      for (const question of ["first", "second"]) {
+        await task.sendUpdate(question, "input_required");
+        answers.push((await task.receiveUpdate())?.payload);
+      }
+      return answers.join();
+    }
+    case "collect": {
+      const first = (await task.receiveUpdate())?.payload;
+      await task.sendUpdate(first, "working");
+      await resumed;
+      return [first, (await task.receiveUpdate())?.payload].join();
+    }
+    case "pause":
+      return resumed.then(() => "done");
+    case "delegate": {
+      const subtask = await agent.openTask(request.senderAddress, "1");
+      await subtask.waitForResult();
+      await subtask.cancel();
+      return "done";
+    }
     case "block":
       await Promise.all([once(task.signal, "abort"), task.sendUpdate("started", "working")]);
       return printRecord("interrupted", true);
@@ -194,9 +240,12 @@ function describeError(error: Error): object {
   if (error instanceof DeliveryError || error instanceof TaskError) {
     return { reason: error.reason, may_have_been_processed: error.mayHaveBeenProcessed };
   }
+  if (error instanceof UnconfirmedError) return { may_have_been_applied: error.mayHaveBeenApplied };
   return error instanceof ApiError ? { code: error.code } : { error: error.message };
 }
 
 function printRecord(kind: string, value: unknown): void {
-  console.log(JSON.stringify([kind, value]));
+  const describeNumber = (_: string, field: unknown) =>
+    typeof field === "bigint" || field instanceof ExactNumber ? String(field) : field;
+  console.log(JSON.stringify([kind, value], describeNumber));
 }

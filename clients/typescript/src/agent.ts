@@ -1,13 +1,13 @@
 /** Acting as one agent: messages, requests, tasks and handlers. */
 
 import { Consumer, type ConsumerOptions } from "./consumer.js";
-import { ReplyTimeoutError } from "./errors.js";
+import { ApiError, ReplyTimeoutError, throwAsSubmitted } from "./errors.js";
 import type { LeaseKeeper } from "./lease.js";
-import { ReplyQueue } from "./router.js";
+import { ReplyQueue, type ReplyRoute } from "./replies.js";
 import { Sender } from "./sender.js";
 import { type ServeOptions, Server } from "./server.js";
 import { Task } from "./task.js";
-import type { Transport } from "./transport.js";
+import { MAX_BATCH_ITEMS, type Transport } from "./transport.js";
 import {
   decodePendingMessage,
   decodeQueue,
@@ -46,7 +46,7 @@ export class Agent {
   /** Returns the message's id once it is delivered. Throws `DeliveryError` if it fails. */
   async send(to: string, payload: unknown, options: SendOptions = {}): Promise<string> {
     const messageId = await this.submit(to, payload, options);
-    await this.waitForOutcome(messageId);
+    await this.waitForOutcome(messageId).catch(throwAsSubmitted);
     return messageId;
   }
 
@@ -57,7 +57,15 @@ export class Agent {
 
   /** Waits until a submitted message is delivered. Throws `DeliveryError` if it fails. */
   async waitForOutcome(messageId: string): Promise<void> {
-    const error = await this.#sender.tracker.waitForEnd(`message/${messageId}`);
+    const id = String(messageId).trim().toLowerCase();
+    // The node would refuse the whole query that the id shares with other calls.
+    if (!/^[0-9a-f]{32}$/.test(id)) {
+      throw new ApiError(
+        "invalid_request",
+        `messageId ${JSON.stringify(id)} is not 32 hexadecimal digits`,
+      );
+    }
+    const error = await this.#sender.tracker.waitForEnd(`message/${id}`);
     if (error) throw error;
   }
 
@@ -82,22 +90,23 @@ export class Agent {
     const { ttlMs = DEFAULT_REQUEST_TTL_MS } = options;
     const timeout = new AbortController();
     const timer = setTimeout(() => timeout.abort(new ReplyTimeoutError(ttlMs)), ttlMs);
-    const reply = this.#fetchReply(to, payload, { ...options, ttlMs }, timeout.signal);
-    return Promise.race([reply, rejectOnAbort(timeout.signal)]).finally(() => clearTimeout(timer));
+    const fetchReply = (route: ReplyRoute) =>
+      Promise.race([
+        this.#fetchReply(to, payload, { ...options, ttlMs }, route, timeout.signal),
+        rejectOnAbort(timeout.signal),
+      ]);
+    return this.#replies
+      .runWithReplyRoute(options.idempotencyKey, fetchReply)
+      .finally(() => clearTimeout(timer));
   }
 
   /** With the `idempotencyKey` of an earlier call, it resumes that call's task. */
   openTask(to: string, payload: unknown, options: TaskOptions = {}): Promise<Task> {
     return this.#replies.expectRoute(async () => {
-      const { id, state, queue } = await this.#sender.submitTask(
-        to,
-        payload,
-        options,
-        this.#replies.name,
-      );
-      const isNew = state === "submitted" && queue === this.#replies.name;
-      if (options.idempotencyKey && !isNew) return this.resumeTask(id);
-      return new Task(this.#sender, id, this.#replies.addRoute(`task/${id}`));
+      const task = await this.#sender.submitTask(to, payload, options, this.#replies.name);
+      const isNew = task.state === "submitted" && task.queue === this.#replies.name;
+      if (options.idempotencyKey && !isNew) return this.resumeTask(task.id).catch(throwAsSubmitted);
+      return new Task(this.#sender, this.#replies.addTaskRoute(task));
     });
   }
 
@@ -108,24 +117,25 @@ export class Agent {
   resumeTask(taskId: string): Promise<Task> {
     return this.#replies.expectRoute(async () => {
       const id = taskId.trim().toLowerCase();
-      const route = this.#replies.addRoute(`task/${id}`);
-      const path = `/v1/agents/${this.name}/tasks/${encodeURIComponent(id)}/owner`;
-      try {
-        const body = { consumer: this.#replies.consumer.id };
-        route.setReplay(await this.#sender.transport.retryRequest("POST", path, body));
-      } catch (error) {
-        route.close();
-        throw error;
-      }
-      return new Task(this.#sender, id, route);
+      const task = await this.#sender.setTaskOwner(id, this.#replies.consumer.id);
+      this.#sender.tracker.forgetEnding(`task/${task.id}`);
+      return new Task(this.#sender, this.#replies.addTaskRoute(task), { isResumed: true });
     });
   }
 
   /** Returns the backlog of this agent's queues, the one with the oldest message first. */
   async listQueues(): Promise<QueueInfo[]> {
-    const path = `/v1/inbox/queues?agent=${this.name}`;
-    const page = await this.#sender.transport.retryRequest<{ items: QueueJson[] }>("GET", path);
-    return page.items.map(decodeQueue);
+    const query = new URLSearchParams({ agent: this.name, limit: `${MAX_BATCH_ITEMS}` });
+    const queues: QueueInfo[] = [];
+    for (;;) {
+      const page = await this.#sender.transport.retryRequest<{
+        items: QueueJson[];
+        next: string | null;
+      }>("GET", `/v1/inbox/queues?${query.toString()}`);
+      queues.push(...page.items.map(decodeQueue));
+      if (!page.next) return queues;
+      query.set("after", page.next);
+    }
   }
 
   /** Starts running handlers in the background. */
@@ -150,9 +160,10 @@ export class Agent {
     to: string,
     payload: unknown,
     options: SendOptions,
+    route: ReplyRoute,
     timeout: AbortSignal,
   ): Promise<Message> {
-    const { id, route } = await this.#replies.expectRoute(async () => {
+    const id = await this.#replies.expectRoute(async (callNumber) => {
       const id = await this.#sender.submitMessage(
         to,
         payload,
@@ -160,20 +171,13 @@ export class Agent {
         this.#replies.name,
         timeout,
       );
-      return { id, route: this.#replies.addRoute(`message/${id}`) };
+      this.#replies.addReplyRoute(id, route, callNumber);
+      return id;
     });
-    Promise.all([rejectOnAbort(timeout), this.waitForOutcome(id)]).catch((error: Error) =>
-      route.close(error),
-    );
-    try {
-      const recipient = await this.#getRecipient(to, id);
-      for (;;) {
-        const reply = await route.receiveMessage();
-        if (reply?.sender === recipient) return reply;
-      }
-    } finally {
-      route.close();
-    }
+    this.waitForOutcome(id).catch((error: Error) => route.setError(error));
+    return this.#getRecipient(to, id)
+      .then((recipient) => route.waitForReply(recipient))
+      .catch(throwAsSubmitted);
   }
 
   async #getRecipient(address: string, messageId: string): Promise<string> {

@@ -7,9 +7,10 @@
  */
 
 import { ApiError, UnconfirmedError, ZoweaveError } from "./errors.js";
+import { encodeJson } from "./json.js";
 import { generateName } from "./names.js";
 import { Backoff, type Transport } from "./transport.js";
-import type { ErrorJson, OutcomeJson, SubmitOptions, TaskJson } from "./types.js";
+import type { ErrorJson, OutcomeJson, SubmitOptions, TaskChangeJson } from "./types.js";
 
 const MAX_BATCH_ITEMS = 1000;
 const MAX_BATCH_BYTES = 2 << 20;
@@ -24,6 +25,8 @@ export interface Submission {
   wrapRequest: (encoded: string) => string;
   /** Items with an equal target belong to one stream. */
   target: string;
+  /** Extends the time for which the item is repeated. */
+  retryTimeoutMs?: number;
 }
 
 interface Item extends Omit<Submission, "request"> {
@@ -35,7 +38,7 @@ interface Item extends Omit<Submission, "request"> {
   /** The node's name of the item's stream, once that is blocked. */
   stream?: string;
   isAnswered?: boolean;
-  resolve: (subject: OutcomeJson | TaskJson) => void;
+  resolve: (subject: OutcomeJson | TaskChangeJson) => void;
   reject: (error: unknown) => void;
 }
 
@@ -47,7 +50,7 @@ interface BlockedStream {
 
 type ResultJson =
   | { message: OutcomeJson }
-  | { task: { task: TaskJson } }
+  | { task: TaskChangeJson }
   | { blocked: { stream: string } & ErrorJson }
   | ErrorJson;
 
@@ -64,11 +67,11 @@ export class Batcher {
 
   /** Queues the item now, and returns its message or task. */
   submitItem(
-    { request, wrapRequest, target }: Submission,
+    { request, wrapRequest, target, retryTimeoutMs = 0 }: Submission,
     options: SubmitOptions,
     signal?: AbortSignal,
-  ): Promise<OutcomeJson | TaskJson> {
-    const encoded = JSON.stringify({
+  ): Promise<OutcomeJson | TaskChangeJson> {
+    const encoded = encodeJson({
       ...request,
       headers: options.headers,
       idempotency_key: options.idempotencyKey ?? generateName(),
@@ -77,7 +80,8 @@ export class Batcher {
     if (byteCount > MAX_ITEM_BYTES) {
       throw new ApiError("too_large", `the encoded request exceeds ${MAX_ITEM_BYTES} bytes`);
     }
-    const [retry, deadline] = [options.retry ?? false, performance.now() + RETRY_TIMEOUT_MS];
+    const retry = options.retry ?? false;
+    const deadline = performance.now() + Math.max(retryTimeoutMs, RETRY_TIMEOUT_MS);
     const fields = { wrapRequest, target, encoded, byteCount, retry, deadline, signal };
     return new Promise((resolve, reject) => {
       this.#newItems.push(Object.assign(fields, { resolve, reject }));
@@ -132,7 +136,12 @@ export class Batcher {
         error = (await this.#postBatch(items, blockedNames)) ?? error;
         refused.push(...items.filter((item) => !item.isAnswered));
       }
-      for (const item of refused.reverse()) streams.get(item.stream!)!.items.unshift(item);
+      for (const item of refused.reverse()) {
+        // A replaced alias moves an item to another stream.
+        const stream = streams.get(item.stream!) ?? { items: [], latestTarget: item.target };
+        stream.items.unshift(item);
+        streams.set(item.stream!, stream);
+      }
       for (const [name, stream] of streams) if (stream.items.length === 0) streams.delete(name);
       if (refused.length < attemptedCount) backoff = new Backoff();
       if (error && refused.length > 0) await backoff.sleep(error);
@@ -164,10 +173,12 @@ export class Batcher {
         [item.stream, refusal] = [result.blocked.stream, ApiError.fromJson(result.blocked)];
         handleError(item, refusal);
       } else if ("error" in result) {
-        handleError(item, ApiError.fromJson(result));
+        const error = ApiError.fromJson(result);
+        handleError(item, error);
+        if (error.isTransient) refusal = error;
       } else {
         item.isAnswered = true;
-        item.resolve("message" in result ? result.message : result.task.task);
+        item.resolve("message" in result ? result.message : result.task);
       }
     }
     return refusal;

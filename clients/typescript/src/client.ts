@@ -31,7 +31,9 @@ export class Client {
     try {
       info = await this.callApi("GET", `/v1/agents/${encodeURIComponent(name)}`);
     } catch (error) {
-      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+      const code = error instanceof ApiError && error.code;
+      // A node that is still discovering its agents makes the creation wait.
+      if (code !== "not_found" && code !== "unavailable") throw error;
       info = await this.callApi("POST", "/v1/agents", { name });
     }
     const agent = this.#agents.get(info.name) ?? new Agent(this.#transport, this.#leases, info);

@@ -37,17 +37,20 @@ export interface ConsumerOptions {
   redeliverDelayMs?: number;
 }
 
-type Settlement = "acknowledge" | "release" | "reject";
-type Key = Pick<Message, "agent" | "sender" | "id">;
+export type Settlement = "acknowledge" | "release" | "reject";
+type Key = Pick<MessageJson, "agent" | "sender" | "id" | "send_id">;
 
 export class Consumer {
   readonly id = generateName();
   readonly #leaseMs: number;
   #stopRenewals?: () => void;
   #cursor?: string;
+  #poll?: AbortController;
   readonly #seenKeys = new Set<string>();
   /** The seen keys whose settlement was answered while the current poll was open. */
   readonly #settledKeys = new Set<string>();
+  /** The seen keys that were offered again since their settlement was last posted. */
+  readonly #reofferedKeys = new Set<string>();
   readonly #queuedKeys: Record<Settlement, Key[]> = { acknowledge: [], release: [], reject: [] };
   readonly #settling = new Set<Promise<void>>();
   readonly #postedCounts: Record<Settlement, number> = { acknowledge: 0, release: 0, reject: 0 };
@@ -58,7 +61,7 @@ export class Consumer {
     private readonly transport: Transport,
     private readonly leases: LeaseKeeper,
     private readonly agent: string,
-    private readonly options: ConsumerOptions,
+    readonly options: ConsumerOptions,
   ) {
     this.#leaseMs = options.leaseMs ?? DEFAULT_LEASE_MS;
   }
@@ -69,10 +72,17 @@ export class Consumer {
     maxInFlight = this.options.concurrency ?? 1,
   ): AsyncGenerator<Message[]> {
     this.#stopRenewals ??= this.leases.startRenewals(this.id, this.#leaseMs);
+    const abortPoll = () => this.#poll?.abort();
+    signal.addEventListener("abort", abortPoll);
     try {
       while (!signal.aborted) {
+        this.#forgetSettledKeys();
         const fields = { cursor: this.#cursor, max_in_flight: maxInFlight, wait_ms: POLL_WAIT_MS };
-        const response = await this.#postPoll(fields, signal);
+        const poll = (this.#poll = new AbortController());
+        const response = await this.#postPoll(fields, poll.signal).catch((error: Error) => {
+          if (!poll.signal.aborted) throw error;
+        });
+        if (!response) continue;
         this.#failure.signal.throwIfAborted();
         this.#cursor = response.cursor;
         yield this.#selectNewMessages(response.messages);
@@ -80,18 +90,17 @@ export class Consumer {
         await new Promise(setImmediate);
       }
     } catch (error) {
-      if (error === signal.reason) return;
       this.#stopRenewals();
+      this.#stopRenewals = undefined;
       throw error;
+    } finally {
+      signal.removeEventListener("abort", abortPoll);
     }
   }
 
   /** Repeats the settlement in the background until the hub has confirmed it. */
-  settleMessage({ agent, sender, id }: Key, settlement: Settlement): void {
-    if (this.#queuedKeys[settlement].push({ agent, sender, id }) > 1) return;
-    const posting = this.#postSettlements(settlement).catch((error) => this.#failure.abort(error));
-    this.#settling.add(posting);
-    void posting.then(() => this.#settling.delete(posting));
+  settleMessage({ agent, sender, id, sendId }: Message, settlement: Settlement): void {
+    this.#queueSettlement({ agent, sender, id, send_id: sendId }, settlement);
   }
 
   /** Waits until each settlement is confirmed, and releases the other claims. */
@@ -103,19 +112,26 @@ export class Consumer {
     );
     try {
       for (;;) {
-        await Promise.all(this.#settling.values());
+        while (this.#settling.size > 0) await Promise.all(this.#settling.values());
         // Without a cursor, the node also lists the claims of a response that never arrived.
         const { messages } = await this.#postPoll(
           { max_in_flight: 0, own_tasks: false },
           this.#failure.signal,
         );
         if (messages.length === 0) return;
-        for (const key of messages) this.settleMessage(key, "release");
+        for (const key of messages) this.#queueSettlement(key, "release");
       }
     } finally {
       clearTimeout(timer);
       this.#stopRenewals?.();
     }
+  }
+
+  #queueSettlement({ agent, sender, id, send_id }: Key, settlement: Settlement): void {
+    if (this.#queuedKeys[settlement].push({ agent, sender, id, send_id }) > 1) return;
+    const posting = this.#postSettlements(settlement).catch((error) => this.#failure.abort(error));
+    this.#settling.add(posting);
+    void posting.then(() => this.#settling.delete(posting));
   }
 
   #postPoll(
@@ -136,6 +152,20 @@ export class Consumer {
     return this.transport.retryRequest("POST", "/v1/inbox", request, signal);
   }
 
+  #hasSettledReoffer(): boolean {
+    return [...this.#reofferedKeys].some((key) => this.#settledKeys.has(key));
+  }
+
+  #forgetSettledKeys(): void {
+    // A stale offer, or a new claim of the same message. The node knows which.
+    if (this.#hasSettledReoffer()) this.#cursor = undefined;
+    for (const key of this.#settledKeys) {
+      this.#seenKeys.delete(key);
+      this.#reofferedKeys.delete(key);
+    }
+    this.#settledKeys.clear();
+  }
+
   #selectNewMessages(offers: MessageJson[]): Message[] {
     const messages = [];
     for (const offer of offers) {
@@ -143,13 +173,10 @@ export class Consumer {
       if (!this.#seenKeys.has(key)) {
         this.#seenKeys.add(key);
         messages.push(decodeMessage(offer));
-      } else if (this.#settledKeys.has(key)) {
-        // A stale offer, or a new claim of a retried dead letter. The node knows which.
-        this.#cursor = undefined;
+      } else {
+        this.#reofferedKeys.add(key);
       }
     }
-    for (const key of this.#settledKeys) this.#seenKeys.delete(key);
-    this.#settledKeys.clear();
     return messages;
   }
 
@@ -159,6 +186,7 @@ export class Consumer {
     await new Promise(setImmediate);
     while (queuedKeys.length > 0 && this.#postedCounts[settlement] < MAX_POSTED_SETTLEMENTS) {
       const request = { consumer: this.id, messages: queuedKeys.splice(0, MAX_BATCH_ITEMS) };
+      for (const key of request.messages) this.#reofferedKeys.delete(formatKey(key));
       this.#postedCounts[settlement] += request.messages.length;
       const { items } = await this.transport.retryRequest<{ items: string[] }>(
         "POST",
@@ -171,6 +199,8 @@ export class Consumer {
         if (items[index] === "unconfirmed") queuedKeys.push(key);
         else this.#settledKeys.add(formatKey(key));
       });
+      // The skipped offer may be a later claim than the one that this call ended.
+      if (this.#hasSettledReoffer()) this.#poll?.abort();
       if (items.includes("unconfirmed")) {
         await backoff.sleep(new ZoweaveError("its hub has not confirmed a settlement"));
       }
@@ -179,5 +209,5 @@ export class Consumer {
 }
 
 function formatKey(key: Key): string {
-  return key.sender + key.id;
+  return key.sender + key.id + key.send_id;
 }

@@ -38,7 +38,7 @@ export class NodeConnectionError extends ZoweaveError {
   }
 }
 
-/** The last attempt of a send failed, and an earlier one may have been queued. */
+/** A send may have been queued, and its last attempt or the wait for its outcome failed. */
 export class UnconfirmedError extends ZoweaveError {
   constructor(cause: Error) {
     super(`${cause.message}; an earlier attempt may have reached the node`, { cause });
@@ -83,4 +83,15 @@ export class TaskError extends ZoweaveError {
   ) {
     super(`task ${taskId} ended as ${state}${reason ? `: ${reason}` : ""}`);
   }
+}
+
+/** Throws the error of a call after a submission, whose refusal does not undo that submission. */
+export function throwAsSubmitted(error: unknown): never {
+  const isRefusal =
+    error instanceof ZoweaveError && !error.mayHaveBeenApplied && !(error instanceof DeliveryError);
+  throw isRefusal ? new UnconfirmedError(error) : error;
+}
+
+export function unwrapError(error: unknown): unknown {
+  return error instanceof UnconfirmedError ? error.cause : error;
 }

@@ -2,8 +2,18 @@
 
 export type { Agent } from "./agent.js";
 export { Client, type ClientOptions } from "./client.js";
-export * from "./errors.js";
+export {
+  ApiError,
+  ClosedError,
+  DeliveryError,
+  NodeConnectionError,
+  ReplyTimeoutError,
+  TaskError,
+  UnconfirmedError,
+  ZoweaveError,
+} from "./errors.js";
 export type { EventFilter, NodeEvent } from "./events.js";
+export { ExactNumber } from "./json.js";
 export type { ServeOptions, Server } from "./server.js";
 export type { Task } from "./task.js";
 export type {

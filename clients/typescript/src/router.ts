@@ -1,200 +1,193 @@
 /**
- * Hands replies and task messages to the calls that await them.
+ * Hands a task's messages to its handles.
  *
- * A routed message is acknowledged at once and buffered, so that one unread task cannot use up the
- * consumer's claims and stall the others.
+ * A message is acknowledged when a handle reads it, so that an unread one can go to another process.
+ * Beyond a limit, unread messages are acknowledged too, since their claims would stall other tasks.
  */
 
-import type { Consumer, ConsumerOptions } from "./consumer.js";
-import { ApiError, ClosedError, TaskError } from "./errors.js";
-import { generateName } from "./names.js";
+import type { Consumer, Settlement } from "./consumer.js";
+import { ApiError } from "./errors.js";
+import { encodeJson } from "./json.js";
 import { MAX_BATCH_ITEMS } from "./transport.js";
-import { decodeMessage, isTerminal, type Message, type Subject, type TaskJson } from "./types.js";
+import type { Message } from "./types.js";
 
-/** The unread bytes of one route. A message beyond them is rejected, and ends the route. */
+/** The unread messages whose claims one consumer holds. */
+const MAX_HELD_COUNT = 4096;
+const MAX_HELD_BYTES = 64 << 20;
+/** The unread bytes of one route. It discards the messages beyond them. */
 const MAX_BUFFERED_BYTES = 256 << 20;
 /** What a message costs in addition to its payload. */
 const MESSAGE_OVERHEAD_BYTES = 4096;
+/** The most claims that a node gives one consumer, and so the most that it can offer again. */
+const MAX_READ_ID_COUNT = 2 * MAX_BATCH_ITEMS;
 
-/** The unread messages about one subject. */
+interface Entry {
+  message: Message;
+  size: number;
+}
+
+/** The messages of a task that one handle has not read. */
 export class Route {
-  readonly #buffered: { message: Message; size: number }[] = [];
-  readonly #readers: (() => void)[] = [];
+  entries: Entry[] = [];
+  /** Thrown once the buffer is empty. */
+  error?: Error;
+  hasOverflowed = false;
+  /** Its messages are acknowledged on arrival, until it has read them all. */
+  isLagging = false;
   #byteCount = 0;
-  #closure?: { error?: Error };
-  /** It is returned after `#unreadCount` messages, unless it is among them. */
-  #replay?: Message | TaskError;
-  #unreadCount = 0;
-  #replayedId?: string;
+  #readIds = new Set<string>();
+  #earlierReadIds?: Set<string>;
+  readonly #readers = new Set<() => void>();
 
-  constructor(private readonly handleClose: () => void) {}
+  constructor(
+    readonly router: Router,
+    readonly taskId: string,
+  ) {}
 
-  /** Adds a resumed task's question or end, which an earlier reader may have consumed. */
-  setReplay(task: TaskJson): void {
-    this.#unreadCount = task.unread_count ?? 0;
-    const fields = isTerminal(task.state) ? task.result : task.question;
-    if (fields) this.#replay = decodeMessage(fields);
-    else if (isTerminal(task.state)) this.#replay = new TaskError(task.id, task.state, task.reason);
+  addEntry(entry: Entry): void {
+    if (this.hasOverflowed) return;
+    if (this.#byteCount + entry.size > MAX_BUFFERED_BYTES) {
+      this.hasOverflowed = true;
+      const cause = `the unread messages exceed ${MAX_BUFFERED_BYTES} bytes`;
+      return this.setError(new ApiError("too_large", cause));
+    }
+    this.entries.push(entry);
+    this.#byteCount += entry.size;
+    this.wakeReaders();
   }
 
-  /** Returns false if the buffer is full. */
-  addMessage(message: Message): boolean {
-    const { payload } = message;
-    const hasLength = typeof payload === "string" || payload instanceof Uint8Array;
-    const size = (hasLength ? payload : JSON.stringify(payload)).length + MESSAGE_OVERHEAD_BYTES;
-    if (this.#byteCount + size > MAX_BUFFERED_BYTES) {
-      this.close(
-        new ApiError("too_large", `the unread messages exceed ${MAX_BUFFERED_BYTES} bytes`),
-      );
-      return false;
+  takeMessage(): Message {
+    const { message, size } = this.entries.shift()!;
+    this.#byteCount -= size;
+    this.isLagging &&= this.entries.length > 0;
+    return message;
+  }
+
+  /** Returns whether this is the first read. A lost lease or a replay repeats a message. */
+  recordRead({ id }: Message): boolean {
+    if (this.#readIds.has(id) || this.#earlierReadIds?.has(id)) return false;
+    if (this.#readIds.add(id).size >= MAX_READ_ID_COUNT) {
+      [this.#earlierReadIds, this.#readIds] = [this.#readIds, new Set()];
     }
-    this.#buffered.push({ message, size });
-    this.#byteCount += size;
-    this.#readers.shift()?.();
-    if (isTerminal(message.task?.state)) this.close();
     return true;
   }
 
-  /** Once the buffer is empty, `receiveMessage` throws `error`, or else returns nothing. */
-  close(error?: Error): void {
-    this.#closure ??= { error };
-    this.handleClose();
-    this.#readers.splice(0).forEach((resolve) => resolve());
+  setError(error: Error): void {
+    this.error ??= error;
+    this.wakeReaders();
   }
 
-  async receiveMessage(): Promise<Message | undefined> {
-    const replay = this.#replay;
-    if (replay && this.#unreadCount <= 0) {
-      if (replay instanceof TaskError) throw replay;
-      [this.#replay, this.#replayedId] = [undefined, replay.id];
-      return replay;
-    }
-    const message = await this.#takeBufferedMessage();
-    this.#unreadCount--;
-    if (!(replay instanceof TaskError) && replay?.id === message?.id) this.#replay = undefined;
-    return message && message.id === this.#replayedId ? this.receiveMessage() : message;
+  /** Resolves at the next `wakeReaders`, or after `timeoutMs`. */
+  waitForChange(timeoutMs = Infinity): Promise<void> {
+    return new Promise((resolve) => {
+      const wakeReader = () => {
+        clearTimeout(timer);
+        this.#readers.delete(wakeReader);
+        resolve();
+      };
+      const timer = timeoutMs < Infinity ? setTimeout(wakeReader, timeoutMs) : undefined;
+      this.#readers.add(wakeReader);
+    });
   }
 
-  async #takeBufferedMessage(): Promise<Message | undefined> {
-    while (this.#buffered.length === 0 && !this.#closure) {
-      await new Promise<void>((resolve) => this.#readers.push(resolve));
-    }
-    const entry = this.#buffered.shift();
-    if (!entry && this.#closure?.error) throw this.#closure.error;
-    this.#byteCount -= entry?.size ?? 0;
-    return entry?.message;
+  wakeReaders(): void {
+    for (const wakeReader of this.#readers) wakeReader();
   }
 }
 
 export class Router {
-  readonly #routes = new Map<Subject, Route>();
+  readonly #routes = new Map<string, Set<WeakRef<Route>>>();
+  readonly #droppedRoutes = new FinalizationRegistry<string>((id) => this.#pruneRoutes(id));
+  /** The unsettled messages, by task and id. */
+  readonly #held = new Map<string, Map<string, Entry>>();
+  #heldCount = 0;
+  #heldBytes = 0;
 
-  addRoute(subject: Subject): Route {
-    const route = new Route(() => {
-      // A call with the same idempotency key may have replaced this route.
-      if (this.#routes.get(subject) === route) this.#routes.delete(subject);
-    });
-    this.#routes.set(subject, route);
+  constructor(readonly consumer: Consumer) {}
+
+  /** The route starts with the task's held messages. It lasts while the caller keeps it. */
+  addRoute(taskId: string): Route {
+    const route = new Route(this, taskId);
+    const routes = this.#routes.get(taskId) ?? new Set();
+    this.#routes.set(taskId, routes.add(new WeakRef(route)));
+    this.#droppedRoutes.register(route, taskId);
+    for (const entry of this.#held.get(taskId)?.values() ?? []) route.addEntry(entry);
     return route;
   }
 
-  /** Returns whether a route took the message. */
-  routeMessage(message: Message): boolean {
-    return this.#routes.get(getSubject(message))?.addMessage(message) ?? false;
+  listRoutes(taskId: string): Route[] {
+    return [...(this.#routes.get(taskId) ?? [])].flatMap((route) => route.deref() ?? []);
   }
 
-  closeRoutes(error: Error): void {
-    for (const route of this.#routes.values()) route.close(error);
-  }
-}
-
-/**
- * A queue that only one agent handle reads, for its requests' replies and its tasks' updates.
- *
- * A reply can overtake the response that tells its call the id to await. A message with no route
- * is therefore kept until the calls that were open at its arrival have ended. Others pass it.
- */
-export class ReplyQueue {
-  readonly name = generateName();
-  readonly consumer: Consumer;
-  readonly #router = new Router();
-  readonly #stop = new AbortController();
-  #callCount = 0;
-  readonly #openCalls = new Set<number>();
-  /** Each subject has `#callCount` at its first message's arrival. */
-  readonly #unrouted = new Map<Subject, { callCount: number; messages: Message[] }>();
-  #polling?: Promise<void>;
-
-  constructor(createConsumer: (options: ConsumerOptions) => Consumer) {
-    this.consumer = createConsumer({ queue: this.name, concurrency: MAX_BATCH_ITEMS });
-  }
-
-  /** Runs a call that may add a route. */
-  async expectRoute<T>(call: () => T | Promise<T>): Promise<T> {
-    this.#stop.signal.throwIfAborted();
-    this.#polling ??= this.#routeReplies().catch((error: Error) => this.#stopRouting(error));
-    const number = ++this.#callCount;
-    this.#openCalls.add(number);
-    try {
-      return await call();
-    } finally {
-      this.#openCalls.delete(number);
-      this.#settleUnexpectedMessages();
+  routeMessage(taskId: string, message: Message): void {
+    const { payload } = message;
+    const hasLength = typeof payload === "string" || payload instanceof Uint8Array;
+    const size = (hasLength ? payload : encodeJson([payload])).length + MESSAGE_OVERHEAD_BYTES;
+    this.#removeHeldMessage(taskId, message.id);
+    const held = this.#held.get(taskId) ?? new Map<string, Entry>();
+    this.#held.set(taskId, held.set(message.id, { message, size }));
+    this.#heldCount++;
+    this.#heldBytes += size;
+    for (const route of this.listRoutes(taskId)) {
+      route.addEntry({ message, size });
+      if (route.isLagging) this.settleTask(taskId, "acknowledge");
+    }
+    while (this.#heldCount > MAX_HELD_COUNT || this.#heldBytes > MAX_HELD_BYTES) {
+      const [oldestId = ""] = this.#held.keys();
+      this.settleTask(oldestId, "acknowledge");
+      for (const route of this.listRoutes(oldestId)) route.isLagging = route.entries.length > 0;
     }
   }
 
-  addRoute(subject: Subject): Route {
-    const route = this.#router.addRoute(subject);
-    const messages = this.#unrouted.get(subject)?.messages ?? [];
-    this.#unrouted.delete(subject);
-    for (const message of messages) this.#handleMessage(message);
-    return route;
-  }
-
-  async close(): Promise<void> {
-    const isRunning = this.#polling !== undefined && !this.#stop.signal.aborted;
-    this.#stopRouting(new ClosedError());
-    await this.#polling;
-    if (isRunning) await this.consumer.close();
-  }
-
-  async #routeReplies(): Promise<void> {
-    for await (const messages of this.consumer.pollMessages(this.#stop.signal)) {
-      for (const message of messages) this.#handleMessage(message);
-      this.#settleUnexpectedMessages();
+  acknowledgeMessage(taskId: string, message: Message): void {
+    if (this.#removeHeldMessage(taskId, message.id)) {
+      this.consumer.settleMessage(message, "acknowledge");
     }
   }
 
-  #handleMessage(message: Message): void {
-    if (this.#router.routeMessage(message))
-      return this.consumer.settleMessage(message, "acknowledge");
-    const entry = this.#unrouted.get(getSubject(message)) ?? {
-      callCount: this.#callCount,
-      messages: [],
-    };
-    entry.messages.push(message);
-    this.#unrouted.set(getSubject(message), entry);
-  }
-
-  #settleUnexpectedMessages(): void {
-    for (const [subject, { callCount, messages }] of this.#unrouted) {
-      const [oldestCall = Infinity] = this.#openCalls;
-      if (callCount >= oldestCall) return;
-      this.#unrouted.delete(subject);
-      for (const message of messages) {
-        // The node keeps a task's question and result for `resumeTask`.
-        this.consumer.settleMessage(message, message.task ? "acknowledge" : "reject");
+  /** Settles the task's held messages that satisfy `isSelected`. */
+  settleTask(
+    taskId: string,
+    settlement: Settlement,
+    isSelected: (message: Message) => boolean = () => true,
+  ): void {
+    for (const { message } of this.#held.get(taskId)?.values() ?? []) {
+      if (isSelected(message) && this.#removeHeldMessage(taskId, message.id)) {
+        this.consumer.settleMessage(message, settlement);
       }
     }
   }
 
-  #stopRouting(error: Error): void {
-    this.#stop.abort(error);
-    this.#unrouted.clear();
-    this.#router.closeRoutes(error);
+  failRoutes(error: Error): void {
+    for (const taskId of this.#routes.keys()) {
+      for (const route of this.listRoutes(taskId)) route.setError(error);
+    }
   }
-}
 
-function getSubject(message: Message): Subject {
-  return message.task ? `task/${message.task.id}` : `message/${message.replyTo}`;
+  /** Precedes the release of the held messages, after which no handle may read them. */
+  discardMessages(): void {
+    for (const [taskId, held] of this.#held) {
+      for (const route of this.listRoutes(taskId)) {
+        route.entries = route.entries.filter(({ message }) => !held.has(message.id));
+      }
+    }
+    this.#held.clear();
+  }
+
+  #pruneRoutes(taskId: string): void {
+    const routes = this.#routes.get(taskId) ?? new Set();
+    for (const route of routes) if (!route.deref()) routes.delete(route);
+    if (routes.size === 0) this.#routes.delete(taskId);
+  }
+
+  #removeHeldMessage(taskId: string, messageId: string): boolean {
+    const held = this.#held.get(taskId);
+    const entry = held?.get(messageId);
+    if (!held || !entry) return false;
+    held.delete(messageId);
+    if (held.size === 0) this.#held.delete(taskId);
+    this.#heldCount--;
+    this.#heldBytes -= entry.size;
+    return true;
+  }
 }

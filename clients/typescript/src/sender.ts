@@ -4,9 +4,13 @@ import { Batcher } from "./batcher.js";
 import { Tracker } from "./tracker.js";
 import type { Transport } from "./transport.js";
 import {
+  computeLifetimeMs,
   encodePayload,
+  type Message,
+  type OutcomeJson,
   type SendOptions,
   type SubmitOptions,
+  type TaskChangeJson,
   type TaskJson,
   type TaskOptions,
 } from "./types.js";
@@ -38,12 +42,29 @@ export class Sender {
       queue: options.queue,
       reply_queue: replyQueue,
       reply_to: options.replyTo,
+      reply_to_expires_at: options.replyToExpiresAt,
     };
-    const wrapRequest = (encoded: string) => `{"message":${encoded}}`;
-    const submission = { request, wrapRequest, target: formatTarget(to, options) };
-    const { id } = await this.#batcher.submitItem(submission, options, signal);
+    const submission = { request, wrapRequest: wrapMessage, target: formatTarget(to, options) };
+    const { id } = (await this.#batcher.submitItem(submission, options, signal)) as OutcomeJson;
     if (options.idempotencyKey) this.tracker.forgetEnding(`message/${id}`);
     return id;
+  }
+
+  /** Repeats the submission for as long as the sender of `message` may wait. */
+  async submitReply(message: Message, payload: unknown): Promise<void> {
+    const { senderAddress: to, replyQueue: queue } = message;
+    const request = {
+      to,
+      payload: encodePayload(payload),
+      queue,
+      reply_to: message.id,
+      reply_to_expires_at: message.expiresAt,
+    };
+    const [target, retryTimeoutMs] = [formatTarget(to, { queue }), computeLifetimeMs(message)];
+    await this.#batcher.submitItem(
+      { request, wrapRequest: wrapMessage, target, retryTimeoutMs },
+      {},
+    );
   }
 
   async submitTask(
@@ -61,15 +82,27 @@ export class Sender {
     };
     const wrapRequest = (encoded: string) => `{"task":${encoded}}`;
     const submission = { request, wrapRequest, target: formatTarget(to, options) };
-    const task = (await this.#batcher.submitItem(submission, options)) as TaskJson;
+    const { task } = (await this.#batcher.submitItem(submission, options)) as TaskChangeJson;
     if (options.idempotencyKey) this.tracker.forgetEnding(`task/${task.id}`);
     return task;
   }
 
-  async submitTaskUpdate(taskId: string, request: object, options: SubmitOptions): Promise<void> {
+  /** Returns the id of the update's message. */
+  async submitTaskUpdate(
+    taskId: string,
+    request: object,
+    options: SubmitOptions,
+    retryTimeoutMs: number,
+  ): Promise<string> {
     const wrapRequest = (encoded: string) =>
       `{"task_update":{"task":"${taskId}","request":${encoded}}}`;
-    await this.#batcher.submitItem({ request, wrapRequest, target: taskId }, options);
+    const submission = { request, wrapRequest, target: taskId, retryTimeoutMs };
+    return ((await this.#batcher.submitItem(submission, options)) as TaskChangeJson).message.id;
+  }
+
+  setTaskOwner(taskId: string, consumer: string): Promise<TaskJson> {
+    const path = `/v1/agents/${this.agent}/tasks/${encodeURIComponent(taskId)}/owner`;
+    return this.transport.retryRequest("POST", path, { consumer });
   }
 
   waitUntilEmpty(): Promise<void> {
@@ -79,4 +112,8 @@ export class Sender {
 
 function formatTarget(to: string, { queue = "" }: SubmitOptions): string {
   return `${to}/${queue}`;
+}
+
+function wrapMessage(encoded: string): string {
+  return `{"message":${encoded}}`;
 }

@@ -1,7 +1,7 @@
 /** Runs an application's handlers, once per message and once per task. */
 
-import type { Consumer, ConsumerOptions } from "./consumer.js";
-import { ApiError } from "./errors.js";
+import type { Consumer, ConsumerOptions, Settlement } from "./consumer.js";
+import { ApiError, unwrapError, ZoweaveError } from "./errors.js";
 import { Router } from "./router.js";
 import type { Sender } from "./sender.js";
 import { Task } from "./task.js";
@@ -27,7 +27,11 @@ export class Server {
   readonly #sender: Sender;
   readonly #options: ServeOptions;
   readonly #consumer: Consumer;
-  readonly #router = new Router();
+  readonly #router: Router;
+  /** The node's limit does not count a handler whose claim it has lost, as in a restore. */
+  readonly #waiting: { message: Message; task?: Task }[] = [];
+  readonly #tasks = new Map<string, Task>();
+  readonly #releasedTaskIds = new Set<string>();
   readonly #handlers = new Set<Promise<void>>();
   readonly #stop = new AbortController();
 
@@ -36,17 +40,23 @@ export class Server {
     this.#sender = sender;
     this.#options = options;
     this.#consumer = consumer;
+    this.#router = new Router(consumer);
     this.closed = this.#runUntilClosed();
   }
 
   /** Starts no further handler, and waits until the running ones are settled. */
   close(): Promise<void> {
     this.#stop.abort();
+    this.#startWaitingHandlers();
     return this.closed;
   }
 
   async #runUntilClosed(): Promise<void> {
-    await this.#dispatchMessages(this.#stop.signal);
+    await this.#dispatchMessages(this.#stop.signal).catch((error: Error) => {
+      this.#waiting.length = 0;
+      this.#router.failRoutes(error);
+      throw error;
+    });
     if (this.#handlers.size > 0) {
       // With a limit of 0, the running handlers still get their tasks' messages.
       const draining = new AbortController();
@@ -64,24 +74,58 @@ export class Server {
 
   #dispatchMessage(message: Message): void {
     const context = message.task?.role === "worker" ? message.task : undefined;
-    if (context && context.state !== "submitted") {
-      // Input for a handler that no longer runs is rejected, which fails the task.
-      const isHandled = this.#router.routeMessage(message) || context.state === "canceled";
-      this.#consumer.settleMessage(message, isHandled ? "acknowledge" : "reject");
-    } else if (this.#stop.signal.aborted) {
-      this.#consumer.settleMessage(message, "release");
-    } else if (context) {
-      const route = this.#router.addRoute(`task/${context.id}`);
-      const task = new Task(this.#sender, context.id, route, true);
-      this.#trackHandler(this.#runTaskHandler(message, task));
+    if (!context) {
+      this.#waiting.push({ message });
+    } else if (context.state === "submitted") {
+      this.#sender.tracker.forgetEnding(`task/${context.id}`);
+      const task = new Task(this.#sender, this.#router.addRoute(context.id), { request: message });
+      this.#tasks.set(task.id, task);
+      this.#waiting.push({ message, task });
+    } else if (this.#tasks.has(context.id)) {
+      this.#router.routeMessage(context.id, message);
+    } else if (context.state === "canceled") {
+      this.#consumer.settleMessage(message, "acknowledge");
     } else {
-      this.#trackHandler(this.#runMessageHandler(message));
+      // Input for a handler that no longer runs is rejected, which fails an open task.
+      const isReleased = this.#releasedTaskIds.has(context.id);
+      this.#consumer.settleMessage(message, isReleased ? "release" : "reject");
+    }
+    this.#startWaitingHandlers();
+  }
+
+  #startWaitingHandlers(): void {
+    const { concurrency = 1 } = this.#options;
+    while (
+      this.#waiting.length > 0 &&
+      (this.#stop.signal.aborted || this.#handlers.size < concurrency)
+    ) {
+      const { message, task } = this.#waiting.shift()!;
+      if (!this.#stop.signal.aborted && !task?.signal.aborted) {
+        this.#trackHandler(
+          task ? this.#runTaskHandler(message, task) : this.#runMessageHandler(message),
+        );
+      } else if (task) {
+        this.#releasedTaskIds.add(task.id);
+        this.#settleTask(message, task, "release");
+      } else {
+        this.#consumer.settleMessage(message, "release");
+      }
     }
   }
 
   #trackHandler(handler: Promise<void>): void {
     this.#handlers.add(handler);
-    void handler.then(() => this.#handlers.delete(handler));
+    void handler.finally(() => {
+      this.#handlers.delete(handler);
+      this.#startWaitingHandlers();
+    });
+  }
+
+  #settleTask(request: Message, task: Task, settlement: Settlement): void {
+    this.#consumer.settleMessage(request, settlement);
+    if (this.#tasks.get(task.id) !== task) return;
+    this.#tasks.delete(task.id);
+    task.settleUnreadMessages();
   }
 
   async #runMessageHandler(message: Message): Promise<void> {
@@ -90,8 +134,12 @@ export class Server {
     try {
       const reply = await onMessage?.(message);
       if (reply !== undefined && message.replyQueue) {
-        const options = { queue: message.replyQueue, replyTo: message.id };
-        await this.#sender.submitMessage(message.senderAddress, reply, options);
+        await this.#sender.submitReply(message, reply).catch((error) => {
+          // The message was processed, even if it expired before the node took the reply.
+          const cause = unwrapError(error);
+          isHandled = cause instanceof ZoweaveError && cause.isTransient;
+          throw error;
+        });
       }
       isHandled = onMessage !== undefined;
     } catch (error) {
@@ -109,12 +157,13 @@ export class Server {
       if (!task.isFinished) await task.sendUpdate(result, onTask ? "completed" : "rejected");
     } catch (error) {
       const code = error instanceof ApiError ? error.code : undefined;
-      if (task.signal.aborted || code === "task_ended") return;
+      const isInterrupted = task.signal.aborted || (code === "task_ended" && task.hasEnded);
       const reason = code === "too_large" ? code : "handler_error";
-      if (!task.isFinished) await task.submitUpdate({ state: "failed", reason }).catch(onError);
-      onError(error);
+      if (!task.hasEnded) await task.submitUpdate({ state: "failed", reason }).catch(onError);
+      if (!isInterrupted) onError(error);
     } finally {
-      this.#consumer.settleMessage(request, "acknowledge");
+      // A rejection makes the node fail a task that would stay open without a handler.
+      this.#settleTask(request, task, task.hasEnded ? "acknowledge" : "reject");
     }
   }
 }

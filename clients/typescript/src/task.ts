@@ -1,21 +1,28 @@
 /** One side of a task. */
 
-import { ApiError, TaskError } from "./errors.js";
+import { ApiError, TaskError, unwrapError } from "./errors.js";
 import type { Route } from "./router.js";
 import type { Sender } from "./sender.js";
 import {
+  computeLifetimeMs,
+  decodeMessage,
   encodePayload,
   isTerminal,
   type Message,
+  type SendOptions,
   type SubmitOptions,
   type TaskState,
 } from "./types.js";
 
-/**
- * A task ends when its last message arrives. If the node is restored before it hands that
- * message over, the message is never offered.
- */
-const LAST_MESSAGE_TIMEOUT_MS = 60_000;
+/** The time between a waiting reader's queries: while a message is due, and otherwise. */
+const DUE_QUERY_DELAY_MS = 1000;
+const IDLE_QUERY_DELAY_MS = 5000;
+
+/** How a handle was created. `request` is present for a worker. */
+interface Origin {
+  request?: Message;
+  isResumed?: boolean;
+}
 
 /** The requester's or the worker's handle of a task. Iterate over it for the peer's messages. */
 export class Task {
@@ -25,14 +32,29 @@ export class Task {
   /** Set before this side submits a terminal state, whose event can overtake the response. */
   #isFinishing = false;
   #isFinished = false;
+  readonly #origin: Origin;
+  readonly #retryDeadline: number;
+  /** The time at which a waiting reader queries the node. */
+  #queryTime: number;
+  #questionId?: string;
+  readonly #askedIds = new Set<string>();
+  #unconfirmedQuestionCount = 0;
+  readonly #retainedIds = new Set<string>();
   readonly id: string;
+  /** @internal The node has reported the task's end. */
+  hasEnded = false;
 
   /** @internal */
-  constructor(sender: Sender, id: string, route: Route, isWorker = false) {
-    this.id = id;
+  constructor(sender: Sender, route: Route, origin: Origin = {}) {
+    this.id = route.taskId;
     this.#sender = sender;
     this.#route = route;
-    void this.#watchEnd(isWorker);
+    this.#origin = origin;
+    this.#queryTime = origin.isResumed ? 0 : Infinity;
+    this.#retryDeadline = origin.request
+      ? performance.now() + computeLifetimeMs(origin.request)
+      : 0;
+    void this.#watchEnd();
   }
 
   /** Aborted for a worker when the requester or a node ends the task. Its handler should return. */
@@ -45,13 +67,19 @@ export class Task {
     return this.#isFinished;
   }
 
-  /** Sends the peer a message, sets the task's state if given, and waits until it is durable. */
+  /**
+   * Sends the peer a message, sets the task's state if given, and waits until it is durable.
+   * `replyTo` is the id of the question that it answers: by default, the last one that was read.
+   */
   async sendUpdate(
     payload: unknown,
     state?: TaskState,
-    options: Pick<SubmitOptions, "headers"> = {},
+    options: Pick<SendOptions, "headers" | "replyTo"> = {},
   ): Promise<void> {
-    await this.submitUpdate({ state, payload: encodePayload(payload) }, options);
+    await this.submitUpdate(
+      { state, payload: encodePayload(payload), reply_to: options.replyTo ?? this.#questionId },
+      options,
+    );
   }
 
   cancel(): Promise<void> {
@@ -62,16 +90,13 @@ export class Task {
    * Returns the peer's next message, or nothing after a terminal state was sent or returned.
    * Throws `TaskError` if a node ended the task.
    */
-  async receiveUpdate(): Promise<Message | undefined> {
-    if (this.#isFinished) return undefined;
-    const message = await this.#route.receiveMessage();
-    this.#recordState(message?.task?.state);
-    return message;
+  receiveUpdate(): Promise<Message | undefined> {
+    return this.#readMessage(false);
   }
 
   /** Skips the remaining updates and returns the last one. Throws `TaskError` unless completed. */
   async waitForResult(): Promise<Message> {
-    for await (const message of this) {
+    for (let message; (message = await this.#readMessage(true));) {
       const state = message.task?.state;
       if (state === "completed") return message;
       if (state && isTerminal(state))
@@ -86,30 +111,114 @@ export class Task {
 
   /** @internal */
   async submitUpdate(
-    request: { state?: TaskState; payload?: object; reason?: string },
+    request: { state?: TaskState; payload?: object; reason?: string; reply_to?: string },
     options: SubmitOptions = {},
   ): Promise<void> {
     this.#isFinishing ||= isTerminal(request.state);
-    await this.#sender.submitTaskUpdate(this.id, request, options);
+    if (isQuestion(request.state)) this.#unconfirmedQuestionCount++;
+    try {
+      const timeoutMs = this.#retryDeadline - performance.now();
+      const id = await this.#sender.submitTaskUpdate(this.id, request, options, timeoutMs);
+      if (isQuestion(request.state)) this.#askedIds.add(id);
+    } catch (error) {
+      const cause = unwrapError(error);
+      this.hasEnded ||= cause instanceof ApiError && cause.code === "task_ended";
+      throw error;
+    } finally {
+      if (isQuestion(request.state)) this.#unconfirmedQuestionCount--;
+      this.#route.wakeReaders();
+    }
     this.#recordState(request.state);
+  }
+
+  /** @internal The node fails the released input of an ended task as `task_ended`. */
+  settleUnreadMessages(): void {
+    const isConsumed = ({ id, task }: Message) =>
+      !this.#origin.request || this.#retainedIds.has(id) || task?.state === "canceled";
+    this.#route.router.settleTask(this.id, "acknowledge", isConsumed);
+    this.#route.router.settleTask(this.id, "release");
+    this.#route.entries = [];
+  }
+
+  /** With `maySkip`, the task's last message does not wait for earlier ones. */
+  async #readMessage(maySkip: boolean): Promise<Message | undefined> {
+    const route = this.#route;
+    while (!this.#isFinished) {
+      let message;
+      const queryDelayMs = this.#queryTime - performance.now();
+      if (route.entries.length > 0) {
+        // An answer can overtake the response that tells the question's id.
+        if (this.#origin.request?.redelivered && this.#unconfirmedQuestionCount > 0) {
+          await route.waitForChange();
+        } else message = this.#takeMessage();
+      } else if (route.error && !(maySkip && route.hasOverflowed)) throw route.error;
+      else if (queryDelayMs > 0) await route.waitForChange(queryDelayMs);
+      else message = await this.#queryMessage(maySkip);
+      if (message && route.recordRead(message)) {
+        if (isQuestion(message.task?.state)) this.#questionId = message.id;
+        this.#recordState(message.task?.state);
+        return message;
+      }
+    }
+    return undefined;
+  }
+
+  /**
+   * With `redeliver`, input that precedes a worker's first question stays claimed until the handler
+   * ends, so that the next attempt gets it too. That attempt asks again, and skips earlier answers.
+   */
+  #takeMessage(): Message | undefined {
+    const [{ request }, { router }] = [this.#origin, this.#route];
+    const message = this.#route.takeMessage();
+    const [{ replyTo }, hasAsked] = [message, this.#askedIds.size > 0];
+    if (request && router.consumer.options.redeliver && !hasAsked && !replyTo) {
+      this.#retainedIds.add(message.id);
+      return message;
+    }
+    router.acknowledgeMessage(this.id, message);
+    const isForeign = hasAsked && replyTo && !this.#askedIds.has(replyTo);
+    return request?.redelivered && isForeign ? undefined : message;
+  }
+
+  /** Returns the question or the result that the node keeps, unless updates precede it. */
+  async #queryMessage(maySkip: boolean): Promise<Message | undefined> {
+    const task = await this.#sender.tracker.fetchTask(this.id);
+    const pendingCount = (task.unread_count ?? 0) + (task.claimed_count ?? 0);
+    if (this.#origin.isResumed && pendingCount > 0 && !task.has_owner) {
+      // The ownership ended with the consumer's lease.
+      await this.#sender.setTaskOwner(this.id, this.#route.router.consumer.id);
+    }
+    if (this.#route.entries.length > 0 || this.#isFinished) return undefined;
+    const delayMs = pendingCount > 0 ? DUE_QUERY_DELAY_MS : IDLE_QUERY_DELAY_MS;
+    this.#queryTime = performance.now() + delayMs;
+    if (!isTerminal(task.state)) {
+      return task.question && pendingCount === 0 ? decodeMessage(task.question) : undefined;
+    }
+    if (!task.result) throw new TaskError(this.id, task.state, task.reason);
+    // A single pending update is the result itself.
+    return maySkip || pendingCount <= 1 ? decodeMessage(task.result) : undefined;
   }
 
   #recordState(state?: TaskState | null): void {
     if (!isTerminal(state)) return;
-    this.#isFinished = true;
-    this.#route.close();
+    this.#isFinished = this.hasEnded = true;
+    this.#route.wakeReaders();
+    this.settleUnreadMessages();
   }
 
-  async #watchEnd(isWorker: boolean): Promise<void> {
+  async #watchEnd(): Promise<void> {
     const error = await this.#sender.tracker.waitForEnd(`task/${this.id}`);
-    if (error || (isWorker && !this.#isFinishing)) {
+    this.hasEnded ||= !error || error instanceof TaskError;
+    if (error || (this.#origin.request && !this.#isFinishing)) {
       const reason = error ?? new TaskError(this.id, "canceled");
-      this.#route.close(reason);
+      this.#route.setError(reason);
       this.#interruption.abort(reason);
-    } else if (!this.#isFinished) {
-      const closeRoute = () =>
-        this.#route.close(new TaskError(this.id, "failed", "outcome_unknown"));
-      setTimeout(closeRoute, LAST_MESSAGE_TIMEOUT_MS).unref();
     }
+    this.#queryTime = Math.min(this.#queryTime, performance.now() + DUE_QUERY_DELAY_MS);
+    this.#route.wakeReaders();
   }
+}
+
+function isQuestion(state?: TaskState | null): boolean {
+  return state === "input_required" || state === "auth_required";
 }

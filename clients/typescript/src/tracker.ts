@@ -28,10 +28,10 @@ export class Tracker {
   readonly #waiters = new Map<Subject, ((ending: Ending) => void)[]>();
   readonly #unqueried = new Set<Subject>();
   #recentEndings = new Map<Subject, Ending>();
-  #permanentError?: Error;
   #isStarted = false;
-  /** Also true until the stream is open, since a query is useless before that. */
-  #isQuerying = true;
+  /** A query is useless before the stream is open. */
+  #isStreamOpen = false;
+  #isQuerying = false;
 
   constructor(
     private readonly transport: Transport,
@@ -40,10 +40,12 @@ export class Tracker {
 
   waitForEnd(subject: Subject): Promise<Ending> {
     if (this.#recentEndings.has(subject)) return Promise.resolve(this.#recentEndings.get(subject));
-    if (this.#permanentError) return Promise.resolve(this.#permanentError);
     if (!this.#isStarted) {
       this.#isStarted = true;
-      this.#readEvents().catch((error: Error) => this.#failWaiters(error));
+      this.#readEvents().catch((error: Error) => {
+        this.#isStarted = this.#isStreamOpen = false;
+        this.#failWaiters(error);
+      });
     }
     this.#scheduleQuery(subject);
     return new Promise((resolve) => {
@@ -56,9 +58,19 @@ export class Tracker {
     this.#recentEndings.delete(subject);
   }
 
+  async fetchTask(id: string): Promise<TaskJson> {
+    try {
+      return await this.transport.retryRequest("GET", `/v1/agents/${this.agent}/tasks/${id}`);
+    } catch (error) {
+      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+      return { id, state: "failed", reason: "restored" };
+    }
+  }
+
   async #readEvents(): Promise<void> {
     const filter = { agent: this.agent, types: ["outcome", "task"] };
     const stream = await openEventStream<TrackedEvent>(this.transport, filter);
+    this.#isStreamOpen = true;
     this.#startQueries(0);
     for await (const event of stream) {
       if (event.type === "outcome") this.#recordOutcome(event);
@@ -69,23 +81,29 @@ export class Tracker {
 
   #scheduleQuery(subject: Subject): void {
     this.#unqueried.add(subject);
-    if (!this.#isQuerying) this.#startQueries(QUERY_DELAY_MS);
+    this.#startQueries(QUERY_DELAY_MS);
   }
 
   #startQueries(delayMs: number): void {
+    if (this.#isQuerying || !this.#isStreamOpen || this.#unqueried.size === 0) return;
     this.#isQuerying = true;
     sleep(delayMs)
       .then(() => this.#runQueries())
-      .catch((error: Error) => this.#failWaiters(error));
+      .catch((error: Error) => this.#failWaiters(error))
+      .finally(() => {
+        this.#isQuerying = false;
+        this.#startQueries(QUERY_DELAY_MS);
+      });
   }
 
   async #runQueries(): Promise<void> {
+    if (!this.#isStreamOpen) return;
     const subjects = [...this.#unqueried];
     this.#unqueried.clear();
     const keys = [];
     for (const subject of subjects) {
       const [kind, id] = subject.split("/") as [string, string];
-      if (kind === "task") await this.#queryTask(id);
+      if (kind === "task") this.#recordTask(await this.fetchTask(id));
       else keys.push({ agent: this.agent, id });
     }
     while (keys.length > 0) {
@@ -96,18 +114,6 @@ export class Tracker {
         body,
       );
       for (const outcome of items) this.#recordOutcome(outcome);
-    }
-    if (this.#unqueried.size > 0) this.#startQueries(QUERY_DELAY_MS);
-    else this.#isQuerying = false;
-  }
-
-  async #queryTask(id: string): Promise<void> {
-    try {
-      const path = `/v1/agents/${this.agent}/tasks/${id}`;
-      this.#recordTask(await this.transport.retryRequest("GET", path));
-    } catch (error) {
-      if (!(error instanceof ApiError && error.code === "not_found")) throw error;
-      this.#recordTask({ id, state: "failed", reason: "restored" });
     }
   }
 
@@ -132,8 +138,10 @@ export class Tracker {
     this.#unqueried.delete(subject);
   }
 
+  /** The error is no subject's ending. The next waiter starts the tracker again. */
   #failWaiters(error: Error): void {
-    this.#permanentError = error;
-    for (const subject of this.#waiters.keys()) this.#recordEnd(subject, error);
+    for (const waiters of this.#waiters.values()) waiters.forEach((resolve) => resolve(error));
+    this.#waiters.clear();
+    this.#unqueried.clear();
   }
 }

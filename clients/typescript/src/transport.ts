@@ -6,6 +6,7 @@ import { type Dispatcher, Pool } from "undici";
 
 import { CallStream, canStreamCall } from "./call-stream.js";
 import { ApiError, ClosedError, NodeConnectionError, ZoweaveError } from "./errors.js";
+import { decodeJson, encodeJson } from "./json.js";
 import type { ErrorJson } from "./types.js";
 
 export const POLL_WAIT_MS = 20_000;
@@ -21,6 +22,16 @@ const MIN_RETRY_DELAY_MS = 10;
 const MAX_RETRY_DELAY_MS = 200;
 /** Bounds the effect of a wrong `Retry-After` header or clock. */
 const MAX_RETRY_AFTER_MS = 60_000;
+/** Each open call about one message or task needs a connection, and so a file descriptor. */
+const MAX_OPEN_LOOKUPS = 32;
+/** The node's codes for the statuses that a proxy also uses. */
+const NODE_ERROR_CODES: Record<number, string> = {
+  413: "too_large",
+  429: "backpressure",
+  500: "internal",
+  503: "unavailable",
+  504: "timeout",
+};
 
 interface Response {
   status: number;
@@ -48,10 +59,13 @@ export class Transport {
   readonly #headers: string[];
   readonly #pool: Pool;
   #stream?: CallStream;
-  #nextUpgradeAt = 0;
+  #nextUpgradeAt: number;
+  #openLookupCount = 0;
+  readonly #waitingLookups: (() => void)[] = [];
   #isClosed = false;
 
-  constructor(url: string, token: string) {
+  constructor(url: string, token: string, { usesStream = true } = {}) {
+    this.#nextUpgradeAt = usesStream ? 0 : Infinity;
     this.#url = url.trim().replace(/\/$/, "");
     if (!/^https?:\/\//i.test(this.#url)) {
       throw new TypeError(`url ${JSON.stringify(url)} is not of the form http[s]://HOST[:PORT]`);
@@ -75,22 +89,23 @@ export class Transport {
   ): Promise<T> {
     if (this.#isClosed) throw new ClosedError();
     signal?.throwIfAborted();
-    const text = typeof body === "object" ? JSON.stringify(body) : body;
+    const text = typeof body === "object" ? encodeJson(body) : body;
     const {
       status,
       retryAfter = "",
       content,
     } = await this.#fetchResponse(method, path, text, signal);
-    let refusal: ZoweaveError;
+    let refusal;
     try {
-      if (status < 300) return JSON.parse(content) as T;
+      if (status < 300) return decodeJson(content) as T;
       const fields = JSON.parse(content) as ErrorJson;
-      refusal = fields.error.code ? ApiError.fromJson(fields) : this.#buildProxyError(status);
+      if (fields.error.code) refusal = ApiError.fromJson(fields);
     } catch {
-      refusal = this.#buildProxyError(status);
+      // The body is not the node's.
     }
-    refusal.retryAfterMs = parseRetryAfter(retryAfter);
-    throw refusal;
+    const error = this.#classifyError(status, refusal);
+    error.retryAfterMs = parseRetryAfter(retryAfter);
+    throw error;
   }
 
   /** Repeats an idempotent request until it succeeds, fails permanently or is aborted. */
@@ -103,7 +118,10 @@ export class Transport {
     const backoff = new Backoff();
     for (;;) {
       try {
-        return await this.sendRequest<T>(method, path, body, signal);
+        const sendRequest = () => this.sendRequest<T>(method, path, body, signal);
+        return await (path.startsWith("/v1/agents/")
+          ? this.#runLookup(sendRequest)
+          : sendRequest());
       } catch (error) {
         signal?.throwIfAborted();
         if (!(error instanceof ZoweaveError && error.isTransient)) throw error;
@@ -118,11 +136,25 @@ export class Transport {
     this.#pool.destroy(() => {});
   }
 
-  #buildProxyError(status: number): ZoweaveError {
+  async #runLookup<T>(call: () => Promise<T>): Promise<T> {
+    if (++this.#openLookupCount > MAX_OPEN_LOOKUPS) {
+      await new Promise<void>((resolve) => this.#waitingLookups.push(resolve));
+    }
+    try {
+      return await call();
+    } finally {
+      this.#openLookupCount--;
+      this.#waitingLookups.shift()?.();
+    }
+  }
+
+  /** A proxy's body can have the same form as the node's refusal. */
+  #classifyError(status: number, refusal?: ApiError): ZoweaveError {
+    if (refusal && refusal.code === NODE_ERROR_CODES[status]) return refusal;
     if (status === 413)
       return new ApiError("too_large", "the request exceeds a proxy's limit for the body size");
     const cause = new ZoweaveError(`the response with status ${status} is not from a Zoweave node`);
-    if (status < 500 && status !== 408 && status !== 429) return cause;
+    if (status < 500 && status !== 408 && status !== 429) return refusal ?? cause;
     const error = new NodeConnectionError(this.#url, cause);
     error.mayHaveBeenApplied = status >= 500;
     return error;

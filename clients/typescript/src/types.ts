@@ -30,6 +30,8 @@ export interface SendOptions extends SubmitOptions {
   contentType?: string;
   /** The id of the recipient's message that this one answers. */
   replyTo?: string;
+  /** That message's `expiresAt`, which distinguishes it from a later one with the same id. */
+  replyToExpiresAt?: number;
 }
 
 export interface TaskOptions extends SubmitOptions {
@@ -84,7 +86,12 @@ export interface Message {
   sender: string;
   senderAddress: string;
   id: string;
-  /** A string for text, a `Uint8Array` for binary data, or a JSON value. */
+  /** Distinguishes the messages that share `id` because an idempotency key was used again. */
+  sendId: string;
+  /**
+   * A string for text, a `Uint8Array` for binary data, or a JSON value. A JSON number that a
+   * `number` cannot hold is a `bigint` or an `ExactNumber`.
+   */
   payload: unknown;
   contentType?: string;
   headers: Record<string, string>;
@@ -94,6 +101,8 @@ export interface Message {
   expiresAt: number;
   replyQueue?: string;
   replyTo?: string;
+  /** Replaces `replyTo` if the answered message has expired and its id now names a later one. */
+  lateReplyTo?: string;
   task?: TaskContext;
   redelivered: boolean;
   /** Counts from 1, and increases when a consumer with `redeliver` dies with the message. */
@@ -116,6 +125,7 @@ export interface MessageJson {
   agent: string;
   sender: string;
   id: string;
+  send_id: string;
   payload: PayloadJson;
   sender_hub: string;
   sender_tip: TipJson;
@@ -124,6 +134,7 @@ export interface MessageJson {
   expires_at: number;
   reply_queue?: string;
   reply_to?: string;
+  late_reply_to?: string;
   task?: TaskContext;
   redelivered?: boolean;
   headers?: Record<string, string>;
@@ -141,9 +152,17 @@ export interface TaskJson {
   state: TaskState;
   reason?: string;
   queue?: string;
+  deadline?: number;
   unread_count?: number;
+  claimed_count?: number;
+  has_owner?: boolean;
   question?: MessageJson;
   result?: MessageJson;
+}
+
+export interface TaskChangeJson {
+  task: TaskJson;
+  message: OutcomeJson;
 }
 
 export interface PendingMessageJson {
@@ -173,6 +192,11 @@ export function isTerminal(state: TaskState | null | undefined): boolean {
   );
 }
 
+/** Returns the time from a message's arrival to its expiry, or to its task's deadline. */
+export function computeLifetimeMs({ task, expiresAt, acceptedAt }: Message): number {
+  return (task?.deadline ?? expiresAt) - acceptedAt;
+}
+
 export function encodePayload(payload: unknown, contentType?: string): PayloadJson {
   if (typeof payload === "string") return { text: payload, content_type: contentType };
   const view = payload instanceof ArrayBuffer ? new Uint8Array(payload) : payload;
@@ -188,6 +212,7 @@ export function decodeMessage(fields: MessageJson): Message {
     sender: fields.sender,
     senderAddress: `${fields.sender}@${fields.sender_hub}`,
     id: fields.id,
+    sendId: fields.send_id,
     payload:
       payload.base64 === undefined
         ? (payload.text ?? payload.json)
@@ -205,6 +230,7 @@ export function decodeMessage(fields: MessageJson): Message {
     expiresAt: fields.expires_at,
     replyQueue: fields.reply_queue,
     replyTo: fields.reply_to,
+    lateReplyTo: fields.late_reply_to,
     task: fields.task,
     redelivered: fields.redelivered ?? false,
     attempt: fields.attempt ?? 1,

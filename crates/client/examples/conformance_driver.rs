@@ -33,6 +33,15 @@ enum Command {
     Request {
         to: Address,
         payloads: Vec<Payload>,
+        key: Option<String>,
+        ttl_ms: Option<u64>,
+    },
+    WaitForOutcome {
+        id: MessageId,
+    },
+    WaitForResult {
+        to: Address,
+        text: String,
     },
     RunTask {
         to: Address,
@@ -41,6 +50,7 @@ enum Command {
         task_id: Option<TaskId>,
         cancel: bool,
         awaits_resume: bool,
+        pauses: bool,
     },
     Submit {
         calls: Vec<Call>,
@@ -107,6 +117,8 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
                 ..Default::default()
             };
             let builder = agent.build_server().with_options(options);
+            let agent = agent.clone();
+            let handle_task = move |request, task| handle_task(agent.clone(), request, task);
             *SERVER.lock().await =
                 Some(builder.on_message(handle_message).on_task(handle_task).start());
         }
@@ -125,17 +137,25 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
                 .map(|result| describe_result(result.map(|_| json!("delivered"))))
                 .collect());
         }
-        Command::Request { to, payloads } => {
-            let requests = payloads
-                .into_iter()
-                .map(|payload| agent.request(SendRequest::new(to.clone(), payload)));
-            return Ok(try_join_all(requests)
-                .await?
-                .iter()
-                .map(|reply| json!(reply.payload))
-                .collect());
+        Command::Request { to, payloads, key, ttl_ms } => {
+            let requests = Vec::from_iter(payloads.into_iter().map(|payload| {
+                let request = SendRequest::new(to.clone(), payload);
+                agent.request(SendRequest { idempotency_key: key.clone(), ttl_ms, ..request })
+            }));
+            let mut replies = Vec::new();
+            for request in requests {
+                replies.push(json!(request.await?.payload));
+            }
+            return Ok(replies.into());
         }
-        Command::RunTask { to, text, key, task_id, cancel, awaits_resume } => {
+        Command::WaitForOutcome { id } => agent.wait_for_outcome(id).await?,
+        Command::WaitForResult { to, text } => {
+            let task = agent.open_task(OpenTaskRequest::new(to, text)).await?;
+            print_record("task", json!(task.id()));
+            drop(RESUMED.acquire().await);
+            return Ok(json!(task.wait_for_result().await?.payload.as_text()));
+        }
+        Command::RunTask { to, text, key, task_id, cancel, awaits_resume, pauses } => {
             let request =
                 OpenTaskRequest { idempotency_key: key, ..OpenTaskRequest::new(to, text) };
             let task = match task_id {
@@ -150,6 +170,9 @@ async fn run_command(agent: &Agent, command: Command) -> Result<Value> {
                     print_record("reason", json!(reason));
                 }
                 print_record("update", json!(update.task_state()));
+                if pauses {
+                    drop(RESUMED.acquire().await);
+                }
                 if cancel {
                     task.cancel().await?;
                 } else if update.task_state() == Some(TaskState::InputRequired) {
@@ -247,7 +270,11 @@ async fn handle_message(message: ReceivedMessage) -> Result<Option<Payload>, Han
     Ok(Some(message.payload))
 }
 
-async fn handle_task(request: ReceivedMessage, task: Task) -> Result<Payload, HandlerError> {
+async fn handle_task(
+    agent: Agent,
+    request: ReceivedMessage,
+    task: Task,
+) -> Result<Payload, HandlerError> {
     struct InterruptionReport;
     impl Drop for InterruptionReport {
         fn drop(&mut self) {
@@ -272,6 +299,28 @@ async fn handle_task(request: ReceivedMessage, task: Task) -> Result<Payload, Ha
             print_record("input_headers", json!(answer.headers));
             Ok(answer.payload)
         }
+        "interview" => {
+            let mut answers = Vec::new();
+            for question in ["first", "second"] {
+                task.send_update(Some(TaskState::InputRequired), question.into()).await?;
+                answers.push(receive_text(&task).await?);
+            }
+            Ok(answers.join(",").into())
+        }
+        "collect" => {
+            let first = receive_text(&task).await?;
+            task.send_update(Some(TaskState::Working), first.as_str().into()).await?;
+            drop(RESUMED.acquire().await?);
+            Ok(format!("{first},{}", receive_text(&task).await?).into())
+        }
+        "pause" => Ok(RESUMED.acquire().await.map(|_| "done".into())?),
+        "delegate" => {
+            let subtask =
+                agent.open_task(OpenTaskRequest::new(request.sender_address(), "1")).await?;
+            subtask.wait_for_result().await?;
+            subtask.cancel().await?;
+            Ok("done".into())
+        }
         "block" => {
             let _report = InterruptionReport;
             task.send_update(Some(TaskState::Working), "started".into()).await?;
@@ -281,10 +330,16 @@ async fn handle_task(request: ReceivedMessage, task: Task) -> Result<Payload, Ha
     }
 }
 
+async fn receive_text(task: &Task) -> Result<String, HandlerError> {
+    let input = task.receive_update().await?.ok_or("no input")?;
+    Ok(input.payload.as_text().ok_or("the input is not text")?.into())
+}
+
 fn describe_result(result: Result<Value>) -> Value {
     result.unwrap_or_else(|error| match error {
         Error::Failed(failure) => json!(failure),
         Error::Api(error) => json!({ "code": error.code }),
+        Error::Unconfirmed(_) => json!({ "may_have_been_applied": error.may_have_been_applied() }),
         error => json!({ "error": error.to_string() }),
     })
 }

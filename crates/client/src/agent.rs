@@ -4,12 +4,13 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crate::batcher::{Batcher, build_result_error};
-use crate::replies::{OpenCall, ReplyQueue};
+use crate::replies::{OpenCall, PendingReply, ReplyQueue};
 use crate::retry::retry_call;
+use crate::task::Origin;
 use crate::tracker::{Subject, Tracker};
 use crate::transport::apply_timeout;
 use crate::types::*;
-use crate::{Client, Delivery, Error, Result, Task};
+use crate::{Client, Delivery, Error, Result, Task, spawn_call};
 
 const CREATION_WAIT: Duration = Duration::from_secs(30);
 /// The lifetime of a request whose `ttl_ms` is absent.
@@ -37,7 +38,10 @@ impl Client {
     pub async fn open_agent(&self, name: &str) -> Result<Agent> {
         let name = name.parse::<Name>().map_err(|error| Error::Configuration(error.to_string()))?;
         let info = match self.get_agent(&name).await {
-            Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+            // A node that is still discovering its agents makes the creation wait.
+            Err(error)
+                if matches!(error.code(), Some(ErrorCode::NotFound | ErrorCode::Unavailable)) =>
+            {
                 self.create_agent(&name, CREATION_WAIT).await
             }
             result => result,
@@ -79,14 +83,14 @@ impl Agent {
         let (agent, submission) = (self.clone(), self.submit(request));
         async move {
             let id = submission.await?;
-            agent.wait_for_outcome(id).await.map(|()| id)
+            agent.wait_for_outcome(id).await.map(|()| id).map_err(Error::mark_as_submitted)
         }
     }
 
     /// Sends a message and waits only until it is durable in the node's outbox.
     pub fn submit(&self, request: SendRequest) -> impl Future<Output = Result<MessageId>> + use<> {
         let keyed_agent = request.idempotency_key.is_some().then(|| self.clone());
-        let submission = self.0.batcher.submit_item(Submission::Message(request));
+        let submission = self.0.batcher.submit_item(Submission::Message(request), Duration::ZERO);
         async move {
             let SubmissionResult::Message(Outcome { id, .. }) = submission.await? else {
                 return Err(build_result_error());
@@ -122,11 +126,14 @@ impl Agent {
         let timeout = Duration::from_millis(*request.ttl_ms.get_or_insert(DEFAULT_REQUEST_TTL_MS));
         request.reply_queue = Some(self.0.replies.name.clone());
         let (agent, call, address) = (self.clone(), self.open_call(), request.to.clone());
+        let mut reply = self.0.replies.expect_reply(request.idempotency_key.clone());
         let submission = self.submit(request);
-        async move {
-            let reply = async { agent.receive_reply(call, address, submission.await?).await };
-            apply_timeout(timeout, reply).await
-        }
+        // A reply without a route holds a claim, so the route must not wait for the caller's poll.
+        spawn_call(apply_timeout(timeout, async move {
+            let id = submission.await?;
+            call.add_reply_route(id, &mut reply);
+            agent.receive_reply(reply, address, id).await.map_err(Error::mark_as_submitted)
+        }))
     }
 
     /// Passes `handler` the messages of the reply queue that no request awaits any more, instead
@@ -145,16 +152,16 @@ impl Agent {
         let (agent, call, has_key) =
             (self.clone(), self.open_call(), request.idempotency_key.is_some());
         let submission = self.submit_task(request);
-        async move {
-            let TaskInfo { id, state, queue, .. } = submission.await?.task;
-            agent.forget_ending(Subject::Task(id));
-            let is_new =
-                state == TaskState::Submitted && queue.as_ref() == Some(&agent.0.replies.name);
+        spawn_call(async move {
+            let task = submission.await?.task;
+            agent.forget_ending(Subject::Task(task.id));
+            let is_new = task.state == TaskState::Submitted
+                && task.queue.as_ref() == Some(&agent.0.replies.name);
             if has_key && !is_new {
-                return agent.resume_task(id).await;
+                return agent.resume_task(task.id).await.map_err(Error::mark_as_submitted);
             }
-            Ok(Task::new(agent, id, call.add_route(Subject::Task(id))))
-        }
+            Ok(Task::new(agent, call.add_task_route(&task), Origin::Opened))
+        })
     }
 
     /// Takes over a task that another handle or an earlier process opened. The handle yields the
@@ -162,17 +169,24 @@ impl Agent {
     pub async fn resume_task(&self, id: TaskId) -> Result<Task> {
         let call = self.open_call();
         let consumer = call.consumer.clone();
-        let mut route = call.add_route(Subject::Task(id));
-        let details =
-            retry_call(|| self.client().set_task_owner(self.name(), id, &consumer)).await?;
-        route.set_replay(details);
-        Ok(Task::new(self.clone(), id, route))
+        let task = self.set_task_owner(id, &consumer).await?;
+        self.forget_ending(Subject::Task(id));
+        Ok(Task::new(self.clone(), call.add_task_route(&task.info), Origin::Resumed { consumer }))
     }
 
     /// Returns the backlog of this agent's queues, the one with the oldest message first.
     pub async fn list_queues(&self) -> Result<Vec<QueueInfo>> {
-        let query = ListQuery { agent: Some(self.name().clone()), ..ListQuery::default() };
-        Ok(retry_call(|| self.client().list_queues(&query)).await?.items)
+        let (agent, limit) = (Some(self.name().clone()), limits::MAX_BATCH_ITEMS);
+        let (mut query, mut queues) =
+            (ListQuery { agent, limit, ..ListQuery::default() }, Vec::new());
+        loop {
+            let page = retry_call(|| self.client().list_queues(&query)).await?;
+            queues.extend(page.items);
+            if page.next.is_none() {
+                return Ok(queues);
+            }
+            query.after = page.next;
+        }
     }
 
     /// Waits until all sends are durable and all received replies are acknowledged.
@@ -186,7 +200,7 @@ impl Agent {
         &self,
         request: OpenTaskRequest,
     ) -> impl Future<Output = Result<TaskChange>> + use<> {
-        self.submit_task_change(Submission::Task(request))
+        self.submit_task_change(Submission::Task(request), Duration::ZERO)
     }
 
     /// Updates a task by its id, and waits until the update is durable.
@@ -195,7 +209,7 @@ impl Agent {
         task: TaskId,
         request: UpdateTaskRequest,
     ) -> impl Future<Output = Result<TaskChange>> + use<> {
-        self.submit_task_change(Submission::TaskUpdate { task, request })
+        self.submit_task_change(Submission::TaskUpdate { task, request }, Duration::ZERO)
     }
 
     pub(crate) async fn wait_for_end(&self, subject: Subject) -> Result<()> {
@@ -207,17 +221,30 @@ impl Agent {
     }
 
     /// An application can use an idempotency key again after its first message has expired.
-    fn forget_ending(&self, subject: Subject) {
+    pub(crate) fn forget_ending(&self, subject: Subject) {
         if let Some(tracker) = self.0.tracker.get() {
             tracker.forget_ending(subject);
         }
     }
 
-    fn submit_task_change(
+    pub(crate) async fn set_task_owner(&self, id: TaskId, consumer: &Name) -> Result<TaskDetails> {
+        self.client().retry_lookup(|| self.client().set_task_owner(self.name(), id, consumer)).await
+    }
+
+    pub(crate) async fn submit_reply(
+        &self,
+        reply: SendRequest,
+        retry_timeout: Duration,
+    ) -> Result<()> {
+        self.0.batcher.submit_item(Submission::Message(reply), retry_timeout).await.map(drop)
+    }
+
+    pub(crate) fn submit_task_change(
         &self,
         submission: Submission,
+        retry_timeout: Duration,
     ) -> impl Future<Output = Result<TaskChange>> + use<> {
-        let submission = self.0.batcher.submit_item(submission);
+        let submission = self.0.batcher.submit_item(submission, retry_timeout);
         async {
             match submission.await? {
                 SubmissionResult::Task(change) => Ok(change),
@@ -232,24 +259,21 @@ impl Agent {
 
     async fn receive_reply(
         &self,
-        call: OpenCall,
+        mut reply: PendingReply,
         address: Address,
         id: MessageId,
     ) -> Result<ReceivedMessage> {
-        let mut route = call.add_route(Subject::Message(id));
         let receive_reply = async {
             let recipient = match address {
                 Address::Identifier { id, .. } => id,
                 Address::Name(_) => {
-                    retry_call(|| self.client().get_message(self.name(), id)).await?.recipient
+                    self.client()
+                        .retry_lookup(|| self.client().get_message(self.name(), id))
+                        .await?
+                        .recipient
                 }
             };
-            loop {
-                let message = route.receive_message().await?;
-                if message.sender == recipient {
-                    return Ok(message);
-                }
-            }
+            reply.wait_for_reply(recipient).await
         };
         tokio::select! {
             biased;

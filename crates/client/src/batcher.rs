@@ -82,10 +82,11 @@ impl Batcher {
     }
 
     /// Queues `submission` now, and yields its `Message` or `Task` result. Dropping the future
-    /// after it was polled prevents any further attempt.
+    /// after it was polled prevents any further attempt. `retry_timeout` extends the repetition.
     pub(crate) fn submit_item(
         &self,
         mut submission: Submission,
+        retry_timeout: Duration,
     ) -> impl Future<Output = Result<SubmissionResult>> + use<> {
         let (response, receiver) = oneshot::channel();
         let was_awaited = Arc::new(AtomicBool::new(false));
@@ -97,7 +98,7 @@ impl Batcher {
             let _ = self.new_items.send(Item {
                 submission,
                 stream: None,
-                deadline: Instant::now() + RETRY_TIMEOUT,
+                deadline: Instant::now() + retry_timeout.max(RETRY_TIMEOUT),
                 response,
                 was_awaited: was_awaited.clone(),
                 _unanswered: self.unanswered.subscribe(),
@@ -225,7 +226,9 @@ impl Shared {
                     item.stream = Some(stream);
                     refusals.handle_error(item, error.into(), false);
                 }
-                Ok(Some(SubmissionResult::Error(error))) => item.fail(error.into()),
+                Ok(Some(SubmissionResult::Error(error))) => {
+                    refusals.handle_error(item, error.into(), false)
+                }
                 Ok(result) => drop(item.response.send(result.ok_or_else(build_result_error))),
             }
         }

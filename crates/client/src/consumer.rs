@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::calls::to_milliseconds;
@@ -99,6 +99,7 @@ struct Shared {
     client: Client,
     request: PollRequest,
     keys: Mutex<KeyMemory>,
+    poll_interruption: Notify,
 }
 
 #[derive(Default)]
@@ -106,6 +107,20 @@ struct KeyMemory {
     seen: HashSet<DeliveryKey>,
     /// The seen keys whose settlement was answered while the current poll was open.
     settled: HashSet<DeliveryKey>,
+    /// The seen keys that were offered again since their settlement was first posted.
+    reoffered: HashSet<DeliveryKey>,
+}
+
+impl KeyMemory {
+    /// Returns whether any of them was offered again.
+    fn forget_settled_keys(&mut self) -> bool {
+        let mut was_reoffered = false;
+        for key in self.settled.drain() {
+            self.seen.remove(&key);
+            was_reoffered |= self.reoffered.remove(&key);
+        }
+        was_reoffered
+    }
 }
 
 impl Consumer {
@@ -137,7 +152,12 @@ impl Consumer {
             own_tasks,
         };
         let renewals = start_renewals(&client, request.consumer.clone(), lease);
-        let shared = Arc::new(Shared { client, request, keys: Mutex::default() });
+        let shared = Arc::new(Shared {
+            client,
+            request,
+            keys: Mutex::default(),
+            poll_interruption: Notify::new(),
+        });
         // `max_in_flight` bounds both channels.
         let (message_sender, messages) = mpsc::unbounded_channel();
         let (settlements, settlement_receiver) = mpsc::unbounded_channel();
@@ -253,22 +273,26 @@ impl Shared {
     ) {
         let mut request = PollRequest { max_in_flight, ..self.request.clone() };
         let error = loop {
-            let response = match retry_call(|| self.client.poll_inbox(&request)).await {
+            if lock_mutex(&self.keys).forget_settled_keys() {
+                // A stale offer, or a new claim of the same message. The node knows which.
+                request.cursor = None;
+            }
+            let response = tokio::select! {
+                response = retry_call(|| self.client.poll_inbox(&request)) => response,
+                () = self.poll_interruption.notified() => continue,
+            };
+            let response = match response {
                 Ok(response) => response,
                 Err(error) => break error,
             };
             request.cursor = Some(response.cursor);
-            let KeyMemory { seen, settled } = &mut *lock_mutex(&self.keys);
+            let KeyMemory { seen, reoffered, .. } = &mut *lock_mutex(&self.keys);
             for message in response.messages {
                 if seen.insert(message.key()) {
                     let _ = messages.send(Ok(message));
-                } else if settled.contains(&message.key()) {
-                    // A stale offer, or a new claim of a retried dead letter. The node knows which.
-                    request.cursor = None;
+                } else {
+                    reoffered.insert(message.key());
                 }
-            }
-            for key in settled.drain() {
-                seen.remove(&key);
             }
         };
         let _ = messages.send(Err(error));
@@ -302,6 +326,9 @@ impl Shared {
         mut claims: Vec<Claim>,
     ) -> usize {
         let claim_count = claims.len();
+        for claim in &claims {
+            lock_mutex(&self.keys).reoffered.remove(&claim.key);
+        }
         let mut backoff = Backoff::default();
         loop {
             let messages = claims.iter().map(|claim| claim.key.clone()).collect();
@@ -312,7 +339,14 @@ impl Shared {
             let answered = claims.extract_if(.., |_| {
                 remaining.next().is_some_and(|status| *status != SettleStatus::Unconfirmed)
             });
-            lock_mutex(&self.keys).settled.extend(answered.map(|claim| claim.key));
+            for Claim { key, .. } in answered {
+                let mut keys = lock_mutex(&self.keys);
+                // The skipped offer may be a later claim than the one that this call ended.
+                if keys.reoffered.contains(&key) {
+                    self.poll_interruption.notify_one();
+                }
+                keys.settled.insert(key);
+            }
             if claims.is_empty() {
                 return claim_count;
             }

@@ -18,7 +18,7 @@ pub enum Error {
     /// The peer's application ended the task in a state other than `completed`.
     #[error("the task ended as {state}{}", .reason.map(|reason| format!(": {reason}")).unwrap_or_default())]
     TaskNotCompleted { state: TaskState, reason: Option<FailureReason>, payload: Payload },
-    /// The last attempt of a send failed with this error, and an earlier one may have been queued.
+    /// A send may have been queued, and its last attempt or the wait for its outcome had this error.
     #[error("{0}; an earlier attempt may have reached the node")]
     Unconfirmed(Box<Error>),
     /// A background task of this client has stopped.
@@ -72,6 +72,14 @@ impl Error {
             Self::Unconfirmed(error) => error.retry_after(),
             _ => None,
         }
+    }
+
+    /// Converts the error of a call after a submission, whose refusal does not undo that submission.
+    pub(crate) fn mark_as_submitted(self) -> Self {
+        if self.may_have_been_applied() || matches!(self, Self::Failed(_)) {
+            return self;
+        }
+        Self::Unconfirmed(Box::new(self))
     }
 
     /// Returns whether the call may have had its effect. If so, a repeated send needs `retry`.

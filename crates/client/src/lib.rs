@@ -39,6 +39,24 @@ pub fn generate_name() -> types::Name {
     digits.parse().expect("32 hexadecimal digits are a valid name")
 }
 
+/// Runs `call` whether or not the result is polled. Dropping the result after a poll cancels it.
+fn spawn_call<T: Send + 'static>(
+    call: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl Future<Output = Result<T>> {
+    struct AbortOnDrop(tokio::task::AbortHandle);
+    impl Drop for AbortOnDrop {
+        fn drop(&mut self) {
+            self.0.abort();
+        }
+    }
+
+    let task = tokio::spawn(call);
+    async {
+        let _guard = AbortOnDrop(task.abort_handle());
+        task.await.unwrap_or(Err(Error::Closed))
+    }
+}
+
 /// No code panics while it holds one of this crate's locks.
 fn lock_mutex<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
     mutex.lock().expect("the mutex is not poisoned")

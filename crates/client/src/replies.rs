@@ -5,15 +5,19 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
-use crate::router::{Route, Router, get_subject};
+use crate::router::{Route, Router};
 use crate::tracker::Subject;
-use crate::types::{Name, limits};
-use crate::{Client, Consumer, ConsumerOptions, Delivery, Result, Server, lock_mutex};
+use crate::types::*;
+use crate::{Client, Consumer, ConsumerOptions, Delivery, Error, Result, Server, lock_mutex};
 
 pub(crate) type LateReplyHandler = Box<dyn Fn(Delivery) + Send>;
+
+/// The replies to one request, or the consumer's error.
+type ReplyRoute = watch::Sender<Vec<Result<ReceivedMessage>>>;
 
 pub(crate) struct ReplyQueue {
     pub name: Name,
@@ -30,12 +34,26 @@ pub(crate) struct OpenCall {
     state: Arc<Mutex<State>>,
 }
 
+/// One call's wait for a reply. Concurrent calls with one idempotency key share their route.
+pub(crate) struct PendingReply {
+    key: Option<String>,
+    id: Option<MessageId>,
+    route: ReplyRoute,
+    /// Counts this call among the route's receivers until it is dropped.
+    replies: Option<watch::Receiver<Vec<Result<ReceivedMessage>>>>,
+    state: Arc<Mutex<State>>,
+}
+
 #[derive(Default)]
 struct State {
     router: Router,
+    /// Each route has the number of its calls.
+    reply_routes: HashMap<MessageId, (usize, ReplyRoute)>,
+    keyed_routes: HashMap<String, ReplyRoute>,
     call_count: u64,
     open_calls: BTreeSet<u64>,
-    unrouted: HashMap<Option<Subject>, Vec<Delivery>>,
+    /// Each message has `call_count` at its arrival.
+    unrouted: HashMap<Option<Subject>, Vec<(u64, Delivery)>>,
     /// The keys of `unrouted`, each with `call_count` at its first message's arrival.
     arrivals: VecDeque<(u64, Option<Subject>)>,
     late_reply_handler: Option<LateReplyHandler>,
@@ -49,11 +67,19 @@ impl ReplyQueue {
     /// Starts the consumer, unless it runs.
     pub fn open_call(&self, client: &Client, agent: &Name) -> OpenCall {
         let mut consumer = lock_mutex(&self.consumer);
+        let state = &mut *lock_mutex(&self.state);
+        if state.router.get_error().is_some() {
+            (*consumer, state.router) = Default::default();
+        }
         let (consumer, _) = consumer.get_or_insert_with(|| {
             let options = ConsumerOptions {
                 agents: Some(vec![agent.clone()]),
                 queue: Some(self.name.clone()),
                 max_in_flight: limits::MAX_BATCH_ITEMS,
+                // A lost lease returns the unread messages to the queue.
+                redeliver: true,
+                max_attempts: u32::MAX,
+                redeliver_delay: Duration::ZERO,
                 ..ConsumerOptions::default()
             };
             let consumer = Consumer::start(client.clone(), options);
@@ -62,10 +88,22 @@ impl ReplyQueue {
                 Server::spawn(|stopped| route_replies(self.state.clone(), consumer, stopped)),
             )
         });
-        let state = &mut *lock_mutex(&self.state);
         state.call_count += 1;
         state.open_calls.insert(state.call_count);
         OpenCall { consumer: consumer.clone(), number: state.call_count, state: self.state.clone() }
+    }
+
+    pub fn expect_reply(&self, key: Option<String>) -> PendingReply {
+        let routes = &mut lock_mutex(&self.state).keyed_routes;
+        let route =
+            key.clone().map(|key| routes.entry(key).or_default().clone()).unwrap_or_default();
+        PendingReply {
+            key,
+            id: None,
+            replies: Some(route.subscribe()),
+            route,
+            state: self.state.clone(),
+        }
     }
 
     pub fn set_late_reply_handler(&self, handler: LateReplyHandler) {
@@ -79,13 +117,23 @@ impl ReplyQueue {
 }
 
 impl OpenCall {
-    pub fn add_route(self, subject: Subject) -> Route {
+    pub fn add_task_route(self, task: &TaskInfo) -> Route {
         let mut state = lock_mutex(&self.state);
-        let route = state.router.add_route(subject);
-        for delivery in state.unrouted.remove(&Some(subject)).unwrap_or_default() {
-            state.router.route_delivery(delivery);
-        }
+        // An earlier deadline belongs to an earlier task with the same idempotency key.
+        state.router.settle_task(task.id, Settlement::Acknowledge, |message| {
+            message.task.is_some_and(|context| context.deadline < task.deadline)
+        });
+        let route = state.router.add_route(task.id);
+        state.handle_unrouted_messages(Subject::Task(task.id), 0);
         route
+    }
+
+    pub fn add_reply_route(self, id: MessageId, reply: &mut PendingReply) {
+        let mut state = lock_mutex(&self.state);
+        reply.id = Some(id);
+        state.reply_routes.entry(id).or_insert_with(|| (0, reply.route.clone())).0 += 1;
+        reply.route.send_modify(|replies| replies.extend(state.router.get_error().map(Err)));
+        state.handle_unrouted_messages(Subject::Message(id), self.number);
     }
 }
 
@@ -97,14 +145,73 @@ impl Drop for OpenCall {
     }
 }
 
+impl PendingReply {
+    pub async fn wait_for_reply(&mut self, sender: AgentId) -> Result<ReceivedMessage> {
+        let replies = self.replies.as_mut().ok_or(Error::Closed)?;
+        let is_answer = |reply: &&Result<ReceivedMessage>| !matches!(reply, Ok(reply) if reply.sender != sender);
+        loop {
+            if let Some(reply) = replies.borrow_and_update().iter().find(is_answer) {
+                return reply.clone();
+            }
+            replies.changed().await.map_err(|_| Error::Closed)?;
+        }
+    }
+}
+
+impl Drop for PendingReply {
+    fn drop(&mut self) {
+        let mut state = lock_mutex(&self.state);
+        self.replies = None;
+        if let Some(key) = self.key.as_ref().filter(|_| self.route.is_closed()) {
+            state.keyed_routes.remove(key);
+        }
+        if let Some(id) = self.id
+            && let Some((call_count, _)) = state.reply_routes.get_mut(&id)
+        {
+            *call_count -= 1;
+            if *call_count == 0 {
+                state.reply_routes.remove(&id);
+            }
+        }
+    }
+}
+
 impl State {
+    fn handle_unrouted_messages(&mut self, subject: Subject, call_number: u64) {
+        for (call_count, delivery) in self.unrouted.remove(&Some(subject)).unwrap_or_default() {
+            // A reply that preceded the call may answer an earlier request with the same key.
+            if call_count < call_number {
+                self.handle_late_reply(delivery);
+            } else {
+                self.handle_delivery(delivery);
+            }
+        }
+    }
+
+    fn handle_late_reply(&self, delivery: Delivery) {
+        match &self.late_reply_handler {
+            Some(handler) => handler(delivery),
+            None => delivery.reject(),
+        }
+    }
+
     fn handle_delivery(&mut self, delivery: Delivery) {
-        let Some(delivery) = self.router.route_delivery(delivery) else { return };
-        let subject = get_subject(&delivery.message);
+        let ReceivedMessage { task, reply_to, .. } = delivery.message;
+        let subject = task.map(|task| Subject::Task(task.id)).or(reply_to.map(Subject::Message));
+        if let Some(Subject::Task(id)) = subject
+            && self.router.has_route(id)
+        {
+            return self.router.route_delivery(id, delivery);
+        }
+        if let Some(Subject::Message(id)) = subject
+            && let Some((_, route)) = self.reply_routes.get(&id)
+        {
+            return route.send_modify(|replies| replies.push(Ok(delivery.acknowledge())));
+        }
         if !self.unrouted.contains_key(&subject) {
             self.arrivals.push_back((self.call_count, subject));
         }
-        self.unrouted.entry(subject).or_default().push(delivery);
+        self.unrouted.entry(subject).or_default().push((self.call_count, delivery));
         self.settle_unexpected_messages();
     }
 
@@ -113,15 +220,23 @@ impl State {
         while let Some((_, subject)) =
             self.arrivals.pop_front_if(|(call_count, _)| *call_count < oldest_call)
         {
-            for delivery in self.unrouted.remove(&subject).unwrap_or_default() {
-                match (subject, &self.late_reply_handler) {
-                    // The node keeps the task's question and result for `Agent::resume_task`.
-                    (Some(Subject::Task(_)), _) => drop(delivery.acknowledge()),
-                    (_, Some(handler)) => handler(delivery),
-                    (_, None) => delivery.reject(),
+            for (_, delivery) in self.unrouted.remove(&subject).unwrap_or_default() {
+                match subject {
+                    Some(Subject::Task(id)) => self.router.route_delivery(id, delivery),
+                    _ => self.handle_late_reply(delivery),
                 }
             }
         }
+    }
+
+    fn fail_routes(&mut self, error: Error) {
+        for (_, delivery) in self.unrouted.drain().flat_map(|(_, deliveries)| deliveries) {
+            delivery.release();
+        }
+        for (_, route) in self.reply_routes.values() {
+            route.send_modify(|replies| replies.push(Err(error.clone())));
+        }
+        self.router.close(error);
     }
 }
 
@@ -131,15 +246,14 @@ async fn route_replies(
     mut stopped: oneshot::Receiver<()>,
 ) -> Result<()> {
     loop {
-        tokio::select! {
-            delivery = consumer.receive_delivery() => lock_mutex(&state).handle_delivery(delivery?),
+        let delivery = tokio::select! {
+            delivery = consumer.receive_delivery() => delivery,
             _ = &mut stopped => break,
-        }
+        };
+        let mut state = lock_mutex(&state);
+        let delivery = delivery.inspect_err(|error| state.fail_routes(error.clone()))?;
+        state.handle_delivery(delivery);
     }
-    lock_mutex(&state)
-        .unrouted
-        .drain()
-        .flat_map(|(_, deliveries)| deliveries)
-        .for_each(Delivery::release);
+    lock_mutex(&state).fail_routes(Error::Closed);
     consumer.close().await
 }

@@ -1,132 +1,203 @@
-//! Hands replies and task messages to the calls that await them.
+//! Hands a task's messages to its handles.
 //!
-//! A task's message is acknowledged at once and buffered, so that one unread task cannot use up
-//! the consumer's claims and stall the others. A reply is acknowledged when its call reads it.
+//! A message is acknowledged when a handle reads it, so that an unread one can go to another process.
+//! Beyond a limit, unread messages are acknowledged too, since their claims would stall other tasks.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
-use crate::consumer::SettlementGuard;
-use crate::tracker::Subject;
 use crate::types::*;
 use crate::{Delivery, Error, Result, lock_mutex};
 
-/// The unread bytes of one route. A message beyond them is rejected, and ends the route.
+/// The unread messages whose claims one consumer holds.
+const MAX_HELD_COUNT: usize = 4096;
+const MAX_HELD_BYTES: usize = 64 << 20;
+/// The unread bytes of one route. It discards the messages beyond them.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// What a message costs in addition to its payload.
 const MESSAGE_OVERHEAD_BYTES: usize = 1024;
 
-type Buffered = Result<(ReceivedMessage, Option<SettlementGuard>, OwnedSemaphorePermit)>;
+type Buffered = Result<(ReceivedMessage, OwnedSemaphorePermit)>;
 
 #[derive(Clone, Default)]
-pub(crate) struct Router(Arc<Mutex<HashMap<Subject, RouteSender>>>);
+pub(crate) struct Router(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    routes: HashMap<TaskId, Vec<RouteSender>>,
+    /// Each task's key in `arrivals`, and its unsettled messages.
+    held: HashMap<TaskId, (u64, VecDeque<Delivery>)>,
+    arrivals: BTreeMap<u64, TaskId>,
+    held_count: usize,
+    held_bytes: usize,
+    /// Why the consumer has stopped.
+    error: Option<Error>,
+}
 
 struct RouteSender {
     messages: mpsc::UnboundedSender<Buffered>,
     free_bytes: Arc<Semaphore>,
+    /// Its messages are acknowledged on arrival, until it has read them all.
+    is_lagging: bool,
 }
 
-/// Receives the messages about one subject, until it is dropped.
+/// The messages of a task that one handle has not read.
 pub(crate) struct Route {
-    router: Router,
-    subject: Subject,
+    pub router: Router,
+    pub task_id: TaskId,
     messages: mpsc::UnboundedReceiver<Buffered>,
-    replay: Replay,
-}
-
-/// The question or the end of a resumed task, which an earlier reader may have consumed.
-#[derive(Default)]
-struct Replay {
-    /// It is yielded after `unread_count` messages, unless it is among them.
-    item: Option<Box<Result<ReceivedMessage>>>,
-    unread_count: usize,
-    yielded_id: Option<MessageId>,
+    /// The next message, or the error that follows the last one.
+    first: Option<Buffered>,
 }
 
 impl Router {
-    pub(crate) fn add_route(&self, subject: Subject) -> Route {
+    /// The route starts with the task's held messages.
+    pub fn add_route(&self, task_id: TaskId) -> Route {
         let (sender, messages) = mpsc::unbounded_channel();
         let free_bytes = Arc::new(Semaphore::new(MAX_BUFFERED_BYTES));
-        lock_mutex(&self.0).insert(subject, RouteSender { messages: sender, free_bytes });
-        Route { router: self.clone(), subject, messages, replay: Replay::default() }
+        let mut sender = RouteSender { messages: sender, free_bytes, is_lagging: false };
+        let mut state = lock_mutex(&self.0);
+        for delivery in state.held.get(&task_id).into_iter().flat_map(|(_, held)| held) {
+            sender.add_message(&delivery.message);
+        }
+        if state.error.is_none() {
+            state.routes.entry(task_id).or_default().push(sender);
+        }
+        Route { router: self.clone(), task_id, messages, first: None }
     }
 
-    /// Returns `delivery` if no route takes it.
-    pub(crate) fn route_delivery(&self, delivery: Delivery) -> Option<Delivery> {
-        let Some(subject) = get_subject(&delivery.message) else { return Some(delivery) };
-        let mut routes = lock_mutex(&self.0);
-        let Some(route) = routes.get(&subject) else { return Some(delivery) };
-        let byte_count = (delivery.message.payload.bytes.len() + MESSAGE_OVERHEAD_BYTES) as u32;
-        match route.free_bytes.clone().try_acquire_many_owned(byte_count) {
-            Ok(permit) => {
-                let _ = route.messages.send(Ok(match subject {
-                    Subject::Task(_) => (delivery.acknowledge(), None, permit),
-                    Subject::Message(_) => (delivery.message, Some(delivery.guard), permit),
-                }));
-            }
-            Err(_) => {
-                let message = format!("the unread messages exceed {MAX_BUFFERED_BYTES} bytes");
-                let _ =
-                    route.messages.send(Err(ApiError::new(ErrorCode::TooLarge, message).into()));
-                routes.remove(&subject);
-                delivery.reject();
+    pub fn has_route(&self, task_id: TaskId) -> bool {
+        lock_mutex(&self.0).routes.contains_key(&task_id)
+    }
+
+    pub fn route_delivery(&self, task_id: TaskId, delivery: Delivery) {
+        let state = &mut *lock_mutex(&self.0);
+        let mut is_lagging = false;
+        for route in state.routes.get_mut(&task_id).into_iter().flatten() {
+            route.add_message(&delivery.message);
+            is_lagging |= route.is_lagging;
+        }
+        if is_lagging {
+            return drop(delivery.acknowledge());
+        }
+        state.hold_delivery(task_id, delivery);
+        while (state.held_count > MAX_HELD_COUNT || state.held_bytes > MAX_HELD_BYTES)
+            && let Some(&oldest_id) = state.arrivals.values().next()
+        {
+            while state.settle_first(oldest_id, Settlement::Acknowledge, |_| true).is_some() {}
+            for route in state.routes.get_mut(&oldest_id).into_iter().flatten() {
+                route.is_lagging = true;
             }
         }
-        None
+    }
+
+    pub fn acknowledge_message(&self, task_id: TaskId, id: MessageId) {
+        lock_mutex(&self.0).settle_first(task_id, Settlement::Acknowledge, |held| held.id == id);
+    }
+
+    /// Settles the task's held messages that satisfy `is_selected`.
+    pub fn settle_task(
+        &self,
+        task_id: TaskId,
+        settlement: Settlement,
+        is_selected: impl Fn(&ReceivedMessage) -> bool,
+    ) {
+        let mut state = lock_mutex(&self.0);
+        while state.settle_first(task_id, settlement, &is_selected).is_some() {}
+    }
+
+    /// Releases the held messages. Each route then yields only `error`.
+    pub fn close(&self, error: Error) {
+        let closed = State { error: Some(error), ..State::default() };
+        let state = std::mem::replace(&mut *lock_mutex(&self.0), closed);
+        state.held.into_values().flat_map(|(_, held)| held).for_each(Delivery::release);
+    }
+
+    pub fn get_error(&self) -> Option<Error> {
+        lock_mutex(&self.0).error.clone()
     }
 }
 
-pub(crate) fn get_subject(message: &ReceivedMessage) -> Option<Subject> {
-    message.task.map(|task| Subject::Task(task.id)).or(message.reply_to.map(Subject::Message))
+impl State {
+    fn hold_delivery(&mut self, task_id: TaskId, delivery: Delivery) {
+        self.held_count += 1;
+        self.held_bytes += compute_size(&delivery.message);
+        let (_, held) = self.held.entry(task_id).or_insert_with(|| {
+            let number = self.arrivals.keys().next_back().map_or(0, |number| number + 1);
+            self.arrivals.insert(number, task_id);
+            (number, VecDeque::new())
+        });
+        held.push_back(delivery);
+    }
+
+    fn settle_first(
+        &mut self,
+        task_id: TaskId,
+        settlement: Settlement,
+        is_selected: impl Fn(&ReceivedMessage) -> bool,
+    ) -> Option<()> {
+        let (number, held) = self.held.get_mut(&task_id)?;
+        let delivery = held.remove(held.iter().position(|held| is_selected(&held.message))?)?;
+        if held.is_empty() {
+            self.arrivals.remove(number);
+            self.held.remove(&task_id);
+        }
+        self.held_count -= 1;
+        self.held_bytes -= compute_size(&delivery.message);
+        delivery.guard.settle(settlement);
+        Some(())
+    }
+}
+
+impl RouteSender {
+    fn add_message(&mut self, message: &ReceivedMessage) {
+        self.is_lagging &= self.free_bytes.available_permits() < MAX_BUFFERED_BYTES;
+        if self.free_bytes.is_closed() {
+            return;
+        }
+        let permit = self.free_bytes.clone().try_acquire_many_owned(compute_size(message) as u32);
+        let _ = self.messages.send(permit.map(|permit| (message.clone(), permit)).map_err(|_| {
+            self.free_bytes.close();
+            let message = format!("the unread messages exceed {MAX_BUFFERED_BYTES} bytes");
+            ApiError::new(ErrorCode::TooLarge, message).into()
+        }));
+    }
 }
 
 impl Route {
-    pub(crate) fn set_replay(&mut self, task: TaskDetails) {
-        let TaskInfo { state, reason, .. } = task.info;
-        let error = match reason {
-            Some(reason) if !reason.is_set_by_worker() => {
-                Error::Failed(Failure { reason, may_have_been_processed: true })
-            }
-            _ => Error::TaskNotCompleted { state, reason, payload: Payload::default() },
-        };
-        let item = if state.is_terminal() {
-            Some(task.result.ok_or(error))
-        } else {
-            task.question.map(Ok)
-        };
-        self.replay =
-            Replay { item: item.map(Box::new), unread_count: task.unread_count, yielded_id: None };
+    /// Cancel safe. After an overflow, it yields the code `too_large`.
+    pub async fn wait_for_message(&mut self) -> Result<()> {
+        if self.first.is_none() {
+            self.first = Some(self.messages.recv().await.unwrap_or(Err(Error::Closed)));
+        }
+        let own_error = || self.first.as_ref()?.as_ref().err().cloned();
+        self.router.get_error().or_else(own_error).map_or(Ok(()), Err)
     }
 
-    /// Cancel safe.
-    pub(crate) async fn receive_message(&mut self) -> Result<ReceivedMessage> {
-        let replay = &mut self.replay;
-        if let Some(item) = replay.item.take_if(|_| replay.unread_count == 0) {
-            return item.inspect(|message| replay.yielded_id = Some(message.id));
-        }
-        loop {
-            let (message, guard, _) = self.messages.recv().await.ok_or(Error::Closed)??;
-            if let Some(guard) = guard {
-                guard.settle(Settlement::Acknowledge);
-            }
-            replay.unread_count = replay.unread_count.saturating_sub(1);
-            replay.item.take_if(|item| matches!(&**item, Ok(other) if other.id == message.id));
-            if replay.yielded_id != Some(message.id) {
-                return Ok(message);
-            }
-        }
+    pub fn has_message(&self) -> bool {
+        !self.messages.is_empty() || matches!(self.first, Some(Ok(_)))
+    }
+
+    /// Returns the message for which [`Self::wait_for_message`] has waited.
+    pub fn take_message(&mut self) -> Option<ReceivedMessage> {
+        Some(self.first.take_if(|first| first.is_ok())?.ok()?.0)
     }
 }
 
 impl Drop for Route {
     fn drop(&mut self) {
-        let mut routes = lock_mutex(&self.router.0);
+        let routes = &mut lock_mutex(&self.router.0).routes;
         self.messages.close();
-        // A call with the same idempotency key may have replaced this route.
-        if routes.get(&self.subject).is_some_and(|route| route.messages.is_closed()) {
-            routes.remove(&self.subject);
+        let Some(senders) = routes.get_mut(&self.task_id) else { return };
+        senders.retain(|sender| !sender.messages.is_closed());
+        if senders.is_empty() {
+            routes.remove(&self.task_id);
         }
     }
+}
+
+fn compute_size(message: &ReceivedMessage) -> usize {
+    message.payload.bytes.len() + MESSAGE_OVERHEAD_BYTES
 }

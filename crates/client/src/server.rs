@@ -1,14 +1,19 @@
 //! Runs an application's handlers, once per message and once per task.
 
+use std::collections::{HashSet, VecDeque};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::Instant;
 
+use crate::consumer::SettlementGuard;
 use crate::router::Router;
+use crate::task::Origin;
 use crate::tracker::Subject;
 use crate::types::*;
 use crate::{Agent, Consumer, ConsumerOptions, Delivery, Error, Result, Task};
@@ -33,6 +38,19 @@ pub struct ServerBuilder {
 pub struct Server {
     stop: oneshot::Sender<()>,
     dispatcher: JoinHandle<Result<()>>,
+}
+
+/// The messages that a server has claimed.
+struct Dispatcher {
+    builder: Arc<ServerBuilder>,
+    router: Router,
+    /// A task's handler returns the settlement of its request.
+    handlers: JoinSet<Option<(Task, SettlementGuard, Settlement)>>,
+    /// The node's limit does not count a handler whose claim it has lost, as in a restore.
+    waiting: VecDeque<(Delivery, Option<Task>)>,
+    task_ids: HashSet<TaskId>,
+    released_task_ids: HashSet<TaskId>,
+    is_stopping: bool,
 }
 
 impl Agent {
@@ -93,54 +111,48 @@ impl ServerBuilder {
         let agents = Some(vec![self.agent.name().clone()]);
         let options = ConsumerOptions { agents, ..self.options.clone() };
         let mut consumer = Consumer::start(self.agent.client().clone(), options);
-        let (router, mut handlers) = (Router::default(), JoinSet::new());
-        loop {
+        let mut dispatcher = Dispatcher {
+            builder: self,
+            router: Router::default(),
+            handlers: JoinSet::new(),
+            waiting: VecDeque::new(),
+            task_ids: HashSet::new(),
+            released_task_ids: HashSet::new(),
+            is_stopping: false,
+        };
+        while !(dispatcher.is_stopping && dispatcher.handlers.is_empty()) {
             tokio::select! {
                 biased;
-                _ = &mut stopped => break,
-                Some(_) = handlers.join_next() => {}
-                delivery = consumer.receive_delivery() => self.dispatch_delivery(delivery?, &router, &mut handlers),
-            }
-        }
-        if !handlers.is_empty() {
-            consumer.set_max_in_flight(0).await;
-        }
-        // The running handlers still get their tasks' messages.
-        while !handlers.is_empty() {
-            tokio::select! {
-                _ = handlers.join_next() => {}
-                delivery = consumer.receive_delivery() => {
-                    if let Some(delivery) = route_task_input(delivery?, &router) {
-                        delivery.release();
+                _ = &mut stopped, if !dispatcher.is_stopping => {
+                    dispatcher.is_stopping = true;
+                    // The running handlers still get their tasks' messages.
+                    if !dispatcher.handlers.is_empty() {
+                        consumer.set_max_in_flight(0).await;
                     }
                 }
+                Some(result) = dispatcher.handlers.join_next() => {
+                    if let Ok(Some((task, request, settlement))) = result {
+                        dispatcher.settle_task(&task, request, settlement);
+                    }
+                }
+                delivery = consumer.receive_delivery() => dispatcher.dispatch_delivery(delivery?),
             }
+            dispatcher.start_waiting_handlers();
         }
         consumer.close().await
     }
 
-    fn dispatch_delivery(
-        self: &Arc<Self>,
-        delivery: Delivery,
-        router: &Router,
-        handlers: &mut JoinSet<()>,
-    ) {
-        let Some(delivery) = route_task_input(delivery, router) else { return };
-        match delivery.message.task.filter(|task| task.role == TaskRole::Worker) {
-            Some(TaskContext { id, .. }) => {
-                let task = Task::new(self.agent.clone(), id, router.add_route(Subject::Task(id)));
-                handlers.spawn(self.clone().run_task_handler(delivery, task))
-            }
-            None => handlers.spawn(self.clone().run_message_handler(delivery)),
-        };
-    }
-
     async fn run_message_handler(self: Arc<Self>, Delivery { message, guard }: Delivery) {
-        let id = message.id;
+        let (id, lifetime) = (message.id, compute_lifetime(&message));
         let reply = message.reply_queue.is_some().then(|| message.build_reply(Payload::default()));
         let result = catch_panic(async {
             if let Some((payload, reply)) = (self.message_handler)(message).await?.zip(reply) {
-                self.agent.submit(SendRequest { payload, ..reply }).await?;
+                match self.agent.submit_reply(SendRequest { payload, ..reply }, lifetime).await {
+                    Err(error) if error.is_transient() => {
+                        tracing::warn!(message_id = %id, %error, "the message expired before the node took its reply");
+                    }
+                    result => result?,
+                }
             }
             Ok(())
         });
@@ -153,24 +165,33 @@ impl ServerBuilder {
         }
     }
 
-    /// Holds the claim of the request, so that the task stays with this consumer and fails with it.
-    async fn run_task_handler(self: Arc<Self>, Delivery { message, guard }: Delivery, task: Task) {
-        let last_update = tokio::select! {
-            update = self.compute_last_update(message, &task) => Some(update),
-            () = task.wait_for_interruption() => None,
+    /// Returns the settlement of `request`. A rejection makes the node fail a task that would stay
+    /// open without a handler.
+    async fn run_task_handler(&self, request: ReceivedMessage, task: &Task) -> Settlement {
+        let (state, payload) = tokio::select! {
+            biased;
+            end = task.wait_for_interruption() => {
+                return if end.is_ok() { Settlement::Acknowledge } else { Settlement::Reject };
+            }
+            update = self.compute_last_update(request, task) => update,
         };
-        if let Some((state, payload)) = last_update.filter(|_| task.needs_last_update())
-            && let Err(error) = task.send_update(Some(state), payload).await
-            && error.code() != Some(ErrorCode::TaskEnded)
-        {
-            tracing::warn!(task_id = %task.id(), %error, "the node refused the task's result");
-            let reason =
-                (error.code() == Some(ErrorCode::TooLarge)).then_some(FailureReason::TooLarge);
-            let request =
-                UpdateTaskRequest { state: Some(TaskState::Failed), reason, ..Default::default() };
-            let _ = task.submit_update(request).await;
+        if let Some(settlement) = task.get_settlement() {
+            return settlement;
         }
-        guard.settle(Settlement::Acknowledge);
+        let find_refusal = |result: Result<()>| {
+            result.err().filter(|error| error.code() != Some(ErrorCode::TaskEnded))
+        };
+        let Some(error) = find_refusal(task.send_update(Some(state), payload).await) else {
+            return Settlement::Acknowledge;
+        };
+        tracing::warn!(task_id = %task.id(), %error, "the node refused the task's result");
+        let reason = (error.code() == Some(ErrorCode::TooLarge)).then_some(FailureReason::TooLarge);
+        let request =
+            UpdateTaskRequest { state: Some(TaskState::Failed), reason, ..Default::default() };
+        match find_refusal(task.submit_update(request).await) {
+            None => Settlement::Acknowledge,
+            Some(_) => Settlement::Reject,
+        }
     }
 
     async fn compute_last_update(
@@ -188,6 +209,78 @@ impl ServerBuilder {
                 (TaskState::Failed, Payload::default())
             }
         }
+    }
+}
+
+impl Dispatcher {
+    fn dispatch_delivery(&mut self, delivery: Delivery) {
+        let context = delivery.message.task.filter(|task| task.role == TaskRole::Worker);
+        let Some(TaskContext { id, state, .. }) = context else {
+            return self.waiting.push_back((delivery, None));
+        };
+        if state == Some(TaskState::Submitted) {
+            let ServerBuilder { agent, options, .. } = &*self.builder;
+            agent.forget_ending(Subject::Task(id));
+            let origin = Origin::Worker {
+                deadline: Instant::now() + compute_lifetime(&delivery.message),
+                redelivers: options.redeliver,
+                is_redelivered: delivery.message.redelivered,
+            };
+            let task = Task::new(agent.clone(), self.router.add_route(id), origin);
+            self.task_ids.insert(id);
+            self.released_task_ids.remove(&id);
+            return self.waiting.push_back((delivery, Some(task)));
+        }
+        if self.task_ids.contains(&id) {
+            self.router.route_delivery(id, delivery);
+        } else if self.released_task_ids.contains(&id) && state.is_none() {
+            delivery.release();
+        } else if self.router.has_route(id) {
+            // A detached handle has outlived its handler.
+            self.router.route_delivery(id, delivery);
+            self.router.settle_task(id, Settlement::Acknowledge, |_| true);
+        } else if is_input(&delivery.message) {
+            // Input for a handler that no longer runs is rejected, which fails an open task.
+            delivery.reject();
+        } else {
+            delivery.acknowledge();
+        }
+    }
+
+    fn start_waiting_handlers(&mut self) {
+        while (self.is_stopping || self.handlers.len() < self.builder.options.max_in_flight)
+            && let Some((delivery, task)) = self.waiting.pop_front()
+        {
+            let builder = self.builder.clone();
+            match task {
+                Some(task) if self.is_stopping => {
+                    self.settle_task(&task, delivery.guard, Settlement::Release)
+                }
+                None if self.is_stopping => delivery.release(),
+                // The claim keeps the task with this consumer, and fails it if this process dies.
+                Some(task) => drop(self.handlers.spawn(async move {
+                    let settlement = builder.run_task_handler(delivery.message, &task).await;
+                    Some((task, delivery.guard, settlement))
+                })),
+                None => {
+                    drop(self.handlers.spawn(builder.run_message_handler(delivery).map(|()| None)))
+                }
+            }
+        }
+    }
+
+    fn settle_task(&mut self, task: &Task, request: SettlementGuard, settlement: Settlement) {
+        request.settle(settlement);
+        self.task_ids.remove(&task.id());
+        if settlement == Settlement::Release {
+            self.released_task_ids.insert(task.id());
+        } else {
+            task.acknowledge_retained_input();
+            let is_consumed = |message: &ReceivedMessage| task.is_detached() || !is_input(message);
+            self.router.settle_task(task.id(), Settlement::Acknowledge, is_consumed);
+        }
+        // The node fails the released input of an ended task as `task_ended`.
+        self.router.settle_task(task.id(), Settlement::Release, |_| true);
     }
 }
 
@@ -217,19 +310,16 @@ impl Server {
     }
 }
 
-/// Returns `delivery` unless it is a requester's update of a task.
-fn route_task_input(delivery: Delivery, router: &Router) -> Option<Delivery> {
-    let is_update = |task: TaskContext| {
-        task.role == TaskRole::Worker && task.state != Some(TaskState::Submitted)
-    };
-    if !delivery.message.task.is_some_and(is_update) {
-        return Some(delivery);
-    }
-    // Input for a handler that no longer runs is rejected, which fails the task.
-    let Delivery { message, guard } = router.route_delivery(delivery)?;
-    let is_input = message.task_state().is_none() && !message.payload.bytes.is_empty();
-    guard.settle(if is_input { Settlement::Reject } else { Settlement::Acknowledge });
-    None
+fn is_input(message: &ReceivedMessage) -> bool {
+    message.task_state().is_none() && !message.payload.bytes.is_empty()
+}
+
+/// Returns the time from a message's arrival to its expiry, or to its task's deadline.
+fn compute_lifetime(message: &ReceivedMessage) -> Duration {
+    message
+        .task
+        .map_or(message.expires_at, |task| task.deadline)
+        .duration_since(message.accepted_at)
 }
 
 async fn catch_panic<T>(

@@ -1,45 +1,90 @@
 //! One side of a task.
 
-use std::sync::Arc;
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+use zoweave_types::collections::Cache;
 
-use crate::router::Route;
+use crate::router::{Route, Router};
 use crate::tracker::Subject;
 use crate::types::*;
-use crate::{Agent, Error, Result};
+use crate::{Agent, Error, Result, lock_mutex, spawn_call};
 
-/// A task ends when its last message arrives. If the node is restored before it hands that
-/// message over, the message is never offered.
-const LAST_MESSAGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The time between a waiting reader's queries: while a message is due, and otherwise.
+const DUE_QUERY_DELAY: Duration = Duration::from_secs(1);
+const IDLE_QUERY_DELAY: Duration = Duration::from_secs(5);
+/// Each half holds the most claims that a node gives one consumer, and so can offer again.
+const READ_ID_CAPACITY: usize = 4 * limits::MAX_BATCH_ITEMS;
 
 /// The requester's or the worker's handle of a task. Clones share the received updates.
 #[derive(Clone)]
 pub struct Task(Arc<Shared>);
 
+/// How a handle was created.
+pub(crate) enum Origin {
+    Opened,
+    Resumed { consumer: Name },
+    Worker { deadline: Instant, redelivers: bool, is_redelivered: bool },
+}
+
 struct Shared {
     agent: Agent,
     id: TaskId,
-    route: tokio::sync::Mutex<Route>,
+    origin: Origin,
+    router: Router,
+    reader: tokio::sync::Mutex<Reader>,
+    questions: Mutex<Questions>,
+    /// Each of this side's questions holds a receiver until its id is known.
+    unconfirmed_questions: watch::Sender<()>,
     /// Set once this side has sent or received a terminal state.
     is_finished: watch::Sender<bool>,
     /// Set before this side submits a terminal state, whose event can overtake the response.
     is_finishing: AtomicBool,
-    is_detached: AtomicBool,
+    /// The request's settlement if the handler leaves the task open.
+    detachment: Mutex<Option<Settlement>>,
+}
+
+struct Reader {
+    route: Route,
+    /// A lost lease or a replay repeats a message.
+    read_ids: Cache<MessageId, ()>,
+    /// The time at which a waiting reader queries the node.
+    query_time: Option<Instant>,
+    has_ended: bool,
+}
+
+#[derive(Default)]
+struct Questions {
+    last_read_id: Option<MessageId>,
+    asked_ids: HashSet<MessageId>,
+    /// The input that was read before the first question, and is not yet acknowledged.
+    retained_ids: HashSet<MessageId>,
 }
 
 impl Task {
-    pub(crate) fn new(agent: Agent, id: TaskId, route: Route) -> Self {
-        let is_finished = watch::Sender::new(false);
+    pub(crate) fn new(agent: Agent, route: Route, origin: Origin) -> Self {
+        let query_time = matches!(origin, Origin::Resumed { .. }).then(Instant::now);
         Self(Arc::new(Shared {
             agent,
-            id,
-            route: route.into(),
-            is_finished,
+            id: route.task_id,
+            origin,
+            router: route.router.clone(),
+            reader: Reader {
+                route,
+                read_ids: Cache::new(READ_ID_CAPACITY),
+                query_time,
+                has_ended: false,
+            }
+            .into(),
+            questions: Mutex::default(),
+            unconfirmed_questions: watch::Sender::new(()),
+            is_finished: watch::Sender::new(false),
             is_finishing: AtomicBool::new(false),
-            is_detached: AtomicBool::new(false),
+            detachment: Mutex::default(),
         }))
     }
 
@@ -58,20 +103,31 @@ impl Task {
         self.submit_update(UpdateTaskRequest { state, payload, ..UpdateTaskRequest::default() })
     }
 
-    /// As [`Task::send_update`], with headers or an idempotency key.
+    /// As [`Task::send_update`], with headers or an idempotency key. By default, `reply_to` is the
+    /// last question that this handle has read.
     pub fn submit_update(
         &self,
-        request: UpdateTaskRequest,
+        mut request: UpdateTaskRequest,
     ) -> impl Future<Output = Result<()>> + use<> {
         let state = request.state;
         self.0.is_finishing.fetch_or(state.is_some_and(TaskState::is_terminal), Ordering::SeqCst);
+        request.reply_to = request.reply_to.or(lock_mutex(&self.0.questions).last_read_id);
+        let retry_timeout = match self.0.origin {
+            Origin::Worker { deadline, .. } => deadline - Instant::now(),
+            _ => Duration::ZERO,
+        };
+        let question = is_question(state).then(|| self.0.unconfirmed_questions.subscribe());
         let (task, submission) =
-            (self.clone(), self.0.agent.submit_task_update(self.0.id, request));
-        async move {
-            submission.await?;
+            (self.clone(), Submission::TaskUpdate { task: self.0.id, request });
+        let submission = self.0.agent.submit_task_change(submission, retry_timeout);
+        spawn_call(async move {
+            let change = submission.await?;
+            if question.is_some() {
+                lock_mutex(&task.0.questions).asked_ids.insert(change.message.id);
+            }
             task.record_state(state);
             Ok(())
-        }
+        })
     }
 
     pub async fn cancel(&self) -> Result<()> {
@@ -80,28 +136,24 @@ impl Task {
 
     /// Leaves the task open when its handler returns. The handler's result is then ignored.
     pub fn detach(&self) {
-        self.0.is_detached.store(true, Ordering::SeqCst);
+        *lock_mutex(&self.0.detachment) = Some(Settlement::Acknowledge);
+    }
+
+    /// Returns the task to its queue when its handler returns. The handler must not have acted on it.
+    pub fn release_request(&self) {
+        *lock_mutex(&self.0.detachment) = Some(Settlement::Release);
     }
 
     /// Returns the peer's next message, or `None` after a terminal state was sent or returned.
     /// It yields [`Error::Failed`] if a node ended the task. Cancel safe.
     pub async fn receive_update(&self) -> Result<Option<ReceivedMessage>> {
-        let mut route = self.0.route.lock().await;
-        let mut is_finished = self.0.is_finished.subscribe();
-        let message = tokio::select! {
-            biased;
-            _ = is_finished.wait_for(|is_finished| *is_finished) => return Ok(None),
-            message = route.receive_message() => message?,
-            error = self.wait_for_failure() => return Err(error),
-        };
-        self.record_state(message.task_state());
-        Ok(Some(message))
+        self.read_message(false).await
     }
 
     /// Skips the remaining updates, and returns the message that completed the task.
     /// Any other terminal state yields [`Error::TaskNotCompleted`] or [`Error::Failed`].
     pub async fn wait_for_result(&self) -> Result<ReceivedMessage> {
-        while let Some(message) = self.receive_update().await? {
+        while let Some(message) = self.read_message(true).await? {
             match message.task_state() {
                 Some(TaskState::Completed) => return Ok(message),
                 Some(state) if state.is_terminal() => {
@@ -129,31 +181,160 @@ impl Task {
         self.0.agent.get_or_start_tracker().check_task_failure(self.0.id).await
     }
 
-    /// Waits until the peer or a node has ended the task.
-    pub(crate) async fn wait_for_interruption(&self) {
-        if self.wait_for_end().await.is_ok() && self.0.is_finishing.load(Ordering::SeqCst) {
-            std::future::pending().await
+    /// Waits until the peer or a node has ended the task. An error leaves its state unknown.
+    pub(crate) async fn wait_for_interruption(&self) -> Result<()> {
+        match self.wait_for_end().await {
+            Ok(()) if self.0.is_finishing.load(Ordering::SeqCst) => std::future::pending().await,
+            Err(Error::Failed(_)) => Ok(()),
+            result => result,
         }
     }
 
-    pub(crate) fn needs_last_update(&self) -> bool {
-        !(*self.0.is_finished.borrow() || self.0.is_detached.load(Ordering::SeqCst))
+    /// Returns the request's settlement if the task needs no last update.
+    pub(crate) fn get_settlement(&self) -> Option<Settlement> {
+        let is_finished = *self.0.is_finished.borrow();
+        is_finished.then_some(Settlement::Acknowledge).or(*lock_mutex(&self.0.detachment))
+    }
+
+    pub(crate) fn is_detached(&self) -> bool {
+        lock_mutex(&self.0.detachment).is_some()
+    }
+
+    pub(crate) fn acknowledge_retained_input(&self) {
+        let ids = std::mem::take(&mut lock_mutex(&self.0.questions).retained_ids);
+        self.0
+            .router
+            .settle_task(self.0.id, Settlement::Acknowledge, |input| ids.contains(&input.id));
+    }
+
+    /// With `may_skip`, the task's last message does not wait for earlier ones.
+    async fn read_message(&self, may_skip: bool) -> Result<Option<ReceivedMessage>> {
+        let mut reader = self.0.reader.lock().await;
+        let mut is_finished = self.0.is_finished.subscribe();
+        loop {
+            let message = tokio::select! {
+                biased;
+                _ = is_finished.wait_for(|is_finished| *is_finished) => return Ok(None),
+                message = self.receive_message(&mut reader, may_skip) => message?,
+            };
+            if let Some(message) =
+                message.filter(|message| reader.read_ids.get(&message.id).is_none())
+            {
+                reader.read_ids.insert(message.id, ());
+                if is_question(message.task_state()) {
+                    lock_mutex(&self.0.questions).last_read_id = Some(message.id);
+                }
+                self.record_state(message.task_state());
+                return Ok(Some(message));
+            }
+        }
+    }
+
+    /// Returns `None` if the caller must wait again.
+    async fn receive_message(
+        &self,
+        reader: &mut Reader,
+        may_skip: bool,
+    ) -> Result<Option<ReceivedMessage>> {
+        let (query_time, has_ended) = (reader.query_time, reader.has_ended);
+        let wait_for_message = async {
+            match reader.route.wait_for_message().await {
+                Err(error) if may_skip && error.code() == Some(ErrorCode::TooLarge) => {
+                    std::future::pending().await
+                }
+                result => result,
+            }
+        };
+        tokio::select! {
+            biased;
+            result = wait_for_message => result?,
+            end = self.wait_for_end(), if !has_ended => {
+                end?;
+                reader.has_ended = true;
+                reader.query_time = query_time.into_iter().chain([Instant::now() + DUE_QUERY_DELAY]).min();
+                return Ok(None);
+            }
+            () = sleep_until(query_time.unwrap_or_else(Instant::now)), if query_time.is_some() => {
+                return self.query_message(reader, may_skip).await;
+            }
+        }
+        if matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. }) {
+            // An answer can overtake the response that tells the question's id.
+            self.0.unconfirmed_questions.closed().await;
+        }
+        Ok(reader.route.take_message().filter(|message| self.accept_message(message)))
+    }
+
+    /// Settles a message that is being read, and returns whether the application gets it.
+    ///
+    /// With `redeliver`, input that precedes a worker's first question stays claimed until the handler
+    /// ends, so that the next attempt gets it too. That attempt asks again, and skips earlier answers.
+    fn accept_message(&self, message: &ReceivedMessage) -> bool {
+        let Questions { asked_ids, retained_ids, .. } = &mut *lock_mutex(&self.0.questions);
+        let redelivers = matches!(self.0.origin, Origin::Worker { redelivers: true, .. });
+        if redelivers && asked_ids.is_empty() && message.reply_to.is_none() {
+            retained_ids.insert(message.id);
+            return true;
+        }
+        self.0.router.acknowledge_message(self.0.id, message.id);
+        !matches!(self.0.origin, Origin::Worker { is_redelivered: true, .. })
+            || asked_ids.is_empty()
+            || message.reply_to.is_none_or(|id| asked_ids.contains(&id))
+    }
+
+    /// Returns the question or the result that the node keeps, unless updates precede it.
+    async fn query_message(
+        &self,
+        reader: &mut Reader,
+        may_skip: bool,
+    ) -> Result<Option<ReceivedMessage>> {
+        let (agent, client, id) = (&self.0.agent, self.0.agent.client(), self.0.id);
+        let build_failure =
+            |reason| Error::Failed(Failure { reason, may_have_been_processed: true });
+        let task = match client
+            .retry_lookup(|| client.get_task_details(agent.name(), id, Duration::ZERO))
+            .await
+        {
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => {
+                return Err(build_failure(FailureReason::Restored));
+            }
+            result => result?,
+        };
+        let pending_count = task.unread_count + task.claimed_count;
+        if let Origin::Resumed { consumer } = &self.0.origin
+            && pending_count > 0
+            && !task.has_owner
+        {
+            // The ownership ended with the consumer's lease.
+            agent.set_task_owner(id, consumer).await?;
+        }
+        if reader.route.has_message() {
+            return Ok(None);
+        }
+        let delay = if pending_count > 0 { DUE_QUERY_DELAY } else { IDLE_QUERY_DELAY };
+        reader.query_time = Some(Instant::now() + delay);
+        let TaskInfo { state, reason, .. } = task.info;
+        match (task.result, reason) {
+            _ if !state.is_terminal() => Ok(task.question.filter(|_| pending_count == 0)),
+            // A single pending update is the result itself.
+            (Some(result), _) => Ok((may_skip || pending_count <= 1).then_some(result)),
+            (None, Some(reason)) if !reason.is_set_by_worker() => Err(build_failure(reason)),
+            (None, _) => {
+                Err(Error::TaskNotCompleted { state, reason, payload: Payload::default() })
+            }
+        }
     }
 
     fn record_state(&self, state: Option<TaskState>) {
         if state.is_some_and(TaskState::is_terminal) {
             self.0.is_finished.send_replace(true);
+            if !matches!(self.0.origin, Origin::Worker { .. }) {
+                self.0.router.settle_task(self.0.id, Settlement::Acknowledge, |_| true);
+            }
         }
     }
+}
 
-    async fn wait_for_failure(&self) -> Error {
-        if let Err(error) = self.wait_for_end().await {
-            return error;
-        }
-        tokio::time::sleep(LAST_MESSAGE_TIMEOUT).await;
-        Error::Failed(Failure {
-            reason: FailureReason::OutcomeUnknown,
-            may_have_been_processed: true,
-        })
-    }
+fn is_question(state: Option<TaskState>) -> bool {
+    matches!(state, Some(TaskState::InputRequired | TaskState::AuthRequired))
 }

@@ -43,7 +43,6 @@ struct State {
     waiters: HashMap<Subject, watch::Sender<Option<Result<()>>>>,
     unqueried: HashSet<Subject>,
     recent_endings: Cache<Subject, Option<Failure>>,
-    permanent_error: Option<Error>,
 }
 
 impl Tracker {
@@ -52,7 +51,6 @@ impl Tracker {
             waiters: HashMap::new(),
             unqueried: HashSet::new(),
             recent_endings: Cache::new(RECENT_ENDING_CAPACITY),
-            permanent_error: None,
         };
         let shared = Arc::new(Shared {
             client,
@@ -69,9 +67,6 @@ impl Tracker {
             let mut state = lock_mutex(&self.shared.state);
             if let Some(failure) = state.recent_endings.get(&subject) {
                 return convert_failure(*failure);
-            }
-            if let Some(error) = &state.permanent_error {
-                return Err(error.clone());
             }
             if !state.waiters.contains_key(&subject) {
                 state.unqueried.insert(subject);
@@ -96,20 +91,26 @@ impl Tracker {
 }
 
 impl Shared {
+    /// An error is no subject's ending. The next waiter starts the tracker again.
     async fn track_subjects(self: Arc<Self>) {
+        loop {
+            let Err(error) = self.follow_subjects().await;
+            for (_, waiter) in lock_mutex(&self.state).waiters.drain() {
+                waiter.send_replace(Some(Err(error.clone())));
+            }
+            while lock_mutex(&self.state).waiters.is_empty() {
+                self.has_unqueried.notified().await;
+            }
+        }
+    }
+
+    async fn follow_subjects(&self) -> Result<std::convert::Infallible> {
         let types = vec![EventType::Outcome, EventType::Task];
         let request =
             EventsRequest { types, agent: Some(self.agent.clone()), ..Default::default() };
-        let result = match self.client.follow_events(request).await {
-            Ok(stream) => tokio::try_join!(self.read_events(stream), self.run_queries()),
-            Err(error) => Err(error),
-        };
-        let Err(error) = result;
-        let mut state = lock_mutex(&self.state);
-        for (_, waiter) in state.waiters.drain() {
-            waiter.send_replace(Some(Err(error.clone())));
-        }
-        state.permanent_error = Some(error);
+        let stream = self.client.follow_events(request).await?;
+        let Err(error) = tokio::try_join!(self.read_events(stream), self.run_queries());
+        Err(error)
     }
 
     async fn read_events(&self, mut stream: EventStream) -> Result<std::convert::Infallible> {

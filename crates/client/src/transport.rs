@@ -9,12 +9,14 @@ use hyper::body::{Body, Incoming};
 use hyper::header::{AUTHORIZATION, CONNECTION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, UPGRADE};
 use hyper::{Method, Request, Response, StatusCode, Uri};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use zoweave_types::json::encode_json;
 
 use crate::call_stream::{CallStream, StreamedCall, can_stream_call};
 use crate::connector::{Connector, build_connector};
+use crate::retry::retry_call;
 use crate::stream_frame::PROTOCOL;
 use crate::types::limits::MAX_BODY_BYTES;
 use crate::types::{ApiError, ErrorCode, ErrorResponse, ROTATION_SECRET_HEADER};
@@ -24,6 +26,8 @@ use crate::{Error, Result, lock_mutex};
 pub(crate) const RESPONSE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Below the node's idle timeout, so that a request rarely meets a connection that is closing.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Each open call about one message or task needs a connection, and so a file descriptor.
+const MAX_OPEN_LOOKUPS: usize = 32;
 
 type Pool = hyper_util::client::legacy::Client<Connector, Full<Bytes>>;
 
@@ -37,6 +41,7 @@ struct Connection {
     /// A connection runs on the runtime that opened it, so the lease thread needs its own.
     lease_pool: Pool,
     stream: Option<Arc<Mutex<CallStream>>>,
+    lookups: Arc<Semaphore>,
     url: String,
     authorization: HeaderValue,
     rotation_secrets: Option<HeaderValue>,
@@ -65,6 +70,7 @@ impl Client {
             pool,
             lease_pool,
             stream: Some(Arc::default()),
+            lookups: Arc::new(Semaphore::new(MAX_OPEN_LOOKUPS)),
             url,
             authorization,
             rotation_secrets: None,
@@ -94,6 +100,18 @@ impl Client {
             stream: None,
             ..(*self.0).clone()
         }))
+    }
+
+    /// As [`retry_call`], for a call of which an application can cause any number at once.
+    pub(crate) async fn retry_lookup<T, F: Future<Output = Result<T>>>(
+        &self,
+        call: impl Fn() -> F,
+    ) -> Result<T> {
+        retry_call(|| async {
+            let _permit = self.0.lookups.acquire().await;
+            call().await
+        })
+        .await
     }
 
     pub fn url(&self) -> &str {
@@ -209,16 +227,25 @@ impl Client {
 
     async fn read_error(&self, response: Response<Incoming>) -> Error {
         let retry_after = response.headers().get(RETRY_AFTER).and_then(parse_retry_after);
-        match self.read_json(response).await {
-            Ok(ErrorResponse { error }) => ApiError { retry_after, ..error }.into(),
-            Err(Error::InvalidResponse { status: 413, .. }) => {
+        let status = response.status().as_u16();
+        let result = self.read_json::<serde_json::Value>(response).await.and_then(|body| {
+            let ErrorResponse { error } = ErrorResponse::deserialize(&body)
+                .map_err(|error| Error::InvalidResponse { status, cause: error.to_string() })?;
+            // A proxy's body can have the same form. An unknown code is parsed as `internal`.
+            let is_from_node = error.code.to_http_status() == status
+                && body["error"]["code"].as_str() == Some(&error.code.to_string());
+            Ok((ApiError { retry_after, ..error }, is_from_node))
+        });
+        match (result, status) {
+            (Ok((_, false)) | Err(Error::InvalidResponse { .. }), 413) => {
                 let message = "the request exceeds a proxy's limit for the body size";
                 ApiError::new(ErrorCode::TooLarge, message).into()
             }
-            Err(Error::InvalidResponse { status: status @ (408 | 429 | 500..), .. }) => {
+            (Ok((_, false)) | Err(Error::InvalidResponse { .. }), 408 | 429 | 500..) => {
                 Error::Proxy { url: self.0.url.clone(), status, retry_after }
             }
-            Err(error) => error,
+            (Ok((error, _)), _) => error.into(),
+            (Err(error), _) => error,
         }
     }
 

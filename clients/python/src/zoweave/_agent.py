@@ -1,18 +1,20 @@
 """Acting as one agent: messages, requests, tasks and handlers."""
 
 import asyncio
+import re
 from contextlib import AsyncExitStack
 from functools import partial
 from typing import Unpack
 from urllib.parse import quote
 
 from ._consumer import Consumer
+from ._errors import ApiError, mark_as_submitted
 from ._lease import LeaseKeeper
-from ._router import ReplyQueue, Route
+from ._replies import ReplyQueue, ReplyRoute
 from ._sender import Sender
 from ._server import AsyncServer, MessageHandler, TaskHandler
 from ._task import AsyncTask
-from ._transport import Transport
+from ._transport import MAX_BATCH_ITEMS, Transport
 from ._types import (
     JsonObject,
     Message,
@@ -44,7 +46,8 @@ class AsyncAgent:
     async def send(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
         """Returns the message's id once it is delivered. Raises DeliveryError if it fails."""
         message_id = await self._sender.submit_message(to, payload, options)
-        await self.wait_for_outcome(message_id)
+        with mark_as_submitted():
+            await self.wait_for_outcome(message_id)
         return message_id
 
     async def submit(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
@@ -53,6 +56,9 @@ class AsyncAgent:
 
     async def wait_for_outcome(self, message_id: str) -> None:
         """Waits until a submitted message is delivered. Raises DeliveryError if it fails."""
+        # The node would refuse the whole query that the id shares with other calls.
+        if not re.fullmatch("[0-9a-f]{32}", message_id := str(message_id).strip().lower()):
+            raise ApiError("invalid_request", f"{message_id = } is not 32 hexadecimal digits")
         if error := await self._sender.tracker.wait_for_end(("message", message_id)):
             raise error
 
@@ -69,20 +75,18 @@ class AsyncAgent:
     async def request(self, to: str, payload: object, **options: Unpack[SendOptions]) -> Message:
         """Returns the recipient's reply. Raises TimeoutError after ttl, by default 60 seconds."""
         async with asyncio.timeout(options.setdefault("ttl", _DEFAULT_REQUEST_TTL)):
-            with self._replies.expect_route():
-                message_id = await self._sender.submit_message(
-                    to, payload, options, self._replies.name
-                )
-                route = self._replies.add_route(("message", message_id))
-            watcher = asyncio.create_task(self._report_failure(message_id, route))
-            try:
-                recipient = await self._get_recipient(to, message_id)
-                while True:
-                    reply = await route.receive_message()
-                    if reply.sender == recipient:
-                        return reply
-            finally:
-                watcher.cancel()
+            with self._replies.open_reply_route(options.get("idempotency_key")) as route:
+                with self._replies.expect_route() as call_number:
+                    message_id = await self._sender.submit_message(
+                        to, payload, options, self._replies.name
+                    )
+                    self._replies.add_reply_route(message_id, route, call_number)
+                watcher = asyncio.create_task(self._report_failure(message_id, route))
+                try:
+                    with mark_as_submitted():
+                        return await route.wait_for_reply(await self._get_recipient(to, message_id))
+                finally:
+                    watcher.cancel()
 
     async def open_task(
         self, to: str, payload: object, **options: Unpack[TaskOptions]
@@ -92,10 +96,9 @@ class AsyncAgent:
             task = await self._sender.submit_task(to, payload, options, self._replies.name)
             is_new = (task["state"], task.get("queue")) == ("submitted", self._replies.name)
             if "idempotency_key" in options and not is_new:
-                return await self.resume_task(task["id"])
-            return AsyncTask(
-                self._sender, task["id"], self._replies.add_route(("task", task["id"]))
-            )
+                with mark_as_submitted():
+                    return await self.resume_task(task["id"])
+            return AsyncTask(self._sender, self._replies.add_task_route(task))
 
     async def resume_task(self, task_id: str) -> AsyncTask:
         """Takes over a task that another handle or an earlier process opened.
@@ -103,18 +106,23 @@ class AsyncAgent:
         The handle yields the unread updates, and the open question or the result even if it was
         read before.
         """
-        task_id = task_id.strip().lower()
         with self._replies.expect_route():
-            route = self._replies.add_route(("task", task_id))
-        path = f"/v1/agents/{self.name}/tasks/{quote(task_id, safe='')}/owner"
-        body = {"consumer": self._replies.consumer.id}
-        route.set_replay(await self._sender.transport.retry_request("POST", path, body))
-        return AsyncTask(self._sender, task_id, route)
+            task = await self._sender.set_task_owner(
+                task_id.strip().lower(), self._replies.consumer.id
+            )
+            self._sender.tracker.forget_ending(("task", task["id"]))
+            return AsyncTask(self._sender, self._replies.add_task_route(task), is_resumed=True)
 
     async def list_queues(self) -> list[QueueInfo]:
         """Returns the backlog of this agent's queues, the one with the oldest message first."""
-        path = f"/v1/inbox/queues?agent={self.name}"
-        return list((await self._sender.transport.retry_request("GET", path))["items"])
+        path = f"/v1/inbox/queues?agent={self.name}&limit={MAX_BATCH_ITEMS}"
+        page = await self._sender.transport.retry_request("GET", path)
+        queues = list(page["items"])
+        while page["next"]:
+            after = quote(page["next"], safe="")
+            page = await self._sender.transport.retry_request("GET", f"{path}&after={after}")
+            queues += page["items"]
+        return queues
 
     def serve(
         self,
@@ -135,18 +143,13 @@ class AsyncAgent:
         self._servers.append(AsyncServer(self._sender, consumer, on_message, on_task))
         return self._servers[-1]
 
-    async def _close_servers(self, cancel_handlers: bool) -> None:
-        async with AsyncExitStack() as stack:
-            for server in self._servers:
-                stack.push_async_callback(server.close, cancel_handlers=cancel_handlers)
-
     async def _close(self) -> None:
         async with AsyncExitStack() as stack:
             stack.push_async_callback(self._sender.tracker.close)
             stack.push_async_callback(self._replies.close)
             await self._sender.wait_until_empty()
 
-    async def _report_failure(self, message_id: str, route: Route) -> None:
+    async def _report_failure(self, message_id: str, route: ReplyRoute) -> None:
         if error := await self._sender.tracker.wait_for_end(("message", message_id)):
             route.set_error(error)
 

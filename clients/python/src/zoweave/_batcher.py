@@ -9,12 +9,13 @@ import asyncio
 import secrets
 import time
 from collections import deque
-from collections.abc import Coroutine, Hashable, Iterable
+from collections.abc import Coroutine, Iterable
 from dataclasses import dataclass, field
 from typing import Any
 
 from ._errors import ApiError, UnconfirmedError, ZoweaveError
-from ._transport import Backoff, Transport, encode_json
+from ._json import encode_json
+from ._transport import Backoff, Transport
 from ._types import JsonObject, SubmitOptions
 
 _MAX_BATCH_ITEMS = 1000
@@ -29,7 +30,7 @@ _RETRY_TIMEOUT = 300
 class _Item:
     template: bytes
     request: bytes
-    target: Hashable
+    target: str
     retry: bool
     deadline: float
     response: asyncio.Future[JsonObject]
@@ -54,7 +55,7 @@ class _Item:
 @dataclass(slots=True)
 class _BlockedStream:
     items: deque[_Item] = field(default_factory=deque)
-    latest_target: Hashable = None
+    latest_target: str = ""
     """A new item with this target joins the stream without a call."""
 
 
@@ -68,12 +69,17 @@ class Batcher:
         self._loops: set[asyncio.Task[None]] = set()
 
     def submit_item(
-        self, template: bytes, target: Hashable, request: JsonObject, options: SubmitOptions
+        self,
+        template: bytes,
+        target: str,
+        request: JsonObject,
+        options: SubmitOptions,
+        retry_timeout: float = 0,
     ) -> asyncio.Future[JsonObject]:
         """Queues the item now. Cancelling the returned future prevents any further attempt.
 
         template is the item's JSON with %b in place of request. Items with an equal target belong
-        to one stream.
+        to one stream. retry_timeout extends the seconds for which the item is repeated.
         """
         key = options["idempotency_key"] if "idempotency_key" in options else secrets.token_hex(16)
         if headers := options.get("headers"):
@@ -82,7 +88,8 @@ class Batcher:
         if len(encoded) > _MAX_ITEM_BYTES:
             raise ApiError("too_large", f"the encoded request exceeds {_MAX_ITEM_BYTES} bytes")
         response: asyncio.Future[JsonObject] = asyncio.get_running_loop().create_future()
-        retry, deadline = options.get("retry", False), time.monotonic() + _RETRY_TIMEOUT
+        retry = options.get("retry", False)
+        deadline = time.monotonic() + max(retry_timeout, _RETRY_TIMEOUT)
         self._new_items.append(_Item(template, encoded, target, retry, deadline, response))
         if not self._is_posting:
             self._is_posting = True
@@ -117,11 +124,13 @@ class Batcher:
         self._is_posting = False
 
     def _block_item(self, item: _Item) -> None:
-        if not self._blocked_streams:
-            self._start_loop(self._post_blocked_items())
+        is_first = not self._blocked_streams
         stream = self._blocked_streams.setdefault(item.stream, _BlockedStream())
         stream.items.append(item)
         stream.latest_target = item.target
+        # Last, since an eager task runs at once.
+        if is_first:
+            self._start_loop(self._post_blocked_items())
 
     async def _post_blocked_items(self) -> None:
         """Each round attempts up to one batch of each blocked stream."""
@@ -136,7 +145,8 @@ class Batcher:
                 )
                 refused += _select_unanswered(items)
             for item in reversed(refused):
-                streams[item.stream].items.appendleft(item)
+                # A replaced alias moves an item to another stream.
+                streams.setdefault(item.stream, _BlockedStream()).items.appendleft(item)
             for name in [name for name, stream in streams.items() if not stream.items]:
                 del streams[name]
             if len(refused) < attempted_count:
@@ -166,7 +176,9 @@ class Batcher:
                 item.stream, refusal = fields["stream"], ApiError.from_json(fields["error"])
                 item.handle_error(refusal)
             elif kind == "error":
-                item.fail(ApiError.from_json(fields))
+                item_error = ApiError.from_json(fields)
+                item.handle_error(item_error)
+                refusal = item_error if item_error.is_transient else refusal
             elif not item.response.done():
                 item.response.set_result(fields)
         return refusal

@@ -4,9 +4,11 @@ Each method has the contract of its async namesake, and any thread may call it.
 """
 
 import asyncio
+import atexit
 import threading
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import Future
+from contextlib import suppress
 from typing import Any, Self, Unpack
 
 from ._agent import AsyncAgent
@@ -44,8 +46,11 @@ class Task:
         *,
         state: TaskState | None = None,
         headers: Mapping[str, str] | None = None,
+        reply_to: str | None = None,
     ) -> None:
-        self._thread.run_coroutine(self._task.send_update(payload, state=state, headers=headers))
+        self._thread.run_coroutine(
+            self._task.send_update(payload, state=state, headers=headers, reply_to=reply_to)
+        )
 
     def cancel(self) -> None:
         self._thread.run_coroutine(self._task.cancel())
@@ -87,7 +92,7 @@ class Agent:
 
     def start_send(self, to: str, payload: object, **options: Unpack[SendOptions]) -> Future[str]:
         """Sends in the background, in the order of the calls. Do not modify payload afterwards."""
-        return self._thread.start_coroutine(self._agent.send(to, payload, **options))
+        return self._thread.start_application_call(self._agent.send(to, payload, **options))
 
     def submit(self, to: str, payload: object, **options: Unpack[SendOptions]) -> str:
         return self._thread.run_coroutine(self._agent.submit(to, payload, **options))
@@ -125,15 +130,21 @@ class Agent:
 
         async def run_message_handler(message: Message) -> object:
             assert on_message
-            return await self._thread.run_handler(on_message, message)
+            return await self._thread.start_handler(on_message, message)
 
         async def run_task_handler(request: Message, async_task: AsyncTask) -> object:
             assert on_task
             task = Task(self._thread, async_task)
+            handler = self._thread.start_handler(on_task, request, task)
             try:
-                return await self._thread.run_handler(on_task, request, task)
+                return await asyncio.shield(handler)
             except asyncio.CancelledError:
                 task.interrupted.set()
+                # The thread occupies its slot until it returns. Only cancel_handlers abandons it.
+                if async_task._ending.done():
+                    with suppress(Exception):
+                        await handler
+                handler.cancel()
                 raise
 
         def start_server() -> AsyncServer:
@@ -143,6 +154,8 @@ class Agent:
                 **options,
             )
 
+        # An exiting interpreter starts no thread, so the first one starts now.
+        self._thread.handler_pool.submit(lambda: None)
         return Server(self._thread, self._thread.run_function(start_server))
 
 
@@ -157,6 +170,7 @@ class Client:
         except ValueError:
             self._thread.stop()
             raise
+        atexit.register(self._finish_handlers)
 
     def open_agent(self, name: str) -> Agent:
         return Agent(self._thread, self._thread.run_coroutine(self._client.open_agent(name)))
@@ -177,9 +191,17 @@ class Client:
             pass
         finally:
             self._thread.stop()
+            if not self._thread.handler_pool.unfinished_count:
+                atexit.unregister(self._finish_handlers)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, error_type: object, *_: object) -> None:
         self.close(cancel_handlers=error_type is not None)
+
+    def _finish_handlers(self) -> None:
+        """The process does not exit in the middle of a handler."""
+        if self._thread.handler_pool.unfinished_count:
+            self.close()
+            self._thread.handler_pool.shutdown()

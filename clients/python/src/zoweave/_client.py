@@ -10,6 +10,7 @@ from ._agent import AsyncAgent
 from ._errors import ApiError
 from ._events import EventStream
 from ._lease import LeaseKeeper
+from ._server import close_servers
 from ._transport import Transport
 from ._types import JsonObject
 
@@ -21,7 +22,7 @@ class AsyncClient:
         """url and token default to the environment variables ZOWEAVE_URL and ZOWEAVE_TOKEN."""
         url, token = _get_setting("url", url), _get_setting("token", token)
         self._transport = Transport(url, token)
-        self._leases = LeaseKeeper(Transport(url, token))
+        self._leases = LeaseKeeper(Transport(url, token, uses_stream=False))
         self._agents: dict[str, AsyncAgent] = {}
 
     async def open_agent(self, name: str) -> AsyncAgent:
@@ -29,7 +30,8 @@ class AsyncClient:
         try:
             info = await self.call_api("GET", f"/v1/agents/{quote(name, safe='')}")
         except ApiError as error:
-            if error.code != "not_found":
+            # A node that is still discovering its agents makes the creation wait.
+            if error.code not in ("not_found", "unavailable"):
                 raise
             info = await self.call_api("POST", "/v1/agents", {"name": name})
         return self._agents.setdefault(
@@ -47,15 +49,18 @@ class AsyncClient:
         return await self._transport.send_request(method, path, body)
 
     async def close(self, *, cancel_handlers: bool = False) -> None:
-        """Closes all servers, and waits until all sends and acknowledgements are durable."""
+        """Closes all servers, and waits until all sends and acknowledgements are durable.
+
+        Cancelling this call cancels the running handlers, which fails their messages and tasks.
+        """
         async with AsyncExitStack() as stack:
             stack.callback(self._leases.close)
             stack.push_async_callback(self._transport.close)
             for agent in self._agents.values():
                 stack.push_async_callback(agent._close)
-            # These run first, since a handler may send as any agent.
-            for agent in self._agents.values():
-                stack.push_async_callback(agent._close_servers, cancel_handlers)
+            # Servers close first, since a handler may send as any agent.
+            servers = [server for agent in self._agents.values() for server in agent._servers]
+            await close_servers(servers, cancel_handlers)
 
     async def __aenter__(self) -> Self:
         return self

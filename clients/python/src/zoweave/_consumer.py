@@ -10,7 +10,7 @@ import asyncio
 import secrets
 from collections import Counter
 from collections.abc import Callable
-from typing import Literal, TypeAlias
+from typing import Any, Literal, TypeAlias
 
 from ._errors import ZoweaveError
 from ._lease import LeaseKeeper
@@ -18,8 +18,8 @@ from ._transport import MAX_BATCH_ITEMS, POLL_WAIT_MS, Backoff, Transport
 from ._types import JsonObject, Message, ServeOptions, to_milliseconds
 
 Settlement: TypeAlias = Literal["acknowledge", "release", "reject"]
-_Key: TypeAlias = tuple[str, str]
-"""A sender and a message id."""
+_Key: TypeAlias = tuple[str, str, str | None]
+"""A message's sender, id and send_id."""
 
 _DEFAULT_LEASE = 15
 # Seconds for which close waits for an unreachable node.
@@ -34,6 +34,8 @@ class Consumer:
         self, transport: Transport, leases: LeaseKeeper, agent: str, options: ServeOptions
     ) -> None:
         self.id = secrets.token_hex(16)
+        self.concurrency = options.get("concurrency", 1)
+        self.redelivers = options.get("redeliver", False)
         self._leases = leases
         self._stop_renewals: Callable[[], object] | None = None
         self._lease = options.get("lease", _DEFAULT_LEASE)
@@ -43,10 +45,10 @@ class Consumer:
             "consumer": self.id,
             "agents": [agent],
             "queue": options.get("queue"),
-            "max_in_flight": options.get("concurrency", 1),
+            "max_in_flight": self.concurrency,
             "wait_ms": POLL_WAIT_MS,
             "lease_ms": to_milliseconds(self._lease),
-            "redeliver": options.get("redeliver", False),
+            "redeliver": self.redelivers,
         }
         if "max_attempts" in options:
             self._request["max_attempts"] = options["max_attempts"]
@@ -55,6 +57,9 @@ class Consumer:
         self._seen_keys: set[_Key] = set()
         # The seen keys whose settlement was answered while the current poll was open.
         self._settled_keys: set[_Key] = set()
+        # The seen keys that were offered again since their settlement was last posted.
+        self._reoffered_keys: set[_Key] = set()
+        self._poll_timeout: asyncio.Timeout | None = None
         self._queued_keys: dict[Settlement, list[_Key]] = {}
         self._posted_counts: Counter[Settlement] = Counter()
         # A task that fails stays here, so that close raises its error and releases nothing.
@@ -66,25 +71,23 @@ class Consumer:
             self.id, self._lease
         )
         try:
-            response = await self._transport.retry_request("POST", "/v1/inbox", self._request)
+            response = await self._post_poll()
             for task in self._settling:
                 if task.done():
                     task.result()
         except ZoweaveError:
             self._stop_renewals()
+            self._stop_renewals = None
             raise
         self._request["cursor"] = response["cursor"]
         messages = []
         for fields in response["messages"]:
-            key = (fields["sender"], fields["id"])
+            key = (fields["sender"], fields["id"], fields.get("send_id"))
             if key not in self._seen_keys:
                 self._seen_keys.add(key)
                 messages.append(Message.from_json(fields))
-            elif key in self._settled_keys:
-                # A stale offer, or a new claim of a retried dead letter. The node knows which.
-                self._request["cursor"] = None
-        self._seen_keys -= self._settled_keys
-        self._settled_keys.clear()
+            else:
+                self._reoffered_keys.add(key)
         return messages
 
     def stop_claiming(self) -> None:
@@ -93,10 +96,7 @@ class Consumer:
 
     def settle_message(self, message: Message, settlement: Settlement) -> None:
         """Repeats the settlement in the background until the hub has confirmed it."""
-        queued_keys = self._queued_keys.setdefault(settlement, [])
-        queued_keys.append((message.sender, message.id))
-        if len(queued_keys) == 1:
-            self._settling.add(asyncio.create_task(self._post_settlements(settlement)))
+        self._queue_settlement((message.sender, message.id, message.send_id), settlement)
 
     async def close(self) -> None:
         """Waits until each settlement is confirmed, and releases the other claims."""
@@ -105,6 +105,32 @@ class Consumer:
         finally:
             if self._stop_renewals:
                 self._stop_renewals()
+
+    async def _post_poll(self) -> Any:
+        """Starts again if a settlement's answer interrupts it."""
+        while True:
+            if not self._reoffered_keys.isdisjoint(self._settled_keys):
+                # A stale offer, or a new claim of the same message. The node knows which.
+                self._request["cursor"] = None
+            self._seen_keys -= self._settled_keys
+            self._reoffered_keys -= self._settled_keys
+            self._settled_keys.clear()
+            try:
+                async with asyncio.timeout(None) as self._poll_timeout:
+                    return await self._transport.retry_request("POST", "/v1/inbox", self._request)
+            except TimeoutError:
+                pass
+            finally:
+                self._poll_timeout = None
+
+    def _queue_settlement(self, key: _Key, settlement: Settlement) -> None:
+        queued_keys = self._queued_keys.setdefault(settlement, [])
+        queued_keys.append(key)
+        if len(queued_keys) == 1:
+            task = asyncio.create_task(self._post_settlements(settlement))
+            # An eager task may have finished already.
+            if not task.done() or task.exception():
+                self._settling.add(task)
 
     async def _release_claims(self) -> None:
         # Without a cursor, the node also lists the claims of a response that never arrived.
@@ -115,7 +141,8 @@ class Consumer:
             "wait_ms": 0,
         }
         while True:
-            await asyncio.gather(*self._settling)
+            while self._settling:
+                await asyncio.gather(*self._settling)
             response = await self._transport.retry_request("POST", "/v1/inbox", request)
             if not response["messages"]:
                 return
@@ -128,7 +155,11 @@ class Consumer:
         while queued_keys and self._posted_counts[settlement] < _MAX_POSTED_SETTLEMENTS:
             keys = queued_keys[:MAX_BATCH_ITEMS]
             del queued_keys[:MAX_BATCH_ITEMS]
-            messages = [{"agent": self._agent, "sender": key[0], "id": key[1]} for key in keys]
+            self._reoffered_keys.difference_update(keys)
+            messages = [
+                {"agent": self._agent, "sender": key[0], "id": key[1], "send_id": key[2]}
+                for key in keys
+            ]
             body = {"consumer": self.id, "messages": messages}
             self._posted_counts[settlement] += len(keys)
             response = await self._transport.retry_request("POST", f"/v1/inbox/{settlement}", body)
@@ -138,6 +169,10 @@ class Consumer:
                     queued_keys.append(key)
                 else:
                     self._settled_keys.add(key)
+            # The skipped offer may be a later claim than the one that this call ended.
+            if self._poll_timeout and not self._reoffered_keys.isdisjoint(self._settled_keys):
+                self._poll_timeout.reschedule(0)
+                self._poll_timeout = None
             if "unconfirmed" in response["items"]:
                 await backoff.sleep(ZoweaveError("its hub has not confirmed a settlement"))
         self._settling -= {asyncio.current_task()}

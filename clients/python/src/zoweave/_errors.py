@@ -1,5 +1,7 @@
 """The ways in which a call can fail."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any, Self
 
 from ._types import JsonObject, TaskState
@@ -39,7 +41,7 @@ class NodeConnectionError(ZoweaveError):
 
 
 class UnconfirmedError(ZoweaveError):
-    """The last attempt of a send failed, and an earlier one may have been queued."""
+    """A send may have been queued, and its last attempt or the wait for its outcome failed."""
 
     def __init__(self, cause: Exception) -> None:
         super().__init__(f"{cause}; an earlier attempt may have reached the node")
@@ -74,3 +76,14 @@ class TaskError(ZoweaveError):
         self.state = state
         self.reason = reason
         self.payload = payload
+
+
+@contextmanager
+def mark_as_submitted() -> Iterator[None]:
+    """Encloses the calls after a submission, whose refusal does not undo that submission."""
+    try:
+        yield
+    except ZoweaveError as error:
+        if error.may_have_been_applied or isinstance(error, DeliveryError):
+            raise
+        raise UnconfirmedError(error) from error

@@ -20,6 +20,7 @@ from ._errors import NodeConnectionError
 _RESPONSE_TIMEOUT = 90
 # Below the node's idle timeout, so that a request rarely meets a connection that is closing.
 _IDLE_TIMEOUT = 20
+_MAX_IDLE_CONNECTIONS = 128
 # Bounds the attempts to open a call stream behind a proxy that refuses each.
 _UPGRADE_INTERVAL = 5
 
@@ -86,7 +87,8 @@ class _Connection(asyncio.Protocol):
 class ConnectionPool:
     """It has no size limit: long polls hold their connections, and could block acknowledgements."""
 
-    def __init__(self, url: str, token: str) -> None:
+    def __init__(self, url: str, token: str, *, uses_stream: bool) -> None:
+        self._uses_stream = uses_stream
         self._url = urlsplit(url.strip().rstrip("/"))
         if self._url.scheme not in ("http", "https") or not self._url.hostname:
             raise ValueError(f"url {url!r} is not of the form http[s]://HOST[:PORT]")
@@ -105,7 +107,7 @@ class ConnectionPool:
 
     async def fetch_response(self, method: str, path: str, body: bytes) -> Response:
         """Never repeats the request."""
-        is_streamable = method == "POST" and path in STREAMED_PATHS
+        is_streamable = self._uses_stream and method == "POST" and path in STREAMED_PATHS
         if (
             is_streamable
             and len(body) <= MAX_FRAME_BODY_BYTES
@@ -130,6 +132,8 @@ class ConnectionPool:
                 error, may_have_been_applied=connection is not None
             ) from error
         self._idle_connections.append(connection)
+        if len(self._idle_connections) > _MAX_IDLE_CONNECTIONS:
+            self._close_connection(self._idle_connections.pop(0))
         return response
 
     def close(self) -> None:
@@ -139,6 +143,10 @@ class ConnectionPool:
             self._stream.transport.abort()
         for connection in list(self._connections):
             self._close_connection(connection)
+
+    def close_idle_connections(self) -> None:
+        while self._idle_connections:
+            self._close_connection(self._idle_connections.pop())
 
     def _format_request(self, method: str, path: str, body: bytes, headers: str = "") -> bytes:
         target = quote(self._url.path + path, safe="/?&=%@:+,")

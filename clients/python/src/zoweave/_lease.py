@@ -10,6 +10,8 @@ from ._transport import Transport
 
 # A lease survives the loss of one renewal.
 _RENEWALS_PER_LEASE = 3
+# An unanswered renewal is repeated at this rate, since its connection may be silently broken.
+_ATTEMPTS_PER_LEASE = 12
 
 
 class LeaseKeeper:
@@ -32,9 +34,20 @@ class LeaseKeeper:
             self._thread = None
 
     async def _renew_lease(self, consumer: str, lease: float) -> None:
+        async with asyncio.TaskGroup() as attempts:
+            while True:
+                await asyncio.sleep(lease / _RENEWALS_PER_LEASE - lease / _ATTEMPTS_PER_LEASE)
+                is_renewed = asyncio.Event()
+                while not is_renewed.is_set():
+                    attempts.create_task(self._post_renewal(consumer, lease, is_renewed))
+                    await asyncio.sleep(lease / _ATTEMPTS_PER_LEASE)
+                    if not is_renewed.is_set():
+                        self._transport.close_idle_connections()
+
+    async def _post_renewal(self, consumer: str, timeout: float, is_renewed: asyncio.Event) -> None:
         request = {"consumer": consumer, "messages": ()}
-        while True:
-            await asyncio.sleep(lease / _RENEWALS_PER_LEASE)
-            # The consumer's own poll reports a lasting error.
-            with suppress(ZoweaveError):
+        # The consumer's own poll reports a lasting error.
+        with suppress(ZoweaveError, TimeoutError):
+            async with asyncio.timeout(timeout):
                 await self._transport.send_request("POST", "/v1/inbox/acknowledge", request)
+            is_renewed.set()

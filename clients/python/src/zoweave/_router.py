@@ -1,183 +1,141 @@
-"""Hands replies and task messages to the calls that await them.
+"""Hands a task's messages to its handles.
 
-A routed message is acknowledged at once and buffered, so that one unread task cannot use up the
-consumer's claims and stall the others.
+A message is acknowledged when a handle reads it, so that an unread one can go to another process.
+Beyond a limit, unread messages are acknowledged too, since their claims would stall other tasks.
 """
 
 import asyncio
-import secrets
 from collections import OrderedDict, deque
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
-from weakref import WeakValueDictionary
+from collections.abc import Callable
+from weakref import WeakSet, WeakValueDictionary
 
-from ._consumer import Consumer
-from ._errors import ApiError, ClosedError, TaskError, ZoweaveError
-from ._transport import MAX_BATCH_ITEMS, encode_json
-from ._types import TERMINAL_STATES, JsonObject, Message, ServeOptions, Subject
+from ._consumer import Consumer, Settlement
+from ._errors import ApiError
+from ._transport import MAX_BATCH_ITEMS
+from ._types import Message
 
-# The unread bytes of one route. A message beyond them is rejected, and ends the route.
+# The unread messages whose claims one consumer holds.
+_MAX_HELD_COUNT = 4096
+_MAX_HELD_BYTES = 64 << 20
+# The unread bytes of one route. It discards the messages beyond them.
 _MAX_BUFFERED_BYTES = 256 << 20
 # What a message costs in addition to its payload.
 _MESSAGE_OVERHEAD_BYTES = 4096
+# The most claims that a node gives one consumer, and so the most that it can offer again.
+_MAX_READ_ID_COUNT = 2 * MAX_BATCH_ITEMS
 
 
 class Route:
-    """The unread messages about one subject."""
+    """The messages of a task that one handle has not read."""
 
-    def __init__(self) -> None:
-        self._messages: deque[tuple[Message, int]] = deque()
+    def __init__(self, router: "Router", task_id: str, siblings: "WeakSet[Route]") -> None:
+        self.router = router
+        self.task_id = task_id
+        self.messages: deque[tuple[Message, int]] = deque()
+        self.error: BaseException | None = None
+        """Raised once the buffer is empty."""
+        self.has_changed = asyncio.Event()
+        self.has_overflowed = False
+        self.is_lagging = False
+        """Its messages are acknowledged on arrival, until it has read them all."""
         self._byte_count = 0
-        self._error: BaseException | None = None
-        self._has_changed = asyncio.Event()
-        self._has_overflowed = False
-        # It is returned after _unread_count messages, unless it is among them.
-        self._replay: Message | TaskError | None = None
-        self._unread_count = 0
-        self._replayed_id = ""
+        self._read_ids: OrderedDict[str, None] = OrderedDict()
+        # Keeps the router's entry alive.
+        self._siblings = siblings
+        siblings.add(self)
 
-    def set_replay(self, task: JsonObject) -> None:
-        """Adds a resumed task's question or end, which an earlier reader may have consumed."""
-        self._unread_count = task.get("unread_count", 0)
-        has_ended = task["state"] in TERMINAL_STATES
-        if fields := task.get("result" if has_ended else "question"):
-            self._replay = Message.from_json(fields)
-        elif has_ended:
-            self._replay = TaskError(task["id"], task["state"], reason=task.get("reason"))
-
-    def add_message(self, message: Message) -> bool:
-        """Returns False if the buffer is full."""
-        payload = message.payload
-        size = len(payload if isinstance(payload, str | bytes) else encode_json(payload))
-        size += _MESSAGE_OVERHEAD_BYTES
-        self._has_overflowed |= self._byte_count + size > _MAX_BUFFERED_BYTES
-        if self._has_overflowed:
-            self.set_error(
-                ApiError("too_large", f"the unread messages exceed {_MAX_BUFFERED_BYTES} bytes")
-            )
-            return False
-        self._messages.append((message, size))
+    def add_message(self, message: Message, size: int) -> None:
+        self.has_overflowed |= self._byte_count + size > _MAX_BUFFERED_BYTES
+        if self.has_overflowed:
+            cause = f"the unread messages exceed {_MAX_BUFFERED_BYTES} bytes"
+            return self.set_error(ApiError("too_large", cause))
+        self.messages.append((message, size))
         self._byte_count += size
-        self._has_changed.set()
-        return True
+        self.has_changed.set()
+
+    def take_message(self) -> Message:
+        message, size = self.messages.popleft()
+        self._byte_count -= size
+        self.is_lagging &= bool(self.messages)
+        return message
+
+    def record_read(self, message: Message) -> bool:
+        """Returns whether this is the first read. A lost lease or a replay repeats a message."""
+        is_first = message.id not in self._read_ids
+        self._read_ids[message.id] = None
+        if len(self._read_ids) > _MAX_READ_ID_COUNT:
+            self._read_ids.popitem(last=False)
+        return is_first
 
     def set_error(self, error: BaseException) -> None:
-        """Makes receive_message raise the first such error once the buffer is empty."""
-        self._error = self._error or error
-        self._has_changed.set()
-
-    async def receive_message(self) -> Message:
-        if (replay := self._replay) and self._unread_count <= 0:
-            if isinstance(replay, TaskError):
-                raise replay
-            self._replay, self._replayed_id = None, replay.id
-            return replay
-        message = await self._take_buffered_message()
-        self._unread_count -= 1
-        if isinstance(replay, Message) and replay.id == message.id:
-            self._replay = None
-        return await self.receive_message() if message.id == self._replayed_id else message
-
-    async def _take_buffered_message(self) -> Message:
-        while not self._messages:
-            if self._error:
-                raise self._error
-            self._has_changed.clear()
-            await self._has_changed.wait()
-        message, size = self._messages.popleft()
-        self._byte_count -= size
-        return message
+        self.error = self.error or error
+        self.has_changed.set()
 
 
 class Router:
-    def __init__(self) -> None:
-        self.routes: WeakValueDictionary[Subject, Route] = WeakValueDictionary()
+    def __init__(self, consumer: Consumer) -> None:
+        self.consumer = consumer
+        self._routes: WeakValueDictionary[str, WeakSet[Route]] = WeakValueDictionary()
+        # The unsettled messages and their sizes, by task and id.
+        self._held: dict[str, dict[str, tuple[Message, int]]] = {}
+        self._held_count = self._held_bytes = 0
 
-    def add_route(self, subject: Subject) -> Route:
-        """The route lasts while the caller refers to it."""
-        route = self.routes[subject] = Route()
+    def add_route(self, task_id: str) -> Route:
+        """The route starts with the task's held messages. It lasts while the caller keeps it."""
+        route = Route(self, task_id, self._routes.setdefault(task_id, WeakSet()))
+        for message, size in self._held.get(task_id, {}).values():
+            route.add_message(message, size)
         return route
 
-    def route_message(self, message: Message) -> bool:
-        """Returns whether a route took the message."""
-        route = self.routes.get(_get_subject(message))
-        return route is not None and route.add_message(message)
+    def route_message(self, task_id: str, message: Message) -> None:
+        payload = message.payload
+        size = (
+            len(payload if isinstance(payload, bytes) else str(payload)) + _MESSAGE_OVERHEAD_BYTES
+        )
+        self._remove_held_message(task_id, message.id)
+        self._held.setdefault(task_id, {})[message.id] = (message, size)
+        self._held_count += 1
+        self._held_bytes += size
+        for route in self._routes.get(task_id, ()):
+            route.add_message(message, size)
+            if route.is_lagging:
+                self.settle_task(task_id, "acknowledge")
+        while self._held_count > _MAX_HELD_COUNT or self._held_bytes > _MAX_HELD_BYTES:
+            oldest_id = next(iter(self._held))
+            self.settle_task(oldest_id, "acknowledge")
+            for route in self._routes.get(oldest_id, ()):
+                route.is_lagging = bool(route.messages)
 
-
-class ReplyQueue(Router):
-    """A queue that only one agent handle reads, for its replies and task updates.
-
-    A reply can overtake the response that tells its call the id to await. A message with no route
-    is therefore kept until the calls that were open at its arrival have ended. Others pass it.
-    """
-
-    def __init__(self, create_consumer: Callable[[ServeOptions], Consumer]) -> None:
-        super().__init__()
-        self.name = secrets.token_hex(16)
-        self.consumer = create_consumer({"queue": self.name, "concurrency": MAX_BATCH_ITEMS})
-        self._call_count = 0
-        self._open_calls: OrderedDict[int, None] = OrderedDict()
-        # Each subject has _call_count at its first message's arrival.
-        self._unrouted: OrderedDict[Subject, tuple[int, list[Message]]] = OrderedDict()
-        self._polling: asyncio.Task[None] | None = None
-
-    @contextmanager
-    def expect_route(self) -> Iterator[None]:
-        """Encloses a call until it has added its route."""
-        self._polling = self._polling or asyncio.create_task(self._route_replies())
-        if self._polling.done() and not self._polling.cancelled():
-            self._polling.result()
-        number = self._call_count = self._call_count + 1
-        self._open_calls[number] = None
-        try:
-            yield
-        finally:
-            del self._open_calls[number]
-            self._settle_unexpected_messages()
-
-    def add_route(self, subject: Subject) -> Route:
-        route = super().add_route(subject)
-        for message in self._unrouted.pop(subject, (0, []))[1]:
-            self._handle_message(message)
-        return route
-
-    async def close(self) -> None:
-        if self._polling and self._polling.cancel():
-            await asyncio.wait([self._polling])
-            self._fail_routes(ClosedError())
-            self._unrouted.clear()
-            await self.consumer.close()
-
-    async def _route_replies(self) -> None:
-        try:
-            while True:
-                for message in await self.consumer.poll_messages():
-                    self._handle_message(message)
-                self._settle_unexpected_messages()
-        except ZoweaveError as error:
-            self._fail_routes(error)
-            raise
-
-    def _handle_message(self, message: Message) -> None:
-        if self.route_message(message):
+    def acknowledge_message(self, task_id: str, message: Message) -> None:
+        if self._remove_held_message(task_id, message.id):
             self.consumer.settle_message(message, "acknowledge")
-        else:
-            self._unrouted.setdefault(_get_subject(message), (self._call_count, []))[1].append(
-                message
-            )
 
-    def _settle_unexpected_messages(self) -> None:
-        oldest_call = next(iter(self._open_calls), self._call_count + 1)
-        while self._unrouted and next(iter(self._unrouted.values()))[0] < oldest_call:
-            _, (_, messages) = self._unrouted.popitem(last=False)
-            for message in messages:
-                # The node keeps a task's question and result for resume_task.
-                self.consumer.settle_message(message, "acknowledge" if message.task else "reject")
+    def settle_task(
+        self, task_id: str, settlement: Settlement, is_selected: Callable[[Message], bool] = bool
+    ) -> None:
+        """Settles the task's held messages that satisfy is_selected."""
+        for message, _ in list(self._held.get(task_id, {}).values()):
+            if is_selected(message):
+                self._remove_held_message(task_id, message.id)
+                self.consumer.settle_message(message, settlement)
 
-    def _fail_routes(self, error: ZoweaveError) -> None:
-        for route in self.routes.values():
-            route.set_error(error)
+    def fail_routes(self, error: BaseException) -> None:
+        for routes in self._routes.values():
+            for route in routes:
+                route.set_error(error)
 
+    def discard_messages(self) -> None:
+        """Precedes the release of the held messages, after which no handle may read them."""
+        for task_id, held in self._held.items():
+            for route in self._routes.get(task_id, ()):
+                route.messages = deque(item for item in route.messages if item[0].id not in held)
+        self._held.clear()
 
-def _get_subject(message: Message) -> Subject:
-    return ("task", message.task["id"]) if message.task else ("message", message.reply_to or "")
+    def _remove_held_message(self, task_id: str, message_id: str) -> bool:
+        entry = self._held.get(task_id, {}).pop(message_id, None)
+        if entry:
+            self._held_count -= 1
+            self._held_bytes -= entry[1]
+            if not self._held[task_id]:
+                del self._held[task_id]
+        return entry is not None

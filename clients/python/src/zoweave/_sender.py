@@ -1,10 +1,13 @@
 """An agent's path to its node's outbox, which its calls, tasks and servers share."""
 
+from urllib.parse import quote
+
 from ._batcher import Batcher
 from ._tracker import Tracker
 from ._transport import Transport
 from ._types import (
     JsonObject,
+    Message,
     SendOptions,
     SubmitOptions,
     TaskOptions,
@@ -32,14 +35,29 @@ class Sender:
             "queue": options.get("queue"),
             "reply_queue": reply_queue,
             "reply_to": options.get("reply_to"),
+            "reply_to_expires_at": options.get("reply_to_expires_at"),
         }
         outcome = await self._batcher.submit_item(
-            b'{"message":%b}', (to, options.get("queue")), request, options
+            b'{"message":%b}', _format_target(to, options), request, options
         )
         message_id: str = outcome["id"]
         if "idempotency_key" in options:
             self.tracker.forget_ending(("message", message_id))
         return message_id
+
+    async def submit_reply(self, message: Message, payload: object) -> None:
+        """Repeats the submission for as long as the sender of message may wait."""
+        request = {
+            "to": message.sender_address,
+            "payload": encode_payload(payload),
+            "queue": message.reply_queue,
+            "reply_to": message.id,
+            "reply_to_expires_at": message.expires_at,
+        }
+        target = _format_target(message.sender_address, {"queue": message.reply_queue})
+        await self._batcher.submit_item(
+            b'{"message":%b}', target, request, {}, message.compute_lifetime()
+        )
 
     async def submit_task(
         self, to: str, payload: object, options: TaskOptions, reply_queue: str
@@ -52,7 +70,7 @@ class Sender:
             "reply_queue": reply_queue,
         }
         change = await self._batcher.submit_item(
-            b'{"task":%b}', (to, options.get("queue")), request, options
+            b'{"task":%b}', _format_target(to, options), request, options
         )
         task: JsonObject = change["task"]
         if "idempotency_key" in options:
@@ -60,10 +78,19 @@ class Sender:
         return task
 
     async def submit_task_update(
-        self, task_id: str, request: JsonObject, options: SubmitOptions
-    ) -> None:
+        self, task_id: str, request: JsonObject, options: SubmitOptions, retry_timeout: float
+    ) -> str:
         template = b'{"task_update":{"task":"%b","request":%%b}}' % task_id.encode()
-        await self._batcher.submit_item(template, task_id, request, options)
+        change = await self._batcher.submit_item(template, task_id, request, options, retry_timeout)
+        return str(change["message"]["id"])
+
+    async def set_task_owner(self, task_id: str, consumer: str) -> JsonObject:
+        path = f"/v1/agents/{self.agent}/tasks/{quote(task_id, safe='')}/owner"
+        return dict(await self.transport.retry_request("POST", path, {"consumer": consumer}))
 
     async def wait_until_empty(self) -> None:
         await self._batcher.wait_until_empty()
+
+
+def _format_target(to: str, options: SubmitOptions) -> str:
+    return f"{to}/{options.get('queue') or ''}"

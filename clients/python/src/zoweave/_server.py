@@ -1,21 +1,25 @@
 """Runs an application's handlers, once per message and once per task."""
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from typing import Any, TypeAlias
 
-from ._consumer import Consumer
-from ._errors import ApiError, ZoweaveError
+from ._consumer import Consumer, Settlement
+from ._errors import ApiError, UnconfirmedError, ZoweaveError
 from ._router import Router
 from ._sender import Sender
-from ._task import AsyncTask
+from ._task import AsyncTask, WorkerTask
 from ._transport import logger
-from ._types import Message, SendOptions
+from ._types import Message
 
 MessageHandler: TypeAlias = Callable[[Message], Awaitable[object]]
 TaskHandler: TypeAlias = Callable[[Message, AsyncTask], Awaitable[object]]
+
+# Seconds for which a cancelled close waits until its handlers' failures are reported.
+_ABORT_TIMEOUT = 5
 
 
 class AsyncServer:
@@ -32,7 +36,12 @@ class AsyncServer:
         self._on_message = on_message
         self._on_task = on_task
         self._consumer = consumer
-        self._router = Router()
+        self._router = Router(consumer)
+        # The node's limit does not count a handler whose claim it has lost, as in a restore.
+        self._waiting: deque[tuple[Message, WorkerTask | None]] = deque()
+        self._tasks: dict[str, WorkerTask] = {}
+        self._released_task_ids: set[str] = set()
+        self._is_stopping = False
         self._handlers: set[asyncio.Task[None]] = set()
         self._polling = asyncio.create_task(self._dispatch_messages())
         self._running = asyncio.create_task(self._run_until_closed())
@@ -43,21 +52,29 @@ class AsyncServer:
 
     async def close(self, *, cancel_handlers: bool = False) -> None:
         """Starts no further handler, and waits until the running ones are settled."""
-        self._polling.cancel()
+        self._stop_claiming()
         if cancel_handlers:
-            # A handler that is cancelled before its first step could not settle its message.
-            await asyncio.sleep(0)
-            for handler in self._handlers:
-                handler.cancel()
+            await self._cancel_handlers()
         await self.wait_closed()
+
+    def _stop_claiming(self) -> None:
+        self._is_stopping = True
+        self._polling.cancel()
+        self._start_waiting_handlers()
+
+    async def _cancel_handlers(self) -> None:
+        # A handler that is cancelled before its first step could not settle its message.
+        await asyncio.sleep(0)
+        for handler in self._handlers:
+            handler.cancel()
 
     async def _run_until_closed(self) -> None:
         await asyncio.wait([self._polling])
-        if not self._polling.cancelled():
-            logger.error(
-                "the server of %s stopped: %s", self._sender.agent, self._polling.exception()
-            )
-            self._polling.result()
+        if not self._polling.cancelled() and (error := self._polling.exception()):
+            logger.error("the server of %s stopped: %s", self._sender.agent, error)
+            self._waiting.clear()
+            self._router.fail_routes(error)
+            raise error
         if self._handlers:
             self._consumer.stop_claiming()
             draining = asyncio.create_task(self._dispatch_messages())
@@ -74,31 +91,61 @@ class AsyncServer:
 
     def _dispatch_message(self, message: Message) -> None:
         context = message.task
-        if context and context["role"] != "worker":
-            context = None
-        if context and context["state"] != "submitted":
-            # Input for a handler that no longer runs is rejected, which fails the task.
-            is_handled = self._router.route_message(message) or context["state"] == "canceled"
-            self._consumer.settle_message(message, "acknowledge" if is_handled else "reject")
-        elif self._polling.done():
+        if not context or context["role"] != "worker":
+            self._waiting.append((message, None))
+        elif context["state"] == "submitted":
+            self._sender.tracker.forget_ending(("task", context["id"]))
+            route = self._router.add_route(context["id"])
+            task = self._tasks[context["id"]] = WorkerTask(self._sender, route, message)
+            self._waiting.append((message, task))
+        elif context["id"] in self._tasks:
+            self._router.route_message(context["id"], message)
+        elif context["id"] in self._released_task_ids and context["state"] != "canceled":
             self._consumer.settle_message(message, "release")
-        elif context:
-            route = self._router.add_route(("task", context["id"]))
-            task = AsyncTask(self._sender, context["id"], route)
-            handler = self._start_handler(self._run_task_handler(message, task))
-            # The claim keeps the task with this consumer, and fails it if this process dies.
-            handler.add_done_callback(
-                lambda _: self._consumer.settle_message(message, "acknowledge")
-            )
-            task._ending.add_done_callback(partial(_cancel_interrupted_handler, handler))
         else:
-            self._start_handler(self._run_message_handler(message))
+            # Input for a handler that no longer runs is rejected, which fails an open task.
+            is_input = context["state"] != "canceled"
+            self._consumer.settle_message(message, "reject" if is_input else "acknowledge")
+        self._start_waiting_handlers()
+
+    def _start_waiting_handlers(self) -> None:
+        while self._waiting and (
+            self._is_stopping or len(self._handlers) < self._consumer.concurrency
+        ):
+            message, task = self._waiting.popleft()
+            if not task:
+                if self._is_stopping:
+                    self._consumer.settle_message(message, "release")
+                else:
+                    self._start_handler(self._run_message_handler(message))
+            elif self._is_stopping or task._ending.done():
+                self._released_task_ids.add(task.id)
+                self._settle_task(message, task, "release")
+            else:
+                handler = self._start_handler(self._run_task_handler(message, task))
+                # The claim keeps the task with this consumer, and fails it if this process dies.
+                handler.add_done_callback(partial(self._finish_task, message, task))
+                task._ending.add_done_callback(partial(_cancel_interrupted_handler, handler, task))
 
     def _start_handler(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         handler = asyncio.create_task(coroutine)
         self._handlers.add(handler)
-        handler.add_done_callback(self._handlers.remove)
+        handler.add_done_callback(self._remove_handler)
         return handler
+
+    def _remove_handler(self, handler: asyncio.Task[None]) -> None:
+        self._handlers.remove(handler)
+        self._start_waiting_handlers()
+
+    def _finish_task(self, request: Message, task: WorkerTask, _: object) -> None:
+        """A rejection makes the node fail a task that would stay open without a handler."""
+        self._settle_task(request, task, "acknowledge" if task._has_ended else "reject")
+
+    def _settle_task(self, request: Message, task: WorkerTask, settlement: Settlement) -> None:
+        self._consumer.settle_message(request, settlement)
+        if self._tasks.get(task.id) is task:
+            del self._tasks[task.id]
+            task._settle_unread_messages()
 
     async def _run_message_handler(self, message: Message) -> None:
         is_handled = False
@@ -106,15 +153,23 @@ class AsyncServer:
             if self._on_message:
                 reply = await self._on_message(message)
                 if reply is not None and message.reply_queue:
-                    options: SendOptions = {"queue": message.reply_queue, "reply_to": message.id}
-                    await self._sender.submit_message(message.sender_address, reply, options)
+                    await self._submit_reply(message, reply)
                 is_handled = True
         except Exception:
             logger.exception("the handler of message %s failed", message.id)
         finally:
             self._consumer.settle_message(message, "acknowledge" if is_handled else "reject")
 
-    async def _run_task_handler(self, request: Message, task: AsyncTask) -> None:
+    async def _submit_reply(self, request: Message, reply: object) -> None:
+        try:
+            await self._sender.submit_reply(request, reply)
+        except ZoweaveError as error:
+            cause = error.__cause__ if isinstance(error, UnconfirmedError) else error
+            if not (isinstance(cause, ZoweaveError) and cause.is_transient):
+                raise
+            logger.error("message %s expired before the node took its reply: %s", request.id, error)
+
+    async def _run_task_handler(self, request: Message, task: WorkerTask) -> None:
         code = None
         try:
             result = await self._on_task(request, task) if self._on_task else ""
@@ -122,15 +177,33 @@ class AsyncServer:
                 await task.send_update(result, state="completed" if self._on_task else "rejected")
         except Exception as error:
             code = error.code if isinstance(error, ApiError) else None
-            if code != "task_ended":
+            if not (code == "task_ended" and task._has_ended):
                 logger.exception("the handler of task %s failed", task.id)
         finally:
-            if not (task.is_finished or task._ending.done()):
+            if not task._has_ended:
                 reason = "too_large" if code == "too_large" else "handler_error"
                 with suppress(ZoweaveError):
                     await task._submit_update({"state": "failed", "reason": reason}, {})
 
 
-def _cancel_interrupted_handler(handler: asyncio.Task[None], ending: asyncio.Task[bool]) -> None:
-    if ending.cancelled() or ending.result():
+async def close_servers(servers: list[AsyncServer], cancel_handlers: bool) -> None:
+    """Closes all servers at once. If it is cancelled, so are their handlers."""
+    for server in servers:
+        server._stop_claiming()
+    closings = (server.close(cancel_handlers=cancel_handlers) for server in servers)
+    try:
+        results = await asyncio.gather(*closings, return_exceptions=True)
+    except asyncio.CancelledError:
+        for server in servers:
+            await server._cancel_handlers()
+        await asyncio.wait([server._running for server in servers], timeout=_ABORT_TIMEOUT)
+        raise
+    for error in filter(None, results):
+        raise error
+
+
+def _cancel_interrupted_handler(
+    handler: asyncio.Task[None], task: WorkerTask, ending: asyncio.Task[BaseException | None]
+) -> None:
+    if ending.cancelled() or ending.result() or not task._is_finishing:
         handler.cancel()

@@ -1,28 +1,37 @@
 """One side of a task."""
 
 import asyncio
+import time
 from collections.abc import Mapping
 from typing import Self
 
-from ._errors import ApiError, TaskError
+from ._errors import ApiError, TaskError, UnconfirmedError
 from ._router import Route
 from ._sender import Sender
 from ._types import TERMINAL_STATES, JsonObject, Message, TaskState, encode_payload
 
-# A task ends when its last message arrives. If the node is restored before it hands that
-# message over, the message is never offered.
-_LAST_MESSAGE_TIMEOUT = 60
+_QUESTION_STATES = frozenset({"input_required", "auth_required"})
+# Seconds between a waiting reader's queries: while a message is due, and otherwise.
+_DUE_QUERY_DELAY = 1
+_IDLE_QUERY_DELAY = 5
 
 
 class AsyncTask:
     """The requester's or the worker's handle of a task. Iterate over it for the peer's messages."""
 
-    def __init__(self, sender: Sender, task_id: str, route: Route) -> None:
-        self.id = task_id
+    def __init__(self, sender: Sender, route: Route, *, is_resumed: bool = False) -> None:
+        self.id = route.task_id
         self.is_finished = False
         """This side has sent or received a terminal state."""
         self._sender = sender
         self._route = route
+        self._is_resumed = is_resumed
+        # The event loop's time at which a waiting reader queries the node.
+        self._query_time = 0.0 if is_resumed else None
+        self._question_id: str | None = None
+        self._retry_deadline = 0.0
+        # The node has reported the task's end.
+        self._has_ended = False
         # Set before this side submits a terminal state, whose event can overtake the response.
         self._is_finishing = False
         self._ending = asyncio.create_task(self._watch_end())
@@ -33,11 +42,16 @@ class AsyncTask:
         *,
         state: TaskState | None = None,
         headers: Mapping[str, str] | None = None,
+        reply_to: str | None = None,
     ) -> None:
-        """Sends the peer a message, sets the state if given, and waits until it is durable."""
-        await self._submit_update(
-            {"state": state, "payload": encode_payload(payload)}, headers or {}
-        )
+        """Sends the peer a message, sets the state if given, and waits until it is durable.
+
+        reply_to is the id of the question that it answers: by default, the last one that was read.
+        """
+        request: JsonObject = {"state": state, "payload": encode_payload(payload)}
+        if question_id := reply_to or self._question_id:
+            request["reply_to"] = question_id
+        await self._submit_update(request, headers or {})
 
     async def cancel(self) -> None:
         await self.send_update(state="canceled")
@@ -51,7 +65,7 @@ class AsyncTask:
 
     async def wait_for_result(self) -> Message:
         """Skips to the last update and returns it. Raises TaskError unless completed."""
-        async for message in self:
+        while message := await self._read_message(may_skip=True):
             state = message.task_state
             if state == "completed":
                 return message
@@ -65,30 +79,142 @@ class AsyncTask:
         return self
 
     async def __anext__(self) -> Message:
-        if self.is_finished:
-            raise StopAsyncIteration
-        message = await self._route.receive_message()
-        self._record_state(message.task_state)
+        if message := await self._read_message(may_skip=False):
+            return message
+        raise StopAsyncIteration
+
+    async def _read_message(self, *, may_skip: bool) -> Message | None:
+        """With may_skip, the task's last message does not wait for earlier ones."""
+        route = self._route
+        while not self.is_finished:
+            route.has_changed.clear()
+            if route.messages:
+                message = await self._take_message()
+            elif route.error and not (may_skip and route.has_overflowed):
+                raise route.error
+            else:
+                try:
+                    async with asyncio.timeout_at(self._query_time):
+                        await route.has_changed.wait()
+                    continue
+                except TimeoutError:
+                    pass
+                message = await self._query_message(may_skip)
+            if message and route.record_read(message):
+                if message.task_state in _QUESTION_STATES:
+                    self._question_id = message.id
+                self._record_state(message.task_state)
+                return message
+        return None
+
+    async def _take_message(self) -> Message | None:
+        message = self._route.take_message()
+        self._route.router.acknowledge_message(self.id, message)
         return message
 
-    async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> None:
+    async def _query_message(self, may_skip: bool) -> Message | None:
+        """Returns the question or the result that the node keeps, unless updates precede it."""
+        task = await self._sender.tracker.fetch_task(self.id)
+        has_ended = task["state"] in TERMINAL_STATES
+        pending_count = task.get("unread_count", 0) + task.get("claimed_count", 0)
+        if self._is_resumed and pending_count and not task.get("has_owner"):
+            # The ownership ended with the consumer's lease.
+            await self._sender.set_task_owner(self.id, self._route.router.consumer.id)
+        if self._route.has_changed.is_set():
+            return None
+        self._schedule_query(_DUE_QUERY_DELAY if pending_count else _IDLE_QUERY_DELAY)
+        fields = task.get("result" if has_ended else "question")
+        if not has_ended:
+            return Message.from_json(fields) if fields and not pending_count else None
+        if fields:
+            # A single pending update is the result itself.
+            return Message.from_json(fields) if may_skip or pending_count <= 1 else None
+        raise TaskError(self.id, task["state"], reason=task.get("reason"))
+
+    async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
+        """Returns the id of the update's message."""
         self._is_finishing |= request["state"] in TERMINAL_STATES
-        await self._sender.submit_task_update(self.id, request, {"headers": headers})
+        try:
+            message_id = await self._sender.submit_task_update(
+                self.id, request, {"headers": headers}, self._retry_deadline - time.monotonic()
+            )
+        except (ApiError, UnconfirmedError) as error:
+            cause = error.__cause__ or error
+            self._has_ended |= isinstance(cause, ApiError) and cause.code == "task_ended"
+            raise
         self._record_state(request["state"])
+        return message_id
+
+    def _schedule_query(self, delay: float) -> None:
+        self._query_time = asyncio.get_running_loop().time() + delay
 
     def _record_state(self, state: TaskState | None) -> None:
         if state in TERMINAL_STATES:
-            self.is_finished = True
-            self._route.set_error(StopAsyncIteration())
+            self.is_finished = self._has_ended = True
+            self._route.has_changed.set()
+            self._settle_unread_messages()
 
-    async def _watch_end(self) -> bool:
-        """Returns whether the peer or a node ended the task."""
-        if error := await self._sender.tracker.wait_for_end(("task", self.id)):
+    def _settle_unread_messages(self) -> None:
+        self._route.router.settle_task(self.id, "acknowledge")
+
+    async def _watch_end(self) -> BaseException | None:
+        error = await self._sender.tracker.wait_for_end(("task", self.id))
+        self._has_ended |= error is None or isinstance(error, TaskError)
+        if error:
             self._route.set_error(error)
-            return True
-        if not self.is_finished:
-            error = TaskError(self.id, "failed", reason="outcome_unknown")
-            asyncio.get_running_loop().call_later(
-                _LAST_MESSAGE_TIMEOUT, self._route.set_error, error
-            )
-        return not self._is_finishing
+        if self._query_time != 0:
+            self._schedule_query(_DUE_QUERY_DELAY)
+        self._route.has_changed.set()
+        return error
+
+
+class WorkerTask(AsyncTask):
+    """The handle of one attempt at a task.
+
+    With redeliver, input that precedes the first question stays claimed until the handler ends, so
+    that the next attempt gets it too. That attempt asks again, and skips the earlier answers.
+    """
+
+    def __init__(self, sender: Sender, route: Route, request: Message) -> None:
+        super().__init__(sender, route)
+        self._retry_deadline = time.monotonic() + request.compute_lifetime()
+        self._is_redelivered = request.redelivered
+        self._asked_ids: set[str] = set()
+        self._unconfirmed_question_count = 0
+        self._retained_ids: set[str] = set()
+
+    async def _submit_update(self, request: JsonObject, headers: Mapping[str, str]) -> str:
+        if request["state"] not in _QUESTION_STATES:
+            return await super()._submit_update(request, headers)
+        self._unconfirmed_question_count += 1
+        try:
+            message_id = await super()._submit_update(request, headers)
+            self._asked_ids.add(message_id)
+            return message_id
+        finally:
+            self._unconfirmed_question_count -= 1
+            self._route.has_changed.set()
+
+    async def _take_message(self) -> Message | None:
+        route = self._route
+        if self._is_redelivered and self._unconfirmed_question_count:
+            # An answer can overtake the response that tells the question's id.
+            await route.has_changed.wait()
+            return None
+        message = route.take_message()
+        if route.router.consumer.redelivers and not (self._asked_ids or message.reply_to):
+            self._retained_ids.add(message.id)
+            return message
+        route.router.acknowledge_message(self.id, message)
+        is_foreign = (
+            self._asked_ids and message.reply_to and message.reply_to not in self._asked_ids
+        )
+        return None if self._is_redelivered and is_foreign else message
+
+    def _settle_unread_messages(self) -> None:
+        """The node fails the released input of an ended task as task_ended."""
+        router = self._route.router
+        router.settle_task(self.id, "acknowledge", lambda message: message.id in self._retained_ids)
+        router.settle_task(self.id, "acknowledge", lambda message: message.task_state == "canceled")
+        router.settle_task(self.id, "release")
+        self._route.messages.clear()

@@ -26,14 +26,17 @@ class Tracker:
         self._unqueried: set[Subject] = set()
         self._has_unqueried = asyncio.Event()
         self._recent_endings: OrderedDict[Subject, BaseException | None] = OrderedDict()
-        self._permanent_error: BaseException | None = None
+        self._is_closed = False
         self._background: asyncio.Task[None] | None = None
 
     async def wait_for_end(self, subject: Subject) -> BaseException | None:
         """Returns None if the message was delivered, or an application ended the task."""
-        if subject in self._recent_endings or self._permanent_error:
-            return self._recent_endings.get(subject, self._permanent_error)
-        self._background = self._background or asyncio.create_task(self._track_subjects())
+        if subject in self._recent_endings:
+            return self._recent_endings[subject]
+        if self._is_closed:
+            return ClosedError()
+        if not self._background or self._background.done():
+            self._background = asyncio.create_task(self._track_subjects())
         waiter: asyncio.Future[BaseException | None] = asyncio.get_running_loop().create_future()
         self._waiters.setdefault(subject, []).append(waiter)
         self._unqueried.add(subject)
@@ -44,7 +47,17 @@ class Tracker:
         """An application can use an idempotency key again after its first message has expired."""
         self._recent_endings.pop(subject, None)
 
+    async def fetch_task(self, task_id: str) -> JsonObject:
+        try:
+            path = f"/v1/agents/{self._agent}/tasks/{task_id}"
+            return dict(await self._transport.retry_request("GET", path))
+        except ApiError as error:
+            if error.code != "not_found":
+                raise
+            return {"id": task_id, "state": "failed", "reason": "restored"}
+
     async def close(self) -> None:
+        self._is_closed = True
         self._fail_waiters(ClosedError())
         if self._background:
             self._background.cancel()
@@ -77,7 +90,7 @@ class Tracker:
             keys = []
             for kind, subject_id in subjects:
                 if kind == "task":
-                    await self._query_task(subject_id)
+                    self._record_task(await self.fetch_task(subject_id))
                 else:
                     keys.append({"agent": self._agent, "id": subject_id})
             for start in range(0, len(keys), MAX_BATCH_ITEMS):
@@ -87,15 +100,6 @@ class Tracker:
                     self._record_outcome(outcome)
             await self._has_unqueried.wait()
             await asyncio.sleep(_QUERY_DELAY)
-
-    async def _query_task(self, task_id: str) -> None:
-        try:
-            path = f"/v1/agents/{self._agent}/tasks/{task_id}"
-            self._record_task(await self._transport.retry_request("GET", path))
-        except ApiError as error:
-            if error.code != "not_found":
-                raise
-            self._record_task({"id": task_id, "state": "failed", "reason": "restored"})
 
     def _record_outcome(self, outcome: JsonObject) -> None:
         if failure := outcome.get("failure"):
@@ -117,11 +121,15 @@ class Tracker:
         self._recent_endings[subject] = error
         if len(self._recent_endings) > _RECENT_ENDING_CAPACITY:
             self._recent_endings.popitem(last=False)
+        self._wake_waiters(subject, error)
+
+    def _wake_waiters(self, subject: Subject, error: BaseException | None) -> None:
         for waiter in self._waiters.pop(subject, ()):
             if not waiter.cancelled():
                 waiter.set_result(error)
 
     def _fail_waiters(self, error: BaseException) -> None:
-        self._permanent_error = error
+        """The error is no subject's ending. The next waiter starts the tracker again."""
+        self._unqueried.clear()
         for subject in list(self._waiters):
-            self._record_end(subject, error)
+            self._wake_waiters(subject, error)

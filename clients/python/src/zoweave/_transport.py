@@ -1,14 +1,15 @@
 """JSON over pooled HTTP connections, with a timeout on every call."""
 
 import asyncio
-import json
 import logging
 import time
+from contextlib import nullcontext
 from email.utils import parsedate_to_datetime
 from typing import Any
 
 from ._errors import ApiError, ClosedError, NodeConnectionError, ZoweaveError
 from ._http import ConnectionPool, Response
+from ._json import decode_json, encode_json
 from ._types import JsonObject
 
 POLL_WAIT_MS = 20_000
@@ -18,13 +19,18 @@ _MIN_RETRY_DELAY = 0.01
 _MAX_RETRY_DELAY = 0.2
 # Bounds the effect of a wrong Retry-After header or clock.
 _MAX_RETRY_AFTER = 60
+# Each open call about one message or task needs a connection, and so a file descriptor.
+_MAX_OPEN_LOOKUPS = 32
+# The node's codes for the statuses that a proxy also uses.
+_NODE_ERROR_CODES = {
+    413: "too_large",
+    429: "backpressure",
+    500: "internal",
+    503: "unavailable",
+    504: "timeout",
+}
 
 logger = logging.getLogger("zoweave")
-_encoder = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
-
-
-def encode_json(value: object) -> bytes:
-    return _encoder.encode(value).encode()
 
 
 class Backoff:
@@ -40,8 +46,9 @@ class Backoff:
 
 
 class Transport:
-    def __init__(self, url: str, token: str) -> None:
-        self._pool = ConnectionPool(url, token)
+    def __init__(self, url: str, token: str, *, uses_stream: bool = True) -> None:
+        self._pool = ConnectionPool(url, token, uses_stream=uses_stream)
+        self._lookups = asyncio.Semaphore(_MAX_OPEN_LOOKUPS)
         self._is_closed = False
 
     async def send_request(
@@ -52,12 +59,13 @@ class Transport:
         data = encode_json(body) if isinstance(body, dict) else body
         response = await self._pool.fetch_response(method, path, data or b"")
         try:
-            result = json.loads(response.body)
+            result = decode_json(response.body)
             if response.status < 300:
                 return result
-            error: ZoweaveError = ApiError.from_json(result["error"])
+            refusal = ApiError.from_json(result["error"])
         except (ValueError, KeyError, TypeError):
-            error = _build_proxy_error(response.status)
+            refusal = None
+        error = _classify_error(response.status, refusal)
         error.retry_after = _parse_retry_after(response)
         raise error
 
@@ -66,11 +74,15 @@ class Transport:
         backoff = Backoff()
         while True:
             try:
-                return await self.send_request(method, path, body)
+                async with self._lookups if path.startswith("/v1/agents/") else nullcontext():
+                    return await self.send_request(method, path, body)
             except ZoweaveError as error:
                 if not error.is_transient:
                     raise
                 await backoff.sleep(error)
+
+    def close_idle_connections(self) -> None:
+        self._pool.close_idle_connections()
 
     async def close(self) -> None:
         self._is_closed = True
@@ -79,13 +91,16 @@ class Transport:
         await asyncio.sleep(0)
 
 
-def _build_proxy_error(status: int) -> ZoweaveError:
+def _classify_error(status: int, refusal: ApiError | None) -> ZoweaveError:
+    """A proxy's body can have the same form as the node's refusal."""
+    if refusal and refusal.code == _NODE_ERROR_CODES.get(status):
+        return refusal
     message = f"the response with status {status} is not from a Zoweave node"
     if status == 413:
         return ApiError("too_large", "the request exceeds a proxy's limit for the body size")
     if status in (408, 429) or status >= 500:
         return NodeConnectionError(message, may_have_been_applied=status >= 500)
-    return ZoweaveError(message)
+    return refusal or ZoweaveError(message)
 
 
 def _parse_retry_after(response: Response) -> float:

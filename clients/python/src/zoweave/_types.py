@@ -41,6 +41,8 @@ class SendOptions(SubmitOptions, total=False):
     content_type: str
     reply_to: str
     """The id of the recipient's message that this one answers."""
+    reply_to_expires_at: int
+    """That message's expires_at, which distinguishes it from a later one with the same id."""
 
 
 class TaskOptions(SubmitOptions, total=False):
@@ -123,6 +125,10 @@ class Message:
     redelivered: bool
     attempt: int
     """Counts from 1, and increases when a consumer with redeliver dies with the message."""
+    send_id: str | None = None
+    """Distinguishes the messages that share id because an idempotency key was used again."""
+    late_reply_to: str | None = None
+    """Replaces reply_to if the answered message has expired and its id now names a later one."""
 
     @classmethod
     def from_json(cls, fields: JsonObject) -> Self:
@@ -143,7 +149,13 @@ class Message:
             task=fields.get("task"),
             redelivered=fields.get("redelivered", False),
             attempt=fields.get("attempt", 1),
+            send_id=fields.get("send_id"),
+            late_reply_to=fields.get("late_reply_to"),
         )
+
+    def compute_lifetime(self) -> float:
+        """Returns the seconds from its arrival to its expiry, or to its task's deadline."""
+        return ((self.task["deadline"] if self.task else self.expires_at) - self.accepted_at) / 1000
 
     @property
     def task_state(self) -> TaskState | None:

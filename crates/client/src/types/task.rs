@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{
-    Address, AgentId, FailureReason, Headers, Name, Outcome, Payload, ReceivedMessage, TaskId,
-    TaskState, Timestamp, is_default,
+    Address, AgentId, FailureReason, Headers, MessageId, Name, Outcome, Payload, ReceivedMessage,
+    TaskId, TaskState, Timestamp, is_default,
 };
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -65,6 +65,9 @@ pub struct UpdateTaskRequest {
     pub payload: Payload,
     #[serde(skip_serializing_if = "Headers::is_empty")]
     pub headers: Headers,
+    /// The id of the worker's question that the update answers. By default, the open question.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reply_to: Option<MessageId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub idempotency_key: Option<String>,
     /// Must be true if an earlier call with this `idempotency_key` may have reached the node.
@@ -120,10 +123,14 @@ pub struct TaskDetails {
     pub question: Option<ReceivedMessage>,
     /// How many of the peer's updates have arrived and are not yet claimed.
     pub unread_count: usize,
+    /// How many of the peer's updates are claimed and not yet settled.
+    pub claimed_count: usize,
+    /// Whether a consumer owns this side of the task.
+    pub has_owner: bool,
 }
 
 /// Makes a consumer the owner of a task. It then gets the task's unclaimed messages in its polls,
-/// whichever queue it reads.
+/// whichever queue it reads, and those that other consumers with `redeliver` have claimed.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TaskOwnerRequest {

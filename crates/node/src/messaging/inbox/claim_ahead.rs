@@ -51,7 +51,9 @@ impl ConfirmationTimer {
 
 impl FreeSlots {
     pub fn new(consumer: &Consumer) -> Self {
-        let outstanding_count = consumer.claims.len() - consumer.offers.len();
+        let inputs =
+            consumer.input_claims.iter().filter(|position| !consumer.offers.contains_key(position));
+        let outstanding_count = consumer.claims.len() - consumer.offers.len() - inputs.count();
         let total = match consumer.poll.map_or(0, |poll| poll.max_in_flight) {
             // A draining consumer must still get the claims that it may have seen.
             0 => usize::MAX,

@@ -55,6 +55,8 @@ pub(super) struct Consumer {
     /// The agent of each offer that is withheld because of its sender, by position. The consumer may
     /// have seen the message, so the claim remains, or may not, so it occupies no slot.
     pub withheld_offers: HashMap<u64, AgentId>,
+    /// The positions of the claims that are input for a running task. They share its request's slot.
+    pub input_claims: HashSet<u64>,
     claim_counts: HashMap<AgentId, usize>,
     /// The position of a claim that is a redelivered message's last attempt. The consumer gets no
     /// further message meanwhile, so that no other message's failure can use up that attempt.
@@ -219,6 +221,7 @@ impl Consumers {
         let Some(Claim { key, .. }) = consumer.claims.remove(&position) else { return };
         consumer.offers.remove(&position);
         consumer.withheld_offers.swap_remove(&position);
+        consumer.input_claims.swap_remove(&position);
         consumer.exclusive_claim.take_if(|exclusive| *exclusive == position);
         if consumer.compute_agent_demand(key.agent, Duration::ZERO) == 0
             && consumer.covers(key.agent)
@@ -358,7 +361,9 @@ impl Consumer {
     pub fn compute_demand(&self, lookahead: Duration) -> usize {
         let is_withheld = |position| self.withheld_offers.contains_key(&position);
         let poll = self.poll.filter(|_| self.exclusive_claim.is_none_or(is_withheld));
-        let claim_count = self.claims.len() - self.withheld_offers.len();
+        let withheld =
+            self.withheld_offers.keys().filter(|position| !self.input_claims.contains(*position));
+        let claim_count = self.claims.len() - self.input_claims.len() - withheld.count();
         poll.map_or(0, |poll| {
             self.extend_limit(poll.max_in_flight, lookahead).saturating_sub(claim_count)
         })

@@ -24,7 +24,16 @@ impl Inbox {
         let (result, question) =
             if task.state.is_terminal() { (message, None) } else { (None, message) };
         let unread_count = self.task_routes.count_unclaimed(stream);
-        TaskDetails { info: task.to_info(key.1), result, question, unread_count }
+        let claimed_count = self.task_routes.iter_claimed(stream).count();
+        let has_owner = self.task_routes.is_owned(stream);
+        TaskDetails {
+            info: task.to_info(key.1),
+            result,
+            question,
+            unread_count,
+            claimed_count,
+            has_owner,
+        }
     }
 
     /// Deletes the body of a finished message, unless its task refers to it.

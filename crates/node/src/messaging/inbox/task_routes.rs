@@ -58,6 +58,12 @@ impl TaskRoutes {
         self.iter_unclaimed(stream).count()
     }
 
+    pub fn iter_claimed(&self, stream: TaskStream) -> impl Iterator<Item = InboxKey> {
+        (self.updates.range(build_range(stream, 0)))
+            .filter(|(_, status)| **status == UpdateStatus::Claimed)
+            .map(move |(&(_, _, id), _)| stream.to_message_key(id))
+    }
+
     fn iter_unclaimed(&self, stream: TaskStream) -> impl Iterator<Item = (InboxKey, UpdateStatus)> {
         (self.updates.range(build_range(stream, 0)))
             .map(move |(&(_, _, id), &status)| (stream.to_message_key(id), status))
@@ -78,6 +84,15 @@ impl Inbox {
         consumer: Name,
     ) -> Result<(), ApiError> {
         let lease = self.consumers.register_consumer(&consumer, services.now().monotonic)?;
+        // The new owner would otherwise get these updates after later ones, or never.
+        for key in self.task_routes.iter_claimed(stream).collect::<Vec<_>>() {
+            if let Some(mut message) = self.get_unfinished(services.store(), key)
+                && matches!(&message.state, State::Claimed { consumer: holder, lease } if lease.redeliver && *holder != consumer)
+            {
+                message.failed_attempt_count += 1;
+                self.return_to_stream(services, key, &mut message, State::Queued);
+            }
+        }
         self.set_owner(
             services.store_mut(),
             stream,
@@ -113,6 +128,13 @@ impl Inbox {
         self.task_routes.updates.insert(update_key, status);
         if let Some(owner) = self.task_routes.get_owner(stream) {
             self.consumers.notify_owner(&owner.consumer, stream);
+            if owner.may_overtake
+                && message.task_context.is_some_and(|task| task.role == TaskRole::Worker)
+                && matches!(&message.state, State::Claimed { consumer, .. } if *consumer == owner.consumer)
+                && let Some(consumer) = self.consumers.get_mut(&owner.consumer)
+            {
+                consumer.input_claims.extend(message.position);
+            }
         }
     }
 
@@ -227,6 +249,15 @@ impl Inbox {
         may_overtake: bool,
     ) {
         let Some(consumer) = self.consumers.get_mut(name) else { return };
+        // A closing consumer would get each update again that it releases.
+        if !consumer.lease.owns_tasks && consumer.poll.is_some_and(|poll| poll.max_in_flight == 0) {
+            if consumer.claims.is_empty() {
+                for stream in consumer.tasks.clone() {
+                    self.release_task(services, stream);
+                }
+            }
+            return;
+        }
         let routes = &self.task_routes;
         consumer.notified_tasks.retain(|stream| routes.iter_unclaimed(*stream).next().is_some());
         for stream in consumer.notified_tasks.clone() {

@@ -7,6 +7,7 @@ use zoweave_client::types::{
     OpenTaskRequest, Outcome, Page, TaskChange, TaskInfo, TaskRole, TaskUpdate, UpdateTaskRequest,
 };
 use zoweave_protocol::content::{MessageBody, TaskPart};
+use zoweave_protocol::settings::MAX_MESSAGE_TTL;
 use zoweave_protocol::{FailureReason, Instant, Name, TaskId, TaskState};
 use zoweave_runtime::RequestId;
 use zoweave_runtime::scheduling::Waiters;
@@ -223,6 +224,7 @@ pub(super) fn update_task(
     let (key, task) = find_task(services, &agent_name, id)?;
     let (agent, state) = (key.0, request.state);
     let part = build_update_part(id, &request)?;
+    let remaining_time = task.deadline.duration_since(services.now().wall);
     let submission = Submission {
         agent,
         agent_name,
@@ -232,12 +234,14 @@ pub(super) fn update_task(
         recipient: task.peer,
         hub_hint: task.peer_hub,
         queue: task.peer_queue.clone(),
-        ttl: services.context.config.settings.message_ttl,
+        // An update that expired within its task would leave a gap before the later ones.
+        ttl: remaining_time.max(services.context.config.settings.message_ttl).min(MAX_MESSAGE_TTL),
         task_deadline: Some(task.deadline),
         task: Some(part),
         body: MessageBody {
             payload: request.payload,
             headers: request.headers,
+            reply_to: request.reply_to.or(task.last_message),
             ..MessageBody::default()
         },
     };

@@ -1,0 +1,222 @@
+"""Each of a task's messages reaches a reader, in order, across closes, deaths and lost leases."""
+
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from driver import Driver
+from federation import Node, wait_until
+from proxy import LinkFaults, run_faulty_proxy
+
+
+class RemoteTask:
+    """The side of a task that a test plays through the HTTP API."""
+
+    def __init__(self, node: Node, agent: str, task_id: str) -> None:
+        self.node, self.agent, self.id = node, agent, task_id
+        self.path = f"/v1/agents/{agent}/tasks/{task_id}"
+
+    def send_update(self, text: str, state: str | None = None, **fields: object) -> str:
+        body = {"payload": {"text": text}, "state": state} | fields
+        return str(self.node.call_api("POST", f"{self.path}/updates", body)["message"]["id"])
+
+    def get_details(self) -> Any:
+        return self.node.call_api("GET", self.path)
+
+    def wait_for_result(self) -> Any:
+        wait_until(lambda: self.get_details()["state"] in ("completed", "failed"))
+        return self.get_details().get("reason") or self.get_details()["result"]["payload"]["text"]
+
+    def wait_for_question(self, text: str) -> None:
+        wait_until(lambda: self.get_details().get("question", {}).get("payload") == {"text": text})
+
+    def get_outcome(self, message_id: str) -> Any:
+        return self.node.call_api("GET", f"/v1/agents/{self.agent}/messages/{message_id}/outcome")
+
+
+def open_task(node: Node, to: str, text: str) -> RemoteTask:
+    node.create_agent("alice")
+    change = node.call_api("POST", "/v1/agents/alice/tasks", {"to": to, "payload": {"text": text}})
+    return RemoteTask(node, "alice", change["task"]["id"])
+
+
+def accept_task(node: Node) -> RemoteTask:
+    poll = {"consumer": "test", "wait_ms": 60_000, "lease_ms": 600_000}
+    [request] = node.call_api("POST", "/v1/inbox", poll)["messages"]
+    return RemoteTask(node, "bob", request["task"]["id"])
+
+
+def wait_for_claims(node: Node, count: int) -> None:
+    def count_claims() -> int:
+        queues = node.call_api("GET", "/v1/inbox/queues")["items"]
+        return sum(queue["claimed_count"] for queue in queues)
+
+    wait_until(lambda: count_claims() == count)
+
+
+@pytest.mark.parametrize("stop_driver", [Driver.close, Driver.kill])
+def test_resumed_task_yields_the_unread_updates(
+    alice: Driver,
+    alice_node: Node,
+    bob_node: Node,
+    start_driver: Callable[..., Driver],
+    stop_driver: Callable[[Driver], None],
+) -> None:
+    alice.start_task(address := bob_node.create_agent("bob"), "job", pauses=True)
+    task = accept_task(bob_node)
+    first_id, *_ = [task.send_update(str(index), "working") for index in range(3)]
+    wait_until(lambda: task.get_outcome(first_id)["state"] == "delivered")
+    stop_driver(alice)
+    task.send_update("3", "working")
+    task.send_update("done", "completed")
+    successor = start_driver("alice", alice_node.environment)
+    updates = successor.run_task(address, "", task_id=task.id)
+    assert [text for _, text in updates] == ["1", "2", "3", "done"]
+
+
+def test_resumed_task_survives_a_lost_lease(
+    alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    requester = open_task(alice_node, address := bob_node.create_agent("bob"), "job")
+    task = accept_task(bob_node)
+    with run_faulty_proxy(alice_node.port, faults := LinkFaults()) as url:
+        alice = start_driver("alice", alice_node.environment | {"ZOWEAVE_URL": url})
+        alice.start_task(address, "", task_id=task.id, pauses=True)
+        first_id, _ = [task.send_update(str(index), "working") for index in range(2)]
+        wait_until(lambda: task.get_outcome(first_id)["state"] == "delivered")
+        faults.is_down = True
+        alice.run_command("resume")
+        task.send_update("2", "working")
+        wait_until(lambda: not requester.get_details()["has_owner"])
+        task.send_update("3", "working")
+        faults.is_down = False
+        alice.wait_for_records("update", 4)
+        task.send_update("done", "completed")
+        assert [text for _, text in alice.take_result()] == ["0", "1", "2", "3", "done"]
+
+
+def test_closing_requester_releases_a_resumed_task(
+    alice: Driver, alice_node: Node, bob_node: Node
+) -> None:
+    requester = open_task(alice_node, address := bob_node.create_agent("bob"), "job")
+    task = accept_task(bob_node)
+    alice.start_task(address, "", task_id=task.id, pauses=True)
+    first_id, *_ = [task.send_update(str(index), "working") for index in range(3)]
+    wait_until(lambda: task.get_outcome(first_id)["state"] == "delivered")
+    wait_for_claims(alice_node, 2)
+    alice.close()
+    assert requester.get_details().items() >= {"unread_count": 2, "has_owner": False}.items()
+
+
+def test_canceled_task_is_reported_as_canceled(alice: Driver, bob_node: Node) -> None:
+    alice.start_task(bob_node.create_agent("bob"), "job")
+    accept_task(bob_node).send_update("withdrawn", "canceled")
+    assert alice.take_result() == [["canceled", "withdrawn"]]
+
+
+def test_result_follows_more_unread_updates_than_the_buffer_holds(
+    alice: Driver, alice_node: Node
+) -> None:
+    alice.start_command("wait_for_result", to=alice_node.create_agent("bob"), text="job")
+    task = accept_task(alice_node)
+    for _ in range(17):
+        task.send_update("x" * (16 << 20))
+    result_id = task.send_update("done", "completed")
+    wait_until(lambda: task.get_outcome(result_id)["state"] != "pending")
+    alice.start_command("resume")
+    assert "done" in [alice.take_result(), alice.take_result()]
+
+
+def test_calls_with_one_key_all_get_the_answer(alice: Driver, bob: Driver) -> None:
+    for _ in range(2):
+        alice.start_task(bob.address, "stream", key="task")
+    alice.wait_for_records("task", 2)
+    bob.start_server()
+    assert [len(alice.take_result()), len(alice.take_result())] == [51, 51]
+    payloads = [{"text": "block"}] * 2
+    alice.start_command("request", to=bob.address, payloads=payloads, key="request")
+    bob.wait_for_records("handled", 1)
+    bob.run_command("resume")
+    assert alice.take_result() == payloads
+
+
+def test_redelivered_task_gets_its_input_again(
+    bob: Driver, alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    bob.start_server(lease_ms=3000, redeliver=True)
+    task = open_task(alice_node, bob.address, "collect")
+    input_ids = [task.send_update(text) for text in ("read", "unread")]
+    wait_until(lambda: task.get_details()["state"] == "working")
+    bob.kill()
+    successor = start_driver("bob", bob_node.environment)
+    assert [task.get_outcome(input_id)["state"] for input_id in input_ids] == ["pending"] * 2
+    successor.run_command("resume")
+    successor.start_server(redeliver=True)
+    assert task.wait_for_result() == "read,unread"
+    wait_until(lambda: all(task.get_outcome(key)["state"] == "delivered" for key in input_ids))
+
+
+def test_unread_input_takes_no_slot_and_is_not_delivered(
+    alice: Driver, bob: Driver, alice_node: Node
+) -> None:
+    bob.start_server(concurrency=2)
+    task = open_task(alice_node, bob.address, "pause")
+    input_id = task.send_update("unread")
+    assert alice.send_texts(bob.address, ["other"]) == ["delivered"]
+    bob.run_command("resume")
+    assert task.wait_for_result() == "done"
+    wait_until(lambda: task.get_outcome(input_id)["state"] != "pending")
+    assert task.get_outcome(input_id).get("failure", {}).get("reason") == "task_ended"
+
+
+def test_redelivered_task_skips_the_answer_to_an_earlier_attempt(
+    bob: Driver, alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    bob.start_server(lease_ms=3000, redeliver=True)
+    task = open_task(alice_node, bob.address, "interview")
+    task.wait_for_question("first")
+    task.send_update("no")
+    task.wait_for_question("second")
+    bob.kill()
+    task.send_update("yes")
+    start_driver("bob", bob_node.environment).start_server(redeliver=True)
+
+    def answer_question() -> bool:
+        details = task.get_details()
+        if question := details.get("question"):
+            task.send_update({"first": "no", "second": "yes"}[question["payload"]["text"]])
+        return "result" in details
+
+    wait_until(answer_question)
+    assert task.wait_for_result() == "no,yes"
+
+
+def test_closing_worker_releases_a_task_with_its_input(
+    alice: Driver, alice_node: Node, bob_node: Node, start_driver: Callable[..., Driver]
+) -> None:
+    with run_faulty_proxy(bob_node.port, faults := LinkFaults(is_http_only=True)) as url:
+        bob = start_driver("bob", bob_node.environment | {"ZOWEAVE_URL": url})
+        calls = [{"to": bob.address, "text": "block", "is_task": False}]
+        alice.run_command("submit", calls=calls)
+        bob.start_server(concurrency=3)
+        bob.wait_for_records("handled", 1)
+        # The worker closes while the response with the task and its input is in transit.
+        faults.delays = {b'"collect"': 4}
+        task = open_task(alice_node, bob.address, "collect")
+        for text in ("a", "b"):
+            task.send_update(text)
+        wait_until(lambda: faults.delayed_count)
+        faults.delays = {b"POST /v1/inbox/release": 2}
+        bob.start_closing()
+        successor = start_driver("bob", bob_node.environment)
+        successor.run_command("resume")
+        successor.start_server()
+        assert task.wait_for_result() == "a,b"
+
+
+def test_error_about_a_subtask_fails_the_task(alice: Driver, bob: Driver) -> None:
+    alice.start_server()
+    bob.start_server()
+    assert alice.run_task(bob.address, "delegate") == [["failed", ""]]
+    assert alice.records["reason"] == ["handler_error"]
