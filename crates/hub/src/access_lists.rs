@@ -4,26 +4,43 @@
 use zoweave_protocol::wire::access::{AccessFrame, MAX_ACCESS_ENTRY_BYTES, SealedEntry};
 use zoweave_protocol::wire::{EarlyFrame, LinkError, split_into_batches};
 use zoweave_protocol::{Digest, InvitationId};
-use zoweave_runtime::store::{Account, AccountKind, Usage};
+use zoweave_runtime::store::{Account, AccountKind, AdmissionError, Migration, Usage};
 use zoweave_runtime::{LinkId, Store, Table};
 
 use crate::{Context, table_ids};
 
-/// Per invitation: over twice the rules that a node admits. It bounds the answer to one read.
+/// Per invitation: over twice the rules that a node admits.
 const QUOTA: Usage = Usage { item_count: 1 << 18, ..Usage::MAX };
 
-/// By invitation, list and slot.
-const ENTRIES: Table<([u8; 8], Digest, Digest), SealedEntry> =
+/// By list, invitation and slot. A node with a new invitation reads the entries of its earlier ones,
+/// and no invitation overwrites another's.
+const ENTRIES: Table<(Digest, [u8; 8], Digest), SealedEntry> =
+    Table::new(table_ids::ACCESS_ENTRIES_BY_LIST);
+
+pub(crate) const ORDER_ENTRIES_BY_LIST: Migration = Migration {
+    format_version: 3,
+    name: "order_access_entries_by_list",
+    run_batch: |batch| {
+        batch.rewrite_rows(&FORMAT_2_ENTRIES, |store, key @ (invitation, list, slot), entry| {
+            store.delete(&FORMAT_2_ENTRIES, &key);
+            store.put(&ENTRIES, &(list, invitation, slot), &entry);
+        })
+    },
+};
+const FORMAT_2_ENTRIES: Table<([u8; 8], Digest, Digest), SealedEntry> =
     Table::new(table_ids::ACCESS_ENTRIES);
 
 pub(crate) fn handle_frame(context: &mut Context, link: LinkId, frame: AccessFrame) {
+    if let AccessFrame::RevokeInvitation { home, revocation } = frame {
+        return context.handle_direct_revocation(link, home, revocation);
+    }
     let Some(invitation) = context.links.get_invitation(link) else {
         return context.reject_frame(link, "Access");
     };
 
     match frame {
         AccessFrame::Read { list } => {
-            let rows = context.io.store.scan_prefix(&ENTRIES, &(invitation.0, list), usize::MAX);
+            let rows = context.io.store.scan_prefix(&ENTRIES, &list, usize::MAX);
             if context.charge_reads(link, 1 + rows.len()) {
                 for entries in split_into_batches(rows.into_iter().map(|(_, entry)| entry)) {
                     context.io.send_early(
@@ -49,27 +66,52 @@ pub(crate) fn handle_frame(context: &mut Context, link: LinkId, frame: AccessFra
                 return context.reject_link(link, error);
             }
             if context.charge_reads(link, entries.len()) {
-                entries
-                    .iter()
-                    .for_each(|entry| store_entry(&mut context.io.store, invitation, list, entry));
+                let store = &mut context.io.store;
+                let results =
+                    entries.iter().map(|entry| store_entry(store, invitation, list, entry));
+                if let Err(error) = results.fold(Ok(()), Result::and) {
+                    tracing::warn!(%invitation, %error, "cannot store a node's access entry");
+                    context.io.send(link, AccessFrame::WriteRefused);
+                }
             }
         }
         _ => context.reject_frame(link, "Access"),
     }
 }
 
-fn store_entry(store: &mut Store, invitation: InvitationId, list: Digest, entry: &SealedEntry) {
-    let key = (invitation.0, list, entry.slot);
+fn store_entry(
+    store: &mut Store,
+    invitation: InvitationId,
+    list: Digest,
+    entry: &SealedEntry,
+) -> Result<(), AdmissionError> {
+    let key = (list, invitation.0, entry.slot);
     let stored_revision = store.get(&ENTRIES, &key).map(|stored| stored.revision);
     if stored_revision.is_none() {
         let lists = Account::root().child(AccountKind("access lists"), &());
         let account = lists.child(AccountKind("invitation"), &invitation.0).with_quota(QUOTA);
-        if let Err(error) = store.check_admission(&account, MAX_ACCESS_ENTRY_BYTES as u64) {
-            return tracing::debug!(%invitation, %error, "not storing an access entry");
-        }
+        store.check_admission(&account, MAX_ACCESS_ENTRY_BYTES as u64)?;
         store.charge_account(&account, MAX_ACCESS_ENTRY_BYTES as u64);
     }
     if stored_revision < Some(entry.revision) {
         store.put(&ENTRIES, &key, entry);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn migration_keeps_the_entries_of_each_invitation() {
+        let (mut store, list, slot) = (Store::in_memory(), Digest([7; 32]), Digest([8; 32]));
+        let entry = SealedEntry { slot, revision: 1, ciphertext: "sealed".into() };
+        for invitation in [[1; 8], [2; 8]] {
+            store.put(&FORMAT_2_ENTRIES, &(invitation, list, slot), &entry);
+        }
+        ORDER_ENTRIES_BY_LIST.run_to_completion(&mut store);
+        let expected = [[1; 8], [2; 8]].map(|invitation| ((list, invitation, slot), entry.clone()));
+        assert_eq!(store.scan_prefix(&ENTRIES, &list, usize::MAX), expected);
     }
 }

@@ -69,6 +69,9 @@ pub struct InvitationUsage {
     pub link_count: u64,
     /// The hub's agents that last attached with the invitation.
     pub agent_count: u64,
+    /// The API reports it as `revoked_at`.
+    #[serde(skip)]
+    pub is_revoked: bool,
 }
 
 /// Two valid events that extend the same tip.
@@ -114,15 +117,18 @@ impl Inspector<'_> {
         })
     }
 
-    /// Counts one page of agents. The first page also counts the open links.
+    /// Counts one page of agents. The first page also has the open links and the revocations.
     pub fn count_invitation_usage(
         &self,
         after: Option<AgentId>,
     ) -> Page<(InvitationId, InvitationUsage)> {
         let Self { context, witness, .. } = self;
         let mut usage = BTreeMap::<_, InvitationUsage>::new();
+        for id in context.list_own_revocations().filter(|_| after.is_none()) {
+            usage.entry(id).or_default().is_revoked = true;
+        }
         for (link, _) in context.links.list_links().into_iter().filter(|_| after.is_none()) {
-            if let Some(invitation) = context.links.get_invitation(link) {
+            if let Some(invitation) = context.links.get_invitation_from(context.hub_id, link) {
                 usage.entry(invitation).or_default().link_count += 1;
             }
         }

@@ -3,21 +3,31 @@
 //! The home hub signs both as one policy, and the witness replicates the latest. A restored home hub
 //! merges its cosigners' policies before it signs another, so a revocation is lost only with the
 //! whole group.
+//!
+//! The home hub may be away, so `hub revoke` also gives the cosigners a **direct revocation**, which
+//! it signs with that hub's key. They pass it to each other until the policy includes it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use zoweave_protocol::collections::HashMap;
+use zoweave_protocol::wire::access::AccessFrame;
 use zoweave_protocol::wire::group::{InvitationPolicy, SignedPolicy};
 use zoweave_protocol::{HubId, InvitationId, codec};
 use zoweave_runtime::token_bucket::Rate;
-use zoweave_runtime::{Store, Table};
+use zoweave_runtime::{LinkId, Store, Table};
 
+use crate::links::LinkRole;
 use crate::{Context, Event, HubConfig, SessionLimits, table_ids};
 
 /// This hub's revocations, besides those in its configuration.
 const REVOKED_INVITATIONS: Table<[u8; 8], ()> = Table::new(table_ids::REVOKED_INVITATIONS);
 const POLICIES: Table<HubId, Arc<SignedPolicy>> = Table::new(table_ids::INVITATION_POLICIES);
+/// By home hub and invitation.
+const DIRECT_REVOCATIONS: Table<(HubId, [u8; 8]), SignedPolicy> =
+    Table::new(table_ids::DIRECT_REVOCATIONS);
+/// Per group.
+const MAX_DIRECT_REVOCATION_COUNT: usize = 4096;
 
 pub(crate) struct InvitationPolicies {
     policies: HashMap<HubId, Arc<SignedPolicy>>,
@@ -39,9 +49,74 @@ impl Context<'_> {
     pub(crate) fn is_invitation_revoked(&self, home: HubId, id: InvitationId) -> bool {
         match self.get_policy(home) {
             _ if home == self.hub_id => self.invitation_policies.own_revocations.contains(&id),
-            Some(signed) => signed.policy.revoked.binary_search(&id).is_ok(),
-            None => false,
+            Some(signed) if signed.policy.revoked.binary_search(&id).is_ok() => true,
+            _ => self.io.store.contains(&DIRECT_REVOCATIONS, &(home, id.0)),
         }
+    }
+
+    pub(crate) fn list_own_revocations(&self) -> impl Iterator<Item = InvitationId> {
+        self.invitation_policies.own_revocations.iter().copied()
+    }
+
+    pub(crate) fn handle_direct_revocation(
+        &mut self,
+        link: LinkId,
+        home: HubId,
+        revocation: SignedPolicy,
+    ) {
+        let is_revoked = self.merge_direct_revocation(home, revocation);
+        match self.links.get_role(link) {
+            // The two hubs may have different versions of the group.
+            Some(LinkRole::InboundHub(_) | LinkRole::OutboundHub(_)) => {}
+            _ if is_revoked => self.io.send(link, AccessFrame::InvitationRevoked),
+            _ => self.reject_frame(link, "RevokeInvitation"),
+        }
+    }
+
+    /// Gives `peer` the direct revocations of its groups, before it can take one of them over.
+    pub(crate) fn send_direct_revocations(&mut self, peer: HubId, link: LinkId) {
+        for ((home, _), revocation) in self.io.store.scan(&DIRECT_REVOCATIONS, .., usize::MAX) {
+            if self.federation.get_group(home).is_some_and(|group| group.contains(peer)) {
+                self.io.send(link, AccessFrame::RevokeInvitation { home, revocation });
+            }
+        }
+    }
+
+    /// Returns whether the invitation is revoked afterwards.
+    fn merge_direct_revocation(&mut self, home: HubId, revocation: SignedPolicy) -> bool {
+        let [id] = revocation.policy.revoked[..] else { return false };
+        if self.is_invitation_revoked(home, id) {
+            return true;
+        }
+        let federation = self.federation.clone();
+        let Some(group) = federation.get_group(home).filter(|group| group.contains(self.hub_id))
+        else {
+            return false;
+        };
+        if !revocation.policy.limits.is_empty()
+            || !revocation.verify(home)
+            || self.io.store.scan_prefix(&DIRECT_REVOCATIONS, &home, usize::MAX).len()
+                >= MAX_DIRECT_REVOCATION_COUNT
+        {
+            return false;
+        }
+        if home == self.hub_id {
+            self.revoke_invitation(id);
+            return true;
+        }
+        self.io.store.put(&DIRECT_REVOCATIONS, &(home, id.0), &revocation);
+        self.emit(Event::InvitationRevoked { home, id });
+        for (link, role) in self.links.list_links() {
+            if let LinkRole::InboundHub(peer) | LinkRole::OutboundHub(peer) = role
+                && group.cosigners.contains(&peer)
+            {
+                self.io.send(
+                    link,
+                    AccessFrame::RevokeInvitation { home, revocation: revocation.clone() },
+                );
+            }
+        }
+        true
     }
 
     /// Returns this hub's rate, or that of `home` if it is lower. Another hub cannot raise it.
@@ -82,6 +157,11 @@ impl Context<'_> {
         if is_later {
             self.io.store.put(&POLICIES, &home, signed);
             self.invitation_policies.policies.insert(home, signed.clone());
+            for (key, _) in self.io.store.scan_prefix(&DIRECT_REVOCATIONS, &home, usize::MAX) {
+                if signed.policy.revoked.binary_search(&InvitationId(key.1)).is_ok() {
+                    self.io.store.delete(&DIRECT_REVOCATIONS, &key);
+                }
+            }
         }
         if home == self.hub_id {
             signed.policy.revoked.iter().for_each(|id| self.revoke_invitation(*id));

@@ -235,6 +235,9 @@ impl Components {
         let has_events = !context.events.is_empty();
         while let Some(event) = context.events.pop_front() {
             self.federation.handle_event(&event);
+            if let Event::PeerIdentified { hub, link, .. } = event {
+                context.send_direct_revocations(hub, link);
+            }
             if let Event::InvitationRevoked { home, id } = event {
                 context.close_invitation_links(home, id);
             }

@@ -67,26 +67,54 @@ impl FileJournal {
 
 impl AccessJournal for FileJournal {
     fn exchange_entries(&self, entries: &[AccessEntry]) -> io::Result<Vec<AccessEntry>> {
+        let tokens = Tokens::open(&self.secrets_directory);
+        // First, since a deletion succeeds on a full disk too.
+        delete_revoked_tokens(&tokens, entries)?;
+        tokens.record_revocations()?;
         if !entries.is_empty() {
             append_entries(&self.secrets_directory, entries)?;
         }
         let mut read_offset = self.read_offset.lock().unwrap_or_else(PoisonError::into_inner);
-        let path = self.secrets_directory.join(FILE_NAME);
-        let bytes =
-            read_complete_lines(&path, *read_offset).map_err(files::add_context("read", &path))?;
-        // A line that does not parse was cut short by a crash, before its change was confirmed.
-        let text = String::from_utf8_lossy(&bytes);
-        let entries: Vec<AccessEntry> =
-            text.lines().filter_map(|line| serde_json::from_str(line).ok()).collect();
-        let revoked_digests = entries.iter().filter_map(|entry| match entry.change {
-            AccessChange::RevokedToken(digest) => Some(digest),
-            AccessChange::Rule { .. } => None,
-        });
-        let tokens = Tokens::open(&self.secrets_directory);
-        tokens.delete_revoked_tokens(&revoked_digests.collect()).map_err(io::Error::other)?;
-        *read_offset += bytes.len() as u64;
+        let (entries, byte_count) = read_entries(&self.secrets_directory, *read_offset)?;
+        delete_revoked_tokens(&tokens, &entries)?;
+        *read_offset += byte_count;
         Ok(entries)
     }
+}
+
+fn delete_revoked_tokens(tokens: &Tokens, entries: &[AccessEntry]) -> io::Result<()> {
+    let digests = entries.iter().filter_map(|entry| match entry.change {
+        AccessChange::RevokedToken(digest) => Some(digest),
+        AccessChange::Rule { .. } => None,
+    });
+    tokens.delete_revoked_tokens(&digests.collect()).map_err(io::Error::other)
+}
+
+/// Returns the entries from `offset` on, and their size. A damaged line is an error, since it may be
+/// a revocation.
+pub(crate) fn read_entries(
+    secrets_directory: &Path,
+    offset: u64,
+) -> io::Result<(Vec<AccessEntry>, u64)> {
+    let path = secrets_directory.join(FILE_NAME);
+    let bytes = read_complete_lines(&path, offset).map_err(files::add_context("read", &path))?;
+    let mut entries = Vec::new();
+    for line in String::from_utf8_lossy(&bytes).trim_start_matches('\u{feff}').lines() {
+        match serde_json::from_str(line.trim_end_matches('\0')) {
+            Ok(entry) => entries.push(entry),
+            // The line is empty, or a crash cut it short before its change was confirmed.
+            Err(error) if error.is_eof() => {}
+            Err(error) => {
+                let message = format!(
+                    "{} has the damaged line {line:?} ({error}); correct it, or delete it and \
+                     repeat the revocation or the rule",
+                    path.display()
+                );
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+    }
+    Ok((entries, bytes.len() as u64))
 }
 
 /// Several processes may append at once. The leading line break ends any partial line.

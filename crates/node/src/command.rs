@@ -52,6 +52,7 @@ define_union! {
         Directory(DirectoryCommand),
         Events(EventsCommand),
         Monitoring(MonitoringCommand),
+        WithToken(TokenCommand),
     }
 }
 
@@ -92,6 +93,14 @@ define_union! {
         Statistics(Box<NodeStatistics>),
         Alerts(Vec<NumberedAlert>),
     }
+}
+
+/// A command with the token of its API call. A restore can make a revoked token's file valid again.
+#[derive(Debug, Clone)]
+pub struct TokenCommand {
+    pub token_digest: Digest,
+    pub is_default_token: bool,
+    pub command: Box<Command>,
 }
 
 impl<T: Into<Reply>> From<Result<T, ApiError>> for Reply {
@@ -164,6 +173,9 @@ pub enum InboxCommand {
     Poll(PollRequest),
     /// [`Reply::Settled`], once the hub has confirmed every settlement, or after a few seconds.
     Settle { settlement: Settlement, request: SettleRequest },
+    /// Releases the claims that only the response with `cursor` held, since its consumer will not get
+    /// it. An empty [`Reply::Settled`].
+    WithdrawResponse { consumer: Name, cursor: String },
     /// [`Reply::QueuePage`].
     ListQueues(ListQuery),
     /// [`Reply::DeadLetterPage`].

@@ -111,6 +111,14 @@ pub enum Event {
     },
     /// The hub has brought the pins up to date on a new lookup link.
     PinsSynchronized,
+    /// The node has applied a serving hub's access list for the first time since its start.
+    AccessListMerged,
+    /// The message at `position` was sent with a token whose revocation a restore had undone.
+    SendRevoked {
+        agent: AgentId,
+        id: zoweave_protocol::MessageId,
+        position: u64,
+    },
 
     // From contacts.
     /// A rule for this recipient and sender was set or removed. `None` stands for all.

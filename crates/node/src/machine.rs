@@ -70,6 +70,7 @@ impl Machine for Node {
             self.components.links.next_timeout(),
             self.components.identity.next_timeout(),
             self.components.agents.next_timeout(),
+            self.components.access.next_timeout(),
             self.components.pins.next_timeout(),
             self.components.directory.next_timeout(),
             self.shared.event_log.next_timeout(),
@@ -139,6 +140,7 @@ impl Components {
                 let (agents, services) = &mut self.borrow_agents(context);
                 agents.discovery.handle_registrations(services, link, (home, owner_tag), page);
             }
+            Frame::Access(frame) => self.access.handle_frame(context, &self.identity, link, frame),
             // Only frames of a serving hub reach the other components.
             _ if self.links.get_hub(link).is_none() => {
                 if self.links.is_standby_link(link) {
@@ -178,7 +180,6 @@ impl Components {
             // The next answer tells whether the group has stored the events.
             Frame::Lookup(LookupFrame::SubmissionResults(_)) => {}
             Frame::Lookup(_) => context.io.close(link),
-            Frame::Access(frame) => self.access.handle_frame(context, &self.identity, link, frame),
             Frame::Directory(frame) => {
                 self.directory.handle_frame(context, &self.identity, link, frame)
             }
@@ -195,6 +196,14 @@ impl Components {
                 let (agents, services) = &mut self.borrow_agents(context);
                 agents.handle_command(services, request, command);
             }
+            Command::WithToken(call) => match self.access.admit_command(context, &call) {
+                Ok(unverified_token) => {
+                    context.access_rules.unverified_token = unverified_token;
+                    self.handle_command(context, request, *call.command);
+                    context.access_rules.unverified_token = None;
+                }
+                Err(error) => context.io.reply(request, error.into()),
+            },
             Command::Directory(command) => {
                 self.directory.handle_command(
                     context,

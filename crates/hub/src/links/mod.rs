@@ -134,6 +134,12 @@ impl Links {
         self.invitations.get(&link).map(|credential| credential.account)
     }
 
+    /// Returns the invitation of the node on `link`, if `home` has issued it.
+    pub(crate) fn get_invitation_from(&self, home: HubId, link: LinkId) -> Option<InvitationId> {
+        let credential = self.invitations.get(&link)?;
+        (credential.home == home).then_some(credential.invitation)
+    }
+
     pub(crate) fn list_links(&self) -> Vec<(LinkId, LinkRole)> {
         self.roles.iter().map(|(&link, &role)| (link, role)).collect()
     }

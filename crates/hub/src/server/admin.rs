@@ -34,7 +34,7 @@ pub(super) use run_command;
 pub(super) struct AdminState {
     pub hub: Handle<Command, Reply>,
     pub alert_summary: Mutex<AlertSummary>,
-    directory: HubDirectory,
+    pub directory: HubDirectory,
 }
 
 impl AdminState {
@@ -90,8 +90,10 @@ async fn revoke_invitation(
     State(state): State<Arc<AdminState>>,
     Path(id): Path<InvitationId>,
 ) -> Result<Json<serde_json::Value>, AdminError> {
-    state.directory.record_revocation(id).map_err(AdminError::InvitationFile)?;
-    match state.hub.request(Command::RevokeInvitation(id)).await? {
+    let record = state.directory.record_revocation(id);
+    let reply = state.hub.request(Command::RevokeInvitation(id)).await?;
+    record.map_err(AdminError::InvitationFile)?;
+    match reply {
         Reply::InvitationRevoked { link_count } => {
             Ok(Json(serde_json::json!({ "closed_link_count": link_count })))
         }

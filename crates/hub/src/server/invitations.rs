@@ -45,6 +45,27 @@ impl HubDirectory {
         Ok(record)
     }
 
+    /// Returns the records, after adding the hub's revocations that a restore of them has lost.
+    pub(super) fn merge_revocations(
+        &self,
+        revoked_ids: &[InvitationId],
+    ) -> io::Result<Vec<InvitationRecord>> {
+        let mut records = self.list_invitations()?;
+        for &id in revoked_ids {
+            let index = records.iter().position(|record| record.id == id).unwrap_or_else(|| {
+                records.push(InvitationRecord::unlisted(id));
+                records.len() - 1
+            });
+            if records[index].revoked_at.is_none() {
+                records[index].revoked_at = Some(SystemTime::now().into());
+                if let Err(error) = self.write_record(&records[index]) {
+                    tracing::warn!(%id, %error, "cannot record an invitation's revocation");
+                }
+            }
+        }
+        Ok(records)
+    }
+
     /// Returns the records, oldest first.
     pub fn list_invitations(&self) -> io::Result<Vec<InvitationRecord>> {
         let mut records: Vec<InvitationRecord> = Vec::new();

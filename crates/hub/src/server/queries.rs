@@ -100,13 +100,19 @@ async fn list_invitations(state: Admin) -> JsonResult<Vec<InvitationInfo>> {
             let total = totals.entry(id).or_default();
             total.link_count += usage.link_count;
             total.agent_count += usage.agent_count;
+            total.is_revoked |= usage.is_revoked;
         }
         after = page.next;
         if after.is_none() {
             break;
         }
     }
-    let listed: Vec<_> = (state.read_invitations().await?.into_iter())
+    let revoked_ids =
+        Vec::from_iter(totals.iter().filter(|(_, usage)| usage.is_revoked).map(|(id, _)| *id));
+    let directory = state.directory.clone();
+    let task = tokio::task::spawn_blocking(move || directory.merge_revocations(&revoked_ids));
+    let records = task.await.expect("merging records does not panic");
+    let listed: Vec<_> = (records.map_err(AdminError::InvitationFile)?.into_iter())
         .map(|record| (totals.remove(&record.id).unwrap_or_default(), record))
         .collect();
     let unlisted = totals.into_iter().map(|(id, usage)| (usage, InvitationRecord::unlisted(id)));

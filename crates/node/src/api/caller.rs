@@ -6,13 +6,16 @@ use std::time::{Duration, Instant};
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use zoweave_client::types::limits::MAX_BATCH_ITEMS;
-use zoweave_client::types::{ApiError, BatchResults, ErrorCode, ListQuery, Name};
+use zoweave_client::types::{
+    ApiError, BatchResults, ErrorCode, ListQuery, Name, PollRequest, PollResponse, SettleStatus,
+};
 use zoweave_runtime::http::parse_bearer_token;
 
 use super::ApiState;
 use super::extract::check_range;
 use super::response::{HttpError, Json, JsonResult};
 use super::tokens::{BearerToken, TokenInfo};
+use crate::command::InboxCommand;
 use crate::{Command, Reply};
 
 /// A reply that took longer is released only if the token is still valid, so that a revocation
@@ -95,7 +98,39 @@ impl Caller {
         &self,
         command: impl Into<Command>,
     ) -> Result<T, ApiError> {
-        let reply = self.state.run_command(command.into()).await;
+        let reply = self.execute_command(command).await?;
+        self.check_token_after_call()?;
+        Ok(reply)
+    }
+
+    /// The messages of a response that is withheld return to their queues.
+    pub(super) async fn poll_inbox(&self, request: PollRequest) -> Result<PollResponse, ApiError> {
+        let consumer = request.consumer.clone();
+        let response: PollResponse = self.execute_command(InboxCommand::Poll(request)).await?;
+        let Err(error) = self.check_token_after_call() else { return Ok(response) };
+        if !response.messages.is_empty() {
+            let command = InboxCommand::WithdrawResponse { consumer, cursor: response.cursor };
+            let state = self.state.clone();
+            // A separate task, since the caller may close its connection.
+            tokio::spawn(
+                async move { state.run_command::<Vec<SettleStatus>>(command.into()).await },
+            );
+        }
+        Err(error)
+    }
+
+    /// Checks the token again first, since a request's body can arrive long after its headers.
+    async fn execute_command<T: TryFrom<Reply, Error = Reply>>(
+        &self,
+        command: impl Into<Command>,
+    ) -> Result<T, ApiError> {
+        if self.authenticated_at.elapsed() > REAUTHENTICATION_AGE {
+            self.state.authenticate_token(&self.token)?;
+        }
+        self.state.run_command(self.token.wrap_command(command.into()).into()).await
+    }
+
+    fn check_token_after_call(&self) -> Result<(), ApiError> {
         if self.authenticated_at.elapsed() > REAUTHENTICATION_AGE {
             self.state.authenticate_token(&self.token).map_err(|_| {
                 // Not `unauthorized`, which would promise that the command changed nothing.
@@ -105,7 +140,7 @@ impl Caller {
                 )
             })?;
         }
-        reply
+        Ok(())
     }
 
     /// Responds with the command's reply.

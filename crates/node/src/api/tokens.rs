@@ -17,10 +17,15 @@ use serde::{Deserialize, Serialize};
 use zoweave_protocol::{Digest, Name};
 use zoweave_runtime::files;
 
+use crate::Command;
 use crate::access_journal::{AccessChange, AccessEntry, append_entries};
+use crate::command::TokenCommand;
 
 const DEFAULT_TOKEN_FILE: &str = "api.token";
 const NAMED_TOKEN_DIRECTORY: &str = "tokens";
+/// A revoked token's file is renamed to `DIGEST.revoked`, which needs no disk space, until the journal has
+/// the revocation.
+const REVOKED_SUFFIX: &str = ".revoked";
 /// The coarsest of any file system. A younger file can change again and keep its timestamps.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(2);
 
@@ -71,6 +76,16 @@ pub enum TokenError {
     File(#[from] io::Error),
 }
 
+impl BearerToken {
+    pub(super) fn wrap_command(&self, command: Command) -> TokenCommand {
+        TokenCommand {
+            token_digest: Digest::hash_bytes(self.text.as_bytes()),
+            is_default_token: self.name.is_none(),
+            command: Box::new(command),
+        }
+    }
+}
+
 impl Tokens {
     pub fn open(secrets_directory: impl Into<PathBuf>) -> Self {
         Self { secrets_directory: secrets_directory.into() }
@@ -118,13 +133,12 @@ impl Tokens {
     pub fn reset_default_token(&self) -> Result<String, TokenError> {
         let (path, token) = (self.secrets_directory.join(DEFAULT_TOKEN_FILE), generate_secret());
         let old_token = path.try_exists()?.then(|| self.read_default_token().unwrap_or_default());
-        if old_token.is_some() {
-            fs::remove_file(&path).map_err(files::add_context("remove", &path))?;
+        if let Some(old_token) = old_token {
+            self.mark_revoked(&path, Digest::hash_bytes(old_token.as_bytes()))
+                .map_err(files::add_context("remove", &path))?;
         }
         files::create_secret_file(&path, &token)?;
-        if let Some(old_token) = old_token {
-            self.record_revocation(Digest::hash_bytes(old_token.as_bytes()))?;
-        }
+        self.record_revocations()?;
         Ok(token)
     }
 
@@ -148,13 +162,17 @@ impl Tokens {
     pub fn revoke_token(&self, name: Name) -> Result<(), TokenError> {
         let path = self.get_token_path(&name);
         let file = read_token_file(&path).ok().flatten();
-        match remove_token_file(&path) {
+        let result = match file {
+            Some(file) => self.mark_revoked(&path, file.digest),
+            None => remove_token_file(&path),
+        };
+        match result {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 return Err(TokenError::NotFound(name));
             }
             result => result.map_err(files::add_context("remove", &path))?,
         }
-        file.map_or(Ok(()), |file| self.record_revocation(file.digest))
+        Ok(self.record_revocations()?)
     }
 
     /// Deletes the named tokens with these digests, and replaces the default token if it has one.
@@ -191,9 +209,30 @@ impl Tokens {
         Ok(tokens)
     }
 
-    fn record_revocation(&self, digest: Digest) -> Result<(), TokenError> {
-        let entry = AccessEntry { revision: 0, change: AccessChange::RevokedToken(digest) };
-        Ok(append_entries(&self.secrets_directory, &[entry])?)
+    fn mark_revoked(&self, path: &Path, digest: Digest) -> io::Result<()> {
+        let new_path =
+            self.secrets_directory.join(format!("{}{REVOKED_SUFFIX}", hex::encode(digest.0)));
+        fs::rename(path, &new_path)?;
+        files::sync_parent_directory(&new_path)?;
+        files::sync_parent_directory(path)
+    }
+
+    /// Appends the marked revocations to the journal, also those whose command failed or crashed.
+    pub(crate) fn record_revocations(&self) -> io::Result<()> {
+        for file in fs::read_dir(&self.secrets_directory)? {
+            let (file, mut digest) = (file?, Digest::MIN);
+            if let Some(text) = file.file_name().to_string_lossy().strip_suffix(REVOKED_SUFFIX)
+                && hex::decode_to_slice(text, &mut digest.0).is_ok()
+            {
+                let entry = AccessEntry { revision: 0, change: AccessChange::RevokedToken(digest) };
+                append_entries(&self.secrets_directory, &[entry])?;
+                match fs::remove_file(file.path()) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => result?,
+                }
+            }
+        }
+        Ok(())
     }
 
     fn get_token_path(&self, name: &Name) -> PathBuf {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use zoweave_client::types::{Access, AccessRule, Address, ApiError, ErrorCode, ListQuery, Page};
-use zoweave_protocol::{AgentId, Name};
+use zoweave_protocol::{AgentId, Digest, Name};
 use zoweave_runtime::{Store, Table};
 
 use crate::table_ids;
@@ -18,15 +18,20 @@ type Selector = (Option<Name>, Option<AgentId>);
 
 const ACCESS_RULES: Table<String, (Selector, Access)> = Table::new(table_ids::ACCESS_RULES);
 
-pub(crate) struct AccessRules(BTreeMap<Selector, Access>);
+pub(crate) struct AccessRules {
+    rules: BTreeMap<Selector, Access>,
+    /// The digest of the running command's token, while a hub may still report it as revoked.
+    pub unverified_token: Option<Digest>,
+}
 
 impl AccessRules {
     pub(crate) fn load(store: &Store) -> Self {
-        Self(store.scan(&ACCESS_RULES, .., usize::MAX).into_iter().map(|(_, rule)| rule).collect())
+        let rows = store.scan(&ACCESS_RULES, .., usize::MAX).into_iter();
+        Self { rules: rows.map(|(_, rule)| rule).collect(), unverified_token: None }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (&Selector, &Access)> {
-        self.0.iter()
+        self.rules.iter()
     }
 
     pub(super) fn is_allowed(&self, recipient: &Name, sender: AgentId) -> bool {
@@ -36,7 +41,7 @@ impl AccessRules {
             (Some(recipient.clone()), None),
             (None, None),
         ];
-        selectors.iter().find_map(|selector| self.0.get(selector)) != Some(&Access::Block)
+        selectors.iter().find_map(|selector| self.rules.get(selector)) != Some(&Access::Block)
     }
 
     /// Sets the rule for `selector`, or removes it if `access` is `None`.
@@ -48,15 +53,15 @@ impl AccessRules {
     ) -> Result<AccessRule, ApiError> {
         let key = format_selector(&selector);
         if let Some(access) = access {
-            if self.0.len() >= MAX_RULE_COUNT && !self.0.contains_key(&selector) {
+            if self.rules.len() >= MAX_RULE_COUNT && !self.rules.contains_key(&selector) {
                 let message = format!("the node already has {MAX_RULE_COUNT} access rules");
                 return Err(ApiError::new(ErrorCode::TooLarge, message));
             }
             store.put(&ACCESS_RULES, &key, &(selector.clone(), access));
-            self.0.insert(selector.clone(), access);
+            self.rules.insert(selector.clone(), access);
         } else {
             store.delete(&ACCESS_RULES, &key);
-            self.0.remove(&selector);
+            self.rules.remove(&selector);
         }
         Ok(describe_rule(selector, access))
     }
@@ -66,7 +71,7 @@ impl AccessRules {
             None => Bound::Included((query.agent.clone(), None)),
             Some(selector) => Bound::Excluded(selector.ok_or_else(ApiError::invalid_after)?),
         };
-        let rules = self.0.range((start, Bound::Unbounded));
+        let rules = self.rules.range((start, Bound::Unbounded));
         let rules =
             rules.take_while(|((agent, _), _)| query.agent.is_none() || *agent == query.agent);
         let Page { items, next } =

@@ -2,6 +2,7 @@
 
 mod access;
 mod replication;
+mod unverified_sends;
 
 use std::ops::Bound;
 
@@ -12,7 +13,8 @@ use zoweave_protocol::{AgentId, HubId, Name};
 use zoweave_runtime::{RequestId, Table};
 
 pub(crate) use self::access::AccessRules;
-pub(crate) use self::replication::AccessReplication;
+pub(crate) use self::replication::{AccessReplication, check_token};
+pub(crate) use self::unverified_sends::record_unverified_send;
 use crate::command::ContactsCommand;
 use crate::identity::Identity;
 use crate::{Context, Event, Reply, pins, table_ids};

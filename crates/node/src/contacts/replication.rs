@@ -5,40 +5,77 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::time::Duration;
 
 use zoweave_client::types::{AccessRule, Address, ApiError, ErrorCode};
 use zoweave_protocol::collections::HashMap;
 use zoweave_protocol::wire::access::{AccessFrame, AccessKey};
 use zoweave_protocol::wire::{EarlyFrame, split_into_batches};
-use zoweave_protocol::{AlertKind, HubId};
+use zoweave_protocol::{AlertKind, Digest, Instant};
 use zoweave_runtime::machine::WorkerTask;
+use zoweave_runtime::store::RestoreMark;
 use zoweave_runtime::{LinkId, RequestId, Table};
 
 use super::access::format_selector;
+use super::unverified_sends;
 use crate::access_journal::{AccessChange, AccessEntry};
+use crate::command::{
+    ContactsCommand, DirectoryCommand, IdentityCommand, InboxCommand, TokenCommand,
+};
 use crate::identity::Identity;
 use crate::links::Links;
-use crate::{Context, Event, Reply, table_ids};
+use crate::{Command, Context, Event, Reply, read_stored_keys, table_ids};
 
 /// By subject, the latest change of each.
 const ENTRIES: Table<String, AccessEntry> = Table::new(table_ids::ACCESS_ENTRIES);
 /// Lets the node reach its list while the rotation secret is off the host.
 const KEY: Table<(), AccessKey> = Table::new(table_ids::ACCESS_KEY);
+/// A directory from before a secret's replacement has only an earlier key, so those lists are still
+/// written. They are not trusted, since their secrets may have leaked.
+const FORMER_KEYS: Table<(), Vec<AccessKey>> = Table::new(table_ids::FORMER_ACCESS_KEYS);
+const MAX_FORMER_KEY_COUNT: usize = 8;
+/// Set until a restored node has merged a hub's list.
+const RESTORE_MARK: RestoreMark = RestoreMark::new("access list");
+const JOURNAL_RETRY_DELAY: Duration = Duration::from_secs(2);
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(10);
+/// How long after the serving hub a standby hub may return a revocation that only it has.
+const STANDBY_ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Default, Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    #[default]
+    AwaitingPrimary,
+    /// The files of the revoked tokens are being deleted.
+    AwaitingJournal,
+    AwaitingStandbys {
+        deadline: Instant,
+    },
+    Complete,
+}
 
 #[derive(Default)]
 pub(crate) struct AccessReplication {
     key: Option<AccessKey>,
-    hub_copies: BTreeMap<HubId, HubCopy>,
-    /// Whether a link or the rotation secret may have changed.
+    former_keys: Vec<AccessKey>,
+    /// By link and list.
+    hub_copies: BTreeMap<(LinkId, Digest), HubCopy>,
+    phase: Phase,
+    /// Present after a failed exchange.
+    journal_retry_at: Option<Instant>,
+    /// Whether the rotation secret may have changed.
     is_dirty: bool,
     next_exchange: Exchange,
-    running_exchange: Option<(JournalTask, Vec<(RequestId, Reply)>)>,
+    running_exchange: Option<(JournalTask, Exchange)>,
 }
 
 type JournalTask = WorkerTask<io::Result<Vec<AccessEntry>>>;
 
 struct HubCopy {
-    link: LinkId,
+    key: AccessKey,
+    is_trusted: bool,
+    is_merged: bool,
+    /// When the copy is read again, after the hub has refused a write.
+    retry_at: Option<Instant>,
     /// Until the last frame of the hub's answer, the revision of each subject in it.
     revisions: HashMap<String, u64>,
 }
@@ -52,9 +89,14 @@ struct Exchange {
 
 impl AccessReplication {
     pub fn start(context: &mut Context, identity: &Identity) -> Self {
-        let mut replication = Self { key: context.io.store.get(&KEY, &()), ..Self::default() };
+        let mut replication = Self {
+            key: context.io.store.get(&KEY, &()),
+            former_keys: context.io.store.get(&FORMER_KEYS, &()).unwrap_or_default(),
+            ..Self::default()
+        };
         let journal = context.config.access_journal.exchange_entries(&[]).unwrap_or_else(|error| {
             tracing::error!(%error, "only the store and the hubs supply access rules and revocations");
+            replication.journal_retry_at = Some(context.io.now.monotonic + JOURNAL_RETRY_DELAY);
             Vec::new()
         });
         let mut revisions = HashMap::default();
@@ -101,76 +143,152 @@ impl AccessReplication {
         link: LinkId,
         frame: AccessFrame,
     ) {
+        if frame == AccessFrame::WriteRefused {
+            for (_, copy) in self.hub_copies.iter_mut().filter(|(key, _)| key.0 == link) {
+                copy.retry_at.get_or_insert(context.io.now.monotonic + WRITE_RETRY_DELAY);
+            }
+        }
         let AccessFrame::Entries { list, entries, is_last } = frame else { return };
-        let key = self.key.as_ref().filter(|key| key.derive_list_id() == list);
-        let Some((key, copy)) =
-            key.zip(self.hub_copies.values_mut().find(|copy| copy.link == link))
-        else {
-            return;
-        };
+        let Some(copy) = self.hub_copies.get_mut(&(link, list)) else { return };
         let entries: Vec<AccessEntry> =
-            entries.iter().filter_map(|sealed| key.open_entry(sealed)).collect();
+            entries.iter().filter_map(|sealed| copy.key.open_entry(sealed)).collect();
         record_revisions(&mut copy.revisions, &entries);
         if is_last {
+            copy.is_merged = true;
             let later_entries = list_later_entries(context, &std::mem::take(&mut copy.revisions));
-            send_entries(context, key, link, &later_entries);
+            send_entries(context, &copy.key, link, &later_entries);
+        }
+        if !copy.is_trusted {
+            return;
         }
         let lost_entries = self.merge_entries(context, identity, entries);
+        for entry in &lost_entries {
+            if let AccessChange::RevokedToken(digest) = entry.change {
+                unverified_sends::revoke_sends(context, digest);
+            }
+        }
         if !lost_entries.is_empty() {
             context.raise_alert(AlertKind::Restored, None, describe_loss(&lost_entries));
             self.next_exchange.entries.extend(lost_entries);
         }
     }
 
-    pub fn handle_event(&mut self, event: &Event) {
-        match *event {
-            Event::LinkUp { .. } | Event::AgentKeysAdded { .. } => self.is_dirty = true,
-            Event::LinkDown { link, .. } => {
-                self.is_dirty |=
-                    self.hub_copies.extract_if(.., |_, copy| copy.link == link).count() > 0;
-            }
-            _ => {}
+    /// Returns the token's digest if a hub may still report it as revoked.
+    pub fn admit_command(
+        &self,
+        context: &Context,
+        call: &TokenCommand,
+    ) -> Result<Option<Digest>, ApiError> {
+        check_token(context, call.token_digest)?;
+        if !call.is_default_token
+            && needs_verified_token(&call.command)
+            && RESTORE_MARK.is_set(&context.io.store)
+        {
+            let message = "the node was restored, and no hub has confirmed yet that the bearer token is not revoked";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
+        Ok((self.phase != Phase::Complete).then_some(call.token_digest))
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        self.is_dirty |= matches!(event, Event::LinkUp { .. } | Event::AgentKeysAdded { .. });
     }
 
     pub fn flush(&mut self, context: &mut Context, links: &Links, identity: &mut Identity) {
         if std::mem::take(&mut self.is_dirty) {
             self.update_key(context, identity);
-            self.read_hub_copies(context, links);
         }
-        if let Some(result) =
-            self.running_exchange.as_mut().and_then(|(task, _)| task.take_result())
-        {
-            let result = result
-                .map(|entries| self.merge_entries(context, identity, entries))
-                .map_err(|error| {
-                    tracing::error!(%error, "the access journal is unusable");
-                    ApiError::new(ErrorCode::Internal, error.to_string())
-                });
-            for (request, reply) in
-                self.running_exchange.take().into_iter().flat_map(|(_, replies)| replies)
-            {
-                context.io.reply(
-                    request,
-                    result.as_ref().map_or_else(|error| error.clone().into(), |_| reply),
-                );
-            }
-        }
-        let is_due =
-            !self.next_exchange.entries.is_empty() || !self.next_exchange.replies.is_empty();
-        if is_due && self.running_exchange.is_none() {
-            let Exchange { entries, replies } = std::mem::take(&mut self.next_exchange);
-            let journal = context.config.access_journal.clone();
+        self.read_hub_copies(context, links);
+        self.finish_exchange(context, identity);
+        self.advance_phase(context, links);
+        let is_due = match self.journal_retry_at {
+            Some(time) => time <= context.io.now.monotonic,
+            None => !self.next_exchange.entries.is_empty(),
+        };
+        if (is_due || !self.next_exchange.replies.is_empty()) && self.running_exchange.is_none() {
+            self.journal_retry_at = None;
+            let exchange = std::mem::take(&mut self.next_exchange);
+            let (journal, entries) =
+                (context.config.access_journal.clone(), exchange.entries.clone());
             let task =
                 context.io.workers.start_blocking_call(move || journal.exchange_entries(&entries));
-            self.running_exchange = Some((task, replies));
+            self.running_exchange = Some((task, exchange));
+        }
+    }
+
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let deadline = match self.phase {
+            Phase::AwaitingStandbys { deadline } => Some(deadline),
+            _ => None,
+        };
+        let retry_times = self.hub_copies.values().filter_map(|copy| copy.retry_at);
+        retry_times.chain(self.journal_retry_at).chain(deadline).min()
+    }
+
+    fn finish_exchange(&mut self, context: &mut Context, identity: &Identity) -> Option<()> {
+        let result = self.running_exchange.as_mut()?.0.take_result()?;
+        let (_, Exchange { entries, replies }) = self.running_exchange.take()?;
+        let result = result.map(|entries| self.merge_entries(context, identity, entries));
+        if let Err(error) = &result {
+            tracing::error!(%error, "the access journal is unusable");
+            self.next_exchange.entries.extend(entries);
+            self.journal_retry_at = Some(context.io.now.monotonic + JOURNAL_RETRY_DELAY);
+        }
+        for (request, reply) in replies {
+            let build_error =
+                |error: &io::Error| ApiError::new(ErrorCode::Internal, error.to_string()).into();
+            context.io.reply(request, result.as_ref().map_or_else(build_error, |_| reply));
+        }
+        Some(())
+    }
+
+    fn advance_phase(&mut self, context: &mut Context, links: &Links) {
+        let now = context.io.now.monotonic;
+        let is_merged = |link| {
+            self.key.is_none()
+                || self
+                    .hub_copies
+                    .iter()
+                    .any(|(key, copy)| key.0 == link && copy.is_trusted && copy.is_merged)
+        };
+        if self.phase == Phase::AwaitingPrimary
+            && links.list_member_links().any(|(link, is_primary)| is_primary && is_merged(link))
+        {
+            self.phase = Phase::AwaitingJournal;
+        }
+        let is_appending = !self.next_exchange.entries.is_empty()
+            || self
+                .running_exchange
+                .as_ref()
+                .is_some_and(|(_, exchange)| !exchange.entries.is_empty());
+        match self.phase {
+            Phase::AwaitingJournal if !is_appending || self.journal_retry_at.is_some() => {
+                self.phase = Phase::AwaitingStandbys { deadline: now + STANDBY_ANSWER_TIMEOUT };
+                RESTORE_MARK.clear(&mut context.io.store);
+                context.emit(Event::AccessListMerged);
+            }
+            Phase::AwaitingStandbys { deadline }
+                if deadline <= now && unverified_sends::delete_records(context) =>
+            {
+                self.phase = Phase::Complete;
+            }
+            _ => {}
         }
     }
 
     fn update_key(&mut self, context: &mut Context, identity: &mut Identity) {
-        if let Some(key) = identity.keys.secrets.list_secrets().last().map(AccessKey::derive)
+        let mut key = identity.keys.secrets.list_secrets().last().map(AccessKey::derive);
+        if key.is_none() && self.key.is_none() {
+            let agents = read_stored_keys(&context.io.store);
+            key = agents.first().map(|agent| AccessKey::derive_from_agent_keys(&agent.keys));
+        }
+        if let Some(key) = key
             && self.key.as_ref().map(AccessKey::derive_list_id) != Some(key.derive_list_id())
         {
+            self.former_keys.retain(|former| former.derive_list_id() != key.derive_list_id());
+            self.former_keys.splice(..0, self.key.take());
+            self.former_keys.truncate(MAX_FORMER_KEY_COUNT);
+            context.io.store.put(&FORMER_KEYS, &(), &self.former_keys);
             context.io.store.put(&KEY, &(), &key);
             self.key = Some(key);
             self.hub_copies.clear();
@@ -178,16 +296,25 @@ impl AccessReplication {
     }
 
     fn read_hub_copies(&mut self, context: &mut Context, links: &Links) {
-        let Some(key) = &self.key else { return };
-        for link in links.list_joined_links() {
-            if let Some(hub) =
-                links.get_hub(link).filter(|hub| !self.hub_copies.contains_key(&hub.member))
-            {
-                self.hub_copies.insert(hub.member, HubCopy { link, revisions: HashMap::default() });
-                context.io.send_early(
-                    link,
-                    EarlyFrame::new(AccessFrame::Read { list: key.derive_list_id() }),
-                );
+        self.hub_copies.retain(|(link, _), copy| {
+            copy.retry_at.is_none_or(|time| time > context.io.now.monotonic)
+                && links.list_member_links().any(|(open_link, _)| open_link == *link)
+        });
+        for (link, _) in links.list_member_links() {
+            if self.hub_copies.keys().any(|key| key.0 == link) {
+                continue;
+            }
+            for (index, key) in self.key.iter().chain(&self.former_keys).cloned().enumerate() {
+                let (list, revisions) = (key.derive_list_id(), HashMap::default());
+                let copy = HubCopy {
+                    key,
+                    is_trusted: index == 0,
+                    is_merged: false,
+                    retry_at: None,
+                    revisions,
+                };
+                self.hub_copies.insert((link, list), copy);
+                context.io.send_early(link, EarlyFrame::new(AccessFrame::Read { list }));
             }
         }
     }
@@ -212,12 +339,38 @@ impl AccessReplication {
             }
             is_later
         });
-        if let Some(key) = &self.key {
-            self.hub_copies
-                .values()
-                .for_each(|copy| send_entries(context, key, copy.link, &entries));
+        for ((link, _), copy) in &self.hub_copies {
+            send_entries(context, &copy.key, *link, &entries);
         }
         entries
+    }
+}
+
+/// The store knows a revocation before the token's file is deleted, and after a restore of `secrets/` alone.
+pub(crate) fn check_token(context: &Context, digest: Digest) -> Result<(), ApiError> {
+    match context.io.store.contains(&ENTRIES, &format_subject(&AccessChange::RevokedToken(digest)))
+    {
+        true => Err(ApiError::new(ErrorCode::Unauthorized, "the bearer token is revoked")),
+        false => Ok(()),
+    }
+}
+
+/// Whether `command` reads dead letters, or changes what a later revocation of its token cannot undo.
+fn needs_verified_token(command: &Command) -> bool {
+    use IdentityCommand::{Create, Get, GetStatus, List};
+    match command {
+        Command::Identity(command) => {
+            !matches!(command, GetStatus | Create { .. } | List(_) | Get { .. })
+        }
+        Command::Inbox(command) => !matches!(
+            command,
+            InboxCommand::Poll(_) | InboxCommand::Settle { .. } | InboxCommand::ListQueues(_)
+        ),
+        Command::Contacts(command) => {
+            !matches!(command, ContactsCommand::List(_) | ContactsCommand::ListAccessRules(_))
+        }
+        Command::Directory(command) => matches!(command, DirectoryCommand::SetCard { .. }),
+        _ => false,
     }
 }
 

@@ -34,6 +34,17 @@ impl Links {
         self.find_standby(link).is_some()
     }
 
+    /// Lists one joined link per member of each group, and whether that member is the primary.
+    pub(crate) fn list_member_links(&self) -> impl Iterator<Item = (LinkId, bool)> {
+        self.groups.values().flat_map(|group| {
+            let standbys = group.standbys.values().filter(|standby| standby.is_joined);
+            let first_link = group.slots[0].joined.map(|joined| (joined.link, true));
+            first_link
+                .into_iter()
+                .chain(standbys.filter_map(|standby| Some((standby.link?, false))))
+        })
+    }
+
     pub(crate) fn handle_standby_frame(
         &mut self,
         context: &mut Context,

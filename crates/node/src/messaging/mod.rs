@@ -286,6 +286,9 @@ impl Pipeline {
                 services.tasks.handle_duplicitous_peer(services.context, agent);
                 self.outbox.resend_to_recipient(agent);
             }
+            Event::SendRevoked { agent, id, position } => {
+                self.outbox.fail_revoked_send(services, (agent, id), position)
+            }
             Event::PinsSynchronized => {
                 services.receipts.resume_all();
                 self.outbox.schedule_all();

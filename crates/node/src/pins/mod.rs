@@ -37,6 +37,7 @@ pub struct Pins {
     prepared_credentials: HashMap<AgentId, (Bytes, Credentials)>,
     resolver: Resolver,
     watch_list: WatchList,
+    is_access_list_merged: bool,
 }
 
 /// A peer's pinned key state.
@@ -58,10 +59,10 @@ enum Initiator {
 }
 
 impl Pins {
-    /// Whether the hub has brought the pins up to date on the present link. Until then the node
-    /// accepts, claims and sends nothing. [`Event::PinsSynchronized`] announces the change.
+    /// Whether the hub has brought the pins up to date on the present link, and the access list too. Until
+    /// then the node accepts, claims and sends nothing. [`Event::PinsSynchronized`] announces the change.
     pub fn is_synchronized(&self) -> bool {
-        self.watch_list.is_synchronized()
+        self.watch_list.is_synchronized() && self.is_access_list_merged
     }
 
     /// Returns the pin of `agent`, whether or not a valid notice names its tip.
@@ -86,6 +87,7 @@ impl Pins {
             prepared_credentials: HashMap::default(),
             resolver: Resolver::default(),
             watch_list: WatchList::default(),
+            is_access_list_merged: false,
         }
     }
 
@@ -99,6 +101,12 @@ impl Pins {
             Event::LinkUp { is_hub_restarted: true, .. } => {
                 for agent in self.table.list_duplicitous_agents() {
                     self.watch_list.queue_report(context, agent);
+                }
+            }
+            Event::AccessListMerged => {
+                self.is_access_list_merged = true;
+                if self.is_synchronized() {
+                    context.emit(Event::PinsSynchronized);
                 }
             }
             Event::AgentKeysAdded { agent } => self.merge_own_log(context, *agent),

@@ -69,7 +69,7 @@ impl Pins {
         tip: Tip,
         issued_at: Option<Timestamp>,
     ) -> Result<Freshness, SenderRejection> {
-        if !self.poll_up_to_date(context, agent) {
+        if !(self.poll_up_to_date(context, agent) && self.is_synchronized()) {
             return Ok(Freshness::Pending);
         }
         let (settings, now) = (&context.config.settings, context.io.now.wall);

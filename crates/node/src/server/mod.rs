@@ -26,6 +26,7 @@ pub async fn run_node(
 ) -> Result<(), ServerError> {
     let config = directory.load_node_config()?;
     directory.check_rotation_secret()?;
+    crate::access_journal::read_entries(&directory.common.secrets_directory, 0)?;
     let tokens = directory.open_tokens();
     tokens.read_default_token().map_err(std::io::Error::other)?;
     let federation = config.federation.clone();

@@ -7,7 +7,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Seed;
-use crate::{Digest, RotationSecret, codec};
+use crate::key_log::AgentKeys;
+use crate::wire::group::SignedPolicy;
+use crate::{Digest, HubId, RotationSecret, codec};
 
 /// Covers a rule with the longest agent name.
 pub const MAX_ACCESS_ENTRY_BYTES: usize = 512;
@@ -23,11 +25,21 @@ pub enum AccessFrame {
         entries: Vec<SealedEntry>,
         is_last: bool,
     },
-    /// Node to hub, without an answer.
+    /// Node to hub. Only a failure is answered.
     Write {
         list: Digest,
         entries: Vec<SealedEntry>,
     },
+    /// Hub to node: an entry of a `Write` was not stored, for lack of space.
+    WriteRefused,
+    /// From anyone to a member of the group of `home`. `revocation` names one invitation, and is no
+    /// complete policy.
+    RevokeInvitation {
+        home: HubId,
+        revocation: SignedPolicy,
+    },
+    /// Answers a client's `RevokeInvitation` once that is durable.
+    InvitationRevoked,
 }
 
 /// The hub keeps the highest `revision` of each `slot`.
@@ -45,6 +57,11 @@ pub struct AccessKey(Seed);
 impl AccessKey {
     pub fn derive(secret: &RotationSecret) -> Self {
         Self(Seed(blake3::derive_key("zoweave/1/access list", secret.expose_bytes())))
+    }
+
+    /// For a node that has never had its rotation secret since it keeps a list.
+    pub fn derive_from_agent_keys(keys: &AgentKeys) -> Self {
+        Self(Seed(blake3::derive_key("zoweave/1/access list of an agent", &codec::encode(keys))))
     }
 
     pub fn derive_list_id(&self) -> Digest {

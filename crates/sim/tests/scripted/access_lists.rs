@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use zoweave_client::types::{Access, AccessRule};
+use zoweave_client::types::{Access, AccessRule, Page, RotateRequest};
 use zoweave_node::access_journal::MemoryJournal;
 use zoweave_node::command::ContactsCommand;
 use zoweave_protocol::AlertKind;
+use zoweave_runtime::store::{MemoryDisk, Table};
 use zoweave_sim::{Agent, Backup, Host, Options, Simulation, StopKind};
 
 const NODE: Host = Host::Node(1);
@@ -68,4 +69,80 @@ fn hub_returns_the_rules_after_a_restore_of_the_whole_directory_and_an_earlier_o
         matches!(&alerts[..], [(AlertKind::Restored, detail)] if detail.contains("undone 2 changes")),
         "{alerts:?}"
     );
+}
+
+#[test]
+fn backup_hub_returns_the_rules_while_the_home_hub_is_away() {
+    assert_rules_survive(|simulation| {
+        simulation.isolate_host(HUB);
+        simulation.run_for(Duration::from_secs(10));
+        erase_journal(simulation);
+    });
+}
+
+#[test]
+fn rule_that_no_hub_had_space_for_is_written_again() {
+    let mut simulation = Simulation::start(Options::default());
+    let [alice, bob] =
+        [(0, "alice"), (1, "bob")].map(|(node, name)| simulation.create_agent(node, name));
+    let backup = simulation.take_backup(NODE);
+    let hubs = (0..simulation.hub_count()).map(Host::Hub);
+    hubs.clone().for_each(|hub| simulation.set_disk_full(hub, true));
+    let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule));
+    simulation.run_for(Duration::from_secs(1));
+    hubs.for_each(|hub| simulation.set_disk_full(hub, false));
+    simulation.run_for(Duration::from_secs(15));
+
+    erase_journal(&mut simulation);
+    simulation.restore_host(NODE, &backup);
+    let message = simulation.send_message(&alice, &bob, "hello");
+    assert!(simulation.wait_for_outcome(message).failure.is_some());
+}
+
+#[test]
+fn list_of_a_replaced_secret_gets_later_rules() {
+    let mut simulation = Simulation::start(Options::default());
+    let bob = simulation.create_agent(1, "bob");
+    let backup = simulation.take_backup(NODE);
+    simulation.rotate_agent(&bob, RotateRequest::emergency(true));
+    let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
+    simulation.call_node::<AccessRule>(1, ContactsCommand::SetAccessRule(rule.clone()));
+    simulation.run_for(Duration::from_secs(1));
+    simulation.stop_host(NODE, StopKind::Kill);
+
+    erase_journal(&mut simulation);
+    let restored = simulation.clone_node(1, &backup, false);
+    simulation.start_host(Host::Node(restored));
+    simulation.run_for(Duration::from_secs(2));
+    let command = ContactsCommand::ListAccessRules(Default::default());
+    assert_eq!(simulation.call_node::<Page<AccessRule>>(restored, command).items, [rule]);
+}
+
+#[test]
+fn node_without_a_secret_or_a_stored_key_replicates_its_rules() {
+    // Store format 1 lacks this table.
+    zoweave_runtime::define_table_ids! { ACCESS_KEY = 63, }
+    let mut simulation = Simulation::start(Options::default());
+    simulation.create_agent(1, "bob");
+    simulation.stop_host(NODE, StopKind::Graceful);
+    let mut backup = simulation.take_backup(NODE);
+    let mut disk = MemoryDisk::new();
+    disk.restore(backup.snapshot);
+    let mut store = disk.open_store();
+    store.delete(&Table::<(), ()>::new(ACCESS_KEY), &());
+    disk.write(store.take_batch().unwrap());
+    disk.sync();
+    backup.snapshot = disk.take_snapshot();
+    let node = simulation.clone_node(1, &backup, false);
+    simulation.start_host(Host::Node(node));
+    let rule = AccessRule { agent: None, sender: None, access: Some(Access::Block) };
+    simulation.call_node::<AccessRule>(node, ContactsCommand::SetAccessRule(rule.clone()));
+    simulation.run_for(Duration::from_secs(2));
+
+    simulation.node_config_mut(node).access_journal = Arc::new(MemoryJournal::default());
+    simulation.restore_host(Host::Node(node), &backup);
+    simulation.run_for(Duration::from_secs(2));
+    let command = ContactsCommand::ListAccessRules(Default::default());
+    assert_eq!(simulation.call_node::<Page<AccessRule>>(node, command).items, [rule]);
 }

@@ -3,7 +3,7 @@
 mod host;
 mod hub;
 mod mail;
-mod network;
+pub(super) mod network;
 mod node;
 mod report;
 
@@ -47,7 +47,7 @@ impl DoctorCommand {
 }
 
 /// A paused or overloaded process accepts a connection and then never answers.
-async fn run_probe<T>(probe: impl Future<Output = Result<T>>) -> Result<T> {
+pub(super) async fn run_probe<T>(probe: impl Future<Output = Result<T>>) -> Result<T> {
     let result = tokio::time::timeout(PROBE_TIMEOUT, probe).await;
     result.map_err(|_| anyhow!("no answer within {PROBE_TIMEOUT:?}"))?
 }

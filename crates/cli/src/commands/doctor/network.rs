@@ -54,7 +54,7 @@ pub async fn check_group(
 }
 
 /// The file of a stopped process may have outdated addresses.
-async fn fetch_latest_federation(
+pub async fn fetch_latest_federation(
     config: &CommonConfig,
     federation: Federation,
     home: HubId,
@@ -68,7 +68,7 @@ async fn fetch_latest_federation(
 }
 
 /// Lists `home` first. Each entry has the address that this host dials.
-fn list_members(config: &CommonConfig, federation: &Federation, home: HubId) -> Vec<HubEntry> {
+pub fn list_members(config: &CommonConfig, federation: &Federation, home: HubId) -> Vec<HubEntry> {
     let members = federation.get_group(home).into_iter().flat_map(Group::members);
     (members.filter_map(|member| federation.get_hub(member)))
         .map(|hub| resolve_address(config, hub))

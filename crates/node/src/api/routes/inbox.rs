@@ -46,7 +46,7 @@ pub(super) async fn poll_inbox(
         request.agents = caller.scope.clone().map(|agent| vec![agent]);
     }
     request.consumer = qualify_consumer(&caller, request.consumer);
-    let response: PollResponse = caller.run_command(InboxCommand::Poll(request)).await?;
+    let response = caller.poll_inbox(request).await?;
     let byte_count = response
         .messages
         .iter()

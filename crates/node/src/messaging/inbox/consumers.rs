@@ -48,6 +48,8 @@ pub(super) struct Consumer {
     pub is_pipelined: bool,
     /// The cursor of the latest poll response.
     pub cursor: Option<String>,
+    /// The positions of the claims that the latest response with messages offered for the first time.
+    pub first_offers: Vec<u64>,
     /// By the message's position.
     pub claims: BTreeMap<u64, Claim>,
     /// The claims that later responses will hold, by position.

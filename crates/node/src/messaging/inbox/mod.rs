@@ -174,6 +174,10 @@ impl Inbox {
             InboxCommand::Settle { settlement, request: keys } => {
                 return self.start_settlement(services, request, settlement, keys);
             }
+            InboxCommand::WithdrawResponse { consumer, cursor } => {
+                self.withdraw_response(services, &consumer, &cursor);
+                crate::Reply::Settled(Vec::new())
+            }
             InboxCommand::ListQueues(query) => self.list_queues(services, &query).into(),
             InboxCommand::ListDeadLetters(query) => {
                 dead_letters::list_dead_letters(services, &query).into()

@@ -43,6 +43,21 @@ impl OmittedOffers {
 }
 
 impl Inbox {
+    pub(super) fn withdraw_response(&mut self, services: &mut Services, name: &Name, cursor: &str) {
+        let consumer = self.consumers.get_mut(name);
+        let Some(consumer) = consumer.filter(|consumer| consumer.cursor.as_deref() == Some(cursor))
+        else {
+            return;
+        };
+        let claims =
+            consumer.first_offers.drain(..).filter_map(|position| consumer.claims.get(&position));
+        for key in Vec::from_iter(claims.map(|claim| claim.key)) {
+            if let Some(mut message) = self.get_unfinished(services.store(), key) {
+                self.return_to_stream(services, key, &mut message, State::Queued);
+            }
+        }
+    }
+
     /// Also returns whether the consumer must be served again at once.
     pub(super) fn take_confirmed_offers(
         &mut self,
@@ -154,6 +169,10 @@ impl Inbox {
                 consumer.claims.entry(*position).and_modify(|claim| claim.since = Some(now));
                 self.streams.remove_unseen_claim(key, &message);
                 served_agents.push(key.agent);
+                if messages.is_empty() {
+                    consumer.first_offers.clear();
+                }
+                consumer.first_offers.extend(offer.unseen_version.map(|_| *position));
                 messages.push(received);
             } else {
                 let reason =

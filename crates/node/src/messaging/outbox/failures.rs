@@ -78,6 +78,13 @@ impl Outbox {
         }
     }
 
+    pub fn fail_revoked_send(&mut self, services: &mut Services, key: OutboxKey, position: u64) {
+        let message = services.store().get(&PENDING, &key);
+        if let Some(message) = message.filter(|message| message.position == position) {
+            self.fail_message(services, key, &message, FailureReason::Canceled);
+        }
+    }
+
     /// A successor that has already left names it as its predecessor, and so is resent on request.
     pub fn fail_damaged_message(&mut self, services: &mut Services, key: OutboxKey) {
         if let Some(message) = services.store().get(&PENDING, &key) {

@@ -246,6 +246,9 @@ impl Outbox {
             successor_chain: Default::default(),
             is_expiry_unverified: may_hubs_refuse(services, expires_at),
         };
+        if !services.is_active(agent) {
+            contacts::record_unverified_send(services.context, (agent, id), message.position);
+        }
         self.next_position += 1;
         self.accounts.add_message(recipient, message.size_bytes);
         self.congestion.add_message(recipient);

@@ -38,6 +38,7 @@ struct DeferredUpdates {
     request: RequestId,
     updates: Vec<TaskUpdate>,
     deadline: Instant,
+    unverified_token: Option<zoweave_protocol::Digest>,
 }
 
 impl TaskCommands {
@@ -61,7 +62,13 @@ impl TaskCommands {
             }
             TasksCommand::Update(updates) => {
                 let deadline = now + ATTACH_TIMEOUT;
-                return self.deferred.push(DeferredUpdates { request, updates, deadline });
+                let unverified_token = services.context.access_rules.unverified_token;
+                return self.deferred.push(DeferredUpdates {
+                    request,
+                    updates,
+                    unverified_token,
+                    deadline,
+                });
             }
             TasksCommand::Get { agent, task: id, wait } => match find_task(services, &agent, id) {
                 Ok((key, task)) if !task.state.is_terminal() && !wait.is_zero() => {
@@ -100,9 +107,18 @@ impl TaskCommands {
                 self.deferred.push(command);
                 continue;
             }
+            if let Some(Err(error)) = command
+                .unverified_token
+                .map(|digest| contacts::check_token(services.context, digest))
+            {
+                services.context.io.reply(command.request, error.into());
+                continue;
+            }
+            services.context.access_rules.unverified_token = command.unverified_token;
             let updates = command.updates.into_iter();
             let results: BatchResults<_> =
                 updates.map(|update| update_task(services, outbox, update)).collect();
+            services.context.access_rules.unverified_token = None;
             hold_reply(services, command.request, results.into());
         }
         release_replies(services);

@@ -1,0 +1,47 @@
+# 3.6 Revoked tokens and blocked senders work again after a directory's restore
+
+State: partly fixed
+
+## Found by
+
+An independent model that tested the node's API and access control.
+
+## Symptom
+
+They worked with a new invitation, during a failover, and before the first contact with a hub.
+
+## Cause
+
+Hubs stored the list per invitation, only the serving hub had it, and nothing waited for it. By reading, a failed append to the
+journal was not repeated, any unparsable line was skipped, and a hub without space dropped an entry silently.
+
+## Fix
+
+- A hub returns a list's entries from all invitations, and the node keeps the list at its standby hubs too.
+- The node accepts, offers and transmits nothing before it has applied the list. It records the token of each send until then,
+  durably, and cancels those of a revoked one. The state machine checks each call's token against the store.
+- After a known restore, a named token's other sensitive calls get `unavailable` until then.
+- Failed appends and refused writes are repeated. A revoked token's file is renamed until the journal has its entry. A damaged
+  line stops the start.
+
+## Tests
+
+`tests/regressions/test_revoked_access.py`: `test_offline_send_of_a_revoked_token_fails_after_a_restart`,
+`test_rules_return_with_a_new_invitation`, `test_failed_appends_to_the_journal_are_repeated`,
+`test_only_a_truncated_line_of_the_journal_is_skipped`, `test_revoked_token_changes_no_rule_before_a_hub_contact` (expected to
+fail in place). `crates/sim/tests/scripted/access_lists.rs`: `backup_hub_returns_the_rules_while_the_home_hub_is_away`,
+`rule_that_no_hub_had_space_for_is_written_again`.
+
+## Cost
+
+One read per API call, and one row per send before the first contact. A migration of the hub's table, and a new frame.
+
+## Upgrade step
+
+If a node names a damaged line of `secrets/access.journal` at its start, correct or delete that line.
+
+## Remaining
+
+Between a whole directory's restore and the first contact with a hub that has the list, a revoked default token can read dead
+letters and change keys, contacts and rules, and after a rollback in place a named one can too. A rollback in place looks like a
+restart without a network, and the default token is the operator's only access.
